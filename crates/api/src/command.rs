@@ -1,0 +1,71 @@
+//! The writes that a client can ask for. They travel in Raft records, so their encoding is a
+//! stored format: add variants at the end.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// A write's place in the one total order: 1, 2, 3… without gaps.
+pub type Position = u64;
+
+/// An object's full name.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Key {
+    /// The bucket's name. It never contains a zero byte.
+    pub bucket: String,
+    /// The key within the bucket.
+    pub key: String,
+}
+
+/// The MD5 of a value. It displays as hexadecimal, without quotes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Etag(pub [u8; 16]);
+
+impl fmt::Display for Etag {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:032x}", u128::from_be_bytes(self.0))
+    }
+}
+
+/// What is kept beside a value.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attributes {
+    /// The value's entity tag.
+    pub etag: Etag,
+    /// Content type, user metadata and the like, in an encoding that the front end owns. Every
+    /// voter stores them, so each byte here costs as many bytes as there are voters.
+    pub headers: Vec<u8>,
+}
+
+/// What must be true of a key, at the write's place in the order, for the write to take effect.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Condition {
+    /// Nothing.
+    #[default]
+    Always,
+    /// The key holds no value (`If-None-Match: *`).
+    Absent,
+    /// The key holds a value (`If-Match: *`).
+    Present,
+    /// The key holds a value with one of these tags (`If-Match`).
+    Matches(Vec<Etag>),
+}
+
+/// A write. Each one that takes effect gets the next position.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the fields are named for what they are")]
+pub enum Command {
+    /// Creates a bucket.
+    CreateBucket { bucket: String },
+    /// Deletes an empty bucket.
+    DeleteBucket { bucket: String },
+    /// Points a key at the uploaded value.
+    Put { key: Key, attributes: Attributes, condition: Condition },
+    /// Removes a key. As in S3, it succeeds even if the key holds nothing.
+    Delete { key: Key, condition: Condition },
+    /// Appends the uploaded value to the log. A repeat with the same `idempotency_key` and the
+    /// same value gets the first one's position.
+    Append { attributes: Attributes, idempotency_key: Option<String> },
+    /// Forgets the lines and appended values before a position. Objects stay.
+    Trim { before: Position },
+}

@@ -1,0 +1,51 @@
+//! Failures, grouped by what the caller can do about them.
+
+use serde::{Deserialize, Serialize};
+
+use crate::Position;
+
+/// The result of a call to a server.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// Why a request did not succeed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// A definite answer, given at a place in the order. A refused write did not happen.
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    /// This server has too much to do. Nothing happened; try again soon.
+    #[error("the server is overloaded")]
+    Overloaded,
+    /// Too many disks are full. Nothing happened; delete something.
+    #[error("the cluster is full: delete objects or add space")]
+    Full,
+    /// No answer could be had, for the reason given. A write may have happened, at most once.
+    #[error("{0}")]
+    Unavailable(String),
+}
+
+/// A definite "no". Outcomes are replicated, so this is a stored format: add variants at the end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Refusal {
+    #[error("the bucket does not exist")]
+    NoSuchBucket,
+    #[error("the key does not exist")]
+    NoSuchKey,
+    #[error("the bucket exists already")]
+    BucketExists,
+    #[error("the bucket is not empty")]
+    BucketNotEmpty,
+    #[error("the condition does not hold")]
+    ConditionFailed,
+    #[error("the range lies outside the value's {size} bytes")]
+    BadRange { size: u64 },
+    #[error("no value has been written at that position")]
+    NoSuchPosition,
+    #[error("the value written at that position is overwritten, deleted or trimmed")]
+    Gone,
+    #[error("the log is complete only from position {oldest}")]
+    Trimmed { oldest: Position },
+    #[error("that idempotency key was used for a different value")]
+    IdempotencyMismatch,
+}

@@ -1,0 +1,62 @@
+//! What a server offers its HTTP front end: commands, values, listings, status.
+//!
+//! Nothing here mentions a pack or a share. Every read through [`Service`] is linearizable, and
+//! every write is durable and ordered by the time it returns.
+
+mod command;
+mod error;
+mod read;
+mod status;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+
+pub use command::{Attributes, Command, Condition, Etag, Key, Position};
+pub use error::{Error, Refusal, Result};
+pub use read::{Bucket, Download, Info, Line, ListRequest, Listing, LogRequest, Name, Op, Span};
+pub use status::{NodeState, NodeStatus, Status};
+
+/// The store, as seen through one server.
+#[async_trait]
+pub trait Service: Send + Sync + 'static {
+    /// Begins a write that carries a value. Call it before reading the body, so that an overloaded
+    /// server refuses early. `size` is the value's length, if the client declared one.
+    async fn upload(&self, size: Option<u64>) -> Result<Box<dyn Upload>>;
+
+    /// Performs a write that carries no value.
+    async fn execute(&self, command: Command) -> Result<Position>;
+
+    /// Describes a value without fetching it.
+    async fn head(&self, name: &Name) -> Result<Info>;
+
+    /// Reads a value, or a part of it.
+    async fn get(&self, name: &Name, span: Option<Span>) -> Result<Download>;
+
+    /// All buckets, by name.
+    async fn buckets(&self) -> Result<Vec<Bucket>>;
+
+    /// One page of a bucket's keys.
+    async fn list(&self, request: &ListRequest) -> Result<Listing>;
+
+    /// One page of the log. It is short only if the log has no more lines.
+    async fn log(&self, request: LogRequest) -> Result<Vec<Line>>;
+
+    /// Returns once this server has applied `position`, which may be never.
+    async fn reached(&self, position: Position);
+
+    /// The cluster as this server sees it. It needs no majority, and may be a moment old.
+    fn status(&self) -> Status;
+
+    /// Succeeds if this server can serve now; otherwise says why it cannot.
+    async fn health(&self) -> Result<()>;
+}
+
+/// A value on its way in. Dropping it before [`Upload::finish`] stores nothing.
+#[async_trait]
+pub trait Upload: Send {
+    /// Adds the next bytes. Waits while earlier ones are dispersed, so memory stays bounded.
+    async fn push(&mut self, bytes: Bytes) -> Result<()>;
+
+    /// Orders `command` (a put or an append) with the bytes pushed so far as its value.
+    async fn finish(self: Box<Self>, command: Command) -> Result<Position>;
+}

@@ -1,0 +1,132 @@
+//! What reads ask for, and what they get.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use futures::stream::BoxStream;
+use serde::{Deserialize, Serialize};
+
+use crate::{Attributes, Etag, Key, Position, Refusal, Result};
+
+/// A way to name a value.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Name {
+    /// What a key holds now.
+    Key(Key),
+    /// What was put or appended at a position.
+    Position(Position),
+}
+
+/// A value, without its bytes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Info {
+    /// The position of the write that made it.
+    pub position: Position,
+    /// Its length in bytes.
+    pub size: u64,
+    /// When it was written, by its gateway's clock, in milliseconds since 1970.
+    pub modified_ms: u64,
+    /// What its writer sent with it.
+    pub attributes: Attributes,
+}
+
+/// An HTTP byte range, which means something only once the value's size is known.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "the fields are named as in HTTP")]
+pub enum Span {
+    /// From `first` through `last`, or through the end.
+    From { first: u64, last: Option<u64> },
+    /// The last `length` bytes.
+    Suffix { length: u64 },
+}
+
+impl Span {
+    /// The bytes that this selects from a value of `size` bytes.
+    pub fn within(self, size: u64) -> Result<Range<u64>, Refusal> {
+        let range = match self {
+            Span::From { first, last } => {
+                first..last.map_or(size, |last| last.saturating_add(1).min(size))
+            }
+            Span::Suffix { length } => size.saturating_sub(length)..size,
+        };
+        if range.is_empty() { Err(Refusal::BadRange { size }) } else { Ok(range) }
+    }
+}
+
+/// A value on its way out.
+pub struct Download {
+    /// The whole value.
+    pub info: Info,
+    /// The part of it that `body` yields.
+    pub range: Range<u64>,
+    /// Verified bytes. The first few megabytes are already in hand; after those, an error must
+    /// cut the response short.
+    pub body: BoxStream<'static, Result<Bytes>>,
+}
+
+/// A bucket.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Bucket {
+    /// Its name.
+    pub name: String,
+    /// When it was created, in milliseconds since 1970.
+    pub created_ms: u64,
+}
+
+/// Which keys to list.
+#[derive(Clone, Debug, Default)]
+pub struct ListRequest {
+    /// The bucket.
+    pub bucket: String,
+    /// Only keys that start with this.
+    pub prefix: String,
+    /// Unless empty: keys with this after the prefix are rolled up into common prefixes.
+    pub delimiter: String,
+    /// Only keys and common prefixes that sort after this.
+    pub after: String,
+    /// At most this many keys and common prefixes together.
+    pub limit: usize,
+}
+
+/// One page of keys, in byte order.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Listing {
+    /// Keys and their values.
+    pub objects: Vec<(String, Info)>,
+    /// Common prefixes.
+    pub prefixes: Vec<String>,
+    /// If there is more: the `after` of the next page.
+    pub next: Option<String>,
+}
+
+/// Which lines of the log to read.
+#[derive(Clone, Copy, Debug)]
+pub struct LogRequest {
+    /// The first position.
+    pub from: Position,
+    /// At most this many lines.
+    pub limit: usize,
+    /// Only appends, which outlive the cap on history.
+    pub appends_only: bool,
+}
+
+/// One write that took effect.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Line {
+    /// Its place in the order.
+    pub position: Position,
+    /// What it did.
+    pub op: Op,
+}
+
+/// What a write did. History is made of these, so this is a stored format.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each mirrors the command of the same name")]
+pub enum Op {
+    CreateBucket { bucket: String },
+    DeleteBucket { bucket: String },
+    Put { key: Key, size: u64, etag: Etag },
+    Delete { key: Key },
+    Append { size: u64, etag: Etag },
+    Trim { before: Position },
+}

@@ -1,0 +1,60 @@
+//! The cluster as one server sees it. These serialize to the JSON of `GET /shardwright/status`.
+
+use serde::{Deserialize, Serialize};
+
+use crate::Position;
+
+/// The state of the whole cluster.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    /// The Raft leader, if this server knows one.
+    pub leader: Option<u16>,
+    /// The last position that this server has applied.
+    pub position: Position,
+    /// The bytes of all objects and appended values.
+    pub live_bytes: u64,
+    /// The servers that are up have nothing left to repair, prune or reclaim.
+    pub settled: bool,
+    /// Why this server cannot serve, if it knows that it cannot.
+    pub problem: Option<String>,
+    /// Every server, by id.
+    pub nodes: Vec<NodeStatus>,
+}
+
+/// The state of one server. For one that is down, the figures are the last that were heard.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeStatus {
+    /// Its id.
+    pub id: u16,
+    /// Whether it can be counted on.
+    pub state: NodeState,
+    /// 1 for a founding member, and one more each time it has lost its disk.
+    pub incarnation: u32,
+    /// The bytes allocated to its data directory.
+    pub disk_bytes: u64,
+    /// It is refusing new shares for lack of space.
+    pub full: bool,
+    /// Packs of which it holds too little.
+    pub repair_packs: u64,
+    /// The bytes that it must still be sent for those.
+    pub repair_bytes: u64,
+    /// The bytes of shares that it has been sent by repair since it started.
+    pub repaired_bytes: u64,
+    /// The bytes that it expects to free by pruning and reclaiming.
+    pub reclaim_bytes: u64,
+    /// Shares that it has found damaged since it started.
+    pub damaged_shares: u64,
+}
+
+/// Whether a server can be counted on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum NodeState {
+    /// It votes, and holds everything that it ever vouched for.
+    Up,
+    /// It does not answer.
+    #[default]
+    Down,
+    /// It runs, but still counts as one of the tolerated failures.
+    Recovering,
+}

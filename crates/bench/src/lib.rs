@@ -1,0 +1,1 @@
+//! Workloads against any S3 endpoints, every answer verified.

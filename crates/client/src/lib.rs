@@ -1,0 +1,1 @@
+//! A client for objects and the log that fails over between servers.

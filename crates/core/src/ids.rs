@@ -1,0 +1,118 @@
+//! The names of things. None is ever reused for something else.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use shardwright_code::Shape;
+
+macro_rules! id {
+    ($(#[$doc:meta])* $name:ident($inner:ty)) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(Serialize, Deserialize)]
+        pub struct $name(pub $inner);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                self.0.fmt(f)
+            }
+        }
+    };
+}
+
+id! {
+    /// A server's seat in the cluster. Set s has the seats from s·N to s·N + N−1.
+    ServerId(u16)
+}
+id! {
+    /// A group of N servers that hold the shares of the same packs.
+    SetId(u16)
+}
+id! {
+    /// One life of a server's disk. A server that loses its disk comes back as the next one.
+    Incarnation(u32)
+}
+id! {
+    /// One run of a gateway, named by the Raft index of the record that opened it.
+    SessionId(u64)
+}
+
+impl Incarnation {
+    /// That of the servers which `format` made.
+    pub const FIRST: Incarnation = Incarnation(1);
+}
+
+impl ServerId {
+    /// The set that this server belongs to.
+    pub fn set(self, shape: Shape) -> SetId {
+        SetId(self.0 / shape.servers() as u16)
+    }
+
+    /// Its place in that set, from 0 to N−1.
+    pub fn place(self, shape: Shape) -> usize {
+        usize::from(self.0) % shape.servers()
+    }
+}
+
+impl SetId {
+    /// The server at a place in this set.
+    pub fn server(self, shape: Shape, place: usize) -> ServerId {
+        ServerId(self.0 * shape.servers() as u16 + place as u16)
+    }
+
+    /// This set's servers, by place.
+    pub fn servers(self, shape: Shape) -> impl Iterator<Item = ServerId> + Clone {
+        (0..shape.servers()).map(move |place| self.server(shape, place))
+    }
+}
+
+/// The writes that a gateway proposes together, in one record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct BatchId {
+    /// The gateway's session.
+    pub session: SessionId,
+    /// The batch's number in that session.
+    pub sequence: u64,
+}
+
+/// A run of bytes that is coded as one. The same id always means the same bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct PackId {
+    /// The batch that brings it.
+    pub batch: BatchId,
+    /// Its number in that batch. Only a batch with a large value has more than one pack.
+    pub part: u32,
+}
+
+impl PackId {
+    /// A fixed encoding that sorts as the ids do.
+    pub fn to_bytes(self) -> [u8; 20] {
+        let mut bytes = [0; 20];
+        bytes[..8].copy_from_slice(&self.batch.session.0.to_be_bytes());
+        bytes[8..16].copy_from_slice(&self.batch.sequence.to_be_bytes());
+        bytes[16..].copy_from_slice(&self.part.to_be_bytes());
+        bytes
+    }
+
+    /// The row of the code that the server at `place` holds. Rows rotate from pack to pack, so
+    /// that every server gets its turn at the plain fragments, which serve the reads.
+    pub fn row(self, shape: Shape, place: usize) -> usize {
+        (place + self.rotation(shape)) % shape.servers()
+    }
+
+    /// The place of the server that holds `row`.
+    pub fn place(self, shape: Shape, row: usize) -> usize {
+        (row + shape.servers() - self.rotation(shape)) % shape.servers()
+    }
+
+    fn rotation(self, shape: Shape) -> usize {
+        let turn = self.batch.session.0.wrapping_add(self.batch.sequence);
+        (turn.wrapping_add(self.part.into()) % shape.servers() as u64) as usize
+    }
+}
+
+impl fmt::Display for PackId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}.{}.{}", self.batch.session, self.batch.sequence, self.part)
+    }
+}

@@ -1,0 +1,84 @@
+//! Checksums that bind bytes to their pack, server, layer and offset.
+//!
+//! Whoever codes a share seals it, and the same checksums then travel to the holder, onto its disk
+//! and back to readers. So bytes that rot, or that land in the wrong place, are caught wherever it
+//! happened. The only way from [`Sealed`] to usable bytes is [`Sealed::open`].
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use crc_fast::crc32_iscsi;
+use serde::{Deserialize, Serialize};
+use shardwright_code::Level;
+
+use crate::ids::{PackId, ServerId};
+
+/// The bytes under one checksum. A layer's last block may be shorter.
+pub const BLOCK_BYTES: usize = 4096;
+
+/// CRC-32C.
+pub fn checksum(bytes: &[u8]) -> u32 {
+    crc32_iscsi(bytes)
+}
+
+/// The smallest run of whole blocks that contains `range`, in a layer of `len` bytes.
+pub fn whole_blocks(range: Range<usize>, len: usize) -> Range<usize> {
+    let end = range.end.min(len).next_multiple_of(BLOCK_BYTES).min(len);
+    range.start.min(end) / BLOCK_BYTES * BLOCK_BYTES..end
+}
+
+/// Which layer some bytes belong to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Label {
+    /// The pack.
+    pub pack: PackId,
+    /// The server whose share it is.
+    pub server: ServerId,
+    /// The layer of that share.
+    pub layer: Level,
+}
+
+impl Label {
+    fn sums(self, offset: usize, bytes: &[u8]) -> impl Iterator<Item = u32> {
+        let mut name = [0; 23];
+        name[..20].copy_from_slice(&self.pack.to_bytes());
+        name[20..22].copy_from_slice(&self.server.0.to_be_bytes());
+        name[22] = self.layer;
+        let salt = checksum(&name).wrapping_add((offset / BLOCK_BYTES) as u32);
+        let blocks = bytes.chunks(BLOCK_BYTES).zip(0u32..);
+        blocks.map(move |(block, number)| checksum(block) ^ salt.wrapping_add(number))
+    }
+}
+
+/// Whole blocks of one layer, with their checksums, not yet verified.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sealed {
+    /// The blocks.
+    pub bytes: Bytes,
+    /// One checksum for each block, four bytes each, little-endian.
+    pub sums: Bytes,
+}
+
+/// Bytes that do not match their checksums.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a block does not match its checksum")]
+pub struct Corrupt;
+
+impl Sealed {
+    /// Seals a whole layer.
+    pub fn new(label: Label, bytes: Bytes) -> Sealed {
+        let sums: Vec<u8> = label.sums(0, &bytes).flat_map(u32::to_le_bytes).collect();
+        Sealed { bytes, sums: sums.into() }
+    }
+
+    /// The length of the checksums of `len` bytes.
+    pub fn sums_len(len: usize) -> usize {
+        len.div_ceil(BLOCK_BYTES) * 4
+    }
+
+    /// The bytes, if they are the blocks of that layer which start at `offset`.
+    pub fn open(&self, label: Label, offset: usize) -> Result<&Bytes, Corrupt> {
+        let expected = label.sums(offset, &self.bytes).flat_map(u32::to_le_bytes);
+        if expected.eq(self.sums.iter().copied()) { Ok(&self.bytes) } else { Err(Corrupt) }
+    }
+}

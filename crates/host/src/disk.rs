@@ -1,0 +1,50 @@
+//! A data directory. Every call may block, so tasks make them through [`crate::Host::blocking`].
+//!
+//! A crash may drop or tear, in any combination, whatever has not been synced: a file's bytes and
+//! length until [`File::sync`], and a directory's names until [`Disk::sync_dir`].
+
+use std::io;
+use std::sync::Arc;
+
+/// One server's data directory. Paths are relative to it and use `/`; its own path is `""`.
+pub trait Disk: Send + Sync + 'static {
+    /// Creates an empty file, in place of any that has the name.
+    fn create(&self, path: &str) -> io::Result<Arc<dyn File>>;
+    /// Opens a file that exists, to read and write.
+    fn open(&self, path: &str) -> io::Result<Arc<dyn File>>;
+    /// Removes a name. Whoever has the file open can still read it.
+    fn remove(&self, path: &str) -> io::Result<()>;
+    /// Renames a file within its directory, atomically, in place of any that has the new name.
+    fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+    /// Creates a directory, unless it exists.
+    fn create_dir(&self, path: &str) -> io::Result<()>;
+    /// The names in a directory, sorted.
+    fn list(&self, path: &str) -> io::Result<Vec<String>>;
+    /// Makes a directory's names durable.
+    fn sync_dir(&self, path: &str) -> io::Result<()>;
+    /// How much room the file system has.
+    fn space(&self) -> io::Result<Space>;
+}
+
+/// An open file.
+pub trait File: Send + Sync + 'static {
+    /// Its length.
+    fn size(&self) -> io::Result<u64>;
+    /// Reads exactly `len` bytes.
+    fn read_at(&self, offset: u64, len: usize) -> io::Result<Vec<u8>>;
+    /// Writes all of `parts`, end to end. After an error, any prefix of them may be there.
+    fn write_at(&self, offset: u64, parts: &[&[u8]]) -> io::Result<()>;
+    /// Cuts the file to `len` bytes.
+    fn truncate(&self, len: u64) -> io::Result<()>;
+    /// Makes its bytes and length durable. After an error, nothing is known of them.
+    fn sync(&self) -> io::Result<()>;
+}
+
+/// The size of a file system.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Space {
+    /// All of it.
+    pub total_bytes: u64,
+    /// What can still be written.
+    pub free_bytes: u64,
+}

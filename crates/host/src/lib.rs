@@ -1,0 +1,14 @@
+//! Time, tasks, randomness, disk and network, as a server sees them.
+//!
+//! A server touches the world only through these traits. In production they are Tokio, files and
+//! TLS; in the simulator they are one seeded event loop. The protocol code cannot tell.
+
+mod disk;
+mod network;
+mod runtime;
+mod tokio_runtime;
+
+pub use disk::{Disk, File, Space};
+pub use network::{Frame, Inbox, Lane, MAX_FRAME_BYTES, Network};
+pub use runtime::{Host, Moment, Runtime};
+pub use tokio_runtime::TokioRuntime;

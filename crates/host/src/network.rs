@@ -1,0 +1,41 @@
+//! Frames between servers. They may be lost, delayed, repeated or reordered, but a frame that
+//! arrives is whole, and comes from the server that it is said to come from.
+
+use bytes::Bytes;
+use shardwright_core::ids::ServerId;
+
+/// The largest frame that a server sends or accepts.
+pub const MAX_FRAME_BYTES: usize = 32 << 20;
+
+/// A frame to send, in pieces, so that bulk bytes need not be copied to join them.
+pub type Frame = Vec<Bytes>;
+
+/// A kind of traffic. Each has connections of its own, so that none waits behind another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Lane {
+    /// Raft, proposals, read indexes and pings.
+    Order,
+    /// Packs and shares on their way in, and their acknowledgements.
+    Write,
+    /// Fragments for readers.
+    Read,
+    /// Repair and snapshots.
+    Background,
+}
+
+/// The way out.
+pub trait Network: Send + Sync + 'static {
+    /// Queues a frame for another server, and returns at once. Returns `false` if the frame was
+    /// dropped here, because the server is known to be unreachable or too much waits for it.
+    fn send(&self, to: ServerId, lane: Lane, frame: Frame) -> bool;
+}
+
+/// The way in. Both calls return at once.
+pub trait Inbox: Send + Sync + 'static {
+    /// A frame has arrived.
+    fn receive(&self, from: ServerId, lane: Lane, frame: Bytes);
+
+    /// A connection has broken or been refused, so frames may have been lost. This is only a
+    /// hint: it spares a wait for a server that has died.
+    fn broken(&self, peer: ServerId, lane: Lane);
+}

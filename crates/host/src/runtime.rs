@@ -1,0 +1,83 @@
+//! Time, tasks and randomness.
+//!
+//! For a run to replay from its seed, code above this must take nothing else from its
+//! surroundings: no unbiased `select!`, no `tokio::sync::watch` (it wakes in a random order), no
+//! iteration over a randomly seeded hash map.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use tokio::sync::oneshot;
+
+/// The time since the process started. It never goes back, but it may jump, and nothing that
+/// matters for safety depends on it.
+pub type Moment = Duration;
+
+/// What runs a server.
+pub trait Runtime: Send + Sync + 'static {
+    /// The monotonic clock.
+    fn now(&self) -> Moment;
+    /// The wall clock, in milliseconds since 1970. It is only ever shown to users.
+    fn wall_ms(&self) -> u64;
+    /// Completes after `duration`.
+    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()>;
+    /// Runs a task until it ends or the process does.
+    fn spawn(&self, task: BoxFuture<'static, ()>);
+    /// Runs work that waits for the disk, where it holds up no task.
+    fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>);
+    /// 64 random bits.
+    fn random(&self) -> u64;
+}
+
+/// A handle on the [`Runtime`], with the conveniences that a trait object cannot have.
+#[derive(Clone)]
+pub struct Host(Arc<dyn Runtime>);
+
+impl std::ops::Deref for Host {
+    type Target = dyn Runtime;
+
+    fn deref(&self) -> &Self::Target {
+        &*self.0
+    }
+}
+
+impl Host {
+    /// Wraps a runtime.
+    pub fn new(runtime: impl Runtime) -> Host {
+        Host(Arc::new(runtime))
+    }
+
+    /// Runs a task until it ends or the process does.
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.0.spawn(Box::pin(task));
+    }
+
+    /// Runs `work`, which may wait for the disk, and returns its result.
+    pub async fn blocking<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let (done, result) = oneshot::channel();
+        self.0.spawn_blocking(Box::new(move || drop(done.send(work()))));
+        match result.await {
+            Ok(result) => result,
+            // Work is dropped only when the process is ending.
+            Err(_) => std::future::pending().await,
+        }
+    }
+
+    /// The result of `future`, unless it takes longer than `limit`.
+    pub async fn timeout<F: Future>(&self, limit: Duration, future: F) -> Option<F::Output> {
+        tokio::select! {
+            biased;
+            output = future => Some(output),
+            () = async { self.sleep(limit).await } => None,
+        }
+    }
+
+    /// The time since `moment`.
+    pub fn since(&self, moment: Moment) -> Duration {
+        self.now().saturating_sub(moment)
+    }
+}

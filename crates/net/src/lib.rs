@@ -1,0 +1,1 @@
+//! Framed, authenticated, batched connections between servers.

@@ -1,0 +1,1 @@
+//! One server: gateway, holder and voter.

@@ -1,0 +1,1 @@
+//! HTTP: S3, the log and status.

@@ -1,0 +1,1 @@
+//! What a server keeps on disk: shares, the Raft log, the index.
