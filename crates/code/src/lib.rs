@@ -13,7 +13,7 @@ pub struct Shape {
 
 /// A set size that the code cannot serve.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("a set needs an odd number of servers from 1 to {}, not {0}", Shape::MAX_SERVERS)]
+#[error("a set needs an odd number of servers from 1 to {max}, not {0}", max = Shape::MAX_SERVERS)]
 pub struct BadShape(pub usize);
 
 impl Shape {
