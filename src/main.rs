@@ -1,3 +1,31 @@
-//! The `shardwright` command.
+//! The `shardwright` command: servers, clusters of them, and their clients.
 
-fn main() {}
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+
+/// A replicated log and S3 store that keeps erasure-coded fragments instead of copies.
+#[derive(Parser)]
+#[command(version)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+}
+
+/// Each command builds the runtime that suits it.
+#[derive(Subcommand)]
+enum Command {}
+
+fn run(cli: Cli) -> anyhow::Result<()> {
+    match cli.command {}
+}
+
+fn main() -> ExitCode {
+    match Cli::try_parse().map_or_else(|error| error.exit(), run) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
