@@ -32,6 +32,11 @@ pub trait File: Send + Sync + 'static {
     fn size(&self) -> io::Result<u64>;
     /// Reads exactly `len` bytes.
     fn read_at(&self, offset: u64, len: usize) -> io::Result<Vec<u8>>;
+    /// Like [`File::read_at`], but never waits for the device, so tasks may call it directly.
+    /// It fails with [`io::ErrorKind::WouldBlock`] unless all the bytes are in memory.
+    fn read_cached(&self, _offset: u64, _len: usize) -> io::Result<Vec<u8>> {
+        Err(io::ErrorKind::WouldBlock.into())
+    }
     /// Writes all of `parts`, end to end. After an error, any prefix of them may be there.
     fn write_at(&self, offset: u64, parts: &[&[u8]]) -> io::Result<()>;
     /// Cuts the file to `len` bytes.

@@ -1,1 +1,13 @@
 //! What a server keeps on disk: shares, the Raft log, the index.
+//!
+//! Everything here is synchronous. The shares, the log and the notes reach the disk only through
+//! [`shardwright_host::Disk`], and have no threads, clocks or randomness of their own, so the
+//! simulator runs them unchanged.
+
+mod error;
+pub mod frame;
+pub mod note;
+mod os_disk;
+
+pub use error::{Result, StoreError};
+pub use os_disk::OsDisk;

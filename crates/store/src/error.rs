@@ -1,0 +1,42 @@
+//! What can go wrong on a disk, grouped by the caller's remedy.
+
+use std::io::{self, ErrorKind};
+
+/// The outcome of work on a disk.
+pub type Result<T, E = StoreError> = std::result::Result<T, E>;
+
+/// Why work on a disk failed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StoreError {
+    /// Stored bytes are wrong or missing. They must be got again from other servers.
+    #[error("stored data is damaged: {0}")]
+    Damaged(String),
+    /// There is no room. Nothing was lost, and the call may be repeated.
+    #[error("the disk is full")]
+    Full,
+    /// A sync or some other call failed, so what is on the disk is unknown. The server stops.
+    #[error("the disk failed: {0}")]
+    Failed(String),
+    /// A later release wrote this. The server refuses to start, and touches nothing.
+    #[error("stored data is in a newer format: {0}")]
+    Unsupported(String),
+}
+
+impl StoreError {
+    /// Classifies an error from any call on `path` but a sync.
+    pub fn io(path: &str, error: io::Error) -> StoreError {
+        match error.kind() {
+            ErrorKind::StorageFull | ErrorKind::QuotaExceeded => StoreError::Full,
+            ErrorKind::NotFound | ErrorKind::UnexpectedEof => {
+                StoreError::Damaged(format!("{path}: {error}"))
+            }
+            _ => StoreError::Failed(format!("{path}: {error}")),
+        }
+    }
+
+    /// The error for a failed sync of `path`. Even lack of room is final here: the kernel may
+    /// have dropped the pages that it could not write, and a second sync would report success.
+    pub fn sync(path: &str, error: io::Error) -> StoreError {
+        StoreError::Failed(format!("syncing {path}: {error}"))
+    }
+}

@@ -1,0 +1,66 @@
+//! Notes: small files that hold one value each, replaced atomically and durably.
+//!
+//! A note is a single [frame](crate::frame) around the value's Postcard encoding. It is written
+//! under a draft name and renamed, so a crash leaves the old value or the new one.
+
+use std::io::ErrorKind;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use shardwright_core::seal::checksum;
+use shardwright_host::Disk;
+
+use crate::frame::{self, Place};
+use crate::{Result, StoreError};
+
+const KIND: u8 = b'N';
+
+fn place(name: &str) -> Place {
+    Place { file: checksum(name.as_bytes()).into(), offset: 0 }
+}
+
+/// Replaces the note at `name`, in a directory that exists. One caller at a time for each name.
+pub fn save<T: Serialize>(disk: &dyn Disk, name: &str, value: &T) -> Result<()> {
+    let body = postcard::to_stdvec(value).expect("a note's value can be encoded");
+    let draft = format!("{name}.draft");
+    let failed = |error| StoreError::io(&draft, error);
+    let file = disk.create(&draft).map_err(failed)?;
+    file.write_at(0, &[&frame::encode(place(name), KIND, &body)]).map_err(failed)?;
+    file.sync().map_err(|error| StoreError::sync(&draft, error))?;
+    disk.rename(&draft, name).map_err(failed)?;
+    let dir = name.rsplit_once('/').map_or("", |(dir, _)| dir);
+    disk.sync_dir(dir).map_err(|error| StoreError::sync(name, error))
+}
+
+/// The value of the note at `name`, if there is one.
+pub fn load<T: DeserializeOwned>(disk: &dyn Disk, name: &str) -> Result<Option<T>> {
+    let file = match disk.open(name) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+        opened => opened.map_err(|error| StoreError::io(name, error))?,
+    };
+    let len = file.size().map_err(|error| StoreError::io(name, error))?;
+    let damaged = |why: &str| StoreError::Damaged(format!("{name}: {why}"));
+    let frame = frame::read(&*file, name, len, place(name))?.filter(|frame| frame.kind == KIND);
+    let frame = frame.ok_or_else(|| damaged("its checksum does not match"))?;
+    postcard::from_bytes(&frame.body).map(Some).map_err(|error| damaged(&error.to_string()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::OsDisk;
+
+    #[test]
+    fn a_note_is_replaced_and_rot_is_reported() {
+        let dir = tempfile::tempdir().unwrap();
+        let disk = OsDisk::open(dir.path()).unwrap();
+        assert_eq!(load::<u64>(&disk, "seat"), Ok(None));
+        save(&disk, "seat", &1u64).unwrap();
+        save(&disk, "seat", &2u64).unwrap();
+        assert_eq!(load(&disk, "seat"), Ok(Some(2u64)));
+        assert_eq!(disk.list("").unwrap(), ["seat"]);
+
+        disk.open("seat").unwrap().write_at(frame::HEADER_BYTES as u64, &[&[3]]).unwrap();
+        assert!(matches!(load::<u64>(&disk, "seat"), Err(StoreError::Damaged(_))));
+    }
+}

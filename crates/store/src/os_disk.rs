@@ -1,0 +1,175 @@
+//! A data directory on a real file system.
+
+use std::fs::{self, OpenOptions, TryLockError};
+use std::io::{self, ErrorKind, IoSlice};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use rustix::buffer::spare_capacity;
+use rustix::io::{pread, pwritev, retry_on_intr};
+use shardwright_host::{Disk, File, Space};
+
+/// The most parts that one `pwritev` takes.
+const MAX_PARTS: usize = 1024;
+
+/// A data directory, locked against other processes for as long as this lives.
+#[derive(Debug)]
+pub struct OsDisk {
+    root: PathBuf,
+    locked: fs::File,
+}
+
+impl OsDisk {
+    /// Opens and locks `dir`, which is created durably if need be.
+    pub fn open(dir: &Path) -> io::Result<OsDisk> {
+        let root = std::path::absolute(dir)?;
+        create_durably(&root)?;
+        let locked = fs::File::open(&root)?;
+        match locked.try_lock() {
+            Ok(()) => Ok(OsDisk { root, locked }),
+            Err(TryLockError::Error(error)) => Err(error),
+            Err(TryLockError::WouldBlock) => {
+                let message = format!("{} is in use by another server", root.display());
+                Err(io::Error::new(ErrorKind::ResourceBusy, message))
+            }
+        }
+    }
+
+    fn file(&self, path: &str, options: &mut OpenOptions) -> io::Result<Arc<dyn File>> {
+        Ok(Arc::new(OsFile(options.read(true).write(true).open(self.root.join(path))?)))
+    }
+}
+
+fn create_durably(dir: &Path) -> io::Result<()> {
+    let Some(parent) = dir.parent().filter(|_| !dir.is_dir()) else { return Ok(()) };
+    create_durably(parent)?;
+    create_if_absent(dir)?;
+    fs::File::open(parent)?.sync_all()
+}
+
+fn create_if_absent(dir: &Path) -> io::Result<()> {
+    match fs::create_dir(dir) {
+        Err(error) if error.kind() == ErrorKind::AlreadyExists && dir.is_dir() => Ok(()),
+        outcome => outcome,
+    }
+}
+
+impl Disk for OsDisk {
+    fn create(&self, path: &str) -> io::Result<Arc<dyn File>> {
+        self.file(path, OpenOptions::new().create(true).truncate(true))
+    }
+
+    fn open(&self, path: &str) -> io::Result<Arc<dyn File>> {
+        self.file(path, &mut OpenOptions::new())
+    }
+
+    fn remove(&self, path: &str) -> io::Result<()> {
+        fs::remove_file(self.root.join(path))
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        fs::rename(self.root.join(from), self.root.join(to))
+    }
+
+    fn create_dir(&self, path: &str) -> io::Result<()> {
+        create_if_absent(&self.root.join(path))
+    }
+
+    fn list(&self, path: &str) -> io::Result<Vec<String>> {
+        let mut names = fs::read_dir(self.root.join(path))?
+            .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
+            .collect::<io::Result<Vec<_>>>()?;
+        names.sort_unstable();
+        Ok(names)
+    }
+
+    fn sync_dir(&self, path: &str) -> io::Result<()> {
+        fs::File::open(self.root.join(path))?.sync_all()
+    }
+
+    fn space(&self) -> io::Result<Space> {
+        let stat = rustix::fs::fstatvfs(&self.locked)?;
+        let bytes = |blocks: u64| blocks * stat.f_frsize;
+        Ok(Space { total_bytes: bytes(stat.f_blocks), free_bytes: bytes(stat.f_bavail) })
+    }
+}
+
+struct OsFile(fs::File);
+
+impl File for OsFile {
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.0.metadata()?.len())
+    }
+
+    fn read_at(&self, offset: u64, len: usize) -> io::Result<Vec<u8>> {
+        // Reading into spare capacity saves zeroing it first. One call nearly always does it all.
+        let mut bytes = Vec::with_capacity(len);
+        let got = retry_on_intr(|| pread(&self.0, spare_capacity(&mut bytes), offset))?.min(len);
+        bytes.resize(len, 0);
+        self.0.read_exact_at(&mut bytes[got..], offset + got as u64)?;
+        Ok(bytes)
+    }
+
+    #[cfg(target_os = "linux")]
+    fn read_cached(&self, offset: u64, len: usize) -> io::Result<Vec<u8>> {
+        use rustix::io::{ReadWriteFlags, preadv2};
+        let mut bytes = vec![0; len];
+        let parts = &mut [io::IoSliceMut::new(&mut bytes)];
+        // Any real fault will show again in the blocking read that follows.
+        match preadv2(&self.0, parts, offset, ReadWriteFlags::NOWAIT) {
+            Ok(got) if got == len => Ok(bytes),
+            _ => Err(ErrorKind::WouldBlock.into()),
+        }
+    }
+
+    fn write_at(&self, mut offset: u64, parts: &[&[u8]]) -> io::Result<()> {
+        let parts = parts.iter().filter(|part| !part.is_empty());
+        let mut slices: Vec<_> = parts.map(|part| IoSlice::new(part)).collect();
+        let mut left = &mut slices[..];
+        while !left.is_empty() {
+            let some = &left[..left.len().min(MAX_PARTS)];
+            let written = retry_on_intr(|| pwritev(&self.0, some, offset))?;
+            if written == 0 {
+                return Err(ErrorKind::WriteZero.into());
+            }
+            offset += written as u64;
+            IoSlice::advance_slices(&mut left, written);
+        }
+        Ok(())
+    }
+
+    fn truncate(&self, len: u64) -> io::Result<()> {
+        self.0.set_len(len)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.0.sync_data()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_directory_has_one_user_at_a_time() {
+        let parent = tempfile::tempdir().unwrap();
+        let dir = parent.path().join("a/b");
+        let first = OsDisk::open(&dir).unwrap();
+        assert_eq!(OsDisk::open(&dir).unwrap_err().kind(), ErrorKind::ResourceBusy);
+        drop(first);
+        OsDisk::open(&dir).unwrap();
+    }
+
+    #[test]
+    fn many_parts_are_written_end_to_end_and_reads_are_exact() {
+        let dir = tempfile::tempdir().unwrap();
+        let file = OsDisk::open(dir.path()).unwrap().create("file").unwrap();
+        let bytes: Vec<u8> = (0..9000u32).map(|i| (i % 251) as u8).collect();
+        file.write_at(5, &bytes.chunks(3).collect::<Vec<_>>()).unwrap();
+        assert_eq!(file.read_at(5, 9000).unwrap(), bytes);
+        assert_eq!(file.read_at(6, 9000).unwrap_err().kind(), ErrorKind::UnexpectedEof);
+        assert_eq!(file.read_cached(6, 9000).unwrap_err().kind(), ErrorKind::WouldBlock);
+    }
+}
