@@ -4,11 +4,15 @@
 //! TLS; in the simulator they are one seeded event loop. The protocol code cannot tell.
 
 mod disk;
+#[cfg(any(test, feature = "memory"))]
+mod memory;
 mod network;
 mod runtime;
 mod tokio_runtime;
 
 pub use disk::{Disk, File, Space};
+#[cfg(any(test, feature = "memory"))]
+pub use memory::{DiskImage, MemoryDisk};
 pub use network::{Frame, Inbox, Lane, MAX_FRAME_BYTES, Network};
 pub use runtime::{Host, Moment, Runtime};
 pub use tokio_runtime::TokioRuntime;

@@ -1,0 +1,354 @@
+//! A disk in memory that fails in every way that [`Disk`] allows, as a seed decides.
+//!
+//! An *operation* is a call that changes something: `create`, `remove`, `rename`, `create_dir`,
+//! `sync_dir`, `write_at`, `truncate` or `sync`. To try a crash at every point of some work, run it
+//! with [`MemoryDisk::die_after`] 0, 1, 2… operations, then [`MemoryDisk::crash`], then recover.
+
+mod tree;
+
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+
+use parking_lot::{Mutex, MutexGuard};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use self::tree::{Content, Inode, Naming, Target, Tree, split};
+use crate::{Disk, File, Space};
+
+const UNLIMITED_BYTES: u64 = 1 << 40;
+
+/// A handle on a disk in memory. Clones are handles on the same disk.
+#[derive(Clone)]
+pub struct MemoryDisk(Arc<Mutex<State>>);
+
+/// A disk's contents at one moment, synced or not. It shares its bytes with the disk.
+#[derive(Clone, Default)]
+pub struct DiskImage(Tree);
+
+struct State {
+    tree: Tree,
+    rng: SmallRng,
+    /// Counts restarts. Files opened before the last one no longer work.
+    life: u64,
+    open_handles: BTreeMap<Inode, usize>,
+    next_inode: Inode,
+    operations: u64,
+    /// The count of operations at which the next one dies.
+    dies_at: Option<u64>,
+    dead: bool,
+    syncs_before_failure: Option<u64>,
+    capacity_bytes: u64,
+}
+
+impl State {
+    fn alive(&self) -> io::Result<()> {
+        if self.dead { Err(io::Error::other("the disk has died")) } else { Ok(()) }
+    }
+
+    fn operate(&mut self) -> io::Result<()> {
+        self.dead |= self.dies_at == Some(self.operations);
+        self.alive()?;
+        self.operations += 1;
+        Ok(())
+    }
+
+    fn try_sync(&mut self) -> io::Result<()> {
+        let left = self.syncs_before_failure;
+        self.syncs_before_failure = left.and_then(|left| left.checked_sub(1));
+        if left == Some(0) { Err(io::Error::other("fsync failed")) } else { Ok(()) }
+    }
+
+    fn free_bytes(&self) -> u64 {
+        self.capacity_bytes.saturating_sub(self.tree.used_bytes())
+    }
+
+    fn restart(&mut self) {
+        self.life += 1;
+        self.open_handles.clear();
+        (self.dies_at, self.dead, self.syncs_before_failure) = (None, false, None);
+    }
+
+    fn content(&mut self, inode: Inode) -> &mut Content {
+        self.tree.contents.get_mut(&inode).expect("an open or named file has contents")
+    }
+}
+
+impl MemoryDisk {
+    /// An empty disk. The seed decides what crashes leave.
+    pub fn new(seed: u64) -> MemoryDisk {
+        MemoryDisk(Arc::new(Mutex::new(State {
+            tree: Tree::default(),
+            rng: SmallRng::seed_from_u64(seed),
+            life: 0,
+            open_handles: BTreeMap::new(),
+            next_inode: 0,
+            operations: 0,
+            dies_at: None,
+            dead: false,
+            syncs_before_failure: None,
+            capacity_bytes: UNLIMITED_BYTES,
+        })))
+    }
+
+    /// This disk, as the code under test takes it.
+    pub fn shared(&self) -> Arc<dyn Disk> {
+        Arc::new(self.clone())
+    }
+
+    /// Cuts the power and restarts: whatever is unsynced is kept, lost or torn.
+    pub fn crash(&self) {
+        let state = &mut *self.0.lock();
+        state.tree.tear(&mut state.rng);
+        state.restart();
+    }
+
+    /// Kills the process and restarts: whatever is unsynced is still there, and still unsynced.
+    pub fn kill(&self) {
+        self.0.lock().restart();
+    }
+
+    /// Lets this many more operations succeed. The next fails, like every call after it, until
+    /// [`crash`](Self::crash) or [`kill`](Self::kill). A write that dies may leave a prefix.
+    pub fn die_after(&self, operations: u64) {
+        let mut state = self.0.lock();
+        state.dies_at = Some(state.operations + operations);
+    }
+
+    /// Whether it has died, and not been restarted.
+    pub fn is_dead(&self) -> bool {
+        self.0.lock().dead
+    }
+
+    /// How many operations there have been.
+    pub fn operations(&self) -> u64 {
+        self.0.lock().operations
+    }
+
+    /// Lets this many more syncs, of files or directories, succeed, and fails the next one only.
+    /// What a file's failed sync should have made durable is kept, lost or torn.
+    pub fn fail_sync_after(&self, syncs: u64) {
+        self.0.lock().syncs_before_failure = Some(syncs);
+    }
+
+    /// Limits the total length of its files. Writes beyond it fail with `StorageFull`.
+    pub fn set_capacity(&self, bytes: Option<u64>) {
+        self.0.lock().capacity_bytes = bytes.unwrap_or(UNLIMITED_BYTES);
+    }
+
+    /// The total length of its files.
+    pub fn used_bytes(&self) -> u64 {
+        self.0.lock().tree.used_bytes()
+    }
+
+    /// Every file's path and length.
+    pub fn files(&self) -> Vec<(String, u64)> {
+        let tree = &self.0.lock().tree;
+        let describe = |(directory, name, inode): (&str, &str, Inode)| {
+            let path =
+                if directory.is_empty() { name.into() } else { format!("{directory}/{name}") };
+            (path, tree.contents[&inode].bytes().len() as u64)
+        };
+        tree.files().map(describe).collect()
+    }
+
+    /// Flips one bit, 0 to 7, of the byte at `offset`. Panics if there is no such file.
+    pub fn flip_bit(&self, path: &str, offset: u64, bit: u8) {
+        let mut state = self.0.lock();
+        let inode = state.tree.inode(path).expect("a file to damage");
+        state.content(inode).flip(offset as usize, bit);
+    }
+
+    /// Removes a file durably, behind the process's back. Panics if there is no such file.
+    pub fn lose_file(&self, path: &str) {
+        let mut state = self.0.lock();
+        state.tree.inode(path).expect("a file to lose");
+        let (directory, name) = split(path);
+        let directory = state.tree.directory(directory).expect("the file's directory");
+        directory.change(Naming { remove: Some(name.into()), add: None });
+        directory.settle(|| true);
+    }
+
+    /// Its contents now.
+    pub fn image(&self) -> DiskImage {
+        DiskImage(self.0.lock().tree.clone())
+    }
+
+    /// Restarts with the contents of an image. The default image is an empty disk.
+    pub fn restore(&self, image: &DiskImage) {
+        let mut state = self.0.lock();
+        state.tree = image.0.clone();
+        let unused = state.tree.contents.keys().next_back().map_or(0, |inode| inode + 1);
+        state.next_inode = state.next_inode.max(unused);
+        state.restart();
+    }
+
+    /// Another disk, with only what has been synced on this one.
+    pub fn durable_copy(&self) -> MemoryDisk {
+        let mut image = self.image();
+        image.0.drop_unsynced();
+        let copy = MemoryDisk::new(0);
+        copy.restore(&image);
+        copy
+    }
+
+    fn handle(&self, state: &mut State, inode: Inode) -> Arc<dyn File> {
+        *state.open_handles.entry(inode).or_default() += 1;
+        Arc::new(MemoryFile { disk: self.clone(), inode, life: state.life })
+    }
+
+    fn operate(&self) -> io::Result<MutexGuard<'_, State>> {
+        let mut state = self.0.lock();
+        state.operate().map(|()| state)
+    }
+
+    fn observe(&self) -> io::Result<MutexGuard<'_, State>> {
+        let state = self.0.lock();
+        state.alive().map(|()| state)
+    }
+}
+
+impl Disk for MemoryDisk {
+    fn create(&self, path: &str) -> io::Result<Arc<dyn File>> {
+        let mut state = self.operate()?;
+        let (directory, name) = split(path);
+        let inode = state.next_inode;
+        let add = Some((name.into(), Target::File(inode)));
+        state.tree.directory(directory)?.change(Naming { remove: None, add });
+        state.next_inode += 1;
+        state.tree.contents.insert(inode, Content::default());
+        Ok(self.handle(&mut state, inode))
+    }
+
+    fn open(&self, path: &str) -> io::Result<Arc<dyn File>> {
+        let mut state = self.observe()?;
+        let inode = state.tree.inode(path)?;
+        Ok(self.handle(&mut state, inode))
+    }
+
+    fn remove(&self, path: &str) -> io::Result<()> {
+        let tree = &mut self.operate()?.tree;
+        tree.inode(path)?;
+        let (directory, name) = split(path);
+        tree.directory(directory)?.change(Naming { remove: Some(name.into()), add: None });
+        Ok(())
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        let tree = &mut self.operate()?.tree;
+        let ((directory, old), (to_directory, new)) = (split(from), split(to));
+        assert_eq!(directory, to_directory, "a rename stays within its directory");
+        let add = Some((new.into(), Target::File(tree.inode(from)?)));
+        tree.directory(directory)?.change(Naming { remove: Some(old.into()), add });
+        Ok(())
+    }
+
+    fn create_dir(&self, path: &str) -> io::Result<()> {
+        let tree = &mut self.operate()?.tree;
+        if !tree.directories.contains_key(path) {
+            let (parent, name) = split(path);
+            let add = Some((name.into(), Target::Directory));
+            tree.directory(parent)?.change(Naming { remove: None, add });
+            tree.directories.insert(path.into(), Default::default());
+        }
+        Ok(())
+    }
+
+    fn list(&self, path: &str) -> io::Result<Vec<String>> {
+        Ok(self.observe()?.tree.directory(path)?.names.keys().cloned().collect())
+    }
+
+    fn sync_dir(&self, path: &str) -> io::Result<()> {
+        let state = &mut *self.operate()?;
+        state.try_sync()?;
+        state.tree.directory(path)?.settle(|| true);
+        state.tree.collect(|inode| state.open_handles.contains_key(&inode));
+        Ok(())
+    }
+
+    fn space(&self) -> io::Result<Space> {
+        let state = self.observe()?;
+        Ok(Space { total_bytes: state.capacity_bytes, free_bytes: state.free_bytes() })
+    }
+}
+
+struct MemoryFile {
+    disk: MemoryDisk,
+    inode: Inode,
+    life: u64,
+}
+
+impl MemoryFile {
+    fn state(&self) -> io::Result<MutexGuard<'_, State>> {
+        let state = self.disk.observe()?;
+        if state.life == self.life { Ok(state) } else { Err(io::Error::other("a stale handle")) }
+    }
+}
+
+impl Drop for MemoryFile {
+    fn drop(&mut self) {
+        let mut state = self.disk.0.lock();
+        if state.life == self.life {
+            let handles = state.open_handles.remove(&self.inode).unwrap_or(1) - 1;
+            state.open_handles.extend((handles > 0).then_some((self.inode, handles)));
+        }
+    }
+}
+
+impl File for MemoryFile {
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.state()?.content(self.inode).bytes().len() as u64)
+    }
+
+    fn read_at(&self, offset: u64, len: usize) -> io::Result<Vec<u8>> {
+        let mut state = self.state()?;
+        let rest = state.content(self.inode).bytes().get(offset as usize..);
+        Ok(rest.and_then(|rest| rest.get(..len)).ok_or(ErrorKind::UnexpectedEof)?.to_vec())
+    }
+
+    fn write_at(&self, offset: u64, parts: &[&[u8]]) -> io::Result<()> {
+        let mut state = self.state()?;
+        let mut data = parts.concat();
+        let mut result = state.operate();
+        if result.is_err() {
+            data.truncate(state.rng.random_range(0..=data.len()));
+        }
+        if state.capacity_bytes != UNLIMITED_BYTES {
+            let limit = state.content(self.inode).bytes().len() as u64 + state.free_bytes();
+            if offset + data.len() as u64 > limit {
+                data.truncate(limit.saturating_sub(offset) as usize);
+                result = result.and(Err(ErrorKind::StorageFull.into()));
+            }
+        }
+        if !data.is_empty() {
+            let range = offset as usize..offset as usize + data.len();
+            let bytes = state.content(self.inode).change_from(range.start);
+            bytes.resize(bytes.len().max(range.end), 0);
+            bytes[range].copy_from_slice(&data);
+        }
+        result
+    }
+
+    fn truncate(&self, len: u64) -> io::Result<()> {
+        let mut state = self.state()?;
+        state.operate()?;
+        state.content(self.inode).change_from(len as usize).resize(len as usize, 0);
+        Ok(())
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        let state = &mut *self.state()?;
+        state.operate()?;
+        let result = state.try_sync();
+        let content = state.tree.contents.get_mut(&self.inode).expect("an open file has contents");
+        match result {
+            Ok(()) => content.sync(),
+            Err(_) => content.tear(&mut state.rng),
+        }
+        result
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,91 @@
+use std::collections::BTreeSet;
+
+use super::*;
+
+fn write(disk: &MemoryDisk, path: &str, bytes: &[u8]) -> Arc<dyn File> {
+    let file = disk.create(path).unwrap();
+    file.write_at(0, &[bytes]).unwrap();
+    file.sync().unwrap();
+    file
+}
+
+fn read(disk: &MemoryDisk, path: &str) -> Option<Vec<u8>> {
+    let file = disk.open(path).ok()?;
+    Some(file.read_at(0, file.size().unwrap() as usize).unwrap())
+}
+
+#[test]
+fn a_crash_keeps_what_was_synced_and_drops_keeps_or_tears_the_rest() {
+    let mut seen = BTreeSet::new();
+    for seed in 0..200 {
+        let disk = MemoryDisk::new(seed);
+        let file = write(&disk, "a", &[1; 100]);
+        disk.sync_dir("").unwrap();
+        file.write_at(100, &[&[2; 1000]]).unwrap();
+        assert_eq!(read(&disk.durable_copy(), "a").unwrap(), [1; 100]);
+        disk.crash();
+        assert!(file.size().is_err());
+        let bytes = read(&disk, "a").unwrap();
+        assert_eq!(bytes[..100], [1; 100]);
+        seen.insert(match bytes.len() {
+            _ if bytes.windows(2).any(|pair| pair == [0, 2]) => "reordered",
+            100 => "dropped",
+            1100 if !bytes.contains(&0) => "kept",
+            _ => "cut",
+        });
+    }
+    assert_eq!(seen.len(), 4);
+}
+
+#[test]
+fn an_unsynced_rename_is_kept_or_lost_whole() {
+    let outcomes = (0..50).map(|seed| {
+        let disk = MemoryDisk::new(seed);
+        write(&disk, "a", b"old");
+        disk.sync_dir("").unwrap();
+        write(&disk, "b", b"new");
+        disk.rename("b", "a").unwrap();
+        disk.crash();
+        read(&disk, "a").unwrap()
+    });
+    assert_eq!(BTreeSet::from_iter(outcomes), [b"new".to_vec(), b"old".to_vec()].into());
+}
+
+#[test]
+fn a_directory_is_durable_only_once_its_parent_is_synced() {
+    let disk = MemoryDisk::new(0);
+    disk.create_dir("d").unwrap();
+    write(&disk, "d/a", b"x");
+    disk.sync_dir("d").unwrap();
+    disk.kill();
+    assert_eq!(disk.durable_copy().files(), []);
+    disk.sync_dir("").unwrap();
+    assert_eq!(disk.durable_copy().files(), [("d/a".to_string(), 1)]);
+}
+
+#[test]
+fn it_dies_at_the_chosen_operation_until_restarted() {
+    let disk = MemoryDisk::new(0);
+    disk.die_after(2);
+    let file = disk.create("a").unwrap();
+    file.write_at(0, &[b"x"]).unwrap();
+    assert!(file.sync().is_err() && disk.list("").is_err() && disk.is_dead());
+    disk.kill();
+    assert_eq!(read(&disk, "a").unwrap(), b"x");
+}
+
+#[test]
+fn it_fills_up_fails_a_sync_rots_and_rolls_back() {
+    let disk = MemoryDisk::new(0);
+    disk.set_capacity(Some(4));
+    let file = write(&disk, "a", &[0; 3]);
+    let image = disk.image();
+    assert_eq!(file.write_at(3, &[&[9; 2]]).unwrap_err().kind(), ErrorKind::StorageFull);
+    disk.fail_sync_after(0);
+    assert!(file.sync().is_err() && file.sync().is_ok());
+    disk.flip_bit("a", 1, 2);
+    disk.lose_file("a");
+    assert_eq!((read(&disk, "a"), file.read_at(0, 3).unwrap()), (None, vec![0, 4, 0]));
+    disk.restore(&image);
+    assert_eq!(read(&disk, "a").unwrap(), [0; 3]);
+}

@@ -1,0 +1,222 @@
+//! Files and directories that know which of their changes are durable, and so what a power cut
+//! may leave of them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+
+use rand::Rng;
+
+/// A file's identity, whatever its name.
+pub type Inode = u64;
+
+/// A file. Clones share their bytes until one of them changes.
+#[derive(Clone, Default)]
+pub struct Content {
+    bytes: Arc<Vec<u8>>,
+    synced_len: usize,
+    /// The durable bytes, set aside only once `bytes` no longer begins with them.
+    overwritten: Option<Arc<Vec<u8>>>,
+}
+
+impl Content {
+    pub fn bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
+    /// The bytes, for a change that touches nothing before `offset`.
+    pub fn change_from(&mut self, offset: usize) -> &mut Vec<u8> {
+        if offset < self.synced_len && self.overwritten.is_none() {
+            self.overwritten = Some(self.bytes.clone());
+        }
+        Arc::make_mut(&mut self.bytes)
+    }
+
+    pub fn sync(&mut self) {
+        self.synced_len = self.bytes.len();
+        self.overwritten = None;
+    }
+
+    /// Flips a bit on the medium, and in the cache too.
+    pub fn flip(&mut self, offset: usize, bit: u8) {
+        for bytes in [Some(&mut self.bytes), self.overwritten.as_mut()].into_iter().flatten() {
+            if let Some(byte) = Arc::make_mut(bytes).get_mut(offset) {
+                *byte ^= 1 << bit;
+            }
+        }
+    }
+
+    fn is_synced(&self) -> bool {
+        self.overwritten.is_none() && self.synced_len == self.bytes.len()
+    }
+
+    fn drop_unsynced(&mut self) {
+        if let Some(old) = self.overwritten.take() {
+            self.bytes = old;
+        }
+        if self.bytes.len() > self.synced_len {
+            self.bytes = Arc::new(self.bytes[..self.synced_len].to_vec());
+        }
+    }
+
+    /// Keeps none of what is unsynced, or all, or a prefix, or a scattering with holes of zeros.
+    pub fn tear(&mut self, rng: &mut impl Rng) {
+        if self.is_synced() {
+            return;
+        }
+        let new = self.bytes.clone();
+        match rng.random_range(0..5) {
+            0 => self.drop_unsynced(),
+            1 => {}
+            way => {
+                let start = if self.overwritten.is_some() { 0 } else { self.synced_len };
+                self.drop_unsynced();
+                let bytes = Arc::make_mut(&mut self.bytes);
+                let between = bytes.len().min(new.len())..=bytes.len().max(new.len());
+                let len = if rng.random() { new.len() } else { rng.random_range(between) };
+                bytes.resize(len, 0);
+                let end = len.min(new.len());
+                let grain = [7, 64, 512, 4096][rng.random_range(0..4)];
+                let cut = rng.random_range(start..=end);
+                for piece in (start / grain * grain..end).step_by(grain) {
+                    if if way == 2 { piece < cut } else { rng.random() } {
+                        let piece = piece..end.min(piece + grain);
+                        bytes[piece.clone()].copy_from_slice(&new[piece]);
+                    }
+                }
+            }
+        }
+        self.sync();
+    }
+}
+
+/// What a name stands for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Target {
+    File(Inode),
+    Directory,
+}
+
+/// A change to a directory, which a power cut keeps or loses whole.
+#[derive(Clone)]
+pub struct Naming {
+    pub remove: Option<String>,
+    pub add: Option<(String, Target)>,
+}
+
+impl Naming {
+    fn apply(&self, names: &mut BTreeMap<String, Target>) {
+        if let Some(name) = &self.remove {
+            names.remove(name);
+        }
+        names.extend(self.add.clone());
+    }
+}
+
+#[derive(Clone, Default)]
+pub struct Directory {
+    pub names: BTreeMap<String, Target>,
+    synced: BTreeMap<String, Target>,
+    unsynced: Vec<Naming>,
+}
+
+impl Directory {
+    pub fn change(&mut self, naming: Naming) {
+        naming.apply(&mut self.names);
+        self.unsynced.push(naming);
+    }
+
+    /// Makes the chosen changes durable, and undoes the rest.
+    pub fn settle(&mut self, mut keep: impl FnMut() -> bool) {
+        if self.unsynced.is_empty() {
+            return;
+        }
+        for naming in self.unsynced.drain(..).filter(|_| keep()) {
+            naming.apply(&mut self.synced);
+        }
+        self.names = self.synced.clone();
+    }
+}
+
+/// Everything on a disk.
+#[derive(Clone)]
+pub struct Tree {
+    pub directories: BTreeMap<String, Directory>,
+    pub contents: BTreeMap<Inode, Content>,
+}
+
+impl Default for Tree {
+    fn default() -> Tree {
+        let directories = BTreeMap::from([(String::new(), Directory::default())]);
+        Tree { directories, contents: BTreeMap::new() }
+    }
+}
+
+/// A path's directory and its name there.
+pub fn split(path: &str) -> (&str, &str) {
+    path.rsplit_once('/').unwrap_or(("", path))
+}
+
+impl Tree {
+    pub fn directory(&mut self, path: &str) -> io::Result<&mut Directory> {
+        self.directories.get_mut(path).ok_or_else(|| ErrorKind::NotFound.into())
+    }
+
+    pub fn inode(&mut self, path: &str) -> io::Result<Inode> {
+        let (directory, name) = split(path);
+        match self.directory(directory)?.names.get(name) {
+            Some(Target::File(inode)) => Ok(*inode),
+            Some(Target::Directory) => Err(ErrorKind::IsADirectory.into()),
+            None => Err(ErrorKind::NotFound.into()),
+        }
+    }
+
+    /// Every file that has a name: its directory, its name and its inode.
+    pub fn files(&self) -> impl Iterator<Item = (&str, &str, Inode)> {
+        self.directories.iter().flat_map(|(path, directory)| {
+            directory.names.iter().filter_map(move |(name, target)| match target {
+                Target::File(inode) => Some((path.as_str(), name.as_str(), *inode)),
+                Target::Directory => None,
+            })
+        })
+    }
+
+    pub fn used_bytes(&self) -> u64 {
+        self.files().map(|(_, _, inode)| self.contents[&inode].bytes.len() as u64).sum()
+    }
+
+    /// Leaves what a power cut might.
+    pub fn tear(&mut self, rng: &mut impl Rng) {
+        self.directories.values_mut().for_each(|directory| directory.settle(|| rng.random()));
+        self.contents.values_mut().for_each(|content| content.tear(rng));
+        self.collect(|_| false);
+    }
+
+    /// Leaves only what every power cut would.
+    pub fn drop_unsynced(&mut self) {
+        self.directories.values_mut().for_each(|directory| directory.settle(|| false));
+        self.contents.values_mut().for_each(Content::drop_unsynced);
+        self.collect(|_| false);
+    }
+
+    /// Frees what is not open and has no name, nor could have one after a power cut.
+    pub fn collect(&mut self, is_open: impl Fn(Inode) -> bool) {
+        // A parent sorts before its children, so one pass drops a whole lost subtree.
+        for path in self.directories.keys().skip(1).cloned().collect::<Vec<_>>() {
+            let (parent, name) = split(&path);
+            if !self.directories.get(parent).is_some_and(|parent| parent.names.contains_key(name)) {
+                self.directories.remove(&path);
+            }
+        }
+        let mut named = BTreeSet::new();
+        for directory in self.directories.values() {
+            let added = directory.unsynced.iter().flat_map(|naming| &naming.add).map(|add| &add.1);
+            for target in directory.synced.values().chain(added) {
+                if let Target::File(inode) = target {
+                    named.insert(*inode);
+                }
+            }
+        }
+        self.contents.retain(|inode, _| named.contains(inode) || is_open(*inode));
+    }
+}
