@@ -1,53 +1,37 @@
 //! Pack to shares to pack; levels and the cover rule.
+//!
+//! A set has N = 2F+1 servers, and a pack is cut into K = F+1 plain fragments. Each server takes
+//! one *row* of the code, and its *share* is a list of *layers*. A share of *level* L has layers
+//! 0 through L. The code keeps three promises:
+//!
+//! - Any K−L shares of level L rebuild the pack. [`Shape::cover`] rests on this.
+//! - A lower level is a prefix of a higher one, so a server prunes by dropping layers, and a share
+//!   is raised by sending more of them.
+//! - Layer 0 of rows 0..K is the pack itself, so a value is normally read with no decoding.
+//!
+//! ```
+//! use bytes::Bytes;
+//! use shardwright_code::{Code, Shape};
+//!
+//! let code = Code::new(Shape::new(25)?);
+//! let pack = Bytes::from_static(b"two seconds of live video");
+//! let shares = code.encode(&pack, 2);
+//!
+//! // At level 2, any 11 of the 25 shares will do.
+//! let survivors: Vec<_> = shares.into_iter().enumerate().skip(14).collect();
+//! assert_eq!(code.decode(pack.len(), &survivors)?, pack);
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
+//!
+//! The crate does no I/O and checks no checksums: callers verify layers before they decode them.
 
-use serde::{Deserialize, Serialize};
+mod check;
+mod kernel;
+mod range;
+mod reed_solomon;
+mod shape;
+mod whole;
 
-/// How much of a pack a share holds: layers 0 through this one, from 0 to F.
-pub type Level = u8;
-
-/// The size of a set: N = 2F+1 servers, of which any F may fail.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Shape {
-    servers: u8,
-}
-
-/// A set size that the code cannot serve.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("a set needs an odd number of servers from 1 to {max}, not {0}", max = Shape::MAX_SERVERS)]
-pub struct BadShape(pub usize);
-
-impl Shape {
-    /// The largest set that the code has rows for.
-    pub const MAX_SERVERS: usize = 25;
-
-    /// A set of `servers` servers.
-    pub fn new(servers: usize) -> Result<Shape, BadShape> {
-        match u8::try_from(servers) {
-            Ok(n) if n % 2 == 1 && servers <= Self::MAX_SERVERS => Ok(Shape { servers: n }),
-            _ => Err(BadShape(servers)),
-        }
-    }
-
-    /// N.
-    pub fn servers(self) -> usize {
-        self.servers.into()
-    }
-
-    /// F: the failures tolerated, and the highest level.
-    pub fn faults(self) -> Level {
-        self.servers / 2
-    }
-
-    /// K = F+1: the fragments that rebuild a pack.
-    pub fn threshold(self) -> usize {
-        usize::from(self.faults()) + 1
-    }
-
-    /// The lowest L such that at least N−L of these servers hold level L or more.
-    pub fn cover(self, held: &[Option<Level>]) -> Option<Level> {
-        (0..=self.faults()).find(|&level| {
-            let holders = held.iter().filter(|&&held| held >= Some(level)).count();
-            holders + usize::from(level) >= self.servers()
-        })
-    }
-}
+pub use check::DecodeError;
+pub use shape::{BadShape, Level, Shape};
+pub use whole::Code;

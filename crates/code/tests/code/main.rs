@@ -1,0 +1,8 @@
+//! The crate's promises, checked through its public interface.
+
+mod common;
+mod cover;
+mod hostile;
+mod pinned;
+mod ranges;
+mod shares;

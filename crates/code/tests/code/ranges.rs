@@ -1,0 +1,55 @@
+//! Parts of a pack are found, and rebuilt when their holders are away.
+
+use bytes::Bytes;
+use rand::prelude::*;
+
+use crate::common::{code, pack};
+
+#[test]
+fn every_range_lies_in_its_located_pieces() {
+    for servers in [1, 3, 25] {
+        let code = code(servers);
+        for pack in [1, 5, 13, 14, 40].map(pack) {
+            let shares = code.encode(&pack, 0);
+            for end in 0..=pack.len() {
+                for start in 0..=end {
+                    let mut found = Vec::new();
+                    for (row, columns) in code.locate(pack.len(), start..end) {
+                        assert!(row < code.shape().threshold() && !columns.is_empty());
+                        found.extend_from_slice(&shares[row][0][columns]);
+                    }
+                    assert_eq!(found, pack[start..end]);
+                }
+            }
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "outside a pack")]
+fn padding_cannot_be_located() {
+    let _ = code(25).locate(14, 10..15);
+}
+
+#[test]
+fn any_columns_of_any_plain_rows_are_rebuilt_from_any_others() {
+    let mut rng = StdRng::seed_from_u64(1);
+    for servers in (1..=25).step_by(2) {
+        let code = code(servers);
+        let k = code.shape().threshold();
+        let shares = code.encode(&pack(100 * k - 1), 0);
+        let mut rows: Vec<_> = (0..servers).collect();
+        for _ in 0..300 {
+            let end = rng.random_range(0..=shares[0][0].len());
+            let start = rng.random_range(0..=end);
+            let piece = |row: usize| shares[row][0].slice(start..end);
+            rows.shuffle(&mut rng);
+            let given = &rows[..rng.random_range(k..=servers)];
+            let pieces: Vec<_> = given.iter().map(|&row| (row, piece(row))).collect();
+            let wanted: Vec<_> =
+                (0..rng.random_range(0..=k)).map(|_| rng.random_range(0..k)).collect();
+            let expected: Vec<Bytes> = wanted.iter().map(|&row| piece(row)).collect();
+            assert_eq!(code.rebuild(&wanted, &pieces), Ok(expected), "{wanted:?} from {given:?}");
+        }
+    }
+}
