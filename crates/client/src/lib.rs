@@ -1,5 +1,89 @@
 //! A client for objects and the log that fails over between servers.
+//!
+//! The same operations come at two levels:
+//!
+//! - [`SingleClient`] talks to one server and makes exactly one attempt. Its [`Error`] says
+//!   precisely whether a write may have happened, which is what a history checker needs.
+//! - [`Client`] knows many servers, and moves on when one is down, stalled or overloaded.
+//!   [`Failover`] says which requests it will repeat.
+//!
+//! The object operations are plain S3 over HTTP, so they work against other stores too.
+//!
+//! ```no_run
+//! # async fn example() -> Result<(), Box<dyn std::error::Error>> {
+//! use shardwright_client::{Client, ClusterFile, Config};
+//!
+//! let cluster = ClusterFile::load("shardwright-data/cluster.json".as_ref())?;
+//! let client = Client::new(&cluster.endpoints(), &Config::from(&cluster))?;
+//! client.create_bucket("video").await?;
+//! let written = client.put("video", "intro.ts", "frames").await?;
+//! let object = client.get("video", "intro.ts").await?.expect("it was just written");
+//! assert_eq!(object.info.position, written.position);
+//! # Ok(()) }
+//! ```
 
+mod answer;
 mod cluster_file;
+mod config;
+mod endpoint;
+mod error;
+mod failover;
+mod listing;
+mod log;
+mod objects;
+mod payload;
+mod request;
+mod resume;
+mod sign;
+
+pub use shardwright_api::{NodeState, NodeStatus, Position, Span, Status};
 
 pub use cluster_file::{ClusterFile, ClusterNode};
+pub use config::Config;
+pub use endpoint::Endpoint;
+pub use error::{Error, Refusal, Result};
+pub use failover::{Failover, Retries};
+pub use listing::{ListOptions, Listed, Listing};
+pub use log::{Lines, LogLine, LogOp, LogQuery};
+pub use objects::{Condition, Download, Info, Object, PutOptions, Written};
+pub use payload::Payload;
+pub use request::Route;
+pub use resume::{Reader, Tail};
+
+/// The operations on objects and the log. Clones share their connections.
+#[derive(Clone)]
+pub struct Client<R = Failover> {
+    route: R,
+}
+
+/// A client of one server that makes exactly one attempt at each request.
+pub type SingleClient = Client<Endpoint>;
+
+impl Client {
+    /// A client that fails over between `addresses`, each `host:port` or `http://host:port`.
+    pub fn new(addresses: &[impl AsRef<str>], config: &Config) -> Result<Client> {
+        Client::with_retries(addresses, config, Retries::default())
+    }
+
+    /// Like [`Client::new`], with a say in how hard it tries.
+    pub fn with_retries(
+        addresses: &[impl AsRef<str>],
+        config: &Config,
+        retries: Retries,
+    ) -> Result<Client> {
+        let endpoints = addresses.iter().map(|address| Endpoint::new(address.as_ref(), config));
+        Ok(Client { route: Failover::new(endpoints.collect::<Result<_>>()?, retries)? })
+    }
+}
+
+impl SingleClient {
+    /// A client of the server at `address`. It connects when it is first used.
+    pub fn single(address: &str, config: &Config) -> Result<SingleClient> {
+        Ok(Client { route: Endpoint::new(address, config)? })
+    }
+
+    /// The server's `host:port`.
+    pub fn address(&self) -> &str {
+        self.route.address()
+    }
+}

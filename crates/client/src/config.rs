@@ -1,0 +1,44 @@
+//! What every request needs: who is asking, and how long to wait.
+
+use std::time::Duration;
+
+use crate::ClusterFile;
+
+/// Credentials, and the settings of a single attempt.
+#[derive(Clone)]
+pub struct Config {
+    /// The S3 access key.
+    pub access_key: String,
+    /// The S3 secret key.
+    pub secret_key: String,
+    /// The region to sign for.
+    pub region: String,
+    /// An attempt is abandoned when it has made no progress for this long.
+    pub timeout: Duration,
+    /// Whether the signature covers the body. Without that, damage on the wire goes unnoticed.
+    pub sign_payloads: bool,
+}
+
+impl Config {
+    /// These credentials in `us-east-1`, with signed bodies and a timeout of ten seconds.
+    pub fn new(access_key: impl Into<String>, secret_key: impl Into<String>) -> Config {
+        Config {
+            access_key: access_key.into(),
+            secret_key: secret_key.into(),
+            region: "us-east-1".into(),
+            timeout: Duration::from_secs(10),
+            sign_payloads: true,
+        }
+    }
+
+    /// The same, with another [`Config::timeout`].
+    pub fn with_timeout(self, timeout: Duration) -> Config {
+        Config { timeout, ..self }
+    }
+}
+
+impl From<&ClusterFile> for Config {
+    fn from(cluster: &ClusterFile) -> Config {
+        Config::new(&cluster.access_key, &cluster.secret_key)
+    }
+}

@@ -1,0 +1,183 @@
+//! One attempt at one server, over a pool of HTTP/1.1 connections.
+//!
+//! The pool is ours, not a library's, because of the line between [`Error::NotSent`] and
+//! [`Error::Unknown`]: nothing may be sent again once a byte of it could have left, and an
+//! abandoned attempt must close its connection.
+
+use std::error::Error as _;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use hyper::client::conn::http1;
+use hyper_util::rt::TokioIo;
+use jiff::Timestamp;
+use parking_lot::Mutex;
+use tokio::net::TcpStream;
+use tokio::task::AbortHandle;
+use tokio::time::{Instant, timeout};
+
+use crate::answer::Answer;
+use crate::payload::Body;
+use crate::request::{Request, Route};
+use crate::sign::Signer;
+use crate::{Config, Error, Result};
+
+const MAX_IDLE_CONNECTIONS: usize = 1024;
+/// A server that closes an idle connection just as it is reused leaves an outcome unknown, so
+/// give up on such connections before servers do.
+const MAX_IDLE_TIME: Duration = Duration::from_secs(15);
+
+/// The route to one server.
+#[derive(Clone)]
+pub struct Endpoint(Arc<Shared>);
+
+struct Shared {
+    address: String,
+    timeout: Duration,
+    signer: Signer,
+    idle: Mutex<Vec<(Instant, Connection)>>,
+}
+
+pub(crate) struct Connection {
+    sender: http1::SendRequest<Body>,
+    driver: AbortHandle,
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        self.driver.abort();
+    }
+}
+
+impl Route for Endpoint {
+    async fn exchange(&self, request: &Request) -> Result<Answer> {
+        let mut answer = self.send(request).await?;
+        if !(200..300).contains(&answer.status) {
+            // The status is the verdict, even if its explanation is cut short.
+            let _ = answer.buffer().await;
+            return Err(Error::from_answer(self.address(), answer.status, &answer.bytes));
+        }
+        if !request.streamed {
+            answer.buffer().await?;
+        }
+        Ok(answer)
+    }
+}
+
+impl Endpoint {
+    pub(crate) fn new(address: &str, config: &Config) -> Result<Endpoint> {
+        let bare = address.strip_prefix("http://").unwrap_or(address).trim_end_matches('/');
+        let authority = bare.parse::<hyper::http::uri::Authority>().map_err(|_| {
+            Error::Invalid(format!("{address:?} is not host:port or http://host:port"))
+        })?;
+        Ok(Endpoint(Arc::new(Shared {
+            address: if authority.port().is_some() { bare.into() } else { format!("{bare}:80") },
+            timeout: config.timeout,
+            signer: Signer::new(config),
+            idle: Mutex::default(),
+        })))
+    }
+
+    pub(crate) fn address(&self) -> &str {
+        &self.0.address
+    }
+
+    pub(crate) fn timeout(&self) -> Duration {
+        self.0.timeout
+    }
+
+    async fn send(&self, request: &Request) -> Result<Answer> {
+        let sent_bytes = Arc::new(AtomicU64::new(0));
+        let mut message = self.sign(request, &sent_bytes)?;
+        loop {
+            let pooled = self.reuse().await;
+            let reused = pooled.is_some();
+            let mut connection = match pooled {
+                Some(connection) => connection,
+                None => self.connect().await?,
+            };
+            let response = connection.sender.try_send_request(message);
+            match self.while_progressing(response, &sent_bytes).await? {
+                Ok(response) => return Ok(Answer::new(response, connection, self.clone())),
+                Err(mut failure) => match failure.take_message() {
+                    Some(unsent) if reused => message = unsent,
+                    Some(_) => return Err(self.unreachable(failure.error())),
+                    None => return Err(self.broke(failure.error())),
+                },
+            }
+        }
+    }
+
+    fn sign(&self, request: &Request, sent_bytes: &Arc<AtomicU64>) -> Result<hyper::Request<Body>> {
+        let mut message = hyper::Request::builder().method(&request.method).uri(request.uri());
+        for (name, value) in self.0.signer.headers(request, self.address(), Timestamp::now()) {
+            message = message.header(name, value);
+        }
+        if !request.method.is_safe() {
+            message = message.header("content-length", request.payload.size());
+        }
+        let message = message.body(request.payload.body(sent_bytes));
+        message.map_err(|error| Error::Invalid(format!("cannot form the request: {error}")))
+    }
+
+    async fn while_progressing<F: Future>(
+        &self,
+        work: F,
+        progress: &AtomicU64,
+    ) -> Result<F::Output> {
+        let mut work = pin!(work);
+        loop {
+            let before = progress.load(Ordering::Relaxed);
+            match timeout(self.timeout(), &mut work).await {
+                Ok(output) => return Ok(output),
+                Err(_) if progress.load(Ordering::Relaxed) == before => return Err(self.stalled()),
+                Err(_) => {}
+            }
+        }
+    }
+
+    async fn reuse(&self) -> Option<Connection> {
+        loop {
+            let (since, mut connection) = self.0.idle.lock().pop()?;
+            // One that was answered early may still be pushing its last body at a deaf server.
+            let ready = timeout(Duration::from_millis(1), connection.sender.ready());
+            if since.elapsed() < MAX_IDLE_TIME && matches!(ready.await, Ok(Ok(()))) {
+                return Some(connection);
+            }
+        }
+    }
+
+    async fn connect(&self) -> Result<Connection> {
+        let connected = timeout(self.timeout(), TcpStream::connect(self.address())).await;
+        let stream = connected
+            .map_err(|elapsed| self.unreachable(&elapsed))?
+            .and_then(|stream| stream.set_nodelay(true).map(|()| stream))
+            .map_err(|error| self.unreachable(&error))?;
+        let (sender, driver) = http1::handshake(TokioIo::new(stream))
+            .await
+            .map_err(|error| self.unreachable(&error))?;
+        Ok(Connection { sender, driver: tokio::spawn(driver).abort_handle() })
+    }
+
+    pub(crate) fn release(&self, connection: Connection) {
+        let mut idle = self.0.idle.lock();
+        if idle.len() < MAX_IDLE_CONNECTIONS {
+            idle.push((Instant::now(), connection));
+        }
+    }
+
+    fn unreachable(&self, cause: &dyn std::error::Error) -> Error {
+        Error::NotSent(format!("cannot reach {}: {cause}", self.address()))
+    }
+
+    pub(crate) fn stalled(&self) -> Error {
+        Error::Unknown(format!("{} was silent for {:?}", self.address(), self.timeout()))
+    }
+
+    pub(crate) fn broke(&self, error: &hyper::Error) -> Error {
+        let cause = error.source().map(|cause| format!(": {cause}")).unwrap_or_default();
+        Error::Unknown(format!("{}: {error}{cause}", self.address()))
+    }
+}

@@ -1,0 +1,104 @@
+//! Failures, grouped by what they tell the caller about a write.
+
+use std::fmt;
+
+use serde::Deserialize;
+
+use crate::Position;
+
+/// The result of a request.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// Why a request did not succeed. Only after [`Error::Unknown`] may a write have happened.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// The request cannot be made as it stands.
+    #[error("{0}")]
+    Invalid(String),
+    /// No server received the request.
+    #[error("{0}")]
+    NotSent(String),
+    /// A definite "no": a 4xx answer, or 507 from a full cluster.
+    #[error("{0}")]
+    Refused(Refusal),
+    /// `503 SlowDown`: the server turned the request away before starting on it.
+    #[error("the server is overloaded")]
+    Overloaded,
+    /// Any other 5xx answer, or none. A write may have happened, or may yet, once per attempt.
+    #[error("{0}")]
+    Unknown(String),
+}
+
+/// A server's reason for saying no.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(default)]
+pub struct Refusal {
+    /// The HTTP status.
+    #[serde(skip)]
+    pub status: u16,
+    /// The S3 error code, such as `NoSuchKey`. Empty if the answer had no body.
+    #[serde(alias = "Code", alias = "error")]
+    pub code: String,
+    /// The explanation for people.
+    #[serde(alias = "Message")]
+    pub message: String,
+    /// With 410 from the log: the position from which it is complete.
+    pub oldest: Option<Position>,
+}
+
+impl Error {
+    /// Whether a write that failed with this error may have taken effect.
+    pub fn may_have_happened(&self) -> bool {
+        matches!(self, Error::Unknown(_))
+    }
+
+    /// The HTTP status, if this is a refusal.
+    pub fn status(&self) -> Option<u16> {
+        match self {
+            Error::Refused(refusal) => Some(refusal.status),
+            _ => None,
+        }
+    }
+
+    /// Whether this is a refusal with the given S3 error code.
+    pub fn has_code(&self, code: &str) -> bool {
+        matches!(self, Error::Refused(refusal) if refusal.code == code)
+    }
+
+    /// Whether another attempt, perhaps at another server, could end differently.
+    pub fn is_transient(&self) -> bool {
+        matches!(self, Error::NotSent(_) | Error::Overloaded | Error::Unknown(_))
+    }
+
+    /// Interprets an unsuccessful answer, whose body is S3's XML, the log's JSON or plain text.
+    pub(crate) fn from_answer(address: &str, status: u16, body: &[u8]) -> Error {
+        let text = String::from_utf8_lossy(body);
+        let parsed = match text.trim_start().chars().next() {
+            Some('<') => quick_xml::de::from_str(&text).ok(),
+            _ => serde_json::from_str(&text).ok(),
+        };
+        let plain = || Refusal { message: text.trim().to_owned(), ..Refusal::default() };
+        let refusal = Refusal { status, ..parsed.unwrap_or_else(plain) };
+        match status {
+            503 if refusal.code == "SlowDown" => Error::Overloaded,
+            ..500 | 507 => Error::Refused(refusal),
+            _ => Error::Unknown(format!("{address}: {refusal}")),
+        }
+    }
+
+    pub(crate) fn malformed(what: impl fmt::Display) -> Error {
+        Error::Unknown(format!("malformed answer: {what}"))
+    }
+}
+
+impl fmt::Display for Refusal {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Refusal { status, code, message, .. } = self;
+        match (code.is_empty(), message.is_empty()) {
+            (true, true) => write!(f, "HTTP {status}"),
+            (true, false) => write!(f, "{message} ({status})"),
+            (false, true) => write!(f, "{code} ({status})"),
+            (false, false) => write!(f, "{message} ({status} {code})"),
+        }
+    }
+}

@@ -1,0 +1,147 @@
+//! Trying one server after another, without ever making a write happen twice behind the
+//! caller's back.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use hyper::Method;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::answer::Answer;
+use crate::request::{Effect, Request, Route};
+use crate::{Endpoint, Error, Result};
+
+const FIRST_BACKOFF: Duration = Duration::from_millis(20);
+const MAX_BACKOFF: Duration = Duration::from_secs(1);
+/// How long a success vouches for a server, and how long it gets to answer a health check.
+const TRUST: Duration = Duration::from_secs(1);
+
+/// The route to whichever server works. It stays with one until that fails.
+///
+/// A request that no server received, or that was turned away with `503 SlowDown`, is always
+/// tried again, with backoff. After an attempt whose outcome is unknown:
+///
+/// | request | repeated? | why |
+/// |---|---|---|
+/// | reads | yes | they change nothing |
+/// | append | yes | its idempotency key makes a repeat return the first position |
+/// | trim | yes | a repeat trims nothing more, though it may add a line to the log |
+/// | put, delete | only with [`Retries::repeat_overwrites`] | the first attempt may still be on its way, and land after a later write |
+/// | conditional writes, creating or deleting a bucket | no | a repeat could be refused because the first attempt succeeded |
+///
+/// Since the last two kinds get one real attempt, it is spent only on a server that has answered
+/// within the last second, if need be a health check.
+#[derive(Clone)]
+pub struct Failover {
+    endpoints: Arc<[Endpoint]>,
+    current: Arc<Mutex<Current>>,
+    retries: Retries,
+}
+
+/// How hard a [`Failover`] tries.
+#[derive(Clone, Copy, Debug)]
+pub struct Retries {
+    /// No further attempt begins once a request is this old.
+    pub patience: Duration,
+    /// Repeat unconditional puts and deletes whose outcome is unknown, as most S3 clients do.
+    /// That is harmless for a key that only ever gets one value.
+    pub repeat_overwrites: bool,
+}
+
+impl Default for Retries {
+    fn default() -> Retries {
+        Retries { patience: Duration::from_secs(30), repeat_overwrites: false }
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Current {
+    index: usize,
+    answered: Option<Instant>,
+}
+
+impl Route for Failover {
+    async fn exchange(&self, request: &Request) -> Result<Answer> {
+        let began = Instant::now();
+        let mut backoff = FIRST_BACKOFF;
+        let mut doubt = None;
+        let mut failures = 0;
+        loop {
+            let error = match self.attempt(request).await {
+                Ok(answer) => return Ok(answer),
+                Err(error) => error,
+            };
+            if error.may_have_happened() && request.effect != Effect::Read {
+                doubt = Some(error.clone());
+            }
+            let allowed = doubt.is_none() || self.may_repeat(request);
+            if !allowed || !error.is_transient() || began.elapsed() >= self.retries.patience {
+                // A later refusal says nothing about an earlier attempt.
+                return Err(doubt.unwrap_or(error));
+            }
+            failures += 1;
+            if error == Error::Overloaded || failures % self.endpoints.len() == 0 {
+                sleep(backoff.mul_f64(rand::random_range(0.5..1.0))).await;
+                backoff = MAX_BACKOFF.min(backoff * 2);
+            }
+        }
+    }
+}
+
+impl Failover {
+    pub(crate) fn new(endpoints: Vec<Endpoint>, retries: Retries) -> Result<Failover> {
+        if endpoints.is_empty() {
+            return Err(Error::Invalid("no endpoints were given".into()));
+        }
+        let current = Current { index: rand::random_range(0..endpoints.len()), answered: None };
+        Ok(Failover { endpoints: endpoints.into(), current: Arc::new(current.into()), retries })
+    }
+
+    /// Moves on from a server that failed partway through a streamed answer.
+    pub(crate) fn move_on(&self) {
+        let index = self.current.lock().index;
+        self.leave(index);
+    }
+
+    fn may_repeat(&self, request: &Request) -> bool {
+        match request.effect {
+            Effect::Read | Effect::Idempotent => true,
+            Effect::Overwrite => self.retries.repeat_overwrites,
+            Effect::Conditional => false,
+        }
+    }
+
+    async fn attempt(&self, request: &Request) -> Result<Answer> {
+        let Current { index, answered } = *self.current.lock();
+        let endpoint = &self.endpoints[index];
+        let trusted = answered.is_some_and(|answered| answered.elapsed() < TRUST);
+        if !trusted && !self.may_repeat(request) {
+            check_health(endpoint).await.inspect_err(|_| self.leave(index))?;
+        }
+        let result = endpoint.exchange(request).await;
+        match &result {
+            Err(error) if error.is_transient() => self.leave(index),
+            _ => *self.current.lock() = Current { index, answered: Some(Instant::now()) },
+        }
+        result
+    }
+
+    /// Concurrent requests that all fail at one server move on by one, not by one each.
+    fn leave(&self, index: usize) {
+        let mut current = self.current.lock();
+        if current.index == index {
+            *current = Current { index: (index + 1) % self.endpoints.len(), answered: None };
+        }
+    }
+}
+
+async fn check_health(endpoint: &Endpoint) -> Result<()> {
+    let request = Request::new(Method::GET, "/shardwright/health");
+    match timeout(TRUST, endpoint.exchange(&request)).await {
+        // Another kind of store refuses this request, and so shows that it is alive.
+        Ok(Ok(_) | Err(Error::Refused(_))) => Ok(()),
+        Ok(Err(error)) => Err(Error::NotSent(error.to_string())),
+        Err(_) => Err(Error::NotSent(format!("{} does not answer", endpoint.address()))),
+    }
+}

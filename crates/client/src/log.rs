@@ -1,0 +1,163 @@
+//! What Shardwright adds to S3: the log, status and health.
+
+use bytes::{Bytes, BytesMut};
+use hyper::Method;
+use serde::{Deserialize, Serialize};
+
+use crate::answer::Answer;
+use crate::request::{Effect, Request, Route};
+use crate::{Client, Error, Payload, Position, Result, Status};
+
+const LOG: &str = "/shardwright/log";
+
+/// One write that took effect.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogLine {
+    /// Its place in the order.
+    pub position: Position,
+    /// What it did.
+    pub op: LogOp,
+    /// The bucket that it concerned.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub bucket: Option<String>,
+    /// The key that it put or deleted.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub key: Option<String>,
+    /// The length of its value in bytes.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub size: Option<u64>,
+    /// The entity tag of its value.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub etag: Option<String>,
+    /// The position before which it trimmed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub before: Option<Position>,
+}
+
+/// The kinds of write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "each is named for its request")]
+pub enum LogOp {
+    Append,
+    Put,
+    Delete,
+    CreateBucket,
+    DeleteBucket,
+    Trim,
+}
+
+/// Which lines to read.
+#[derive(Clone, Copy, Debug)]
+pub struct LogQuery {
+    /// The first position.
+    pub from: Position,
+    /// At most this many lines. The server's default is 1,000.
+    pub limit: Option<usize>,
+    /// Only appends, which outlive the cap on history.
+    pub appends_only: bool,
+}
+
+impl LogQuery {
+    /// Lines of every kind, from `position`.
+    pub fn from(position: Position) -> LogQuery {
+        LogQuery { from: position, limit: None, appends_only: false }
+    }
+
+    fn request(self) -> Request {
+        Request::new(Method::GET, LOG)
+            .param("from", self.from)
+            .param_if("limit", self.limit)
+            .param_if("op", self.appends_only.then_some("append"))
+    }
+}
+
+/// Lines of the log on their way from one server.
+pub struct Lines {
+    answer: Answer,
+    unparsed: BytesMut,
+}
+
+impl Lines {
+    /// The next line, or `None` if the server has ended the stream. Silence for longer than the
+    /// timeout is an error, even if the log is merely idle.
+    pub async fn next(&mut self) -> Result<Option<LogLine>> {
+        loop {
+            while let Some(end) = self.unparsed.iter().position(|&byte| byte == b'\n') {
+                let line = self.unparsed.split_to(end + 1);
+                if !line.trim_ascii().is_empty() {
+                    return serde_json::from_slice(&line).map(Some).map_err(Error::malformed);
+                }
+            }
+            match self.answer.chunk().await? {
+                Some(chunk) => self.unparsed.extend_from_slice(&chunk),
+                None if self.unparsed.is_empty() => return Ok(None),
+                None => return Err(Error::malformed("a line of the log is cut short")),
+            }
+        }
+    }
+}
+
+#[derive(Deserialize)]
+struct Appended {
+    position: Position,
+}
+
+impl<R: Route> Client<R> {
+    /// Appends a value to the log, at most once however many attempts it takes.
+    pub async fn append(&self, value: impl Into<Payload>) -> Result<Position> {
+        self.append_once(&format!("{:032x}", rand::random::<u128>()), value).await
+    }
+
+    /// Appends a value unless that was already done under `idempotency_key`; either way, returns
+    /// its position. Use this to repeat an append whose outcome is unknown.
+    pub async fn append_once(
+        &self,
+        idempotency_key: &str,
+        value: impl Into<Payload>,
+    ) -> Result<Position> {
+        let request = Request::new(Method::POST, LOG)
+            .header_if("idempotency-key", Some(idempotency_key))
+            .payload(value.into())
+            .effect(Effect::Idempotent);
+        Ok(self.route.exchange(&request).await?.json::<Appended>()?.position)
+    }
+
+    /// One page of the log. Asking for trimmed lines is refused with 410 and
+    /// [`Refusal::oldest`](crate::Refusal::oldest).
+    pub async fn read_log(&self, query: LogQuery) -> Result<Vec<LogLine>> {
+        let answer = self.route.exchange(&query.request()).await?;
+        let lines = serde_json::Deserializer::from_slice(&answer.bytes).into_iter();
+        lines.collect::<Result<_, _>>().map_err(Error::malformed)
+    }
+
+    /// Follows the log at one server. [`Client::tail`] also survives losing that server.
+    pub async fn follow(&self, query: LogQuery) -> Result<Lines> {
+        let request = query.request().param("follow", true).streamed();
+        Ok(Lines { answer: self.route.exchange(&request).await?, unparsed: BytesMut::new() })
+    }
+
+    /// The value written at `position`. Refused with 410 once it is overwritten, deleted or
+    /// trimmed, and with 404 if no value has been written there.
+    pub async fn value_at(&self, position: Position) -> Result<Bytes> {
+        let request = Request::new(Method::GET, &format!("{LOG}/{position}"));
+        Ok(self.route.exchange(&request).await?.bytes)
+    }
+
+    /// Forgets the lines and appended values before a position. Objects stay. Returns the trim's
+    /// own position, if the server gives one.
+    pub async fn trim(&self, before: Position) -> Result<Option<Position>> {
+        let request = Request::new(Method::DELETE, LOG).param("before", before);
+        Ok(self.route.exchange(&request.effect(Effect::Idempotent)).await?.position())
+    }
+
+    /// The cluster as one server sees it.
+    pub async fn status(&self) -> Result<Status> {
+        self.route.exchange(&Request::new(Method::GET, "/shardwright/status")).await?.json()
+    }
+
+    /// Succeeds if a server can serve now.
+    pub async fn health(&self) -> Result<()> {
+        self.route.exchange(&Request::new(Method::GET, "/shardwright/health")).await.map(drop)
+    }
+}

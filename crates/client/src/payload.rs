@@ -1,0 +1,87 @@
+//! Request bodies. Each can be sent again from the start, as failing over requires.
+
+use std::fs::File;
+use std::io::{self, Seek};
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bytes::Bytes;
+use futures::{TryStreamExt, stream};
+use http_body_util::combinators::UnsyncBoxBody;
+use http_body_util::{Either, Full, StreamBody};
+use hyper::body::Frame;
+use sha2::{Digest, Sha256};
+
+const CHUNK_BYTES: u64 = 256 << 10;
+
+pub(crate) type Body = Either<Full<Bytes>, UnsyncBoxBody<Bytes, io::Error>>;
+
+/// A value to write: anything that converts into [`Bytes`], or a file.
+#[derive(Clone)]
+pub struct Payload(Source);
+
+#[derive(Clone)]
+enum Source {
+    Memory(Bytes),
+    File { file: Arc<File>, size: u64, sha256: [u8; 32] },
+}
+
+impl<T: Into<Bytes>> From<T> for Payload {
+    fn from(bytes: T) -> Payload {
+        Payload(Source::Memory(bytes.into()))
+    }
+}
+
+impl Payload {
+    /// The whole of a seekable file, which is streamed and never held in memory. This call blocks
+    /// while it hashes the file, so that a server can refuse one that changes under the upload.
+    pub fn file(mut file: File) -> io::Result<Payload> {
+        let size = file.seek(io::SeekFrom::End(0))?;
+        let mut hasher = Sha256::new();
+        for offset in (0..size).step_by(CHUNK_BYTES as usize) {
+            hasher.update(read_chunk(&file, offset, size)?);
+        }
+        Ok(Payload(Source::File { file: Arc::new(file), size, sha256: hasher.finalize().into() }))
+    }
+
+    /// Its length in bytes.
+    pub fn size(&self) -> u64 {
+        match &self.0 {
+            Source::Memory(bytes) => bytes.len() as u64,
+            Source::File { size, .. } => *size,
+        }
+    }
+
+    pub(crate) fn sha256(&self) -> [u8; 32] {
+        match &self.0 {
+            Source::Memory(bytes) => Sha256::digest(bytes).into(),
+            Source::File { sha256, .. } => *sha256,
+        }
+    }
+
+    /// A fresh body. A file counts in `sent_bytes` how far the connection has taken it.
+    pub(crate) fn body(&self, sent_bytes: &Arc<AtomicU64>) -> Body {
+        let (file, size) = match &self.0 {
+            Source::Memory(bytes) => return Either::Left(Full::new(bytes.clone())),
+            Source::File { file, size, .. } => (file.clone(), *size),
+        };
+        let sent_bytes = sent_bytes.clone();
+        let offsets = stream::iter((0..size).step_by(CHUNK_BYTES as usize).map(Ok));
+        let chunks =
+            offsets.and_then(move |offset| {
+                sent_bytes.store(offset, Ordering::Relaxed);
+                let file = file.clone();
+                async move {
+                    tokio::task::spawn_blocking(move || read_chunk(&file, offset, size)).await?
+                }
+            });
+        Either::Right(UnsyncBoxBody::new(StreamBody::new(chunks.map_ok(Frame::data))))
+    }
+}
+
+fn read_chunk(file: &File, offset: u64, size: u64) -> io::Result<Bytes> {
+    let mut chunk = vec![0; CHUNK_BYTES.min(size - offset) as usize];
+    file.read_exact_at(&mut chunk, offset)?;
+    Ok(chunk.into())
+}

@@ -1,0 +1,117 @@
+//! A request before it is addressed and signed, and the routes that can carry one.
+
+use bytes::Bytes;
+use hyper::Method;
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+
+use crate::answer::Answer;
+use crate::{Error, Payload, Result};
+
+/// Exactly what SigV4 escapes, so that the URI on the wire is already the canonical one.
+const IN_QUERY: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~');
+const IN_PATH: &AsciiSet = &IN_QUERY.remove(b'/');
+
+/// How requests reach a server: [`Endpoint`](crate::Endpoint) or [`Failover`](crate::Failover).
+pub trait Route: Send + Sync {
+    /// Returns a successful answer, or an error.
+    #[doc(hidden)]
+    fn exchange(&self, request: &Request) -> impl Future<Output = Result<Answer>> + Send;
+}
+
+/// What it would mean for a request to be carried out twice.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Effect {
+    /// Nothing.
+    Read,
+    /// No more than carrying it out once, whenever the second time comes.
+    Idempotent,
+    /// The second time could undo somebody's later write.
+    Overwrite,
+    /// The second time could be refused because of the first.
+    Conditional,
+}
+
+pub struct Request {
+    pub(crate) method: Method,
+    pub(crate) path: String,
+    params: Vec<(&'static str, String)>,
+    pub(crate) headers: Vec<(&'static str, String)>,
+    pub(crate) payload: Payload,
+    pub(crate) effect: Effect,
+    /// The caller reads the answer's body as it comes. Otherwise that is part of the attempt.
+    pub(crate) streamed: bool,
+}
+
+impl Request {
+    pub(crate) fn new(method: Method, path: &str) -> Request {
+        Request {
+            effect: if method.is_safe() { Effect::Read } else { Effect::Conditional },
+            method,
+            path: utf8_percent_encode(path, IN_PATH).to_string(),
+            params: Vec::new(),
+            headers: Vec::new(),
+            payload: Bytes::new().into(),
+            streamed: false,
+        }
+    }
+
+    pub(crate) fn bucket(method: Method, bucket: &str) -> Result<Request> {
+        check_bucket(bucket)?;
+        Ok(Request::new(method, &format!("/{bucket}")))
+    }
+
+    pub(crate) fn object(method: Method, bucket: &str, key: &str) -> Result<Request> {
+        check_bucket(bucket)?;
+        if key.is_empty() {
+            // It would be taken for a request about the bucket, and could delete that.
+            return Err(Error::Invalid("the key is empty".into()));
+        }
+        Ok(Request::new(method, &format!("/{bucket}/{key}")))
+    }
+
+    pub(crate) fn param(mut self, name: &'static str, value: impl ToString) -> Request {
+        self.params.push((name, utf8_percent_encode(&value.to_string(), IN_QUERY).to_string()));
+        self.params.sort_unstable();
+        self
+    }
+
+    pub(crate) fn param_if(self, name: &'static str, value: Option<impl ToString>) -> Request {
+        value.into_iter().fold(self, |request, value| request.param(name, value))
+    }
+
+    pub(crate) fn header_if(mut self, name: &'static str, value: Option<impl ToString>) -> Request {
+        self.headers.extend(value.map(|value| (name, value.to_string())));
+        self
+    }
+
+    pub(crate) fn payload(self, payload: Payload) -> Request {
+        Request { payload, ..self }
+    }
+
+    pub(crate) fn effect(self, effect: Effect) -> Request {
+        Request { effect, ..self }
+    }
+
+    pub(crate) fn streamed(self) -> Request {
+        Request { streamed: true, ..self }
+    }
+
+    pub(crate) fn query(&self) -> String {
+        let params = self.params.iter().map(|(name, value)| format!("{name}={value}"));
+        params.collect::<Vec<_>>().join("&")
+    }
+
+    pub(crate) fn uri(&self) -> String {
+        match self.params.is_empty() {
+            true => self.path.clone(),
+            false => format!("{}?{}", self.path, self.query()),
+        }
+    }
+}
+
+fn check_bucket(bucket: &str) -> Result<()> {
+    if bucket.is_empty() || bucket.contains('/') {
+        return Err(Error::Invalid(format!("{bucket:?} is not a bucket name")));
+    }
+    Ok(())
+}

@@ -1,0 +1,112 @@
+//! Long reads that outlive a server: each remembers how far it got, and asks another for the rest.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use crate::{Client, Download, Error, Info, Lines, LogLine, LogQuery, Position, Result, Span};
+
+/// A value that keeps breaking off at the same byte is not going to arrive.
+const MAX_FRUITLESS_RESUMES: usize = 5;
+/// Keeps a tail from spinning among servers that all hang up at once.
+const RESUME_PAUSE: Duration = Duration::from_millis(20);
+
+/// A value on its way from whichever server works.
+pub struct Reader {
+    client: Client,
+    bucket: String,
+    key: String,
+    download: Download,
+    remaining: Range<u64>,
+}
+
+/// The log, line by line and without end.
+pub struct Tail {
+    client: Client,
+    query: LogQuery,
+    lines: Option<Lines>,
+}
+
+impl Client {
+    /// Begins to read a value of any size. `None` means that the key does not exist.
+    pub async fn reader(
+        &self,
+        bucket: &str,
+        key: &str,
+        span: Option<Span>,
+    ) -> Result<Option<Reader>> {
+        let Some(download) = self.download(bucket, key, span).await? else { return Ok(None) };
+        let size = download.info.size;
+        let remaining = span.map_or(Ok(0..size), |span| span.within(size));
+        let remaining = remaining.map_err(Error::malformed)?;
+        let (bucket, key) = (bucket.to_owned(), key.to_owned());
+        Ok(Some(Reader { client: self.clone(), bucket, key, download, remaining }))
+    }
+
+    /// Follows the log from a position. Each line comes once, in order, whatever servers fail.
+    pub fn tail(&self, from: Position, appends_only: bool) -> Tail {
+        Tail {
+            client: self.clone(),
+            query: LogQuery { from, limit: None, appends_only },
+            lines: None,
+        }
+    }
+}
+
+impl Reader {
+    /// The whole value.
+    pub fn info(&self) -> &Info {
+        &self.download.info
+    }
+
+    /// The next bytes, or `None` at the end. It fails rather than splice two different values.
+    pub async fn chunk(&mut self) -> Result<Option<Bytes>> {
+        let mut resumes = 0;
+        loop {
+            match self.download.chunk().await {
+                Ok(Some(chunk)) => {
+                    self.remaining.start += chunk.len() as u64;
+                    return Ok(Some(chunk));
+                }
+                _ if self.remaining.is_empty() => return Ok(None),
+                Ok(None) => {
+                    return Err(Error::malformed("the value is shorter than it was said to be"));
+                }
+                Err(error) if resumes == MAX_FRUITLESS_RESUMES => return Err(error),
+                Err(_) => self.resume().await?,
+            }
+            resumes += 1;
+        }
+    }
+
+    async fn resume(&mut self) -> Result<()> {
+        self.client.route.move_on();
+        let rest = Span::From { first: self.remaining.start, last: Some(self.remaining.end - 1) };
+        self.download = (self.client.download(&self.bucket, &self.key, Some(rest)).await?)
+            .filter(|download| download.info == self.download.info)
+            .ok_or_else(|| Error::Unknown("the object changed while it was being read".into()))?;
+        Ok(())
+    }
+}
+
+impl Tail {
+    /// Waits for the next line. It fails if that has been trimmed, or if no server answers for as
+    /// long as the client's patience; it may then be called again.
+    pub async fn next(&mut self) -> Result<LogLine> {
+        loop {
+            let lines = match &mut self.lines {
+                Some(lines) => lines,
+                None => self.lines.insert(self.client.follow(self.query).await?),
+            };
+            if let Ok(Some(line)) = lines.next().await {
+                self.query.from = line.position + 1;
+                return Ok(line);
+            }
+            // An idle log and a paused server sound the same, so silence means moving on too.
+            self.lines = None;
+            self.client.route.move_on();
+            tokio::time::sleep(RESUME_PAUSE).await;
+        }
+    }
+}
