@@ -1,1 +1,38 @@
 //! Framed, authenticated, batched connections between servers.
+//!
+//! A [`Mesh`] is the [`Network`](shardwright_host::Network) of a real server. For each peer and
+//! lane it keeps a *link*: a bounded queue, and at most one connection that *carries* the queue.
+//! Connections are mutual TLS 1.3, are dialled on demand, and serve both directions.
+//!
+//! Nothing is ever sent twice: when a connection breaks, what waited for it is dropped, and the
+//! [`Inbox`](shardwright_host::Inbox) gets a hint.
+
+mod authority;
+mod connection;
+mod delay;
+mod framing;
+mod link;
+mod mesh;
+mod tls;
+
+pub use authority::{Authority, Credentials};
+pub use mesh::{Mesh, Options};
+
+/// Why certificates could not be made or a mesh could not be bound.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// A key or a certificate could not be made, or the authority's key could not be read.
+    #[error("cannot make a certificate: {0}")]
+    Issue(#[from] rcgen::Error),
+    /// The credentials are malformed, or are not this server's.
+    #[error("bad TLS credentials: {0}")]
+    Credentials(String),
+    /// The peer port could not be opened.
+    #[error("cannot listen for peers on {address}: {cause}")]
+    Listen {
+        /// What was asked for.
+        address: String,
+        /// What the operating system answered.
+        cause: std::io::Error,
+    },
+}

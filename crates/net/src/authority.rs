@@ -1,0 +1,84 @@
+//! Each cluster has a certificate authority of its own, and trusts no other.
+//!
+//! A certificate names a server's id rather than its address, so a server can move without a new
+//! one. Certificates do not expire: no promise may rest on a clock.
+
+use rcgen::{
+    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
+    KeyUsagePurpose,
+};
+use shardwright_core::ids::ServerId;
+
+use crate::Error;
+
+/// What one server needs to prove who it is and to check who the others are.
+#[derive(Clone)]
+pub struct Credentials {
+    /// The certificate of the cluster's authority.
+    pub ca_pem: String,
+    /// This server's certificate.
+    pub cert_pem: String,
+    /// This server's private key.
+    pub key_pem: String,
+}
+
+/// The issuer of a cluster's certificates. Servers never need its key.
+pub struct Authority {
+    issuer: Issuer<'static, KeyPair>,
+    cert_pem: String,
+}
+
+impl Authority {
+    /// A new authority, for a new cluster.
+    pub fn generate() -> Result<Authority, Error> {
+        let (params, key) = (authority_params(), KeyPair::generate()?);
+        let cert_pem = params.self_signed(&key)?.pem();
+        Ok(Authority { issuer: Issuer::new(params, key), cert_pem })
+    }
+
+    /// An authority that was saved with [`cert_pem`](Self::cert_pem) and
+    /// [`key_pem`](Self::key_pem).
+    pub fn from_pem(cert_pem: &str, key_pem: &str) -> Result<Authority, Error> {
+        let issuer = Issuer::new(authority_params(), KeyPair::from_pem(key_pem)?);
+        Ok(Authority { issuer, cert_pem: cert_pem.to_owned() })
+    }
+
+    /// Its certificate, which every server trusts.
+    pub fn cert_pem(&self) -> &str {
+        &self.cert_pem
+    }
+
+    /// Its private key. Whoever has this can join the cluster.
+    pub fn key_pem(&self) -> String {
+        self.issuer.key().serialize_pem()
+    }
+
+    /// A fresh key and certificate for one server.
+    pub fn issue(&self, server: ServerId) -> Result<Credentials, Error> {
+        let name = certified_name(server);
+        let mut params = CertificateParams::new([name.clone()])?;
+        params.distinguished_name.push(DnType::CommonName, name);
+        params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        params.extended_key_usages =
+            vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+        let key = KeyPair::generate()?;
+        Ok(Credentials {
+            ca_pem: self.cert_pem.clone(),
+            cert_pem: params.signed_by(&key, &self.issuer)?.pem(),
+            key_pem: key.serialize_pem(),
+        })
+    }
+}
+
+/// The DNS name in a server's certificate. It is never resolved.
+pub(crate) fn certified_name(server: ServerId) -> String {
+    format!("server-{server}.shardwright.internal")
+}
+
+fn authority_params() -> CertificateParams {
+    let mut params = CertificateParams::default();
+    params.distinguished_name.push(DnType::CommonName, "Shardwright cluster authority");
+    params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+    params
+}

@@ -1,0 +1,183 @@
+//! One task drives a connection in both directions, and spends as few system calls as it can.
+//!
+//! Whatever is queued when the task runs leaves in one `writev`, so batches grow with load and an
+//! idle link adds no wait. Reads go through a large buffer that belongs to the thread, so a
+//! connection that is idle holds none.
+
+use std::cell::RefCell;
+use std::future::poll_fn;
+use std::io::{self, BufRead, IoSlice};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use shardwright_core::ids::ServerId;
+use shardwright_host::Inbox;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+use tracing::debug;
+
+use crate::framing::{Decoder, Encoder, Outgoing};
+use crate::link::{Link, Serial};
+use crate::tls::Secured;
+
+/// The most that one system call moves: enough to hide its cost, and little enough to stay in
+/// the processor's cache between the cipher and the kernel.
+const BATCH_BYTES: usize = 256 << 10;
+
+/// A busy connection lets other tasks run after this many batches each way.
+const BATCHES_PER_TURN: usize = 4;
+
+thread_local! {
+    static READ_BUFFER: RefCell<Box<[u8]>> = RefCell::new(vec![0; BATCH_BYTES].into());
+}
+
+pub(crate) struct Connection {
+    me: ServerId,
+    link: Arc<Link>,
+    serial: Serial,
+    inbox: Arc<dyn Inbox>,
+    socket: TcpStream,
+    tls: rustls::Connection,
+    encoder: Encoder,
+    decoder: Decoder,
+    /// We have moved to a newer connection, and said so with TLS's `close_notify`.
+    left: bool,
+    /// The peer has done the same.
+    peer_left: bool,
+}
+
+impl Connection {
+    /// Becomes the link's carrier.
+    pub fn new(me: ServerId, link: Arc<Link>, secured: Secured, inbox: Arc<dyn Inbox>) -> Self {
+        let Secured { socket, mut tls } = secured;
+        tls.set_buffer_limit(Some(BATCH_BYTES));
+        let (serial, encoder, decoder) = (link.adopt(), Encoder::default(), Decoder::default());
+        let (left, peer_left) = (false, false);
+        Connection { me, link, serial, inbox, socket, tls, encoder, decoder, left, peer_left }
+    }
+
+    /// Runs until the connection breaks or both ends have left it.
+    pub async fn run(mut self) {
+        let (peer, lane) = (self.link.peer, self.link.lane);
+        if let Err(error) = self.exchange().await {
+            debug!(%peer, ?lane, %error, "a connection broke");
+        }
+        self.link.release(self.encoder.frames.iter().map(Outgoing::memory_bytes).sum());
+        if self.link.ended(self.serial) {
+            self.inbox.broken(peer, lane);
+        }
+    }
+
+    async fn exchange(&mut self) -> io::Result<()> {
+        // Frames may have come in with the end of the handshake.
+        self.deliver()?;
+        poll_fn(|cx| self.poll_turn(cx)).await
+    }
+
+    fn poll_turn(&mut self, cx: &mut Context) -> Poll<io::Result<()>> {
+        for _ in 0..BATCHES_PER_TURN {
+            let (received, sent) = (self.receive(cx)?, self.send(cx)?);
+            if self.left && self.peer_left && !self.tls.wants_write() {
+                return Poll::Ready(Ok(()));
+            }
+            if !received && !sent {
+                return Poll::Pending;
+            }
+        }
+        cx.waker().wake_by_ref();
+        Poll::Pending
+    }
+
+    /// Reads once. Returns `false` if there was nothing, and the task will be woken.
+    fn receive(&mut self, cx: &mut Context) -> io::Result<bool> {
+        if self.peer_left {
+            return Ok(false);
+        }
+        READ_BUFFER.with_borrow_mut(|buffer| {
+            let mut buffer = ReadBuf::new(buffer);
+            if Pin::new(&mut self.socket).poll_read(cx, &mut buffer)?.is_pending() {
+                return Ok(false);
+            }
+            let mut records = buffer.filled();
+            if records.is_empty() {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+            while !records.is_empty() && !self.peer_left {
+                self.tls.read_tls(&mut records)?;
+                self.deliver()?;
+            }
+            Ok(true)
+        })
+    }
+
+    /// Decrypts the whole records that have been read, and hands over the frames they complete.
+    fn deliver(&mut self) -> io::Result<()> {
+        let state = self.tls.process_new_packets().map_err(io::Error::other)?;
+        let mut unread_bytes = state.plaintext_bytes_to_read();
+        let mut reader = self.tls.reader();
+        while unread_bytes > 0 {
+            let plain = reader.fill_buf()?;
+            let (link, len) = (&self.link, plain.len());
+            self.decoder.feed(plain, |frame| self.inbox.receive(link.peer, link.lane, frame))?;
+            reader.consume(len);
+            unread_bytes -= len;
+        }
+        if state.peer_has_closed() {
+            self.peer_left = true;
+            self.link.peer_left(self.serial, self.me);
+        }
+        Ok(())
+    }
+
+    /// Writes once. Returns `false` if it could not, and the task will be woken.
+    fn send(&mut self, cx: &mut Context) -> io::Result<bool> {
+        if !self.tls.wants_write() && !self.left {
+            self.encrypt_batch(cx)?;
+        }
+        if !self.tls.wants_write() {
+            return Ok(false);
+        }
+        match self.tls.write_tls(&mut Polled { socket: &mut self.socket, cx }) {
+            Ok(_) => Ok(true),
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => Ok(false),
+            Err(error) => Err(error),
+        }
+    }
+
+    fn encrypt_batch(&mut self, cx: &mut Context) -> io::Result<()> {
+        let frames = &mut self.encoder.frames;
+        if frames.is_empty() && !self.link.take(self.serial, BATCH_BYTES, frames, cx.waker()) {
+            self.left = true;
+            self.tls.send_close_notify();
+        } else if frames.is_empty() {
+            frames.shrink_to(64);
+        } else {
+            self.link.release(self.encoder.write_to(&mut self.tls.writer())?);
+        }
+        Ok(())
+    }
+}
+
+/// A Tokio socket as the non-blocking writer that rustls wants.
+struct Polled<'a, 'b> {
+    socket: &'a mut TcpStream,
+    cx: &'a mut Context<'b>,
+}
+
+impl io::Write for Polled<'_, '_> {
+    fn write_vectored(&mut self, slices: &[IoSlice]) -> io::Result<usize> {
+        match Pin::new(&mut *self.socket).poll_write_vectored(self.cx, slices) {
+            Poll::Ready(result) => result,
+            Poll::Pending => Err(io::ErrorKind::WouldBlock.into()),
+        }
+    }
+
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.write_vectored(&[IoSlice::new(bytes)])
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}

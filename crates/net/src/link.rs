@@ -1,0 +1,267 @@
+//! A link is the way to one peer on one lane: a bounded queue, and the connection that carries it.
+//!
+//! The newest connection is the carrier, whoever dialled it, so a peer that has restarted is
+//! answered at once. An older one stops sending and reads on until the peer leaves it too, so a
+//! change of carrier loses nothing. If both ends dial together, each may pick the other's
+//! connection. That works, but TCP's acknowledgements then travel alone, so the lower id dials
+//! once more.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::task::Waker;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use shardwright_core::ids::ServerId;
+use shardwright_host::Lane;
+use tokio::sync::Notify;
+
+use crate::framing::Outgoing;
+
+/// What all the links of a server may hold between them.
+const POOL_BYTES: usize = 192 << 20;
+
+/// What a link may hold even when the pool is spent.
+const GUARANTEED_BYTES: usize = 512 << 10;
+
+/// An unreachable peer is redialled for this long after the last attempt to send to it. Then the
+/// link forgets that it was unreachable, since that knowledge is going stale.
+const PERSISTENCE: Duration = Duration::from_secs(2);
+
+fn limit_bytes(lane: Lane) -> usize {
+    match lane {
+        Lane::Order => 4 << 20,
+        Lane::Write => 16 << 20,
+        Lane::Read => 12 << 20,
+        Lane::Background => 8 << 20,
+    }
+}
+
+/// Tells a link's connections apart.
+pub(crate) type Serial = u64;
+
+pub(crate) struct Link {
+    pub peer: ServerId,
+    pub lane: Lane,
+    /// Tells the link's dialler to look at [`Link::needs_dial`].
+    pub dial: Notify,
+    /// What all links hold.
+    pooled_bytes: Arc<AtomicUsize>,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// Each frame with the time that it is held back until, if any.
+    queue: VecDeque<(Option<Instant>, Outgoing)>,
+    /// The queue, and what connections have taken from it but not yet encrypted.
+    held_bytes: usize,
+    carrier: Option<Serial>,
+    last_serial: Serial,
+    /// The carrier's task, when it has found nothing to take.
+    waiting: Option<Waker>,
+    /// The last attempt to send without a carrier.
+    wanted_at: Option<Instant>,
+    unreachable: bool,
+    crossed: bool,
+}
+
+impl Link {
+    pub fn new(peer: ServerId, lane: Lane, pooled_bytes: Arc<AtomicUsize>) -> Link {
+        Link { peer, lane, dial: Notify::new(), pooled_bytes, state: Mutex::default() }
+    }
+
+    /// Queues a frame, unless the peer is unreachable or the link has used its allowance. The
+    /// frame's own size is not counted, so any frame fits in an empty queue.
+    pub fn push(&self, frame: Outgoing, due: Option<Instant>) -> bool {
+        let mut state = self.state.lock();
+        if state.carrier.is_none() {
+            state.wanted_at = Some(Instant::now());
+            self.dial.notify_one();
+        }
+        if state.unreachable || state.held_bytes >= self.allowance_bytes() {
+            return false;
+        }
+        state.held_bytes += frame.memory_bytes();
+        self.pooled_bytes.fetch_add(frame.memory_bytes(), Relaxed);
+        state.queue.push_back((due, frame));
+        let waiting = state.waiting.take_if(|_| due.is_none());
+        drop(state);
+        waiting.into_iter().for_each(Waker::wake);
+        true
+    }
+
+    /// No link may hold more than the pool has left. So however many peers are stuck, they leave
+    /// about as much free as each of them holds.
+    fn allowance_bytes(&self) -> usize {
+        let free_bytes = POOL_BYTES.saturating_sub(self.pooled_bytes.load(Relaxed));
+        free_bytes.clamp(GUARANTEED_BYTES, limit_bytes(self.lane))
+    }
+
+    /// Moves about `bytes` of frames to `batch`; if there are none, `waker` is woken when there
+    /// are. Returns `false` if this connection is no longer the carrier.
+    pub fn take(
+        &self,
+        serial: Serial,
+        bytes: usize,
+        batch: &mut VecDeque<Outgoing>,
+        waker: &Waker,
+    ) -> bool {
+        let mut state = self.state.lock();
+        if state.carrier != Some(serial) {
+            return false;
+        }
+        let is_due = |due: Option<Instant>| due.is_none_or(|due| due <= Instant::now());
+        let mut taken_bytes = 0;
+        while taken_bytes < bytes
+            && let Some((_, frame)) = state.queue.pop_front_if(|(due, _)| is_due(*due))
+        {
+            taken_bytes += frame.wire_bytes();
+            batch.push_back(frame);
+        }
+        if taken_bytes == 0 {
+            state.waiting = Some(waker.clone());
+            state.queue.shrink_to(64);
+        }
+        true
+    }
+
+    /// Frames that were taken have left memory.
+    pub fn release(&self, bytes: usize) {
+        self.state.lock().held_bytes -= bytes;
+        self.pooled_bytes.fetch_sub(bytes, Relaxed);
+    }
+
+    /// Has the carrier look at the queue again.
+    pub fn wake(&self) {
+        let waiting = self.state.lock().waiting.take();
+        waiting.into_iter().for_each(Waker::wake);
+    }
+
+    /// Makes a new connection the carrier.
+    pub fn adopt(&self) -> Serial {
+        let mut state = self.state.lock();
+        state.last_serial += 1;
+        state.carrier = Some(state.last_serial);
+        (state.unreachable, state.crossed, state.wanted_at) = (false, false, None);
+        state.waiting.take().into_iter().for_each(Waker::wake);
+        state.last_serial
+    }
+
+    /// The peer has stopped sending on a connection.
+    pub fn peer_left(&self, serial: Serial, me: ServerId) {
+        let mut state = self.state.lock();
+        if state.carrier == Some(serial) && me < self.peer {
+            state.crossed = true;
+            self.dial.notify_one();
+        }
+    }
+
+    /// A connection has ended. Returns whether it was the carrier.
+    pub fn ended(&self, serial: Serial) -> bool {
+        let mut state = self.state.lock();
+        let was_carrier = state.carrier.take_if(|carrier| *carrier == serial).is_some();
+        if was_carrier {
+            self.drop_queue(&mut state);
+        }
+        was_carrier
+    }
+
+    /// Whether to dial now. The dialler asks until the answer is no.
+    pub fn needs_dial(&self) -> bool {
+        let mut state = self.state.lock();
+        if state.carrier.is_some() {
+            return state.crossed;
+        }
+        state.unreachable &= state.wanted_at.is_some_and(|at| at.elapsed() < PERSISTENCE);
+        state.unreachable || !state.queue.is_empty()
+    }
+
+    /// A dial has failed. Returns whether that makes the peer newly unreachable.
+    pub fn dial_failed(&self) -> bool {
+        let mut state = self.state.lock();
+        state.crossed = false;
+        if state.carrier.is_some() || state.unreachable {
+            return false;
+        }
+        state.unreachable = true;
+        self.drop_queue(&mut state);
+        true
+    }
+
+    /// The peer has been reached on another lane, so this one is worth trying.
+    pub fn peer_is_back(&self) {
+        self.state.lock().unreachable = false;
+    }
+
+    fn drop_queue(&self, state: &mut State) {
+        let queue = std::mem::take(&mut state.queue);
+        let bytes = queue.iter().map(|(_, frame)| frame.memory_bytes()).sum();
+        state.held_bytes -= bytes;
+        self.pooled_bytes.fetch_sub(bytes, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use shardwright_host::MAX_FRAME_BYTES;
+
+    use super::*;
+
+    const FRAME_BYTES: usize = 64 << 10;
+
+    fn links(count: u16) -> Vec<Link> {
+        let pool = Arc::<AtomicUsize>::default();
+        (0..count).map(|peer| Link::new(ServerId(peer), Lane::Write, pool.clone())).collect()
+    }
+
+    /// Offers frames to the links in turn until all refuse, and returns the bytes accepted.
+    fn fill(links: &[Link]) -> usize {
+        let bytes = Bytes::from(vec![0; FRAME_BYTES]);
+        let offer = |link: &&Link| link.push(Outgoing::new(vec![bytes.clone()]).unwrap(), None);
+        let rounds = std::iter::repeat_with(|| links.iter().filter(offer).count());
+        rounds.take_while(|&accepted| accepted > 0).sum::<usize>() * FRAME_BYTES
+    }
+
+    #[test]
+    fn a_stuck_peer_costs_its_limit_until_it_is_given_up() {
+        let links = links(1);
+        assert_eq!(fill(&links), 16 << 20);
+        assert!(links[0].dial_failed());
+        assert_eq!(links[0].pooled_bytes.load(Relaxed), 0);
+        assert_eq!(fill(&links), 0);
+        links[0].adopt();
+        assert_eq!(fill(&links), 16 << 20);
+    }
+
+    #[test]
+    fn stuck_peers_leave_room_for_a_healthy_one() {
+        let links = links(25);
+        let (stuck, healthy) = (fill(&links[..24]), fill(&links[24..]));
+        assert!(stuck + healthy <= POOL_BYTES);
+        assert!(healthy >= 3 << 20, "{healthy}");
+    }
+
+    #[test]
+    fn the_largest_frame_fits_an_empty_queue_when_the_pool_is_spent() {
+        let bytes = Bytes::from(vec![0; MAX_FRAME_BYTES]);
+        for link in links(10) {
+            assert!(link.push(Outgoing::new(vec![bytes.clone()]).unwrap(), None));
+            assert!(!link.push(Outgoing::new(vec![]).unwrap(), None));
+        }
+    }
+
+    #[test]
+    fn only_the_end_of_the_carrier_drops_the_queue() {
+        let links = links(1);
+        let (old, new) = (links[0].adopt(), links[0].adopt());
+        fill(&links);
+        assert!(!links[0].take(old, 1, &mut VecDeque::new(), Waker::noop()));
+        assert!(!links[0].ended(old));
+        assert_eq!(fill(&links), 0);
+        assert!(links[0].ended(new));
+        assert_eq!(fill(&links), 16 << 20);
+    }
+}

@@ -1,0 +1,141 @@
+//! The handshake settles three things: which server is at the other end (by its certificate),
+//! and the lane and the version of the wire format (by ALPN).
+
+use std::fmt::Display;
+use std::io;
+use std::sync::Arc;
+
+use rustls::client::danger::ServerCertVerifier;
+use rustls::client::{Resumption, WebPkiServerVerifier, verify_server_name};
+use rustls::crypto::{CryptoProvider, aws_lc_rs};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
+use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use shardwright_core::ids::ServerId;
+use shardwright_host::Lane;
+use tokio::net::TcpStream;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use crate::authority::certified_name;
+use crate::{Credentials, Error};
+
+/// Every lane, each at the index `lane as usize`.
+pub(crate) const LANES: [Lane; 4] = [Lane::Order, Lane::Write, Lane::Read, Lane::Background];
+
+/// A socket whose handshake is done.
+pub(crate) struct Secured {
+    pub socket: TcpStream,
+    pub tls: rustls::Connection,
+}
+
+/// Both ends of the handshake, for one server.
+pub(crate) struct Tls {
+    connector: TlsConnector,
+    acceptor: TlsAcceptor,
+}
+
+impl Tls {
+    /// Refuses credentials that the peers would refuse, since here the mistake can be named.
+    pub fn new(me: ServerId, credentials: &Credentials) -> Result<Tls, Error> {
+        let ca = CertificateDer::from_pem_slice(credentials.ca_pem.as_bytes())
+            .map_err(bad("the authority's certificate"))?;
+        let cert = CertificateDer::from_pem_slice(credentials.cert_pem.as_bytes())
+            .map_err(bad("the server's certificate"))?;
+        let key = PrivateKeyDer::from_pem_slice(credentials.key_pem.as_bytes())
+            .map_err(bad("the server's key"))?;
+        let mut roots = RootCertStore::empty();
+        roots.add(ca).map_err(bad("the authority's certificate"))?;
+        let (roots, provider) = (Arc::new(roots), Arc::new(provider()));
+
+        let of_servers =
+            WebPkiServerVerifier::builder_with_provider(roots.clone(), provider.clone());
+        let of_servers = of_servers.build().map_err(bad("the authority's certificate"))?;
+        let of_clients = WebPkiClientVerifier::builder_with_provider(roots, provider.clone());
+        let of_clients = of_clients.build().map_err(bad("the authority's certificate"))?;
+        of_servers
+            .verify_server_cert(&cert, &[], &server_name(me), &[], UnixTime::now())
+            .map_err(bad(&format!("not a certificate of server {me} of this cluster")))?;
+
+        let mut client = ClientConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&rustls::version::TLS13])
+            .expect("the provider supports TLS 1.3")
+            .with_webpki_verifier(of_servers)
+            .with_client_auth_cert(vec![cert.clone()], key.clone_key())
+            .map_err(bad("the server's key"))?;
+        client.resumption = Resumption::disabled();
+
+        let mut server = ServerConfig::builder_with_provider(provider)
+            .with_protocol_versions(&[&rustls::version::TLS13])
+            .expect("the provider supports TLS 1.3")
+            .with_client_cert_verifier(of_clients)
+            .with_single_cert(vec![cert], key)
+            .map_err(bad("the server's key"))?;
+        server.alpn_protocols = LANES.map(|lane| protocol(lane).to_vec()).into();
+        server.send_tls13_tickets = 0;
+
+        Ok(Tls { connector: Arc::new(client).into(), acceptor: Arc::new(server).into() })
+    }
+
+    /// Succeeds only if `peer` itself answers.
+    pub async fn connect(
+        &self,
+        socket: TcpStream,
+        peer: ServerId,
+        lane: Lane,
+    ) -> io::Result<Secured> {
+        let connector = self.connector.with_alpn(vec![protocol(lane).to_vec()]);
+        let (socket, tls) = connector.connect(server_name(peer), socket).await?.into_inner();
+        agreed_lane(&tls)?;
+        Ok(Secured { socket, tls: tls.into() })
+    }
+
+    /// Succeeds only if one of `peers` is calling.
+    pub async fn accept(
+        &self,
+        socket: TcpStream,
+        mut peers: impl Iterator<Item = ServerId>,
+    ) -> io::Result<(ServerId, Lane, Secured)> {
+        let (socket, tls) = self.acceptor.accept(socket).await?.into_inner();
+        let lane = agreed_lane(&tls)?;
+        let cert = tls.peer_certificates().and_then(<[_]>::first);
+        let cert = cert.expect("the verifier demands a certificate");
+        let cert = ParsedCertificate::try_from(cert).map_err(io::Error::other)?;
+        let peer = peers.find(|&peer| verify_server_name(&cert, &server_name(peer)).is_ok());
+        let peer = peer.ok_or_else(|| io::Error::other("the certificate names no known peer"))?;
+        Ok((peer, lane, Secured { socket, tls: tls.into() }))
+    }
+}
+
+/// The number is the version of the wire format. A server that speaks two will offer both.
+fn protocol(lane: Lane) -> &'static [u8] {
+    match lane {
+        Lane::Order => b"shardwright/1/order",
+        Lane::Write => b"shardwright/1/write",
+        Lane::Read => b"shardwright/1/read",
+        Lane::Background => b"shardwright/1/background",
+    }
+}
+
+fn agreed_lane(tls: &rustls::CommonState) -> io::Result<Lane> {
+    let lane = LANES.into_iter().find(|&lane| tls.alpn_protocol() == Some(protocol(lane)));
+    lane.ok_or_else(|| io::Error::other("no lane was agreed"))
+}
+
+fn server_name(server: ServerId) -> ServerName<'static> {
+    certified_name(server).try_into().expect("a certified name is a DNS name")
+}
+
+fn provider() -> CryptoProvider {
+    // AES-128 takes ten rounds where the default, AES-256, takes fourteen.
+    let cipher_suites = vec![
+        aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256,
+        aws_lc_rs::cipher_suite::TLS13_AES_256_GCM_SHA384,
+        aws_lc_rs::cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
+    ];
+    CryptoProvider { cipher_suites, ..aws_lc_rs::default_provider() }
+}
+
+fn bad<E: Display>(what: &str) -> impl FnOnce(E) -> Error {
+    move |error| Error::Credentials(format!("{what}: {error}"))
+}

@@ -1,0 +1,5 @@
+//! Meshes on real sockets.
+
+mod delivery;
+mod harness;
+mod strangers;
