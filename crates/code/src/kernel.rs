@@ -14,7 +14,10 @@ static KERNELS: LazyLock<Kernels> = LazyLock::new(rusty_erasure::best_kernels);
 /// a small pack takes longer than all the rest.
 const VECTOR_BYTES: usize = 32;
 
-/// The kernels read every input once for each few outputs. Strips keep the inputs in the cache.
+/// Given more outputs at once, the GFNI kernel takes a path that is about 15% slower.
+const OUTPUTS_PER_PASS: usize = 4;
+
+/// Every pass reads all the inputs. Working in strips keeps them in the cache.
 const STRIP_BYTES: usize = 16 * 1024;
 
 /// A matrix with a row for each output and a column for each input, in the kernels' own form.
@@ -55,7 +58,10 @@ impl Weights {
 fn sum_columns(tables: &[u8], inputs: &[&[u8]], outputs: &mut [&mut [u8]], columns: Range<usize>) {
     let inputs: Vec<_> = inputs.iter().map(|input| &input[columns.clone()]).collect();
     let mut outputs: Vec<_> = outputs.iter_mut().map(|out| &mut out[columns.clone()]).collect();
-    (KERNELS.encode)(tables, &inputs, &mut outputs);
+    let pass_bytes = OUTPUTS_PER_PASS * inputs.len() * KERNELS.table_bytes;
+    for (tables, outputs) in tables.chunks(pass_bytes).zip(outputs.chunks_mut(OUTPUTS_PER_PASS)) {
+        (KERNELS.encode)(tables, &inputs, outputs);
+    }
 }
 
 /// Widens pieces that are shorter than a vector.
