@@ -37,6 +37,9 @@ id! {
     SessionId(u64)
 }
 
+/// A pack's number among the committed packs of its set: 1, 2, 3…
+pub type Serial = u64;
+
 impl Incarnation {
     /// That of the servers which `format` made.
     pub const FIRST: Incarnation = Incarnation(1);
@@ -92,6 +95,14 @@ impl PackId {
         bytes[8..16].copy_from_slice(&self.batch.sequence.to_be_bytes());
         bytes[16..].copy_from_slice(&self.part.to_be_bytes());
         bytes
+    }
+
+    /// The reverse of [`PackId::to_bytes`].
+    pub fn from_bytes(bytes: [u8; 20]) -> PackId {
+        let number = |bytes: &[u8]| bytes.iter().fold(0, |sum, &byte| sum << 8 | u64::from(byte));
+        let session = SessionId(number(&bytes[..8]));
+        let batch = BatchId { session, sequence: number(&bytes[8..16]) };
+        PackId { batch, part: number(&bytes[16..]) as u32 }
     }
 
     /// The row of the code that the server at `place` holds. Rows rotate from pack to pack, so

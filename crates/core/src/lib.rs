@@ -1,5 +1,25 @@
 //! Records, the replicated state machine and the pruning rules, free of I/O.
+//!
+//! Everything that decides whether data is safe lives here, as plain functions of their inputs:
+//!
+//! - [`dispersal`]: when a pack is covered, and what to send until it is;
+//! - [`record`], [`machine`]: what Raft orders, and what applying it does to the [`head`] and the
+//!   [`index`]; [`query`] reads the result;
+//! - [`session`]: exactly-once application, and the fences that make an orphan safe to drop;
+//! - [`marks`], [`ledger`]: how floors fall, and what one server prunes and repairs;
+//! - [`membership`], [`witness`]: lost disks and old disks.
 
+pub mod dispersal;
+pub mod head;
 pub mod ids;
 pub mod index;
+pub mod ledger;
+pub mod machine;
+pub mod marks;
+pub mod membership;
+pub mod query;
+pub mod record;
+pub mod rows;
 pub mod seal;
+pub mod session;
+pub mod witness;

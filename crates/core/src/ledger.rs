@@ -1,0 +1,206 @@
+//! What one server should hold, set against what it does hold.
+//!
+//! The ledger follows its set's part of the pack table, and sorts every pack into one of four kinds:
+//!
+//! - held above its floor: prune it, asking no one;
+//! - held at its floor: vouch for it;
+//! - held below its floor (*short*): have it repaired;
+//! - held but not in the table (*unclaimed*): keep it until its batch is decided, then drop it.
+//!
+//! It may lag the log by any amount. Floors only fall and dead packs stay dead, so whatever an old
+//! state allows is allowed for ever.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use shardwright_code::Level;
+
+use crate::head::{Head, Set};
+use crate::ids::{PackId, Serial, SetId};
+use crate::marks::Marks;
+use crate::rows::Pack;
+
+/// A server's shares, as far as the ledger needs them. Neither call waits for the disk.
+pub trait Shelf {
+    /// The level of a pack that is on disk.
+    fn level(&self, pack: PackId) -> Option<Level>;
+    /// Lets go of the layers above `level`.
+    fn keep(&self, pack: PackId, level: Option<Level>);
+}
+
+/// Layers that a server lacks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Want {
+    /// The pack.
+    pub id: PackId,
+    /// Its row in the pack table.
+    pub pack: Pack,
+    /// What the server holds.
+    pub held: Option<Level>,
+    /// What it should hold.
+    pub level: Level,
+}
+
+/// One server's account of its set's packs.
+pub struct Ledger<S> {
+    shelf: S,
+    set: SetId,
+    head: Arc<Head>,
+    packs: BTreeMap<Serial, (PackId, Pack)>,
+    serials: BTreeMap<PackId, Serial>,
+    short: BTreeMap<Serial, Option<Level>>,
+    /// With the time at which each was first seen to be decided.
+    unclaimed: BTreeMap<PackId, Option<Duration>>,
+    /// Up to here, others may have pruned on this server's word.
+    owed_through: Serial,
+}
+
+impl<S: Shelf> Ledger<S> {
+    /// A ledger that knows of no pack yet, for a server that holds `held`.
+    pub fn new(shelf: S, set: SetId, head: Arc<Head>, held: Vec<PackId>) -> Ledger<S> {
+        Ledger {
+            shelf,
+            set,
+            head,
+            packs: BTreeMap::new(),
+            serials: BTreeMap::new(),
+            short: BTreeMap::new(),
+            unclaimed: held.into_iter().map(|pack| (pack, None)).collect(),
+            owed_through: 0,
+        }
+    }
+
+    /// The state that the ledger has followed up to.
+    pub fn head(&self) -> &Arc<Head> {
+        &self.head
+    }
+
+    /// Moves on to a later state, given the rows of the pack table that changed on the way.
+    pub fn follow(
+        &mut self,
+        head: Arc<Head>,
+        changes: impl Iterator<Item = (PackId, Option<Pack>)>,
+    ) {
+        let earlier = self.state().covers.clone();
+        self.head = head;
+        for (id, pack) in changes {
+            match pack {
+                Some(pack) => {
+                    if self.packs.insert(pack.serial, (id, pack)).is_none() {
+                        self.serials.insert(id, pack.serial);
+                        self.unclaimed.remove(&id);
+                        self.review(id);
+                    }
+                }
+                None => self.forget(id),
+            }
+        }
+        if earlier != self.state().covers {
+            for run in self.state().covers.changed_since(&earlier) {
+                let lowered: Vec<PackId> = self.packs.range(run).map(|(_, &(id, _))| id).collect();
+                lowered.into_iter().for_each(|id| self.review(id));
+            }
+        }
+    }
+
+    /// Jumps to a later state, given its whole pack table, sorted.
+    pub fn reload(&mut self, head: Arc<Head>, table: Vec<(PackId, Pack)>) {
+        let is_dead = |id: &PackId| table.binary_search_by_key(id, |&(id, _)| id).is_err();
+        let dead: Vec<_> =
+            self.serials.keys().copied().filter(is_dead).map(|id| (id, None)).collect();
+        self.follow(head, dead.into_iter().chain(table.iter().map(|&(id, pack)| (id, Some(pack)))));
+    }
+
+    /// Looks at a pack again, after its share or its floor has changed.
+    pub fn review(&mut self, id: PackId) {
+        let held = self.shelf.level(id);
+        let Some(&serial) = self.serials.get(&id) else {
+            if held.is_some() {
+                self.unclaimed.entry(id).or_default();
+            }
+            return;
+        };
+        let floor = Some(self.floor(&self.packs[&serial].1));
+        if held > floor {
+            self.shelf.keep(id, floor);
+        }
+        if held < floor {
+            self.short.insert(serial, held);
+        } else {
+            self.short.remove(&serial);
+        }
+    }
+
+    /// Notes that a share was found damaged.
+    pub fn damaged(&mut self, id: PackId) {
+        self.review(id);
+        self.owed_through = self.owed_through.max(self.serials.get(&id).copied().unwrap_or(0));
+    }
+
+    /// Notes that the ledger has caught up with the log after a start. The server cannot know what
+    /// it vouched for before, so it owes everything so far.
+    pub fn caught_up(&mut self) {
+        self.owed_through = self.state().last_serial;
+    }
+
+    /// Drops the shares of dead packs, and of packs that can no longer commit. They stay for
+    /// `grace` first, for the readers who looked a value up just before it died.
+    pub fn sweep(&mut self, now: Duration, grace: Duration) {
+        self.unclaimed.retain(|&id, decided| {
+            if decided.is_none() && self.head.is_decided(id.batch) {
+                *decided = Some(now);
+            }
+            let expired = decided.is_some_and(|since| now >= since + grace);
+            if expired {
+                self.shelf.keep(id, None);
+            }
+            !expired
+        });
+    }
+
+    /// What this server can vouch for.
+    pub fn marks(&self) -> Marks {
+        let short: Vec<_> = self.short.iter().map(|(&serial, &held)| (serial, held)).collect();
+        Marks::summarize(self.state().last_serial, &short)
+    }
+
+    /// What needs repair, oldest first, while `absent` servers can hold nothing.
+    ///
+    /// It is enough to reach level `absent`: once all the others have, that is a cover, and the
+    /// floor falls to meet it. Servers that return together thus never fetch layers only to prune
+    /// them.
+    pub fn wants(&self, absent: Level) -> impl DoubleEndedIterator<Item = Want> {
+        self.short.iter().filter_map(move |(serial, &held)| {
+            let (id, pack) = self.packs[serial];
+            let level = self.floor(&pack).min(absent);
+            (held < Some(level)).then_some(Want { id, pack, held, level })
+        })
+    }
+
+    /// Whether this server still counts as one of the tolerated failures.
+    pub fn is_recovering(&self) -> bool {
+        self.short.first_key_value().is_some_and(|(&serial, _)| serial <= self.owed_through)
+    }
+
+    /// Whether it holds exactly the floor of every live pack, and nothing else.
+    pub fn is_balanced(&self) -> bool {
+        self.short.is_empty() && self.unclaimed.is_empty()
+    }
+
+    fn forget(&mut self, id: PackId) {
+        if let Some(serial) = self.serials.remove(&id) {
+            self.packs.remove(&serial);
+            self.short.remove(&serial);
+        }
+        self.review(id);
+    }
+
+    fn floor(&self, pack: &Pack) -> Level {
+        self.state().covers.floor(pack.serial, pack.level)
+    }
+
+    fn state(&self) -> &Set {
+        self.head.set(self.set)
+    }
+}

@@ -1,0 +1,60 @@
+//! The index, with the changes of the entries applied since it was last written.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::index::{Index, Result, Row, View};
+use crate::rows;
+
+pub(super) struct Draft {
+    view: Arc<dyn View>,
+    changes: BTreeMap<Vec<u8>, Option<Vec<u8>>>,
+}
+
+impl Draft {
+    pub(super) fn new(view: Arc<dyn View>) -> Draft {
+        Draft { view, changes: BTreeMap::new() }
+    }
+
+    pub(super) fn get<T: DeserializeOwned>(&self, key: &[u8]) -> Result<Option<T>> {
+        match self.changes.get(key) {
+            Some(change) => change.as_deref().map(rows::decode).transpose(),
+            None => self.view.get(key)?.as_deref().map(rows::decode).transpose(),
+        }
+    }
+
+    pub(super) fn put(&mut self, key: Vec<u8>, value: &impl Serialize) {
+        self.put_bytes(key, rows::encode(value));
+    }
+
+    pub(super) fn put_bytes(&mut self, key: Vec<u8>, value: Vec<u8>) {
+        self.changes.insert(key, Some(value));
+    }
+
+    pub(super) fn remove(&mut self, key: Vec<u8>) {
+        self.changes.insert(key, None);
+    }
+
+    /// The first `limit` rows in a range. Scans are rare, so instead of merging the changes into
+    /// one, this writes them first.
+    pub(super) fn scan(
+        &mut self,
+        index: &dyn Index,
+        from: &[u8],
+        to: &[u8],
+        limit: usize,
+    ) -> Result<Vec<Row>> {
+        self.write_to(index).scan(from, to).take(limit).collect()
+    }
+
+    pub(super) fn write_to(&mut self, index: &dyn Index) -> Arc<dyn View> {
+        if !self.changes.is_empty() {
+            index.write(std::mem::take(&mut self.changes).into_iter().collect());
+            self.view = index.view();
+        }
+        self.view.clone()
+    }
+}

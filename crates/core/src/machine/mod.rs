@@ -1,0 +1,167 @@
+//! The replicated state machine: what applying a record does.
+//!
+//! It is a function of the records and their order alone. A record that makes no sense, because it
+//! is a repeat or has come too late, does nothing.
+
+mod draft;
+mod tidy;
+mod writes;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use shardwright_code::Shape;
+
+use self::draft::Draft;
+use crate::head::{Head, Member};
+use crate::ids::{Incarnation, PackId, ServerId, SessionId, SetId};
+use crate::index::{Index, Result};
+use crate::marks::Marks;
+use crate::membership::Membership;
+use crate::query::State;
+use crate::record::{Batch, Record, Rejoin};
+use crate::rows::{self, Pack};
+use crate::session::{Outcome, Session};
+
+/// The rows of the pack table that have changed. `None` means that the pack is dead.
+pub type PackChanges = BTreeMap<(SetId, PackId), Option<Pack>>;
+
+/// What a committed Raft entry holds.
+pub enum Payload {
+    /// Nothing: a new leader's first entry.
+    Empty,
+    /// A record.
+    Record(Record),
+    /// Raft's new configuration.
+    Membership(Membership),
+}
+
+/// Applies entries to the head and the index.
+pub struct Machine {
+    index: Arc<dyn Index>,
+    head: Head,
+    draft: Draft,
+    packs: PackChanges,
+}
+
+impl Machine {
+    /// Carries on from the index's checkpoint, or from the beginning if the index is empty.
+    pub fn open(index: Arc<dyn Index>, shape: Shape) -> Result<Machine> {
+        let view = index.view();
+        let head = match view.get(rows::HEAD)? {
+            Some(row) => rows::decode_head(&row)?,
+            None => Head::genesis(shape),
+        };
+        Ok(Machine { index, head, draft: Draft::new(view), packs: PackChanges::new() })
+    }
+
+    /// Applies the next entry. Nobody sees its effect until [`Machine::publish`].
+    pub fn apply(&mut self, index: u64, term: u64, payload: Payload) -> Result<()> {
+        assert_eq!(index, self.head.applied + 1, "entries are applied in order");
+        (self.head.applied, self.head.term) = (index, term);
+        match payload {
+            Payload::Empty => {}
+            Payload::Membership(membership) => self.head.membership = Arc::new(membership),
+            Payload::Record(record) => self.apply_record(record)?,
+        }
+        Ok(())
+    }
+
+    /// Writes what has been applied to the index. Returns the new state, and what changed in the
+    /// pack table.
+    pub fn publish(&mut self) -> (State, PackChanges) {
+        let view = self.draft.write_to(&*self.index);
+        (State { head: Arc::new(self.head.clone()), view }, std::mem::take(&mut self.packs))
+    }
+
+    /// Marks a checkpoint at the last entry applied, and returns that entry's index.
+    pub fn checkpoint(&mut self) -> u64 {
+        self.draft.put_bytes(rows::HEAD.to_vec(), rows::encode_head(&self.head));
+        self.draft.write_to(&*self.index);
+        self.index.seal();
+        self.head.applied
+    }
+
+    fn apply_record(&mut self, record: Record) -> Result<()> {
+        match record {
+            Record::Batch(batch) => self.apply_batch(batch)?,
+            Record::OpenSession { server, nonce, seen } => self.open_session(server, nonce, seen),
+            Record::CloseSession(id) => drop(self.head.sessions.remove(&id)),
+            Record::Release(id, release) => {
+                if let Some(session) = self.session(id) {
+                    session.release(&release);
+                }
+            }
+            Record::Rejoin(rejoin) => self.rejoin(rejoin),
+            Record::Marks(server, incarnation, marks) => self.mark(server, incarnation, marks),
+            Record::Tidy(caps) => self.tidy(caps)?,
+        }
+        Ok(())
+    }
+
+    fn apply_batch(&mut self, batch: Batch) -> Result<()> {
+        let id = batch.id;
+        let Some(session) = self.session(id.session) else { return Ok(()) };
+        session.release(&batch.release);
+        if session.is_decided(id.sequence) {
+            return Ok(());
+        }
+        let outcome = if self.is_sound(&batch) {
+            Outcome::Applied(self.apply_writes(batch)?.into())
+        } else {
+            Outcome::Uncovered
+        };
+        self.session(id.session).expect("it was open above").decide(id.sequence, outcome);
+        Ok(())
+    }
+
+    /// Whether every byte of every value lies in a covered pack.
+    fn is_sound(&self, batch: &Batch) -> bool {
+        let mut slices = batch.writes.iter().flat_map(|write| &write.slices);
+        batch.packs.iter().all(|pack| self.head.is_covered(pack.set, &pack.cover))
+            && slices.all(|slice| {
+                let end = u64::from(slice.offset) + u64::from(slice.len);
+                let pack = batch.packs.get(slice.part as usize);
+                slice.len > 0 && pack.is_some_and(|pack| end <= pack.len.into())
+            })
+    }
+
+    fn open_session(&mut self, server: ServerId, nonce: u64, seen: u64) {
+        match self.head.session_of(server) {
+            Some((id, open)) if id.0 > seen || open.nonce == nonce => return,
+            Some((id, _)) => drop(self.head.sessions.remove(&id)),
+            None => {}
+        }
+        let id = SessionId(self.head.applied);
+        self.head.sessions.insert(id, Arc::new(Session::new(server, nonce)));
+    }
+
+    fn rejoin(&mut self, Rejoin { server, nonce, replaces }: Rejoin) {
+        let since = self.head.applied;
+        if let Some(member) = self.member(server, replaces) {
+            let incarnation = Incarnation(replaces.0 + 1);
+            *member = Member { incarnation, nonce, since, marks: Marks::default() };
+        }
+    }
+
+    fn mark(&mut self, server: ServerId, incarnation: Incarnation, marks: Marks) {
+        let Some(member) = self.member(server, incarnation) else { return };
+        member.marks = marks;
+        let shape = self.head.shape;
+        let set = &mut self.head.sets[usize::from(server.set(shape).0)];
+        let marks: Vec<_> = set.members.iter().map(|member| &member.marks).collect();
+        Arc::make_mut(&mut set.covers).lower(shape, &marks);
+    }
+
+    fn session(&mut self, id: SessionId) -> Option<&mut Session> {
+        self.head.sessions.get_mut(&id).map(Arc::make_mut)
+    }
+
+    /// The holder of a seat, if it is this incarnation.
+    fn member(&mut self, server: ServerId, incarnation: Incarnation) -> Option<&mut Member> {
+        let shape = self.head.shape;
+        let set = self.head.sets.get_mut(usize::from(server.set(shape).0))?;
+        let member = &mut Arc::make_mut(&mut set.members)[server.place(shape)];
+        (member.incarnation == incarnation).then_some(member)
+    }
+}

@@ -1,0 +1,163 @@
+//! Reading the replicated state as it was after one entry.
+
+use std::sync::Arc;
+
+use shardwright_api::{
+    Bucket, Line, ListRequest, Listing, LogRequest, Name, Op, Position, Refusal,
+};
+
+use crate::head::Head;
+use crate::ids::{PackId, SetId};
+use crate::index::{Result, Row, View};
+use crate::rows::{self, ByPosition, Pack, Value};
+
+/// An answer or a refusal, unless the index itself fails.
+pub type Answer<T> = Result<std::result::Result<T, Refusal>>;
+
+/// The whole replicated state after one entry. It never changes.
+#[derive(Clone)]
+pub struct State {
+    /// The part in memory.
+    pub head: Arc<Head>,
+    pub(crate) view: Arc<dyn View>,
+}
+
+impl State {
+    /// The value that a name stands for.
+    pub fn value(&self, name: &Name) -> Answer<Value> {
+        match name {
+            Name::Key(key) if !self.head.buckets.contains_key(&key.bucket) => {
+                Ok(Err(Refusal::NoSuchBucket))
+            }
+            Name::Key(key) => {
+                Ok(self.get(&rows::object(&key.bucket, &key.key))?.ok_or(Refusal::NoSuchKey))
+            }
+            Name::Position(position) => self.value_at(*position),
+        }
+    }
+
+    fn value_at(&self, position: Position) -> Answer<Value> {
+        if position == 0 || position > self.head.position {
+            return Ok(Err(Refusal::NoSuchPosition));
+        }
+        if position < self.head.retained.trimmed_before {
+            return Ok(Err(Refusal::Gone));
+        }
+        if let Some(appended) = self.get(&ByPosition::Appends.key(position))? {
+            return Ok(Ok(appended));
+        }
+        let line = self.log(LogRequest { from: position, limit: 1, appends_only: false })?;
+        Ok(match line.as_deref() {
+            Ok([Line { op: Op::Put { key, .. }, .. }]) => {
+                let held = self.get(&rows::object(&key.bucket, &key.key))?;
+                held.filter(|held| held.info.position == position).ok_or(Refusal::Gone)
+            }
+            Ok(_) => Err(Refusal::NoSuchPosition),
+            Err(_) => Err(Refusal::Gone),
+        })
+    }
+
+    /// All buckets, by name.
+    pub fn buckets(&self) -> Vec<Bucket> {
+        let buckets = self.head.buckets.iter();
+        buckets.map(|(name, &created_ms)| Bucket { name: name.clone(), created_ms }).collect()
+    }
+
+    /// One page of a bucket's keys.
+    pub fn list(&self, request: &ListRequest) -> Answer<Listing> {
+        let ListRequest { bucket, prefix, delimiter, after, limit } = request;
+        if !self.head.buckets.contains_key(bucket) {
+            return Ok(Err(Refusal::NoSuchBucket));
+        }
+        let (first, key_start) = (rows::object(bucket, prefix), rows::object(bucket, "").len());
+        let end = rows::after_all(&first);
+        let mut from = first.max(rows::object(bucket, &format!("{after}\0")));
+        let (mut listing, mut last) = (Listing::default(), None);
+        // A common prefix is skipped with a new scan, so a page costs no more than its length.
+        'scans: while from < end {
+            for row in self.view.scan(&from, &end) {
+                let (key, row) = row?;
+                let key = String::from_utf8_lossy(&key[key_start..]).into_owned();
+                let common = common_prefix(&key, prefix, delimiter);
+                if common.is_none_or(|common| common > after.as_str()) {
+                    if listing.objects.len() + listing.prefixes.len() == *limit {
+                        listing.next = last;
+                        break 'scans;
+                    }
+                    last = Some(common.unwrap_or(&key).to_owned());
+                    listing.prefixes.extend(common.map(str::to_owned));
+                }
+                if let Some(common) = common {
+                    from = rows::after_all(&rows::object(bucket, common));
+                    continue 'scans;
+                }
+                listing.objects.push((key, rows::decode::<Value>(&row)?.info));
+            }
+            break;
+        }
+        Ok(Ok(listing))
+    }
+
+    /// One page of the log.
+    pub fn log(&self, LogRequest { from, limit, appends_only }: LogRequest) -> Answer<Vec<Line>> {
+        let (table, oldest) = match appends_only {
+            true => (ByPosition::Appends, self.head.retained.trimmed_before),
+            false => (ByPosition::History, self.head.retained.oldest()),
+        };
+        if from.max(1) < oldest {
+            return Ok(Err(Refusal::Trimmed { oldest }));
+        }
+        let mut lines = Vec::new();
+        let mut scan = self.view.scan(&table.key(from), &table.end());
+        while lines.len() < limit
+            && let Some((key, row)) = scan.next().transpose()?
+        {
+            let ops = if appends_only { vec![appended(&row)?] } else { rows::decode(&row)? };
+            let first = rows::position_in(&key)? + 1 - ops.len() as u64;
+            let row = (first..).zip(ops).map(|(position, op)| Line { position, op });
+            lines.extend(row.filter(|line| line.position >= from));
+        }
+        lines.truncate(limit);
+        Ok(Ok(lines))
+    }
+
+    /// One set's part of the pack table.
+    pub fn packs(&self, set: SetId) -> Result<Vec<(PackId, Pack)>> {
+        let first = rows::packs_of(set);
+        let decode = |(key, row): Row| Ok((rows::pack_in(&key)?, rows::decode(&row)?));
+        self.view.scan(&first, &rows::after_all(&first)).map(|row| decode(row?)).collect()
+    }
+
+    /// The next part of a snapshot: about `bytes` of rows from the key `from` on. The last part
+    /// ends with the head's row.
+    pub fn snapshot_rows(&self, from: &[u8], bytes: usize) -> Result<Vec<Row>> {
+        let (mut part, mut size) = (Vec::new(), 0);
+        if from < rows::HEAD {
+            for row in self.view.scan(from, rows::HEAD) {
+                let (key, value) = row?;
+                size += key.len() + value.len();
+                part.push((key, value));
+                if size >= bytes {
+                    return Ok(part);
+                }
+            }
+        }
+        part.push((rows::HEAD.into(), rows::encode_head(&self.head).into()));
+        Ok(part)
+    }
+
+    fn get(&self, key: &[u8]) -> Result<Option<Value>> {
+        self.view.get(key)?.as_deref().map(rows::decode).transpose()
+    }
+}
+
+fn appended(row: &[u8]) -> Result<Op> {
+    let Value { info, .. } = rows::decode(row)?;
+    Ok(Op::Append { size: info.size, etag: info.attributes.etag })
+}
+
+/// The key up to and including the first delimiter after the prefix, if there is one.
+fn common_prefix<'a>(key: &'a str, prefix: &str, delimiter: &str) -> Option<&'a str> {
+    let at = key.strip_prefix(prefix)?.find(delimiter).filter(|_| !delimiter.is_empty())?;
+    Some(&key[..prefix.len() + at + delimiter.len()])
+}

@@ -1,0 +1,137 @@
+//! What Raft orders. A record never carries a value's bytes, only where they are.
+//!
+//! Proposals are retried across leaders, so any record may be applied twice, or long after it was
+//! sent. Each kind is harmless then. This is a stored format: add variants at the end.
+
+use serde::{Deserialize, Serialize};
+use shardwright_api::Command;
+use shardwright_code::Level;
+
+use crate::ids::{BatchId, Incarnation, ServerId, SessionId, SetId};
+use crate::marks::Marks;
+use crate::session::Release;
+
+const VERSION: u8 = 1;
+
+/// One entry of the Raft log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Record {
+    /// Clients' writes, whose packs are already covered.
+    Batch(Batch),
+    /// Gives a gateway a new session, and closes its old one.
+    OpenSession {
+        /// The gateway.
+        server: ServerId,
+        /// How it will recognise the session as its own.
+        nonce: u64,
+        /// The last Raft index that it had applied. A session opened since then is left alone.
+        seen: u64,
+    },
+    /// Fences a gateway that has gone silent, so that its orphans can be dropped.
+    CloseSession(SessionId),
+    /// Lets go of batches, when there is no new batch to say so.
+    Release(SessionId, Release),
+    /// Admits a server that has lost its disk, as the next incarnation.
+    Rejoin(Rejoin),
+    /// What one server vouches that it holds.
+    Marks(ServerId, Incarnation, Marks),
+    /// Removes a bounded amount of what is trimmed or over its cap.
+    Tidy(Caps),
+}
+
+/// The writes that reached one gateway together.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Batch {
+    /// Its name.
+    pub id: BatchId,
+    /// The earlier batches that the gateway is done with.
+    pub release: Release,
+    /// The gateway's wall clock, in milliseconds since 1970.
+    pub time_ms: u64,
+    /// The packs that hold the values, by part.
+    pub packs: Vec<NewPack>,
+    /// The writes, in order.
+    pub writes: Vec<Write>,
+}
+
+/// A covered pack.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NewPack {
+    /// The set that holds it.
+    pub set: SetId,
+    /// Its length.
+    pub len: u32,
+    /// The checksum of all its bytes.
+    pub checksum: u32,
+    /// Who holds what.
+    pub cover: Cover,
+}
+
+/// The evidence that a pack is safe: N−L servers have level L on disk.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cover {
+    /// L.
+    pub level: Level,
+    /// The places in the set that did not acknowledge that level. Shorter than listing the rest.
+    pub absent: Vec<u8>,
+    /// The acknowledgements came from the incarnations of this Raft index.
+    pub roster: u64,
+}
+
+/// One client's write.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Write {
+    /// What it asks for.
+    pub command: Command,
+    /// Its value, end to end. An empty value has no slices.
+    pub slices: Vec<Slice>,
+}
+
+/// A run of bytes in one of a batch's packs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Slice {
+    /// Which pack.
+    pub part: u32,
+    /// Where it starts.
+    pub offset: u32,
+    /// Its length.
+    pub len: u32,
+    /// The checksum of its bytes.
+    pub checksum: u32,
+}
+
+/// A request to take a server's seat.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rejoin {
+    /// The seat.
+    pub server: ServerId,
+    /// How the asker will recognise the new incarnation as its own. It is never stored on the
+    /// asker's disk, so no two disks can claim one incarnation.
+    pub nonce: u64,
+    /// The incarnation to supersede. If the seat has moved on, nothing happens.
+    pub replaces: Incarnation,
+}
+
+/// Limits on what the index remembers. They travel in the record, so all voters use the same.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Caps {
+    /// The bytes of history.
+    pub history_bytes: u64,
+    /// The number of idempotency keys.
+    pub idempotency_keys: u64,
+}
+
+impl Record {
+    /// The bytes of its Raft entry.
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_extend(self, vec![VERSION]).expect("a record serializes")
+    }
+
+    /// The record in a Raft entry, unless a newer version wrote it.
+    pub fn decode(bytes: &[u8]) -> Option<Record> {
+        match bytes {
+            [VERSION, rest @ ..] => postcard::from_bytes(rest).ok(),
+            _ => None,
+        }
+    }
+}

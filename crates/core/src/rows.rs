@@ -1,0 +1,149 @@
+//! The large part of the replicated state, as rows of the index.
+//!
+//! | key | value |
+//! |---|---|
+//! | `a` position | an appended [`Value`] |
+//! | `h` last position | the [`Op`](shardwright_api::Op)s of one batch: history |
+//! | `i` idempotency key | the position and tag of its append |
+//! | `j` position | that idempotency key again, so that the oldest can be found |
+//! | `o` bucket, 0, key | an object's [`Value`] |
+//! | `p` set, pack | a live [`Pack`]: the pack table |
+//! | `z` | a version and the [`Head`], as of the last checkpoint |
+//!
+//! Numbers in keys are big-endian, so that rows sort by them. Values are postcard.
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use shardwright_api::{Info, Position};
+use shardwright_code::Level;
+
+use crate::head::Head;
+use crate::ids::{PackId, Serial, SetId};
+use crate::index::{IndexError, Result};
+
+/// The key of the head. It sorts after every other.
+pub const HEAD: &[u8] = b"z";
+
+const VERSION: u8 = 1;
+
+/// An object or an appended value.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Value {
+    /// What clients see of it.
+    pub info: Info,
+    /// Where its bytes are, end to end.
+    pub extents: Vec<Extent>,
+}
+
+/// A run of bytes in a pack, with all that a reader needs to find them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Extent {
+    /// The set that holds the pack.
+    pub set: SetId,
+    /// The pack.
+    pub pack: PackId,
+    /// The pack's length, which decides where its fragments begin.
+    pub pack_len: u32,
+    /// Where the run starts.
+    pub offset: u32,
+    /// Its length.
+    pub len: u32,
+    /// The checksum of its bytes.
+    pub checksum: u32,
+}
+
+/// A committed pack with at least one live value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pack {
+    /// Its number in its set.
+    pub serial: Serial,
+    /// Its length.
+    pub len: u32,
+    /// The checksum of all its bytes.
+    pub checksum: u32,
+    /// The level at which its record says it was covered.
+    pub level: Level,
+    /// How many of its bytes belong to live values.
+    pub live_bytes: u32,
+}
+
+impl Pack {
+    /// The extent of the whole pack.
+    pub fn extent(&self, set: SetId, pack: PackId) -> Extent {
+        Extent { set, pack, pack_len: self.len, offset: 0, len: self.len, checksum: self.checksum }
+    }
+}
+
+/// The tables whose rows are keyed by a position.
+#[derive(Clone, Copy)]
+#[repr(u8)]
+pub(crate) enum ByPosition {
+    Appends = b'a',
+    History = b'h',
+    IdempotencyKeys = b'j',
+}
+
+impl ByPosition {
+    pub(crate) fn key(self, position: Position) -> Vec<u8> {
+        [&[self as u8], &position.to_be_bytes()[..]].concat()
+    }
+
+    pub(crate) fn end(self) -> Vec<u8> {
+        vec![self as u8 + 1]
+    }
+}
+
+pub(crate) fn position_in(key: &[u8]) -> Result<Position> {
+    Ok(Position::from_be_bytes(tail(key)?))
+}
+
+pub(crate) fn idempotency(key: &str) -> Vec<u8> {
+    [b"i", key.as_bytes()].concat()
+}
+
+pub(crate) fn object(bucket: &str, key: &str) -> Vec<u8> {
+    [b"o", bucket.as_bytes(), b"\0", key.as_bytes()].concat()
+}
+
+pub(crate) fn packs_of(set: SetId) -> Vec<u8> {
+    [b"p", &set.0.to_be_bytes()[..]].concat()
+}
+
+pub(crate) fn pack(set: SetId, pack: PackId) -> Vec<u8> {
+    [b"p", &set.0.to_be_bytes()[..], &pack.to_bytes()].concat()
+}
+
+pub(crate) fn pack_in(key: &[u8]) -> Result<PackId> {
+    Ok(PackId::from_bytes(tail(key)?))
+}
+
+/// The first key after all those that start with `prefix`.
+pub(crate) fn after_all(prefix: &[u8]) -> Vec<u8> {
+    let last = prefix.iter().rposition(|&byte| byte != 0xff).expect("keys start with a letter");
+    [&prefix[..last], &[prefix[last] + 1]].concat()
+}
+
+pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_extend(value, Vec::with_capacity(96)).expect("a row serializes")
+}
+
+pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    postcard::from_bytes(bytes).map_err(|error| IndexError::Damaged(format!("a row: {error}")))
+}
+
+/// The value of the head's row.
+pub fn encode_head(head: &Head) -> Vec<u8> {
+    encode(&(VERSION, head))
+}
+
+/// The head in its row.
+pub fn decode_head(bytes: &[u8]) -> Result<Head> {
+    match bytes {
+        [VERSION, rest @ ..] => decode(rest),
+        _ => Err(IndexError::Failed("it was written by a newer version".into())),
+    }
+}
+
+fn tail<const N: usize>(key: &[u8]) -> Result<[u8; N]> {
+    key.last_chunk().copied().ok_or_else(|| IndexError::Damaged("a key is too short".into()))
+}

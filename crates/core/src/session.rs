@@ -1,0 +1,110 @@
+//! Exactly-once application of batches, and the fences that make orphans safe to drop.
+//!
+//! A session remembers each batch's outcome until its gateway releases it, so a retried batch gets
+//! its first answer. A released batch can never be applied, whether or not it was before, and nor
+//! can any batch of a closed session. So once a batch is *decided* in one of these ways, a pack of
+//! it that is not in the pack table never will be.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use shardwright_api::{Position, Refusal};
+
+use crate::ids::ServerId;
+
+/// What became of a batch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// Each write took effect or was refused.
+    Applied(Arc<[Result<Position, Refusal>]>),
+    /// A pack's cover counted a disk that has since been lost. Nothing happened.
+    Uncovered,
+}
+
+/// The batches that a gateway is done with. They finish out of order, hence the exceptions.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Release {
+    /// Every sequence below this…
+    pub below: u64,
+    /// …except these, which ascend.
+    pub except: Vec<u64>,
+}
+
+impl Release {
+    /// Whether a sequence is released.
+    pub fn contains(&self, sequence: u64) -> bool {
+        sequence < self.below && self.except.binary_search(&sequence).is_err()
+    }
+
+    fn union(&self, other: &Release) -> Release {
+        let (older, newer) = if self.below <= other.below { (self, other) } else { (other, self) };
+        let except = newer.except.iter().copied().filter(|&open| !older.contains(open));
+        Release { below: newer.below, except: except.collect() }
+    }
+}
+
+/// One run of one gateway.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Session {
+    /// The gateway.
+    pub server: ServerId,
+    /// The nonce of the record that opened it.
+    pub nonce: u64,
+    released: Release,
+    outcomes: BTreeMap<u64, Outcome>,
+}
+
+impl Session {
+    pub(crate) fn new(server: ServerId, nonce: u64) -> Session {
+        Session { server, nonce, released: Release::default(), outcomes: BTreeMap::new() }
+    }
+
+    /// What has been released so far.
+    pub fn released(&self) -> &Release {
+        &self.released
+    }
+
+    /// The outcome of a batch that has been applied and not yet released.
+    pub fn outcome(&self, sequence: u64) -> Option<&Outcome> {
+        self.outcomes.get(&sequence)
+    }
+
+    /// Whether a record with this sequence would now do nothing.
+    pub fn is_decided(&self, sequence: u64) -> bool {
+        self.released.contains(sequence) || self.outcomes.contains_key(&sequence)
+    }
+
+    pub(crate) fn decide(&mut self, sequence: u64, outcome: Outcome) {
+        self.outcomes.insert(sequence, outcome);
+    }
+
+    pub(crate) fn release(&mut self, release: &Release) {
+        self.released = self.released.union(release);
+        self.outcomes.retain(|&sequence, _| !release.contains(sequence));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn every_release() -> impl Iterator<Item = Release> {
+        (0..5).flat_map(|below| {
+            (0..1 << below).map(move |open: u64| Release {
+                below,
+                except: (0..below).filter(|bit| open >> bit & 1 == 1).collect(),
+            })
+        })
+    }
+
+    #[test]
+    fn releases_add_up_in_whichever_order_they_arrive() {
+        for (a, b) in every_release().flat_map(|a| every_release().map(move |b| (a.clone(), b))) {
+            for sequence in 0..6 {
+                let either = a.contains(sequence) || b.contains(sequence);
+                assert_eq!(a.union(&b).contains(sequence), either, "{a:?} {b:?} {sequence}");
+            }
+        }
+    }
+}

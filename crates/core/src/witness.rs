@@ -1,0 +1,74 @@
+//! Noticing a disk that has gone back in time.
+//!
+//! A server cannot tell an old copy of its disk from the real one, but its peers can. Every message
+//! is stamped with how far the sender's Raft log has durably got, so whoever relies on a vote or an
+//! acknowledgement has also witnessed the write behind it. A new run of a server that began from
+//! less than was witnessed is not listened to, and is told so.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::ids::{Incarnation, ServerId};
+
+/// Who is speaking, and how far its disk has got.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamp {
+    /// The life of its disk.
+    pub incarnation: Incarnation,
+    /// A random name for this run of the process.
+    pub run: u64,
+    /// The durable writes to its Raft log when this run began. Comparing this, and not
+    /// `progress`, means that an old disk cannot hide by catching up.
+    pub origin: u64,
+    /// The durable writes to its Raft log now.
+    pub progress: u64,
+}
+
+/// The furthest that each peer has been seen to get.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Witness {
+    seen: BTreeMap<ServerId, Stamp>,
+}
+
+impl Witness {
+    /// Takes note of a stamp, unless it contradicts what was seen before. Then it is either a late
+    /// message from a run that has ended, or from a disk that has gone back.
+    pub fn admit(&mut self, server: ServerId, stamp: Stamp) -> bool {
+        let seen = self.seen.entry(server).or_insert(stamp);
+        if (stamp.incarnation, stamp.run) == (seen.incarnation, seen.run) {
+            seen.progress = seen.progress.max(stamp.progress);
+        } else if (stamp.incarnation, stamp.origin) >= (seen.incarnation, seen.progress) {
+            *seen = stamp;
+        } else {
+            return false;
+        }
+        true
+    }
+
+    /// The latest stamp admitted from a server.
+    pub fn seen(&self, server: ServerId) -> Option<Stamp> {
+        self.seen.get(&server).copied()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_restart_is_admitted_and_an_old_disk_is_not() {
+        let mut witness = Witness::default();
+        let mut admit = |life, run, origin, progress| {
+            witness
+                .admit(ServerId(1), Stamp { incarnation: Incarnation(life), run, origin, progress })
+        };
+        assert!(admit(1, 10, 0, 7));
+        assert!(admit(1, 10, 0, 5), "messages may be reordered");
+        assert!(!admit(1, 11, 6, 6), "the seventh write is gone");
+        assert!(!admit(1, 11, 6, 99), "and later writes do not bring it back");
+        assert!(admit(1, 12, 7, 7));
+        assert!(admit(2, 13, 0, 0), "a new incarnation starts afresh");
+        assert!(!admit(1, 14, 50, 50), "and the old one is finished");
+    }
+}
