@@ -1,1 +1,98 @@
-//! HTTP: S3, the log and status.
+//! HTTP: S3, the log and status, over any [`Service`]. It knows nothing of packs or shares.
+//!
+//! A request passes through the modules in this order:
+//!
+//! 1. `server` accepts its connection, and bounds what a slow client can hold.
+//! 2. `router` has `sigv4` check its signature, and `supported` refuse what would be ignored.
+//! 3. `payload` yields its body, and ends without an error only if the body was whole and right.
+//! 4. `object`, `log` or `bucket` calls the service. `bucket` holds the operations that speak XML,
+//!    which the `s3s` library routes, parses and answers.
+//!
+//! The service is asked to write only after every check has passed, so a 4xx answer means that
+//! nothing was written. `docs/http.md` describes the routes.
+
+mod bucket;
+mod checksum;
+mod chunked;
+mod conditions;
+mod error;
+mod log;
+mod object;
+mod payload;
+mod query;
+mod reply;
+mod router;
+mod server;
+mod sigv4;
+mod stored;
+mod supported;
+mod wire;
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use shardwright_api::Service;
+use tokio::net::TcpListener;
+
+/// Who may send requests.
+#[derive(Clone)]
+pub struct Options {
+    /// The one access key.
+    pub access_key: String,
+    /// Its secret.
+    pub secret_key: String,
+    /// The region that buckets are said to be in.
+    pub region: String,
+}
+
+/// What clients may hold, and for how long.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// Open connections. Further ones wait in the listener's backlog.
+    pub connections: usize,
+    /// The wait for a request's headers, which includes the idle time between requests.
+    pub header_timeout: Duration,
+    /// How long a body may stand still, in either direction.
+    pub stall_timeout: Duration,
+    /// How long to go on discarding a refused request, so that its sender sees the answer.
+    pub drain_timeout: Duration,
+    /// The size of a value.
+    pub value_bytes: u64,
+    /// The size of a body that must be held in memory before its signature can be checked,
+    /// because it came without `x-amz-content-sha256`. Four of this size may be held at once.
+    pub held_body_bytes: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Limits {
+        Limits {
+            connections: 16_384,
+            header_timeout: Duration::from_secs(60),
+            stall_timeout: Duration::from_secs(30),
+            drain_timeout: Duration::from_secs(10),
+            value_bytes: 5 << 30,
+            held_body_bytes: 64 << 20,
+        }
+    }
+}
+
+/// Serves HTTP with the default limits. It runs until it is dropped.
+pub async fn serve(
+    listener: TcpListener,
+    service: Arc<dyn Service>,
+    options: Options,
+) -> io::Result<()> {
+    serve_within(listener, service, options, Limits::default()).await
+}
+
+/// Like [`serve`], with other limits.
+pub async fn serve_within(
+    listener: TcpListener,
+    service: Arc<dyn Service>,
+    options: Options,
+    limits: Limits,
+) -> io::Result<()> {
+    let router = Arc::new(router::Router::new(service, options, limits));
+    server::accept(listener, router, limits).await
+}

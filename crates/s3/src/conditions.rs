@@ -1,0 +1,106 @@
+//! Conditional headers and ranges (RFC 9110, sections 13 and 14).
+//!
+//! A write's condition is only translated here: it is judged at the write's place in the order.
+//! A read's conditions are judged here, against the very version that is returned.
+
+use std::time::SystemTime;
+
+use hyper::HeaderMap;
+use s3s::{S3Result, s3_error};
+use shardwright_api::{Condition, Etag, Info, Refusal, Span};
+
+use crate::error::from_service;
+use crate::query::header;
+use crate::reply;
+
+/// The tags of a write travel to every voter.
+const MAX_TAGS: usize = 16;
+
+pub fn of_write(headers: &HeaderMap) -> S3Result<Condition> {
+    match (header(headers, "if-match")?, header(headers, "if-none-match")?) {
+        (None, None) => Ok(Condition::Always),
+        (None, Some("*")) => Ok(Condition::Absent),
+        (Some("*"), None) => Ok(Condition::Present),
+        (Some(list), None) if tags(list).count() <= MAX_TAGS => {
+            Ok(Condition::Matches(tags(list).filter_map(parse_tag).collect()))
+        }
+        _ => Err(s3_error!(
+            NotImplemented,
+            "a write takes either If-None-Match: * or If-Match with up to {MAX_TAGS} tags"
+        )),
+    }
+}
+
+/// What a GET or HEAD asks of the version that it reads.
+pub struct Read<'a> {
+    if_match: Option<&'a str>,
+    if_none_match: Option<&'a str>,
+    if_modified_since: Option<SystemTime>,
+    if_unmodified_since: Option<SystemTime>,
+    if_range: Option<&'a str>,
+    pub span: Option<Span>,
+}
+
+impl<'a> Read<'a> {
+    /// As HTTP requires, a date or a range that makes no sense counts as absent.
+    pub fn of(headers: &'a HeaderMap) -> S3Result<Read<'a>> {
+        let date = |text| httpdate::parse_http_date(text).ok();
+        Ok(Read {
+            if_match: header(headers, "if-match")?,
+            if_none_match: header(headers, "if-none-match")?,
+            if_modified_since: header(headers, "if-modified-since")?.and_then(date),
+            if_unmodified_since: header(headers, "if-unmodified-since")?.and_then(date),
+            if_range: header(headers, "if-range")?,
+            span: header(headers, "range")?.and_then(parse_span),
+        })
+    }
+
+    pub fn is_conditional(&self) -> bool {
+        self.if_match.or(self.if_none_match).or(self.if_range).is_some()
+            || self.if_modified_since.or(self.if_unmodified_since).is_some()
+    }
+
+    /// Whether the client has this version already. Fails if it demanded another.
+    pub fn is_cached(&self, info: &Info) -> S3Result<bool> {
+        let modified = reply::time(info.modified_ms);
+        let matches = |tag: &str| tag == "*" || parse_tag(tag) == Some(info.attributes.etag);
+        let acceptable = match self.if_match {
+            Some(list) => tags(list).any(matches),
+            None => self.if_unmodified_since.is_none_or(|since| modified <= since),
+        };
+        if !acceptable {
+            return Err(from_service(Refusal::ConditionFailed.into()));
+        }
+        Ok(match self.if_none_match {
+            Some(list) => tags(list).any(|tag| matches(tag.trim_start_matches("W/"))),
+            None => self.if_modified_since.is_some_and(|since| modified <= since),
+        })
+    }
+
+    /// The part of this version to send, or `None` for all of it. A date in `If-Range` never
+    /// matches, since a key can be written twice within a second.
+    pub fn span_of(&self, info: &Info) -> Option<Span> {
+        let same = self.if_range.is_none_or(|tag| parse_tag(tag) == Some(info.attributes.etag));
+        self.span.filter(|_| same)
+    }
+}
+
+fn tags(list: &str) -> impl Iterator<Item = &str> {
+    list.split(',').map(str::trim)
+}
+
+/// `None` for a tag that is weak or not one of ours, which matches nothing.
+fn parse_tag(tag: &str) -> Option<Etag> {
+    hex_simd::decode_to_vec(tag.trim_matches('"')).ok()?.try_into().ok().map(Etag)
+}
+
+fn parse_span(range: &str) -> Option<Span> {
+    match range.strip_prefix("bytes=")?.split_once('-')? {
+        ("", length) => Some(Span::Suffix { length: length.parse().ok()? }),
+        (first, "") => Some(Span::From { first: first.parse().ok()?, last: None }),
+        (first, last) => {
+            let (first, last) = (first.parse().ok()?, last.parse().ok()?);
+            (first <= last).then_some(Span::From { first, last: Some(last) })
+        }
+    }
+}

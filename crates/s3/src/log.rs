@@ -1,0 +1,157 @@
+//! The log's routes: append, read as JSON lines, follow, and trim.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use hyper::HeaderMap;
+use hyper::header::ETAG;
+use s3s::{S3Result, s3_error};
+use serde::Serialize;
+use serde_json::json;
+use shardwright_api::{Attributes, Command, Line, LogRequest, Op, Position, Result, Service};
+
+use crate::error::from_service;
+use crate::payload::Payload;
+use crate::query::{Query, header};
+use crate::reply::{self, Reply};
+use crate::stored;
+
+const DEFAULT_LIMIT: u64 = 1000;
+const PAGE_LINES: u64 = 1000;
+/// Every voter remembers these.
+const MAX_IDEMPOTENCY_KEY_BYTES: usize = 256;
+
+pub async fn append(
+    service: &dyn Service,
+    request: &HeaderMap,
+    payload: Payload<'_>,
+) -> S3Result<Reply> {
+    let idempotency_key = header(request, "idempotency-key")?.map(str::to_owned);
+    if idempotency_key.as_ref().is_some_and(|k| k.is_empty() || k.len() > MAX_IDEMPOTENCY_KEY_BYTES)
+    {
+        let most = MAX_IDEMPOTENCY_KEY_BYTES;
+        return Err(s3_error!(InvalidArgument, "Idempotency-Key must have 1 to {most} bytes"));
+    }
+    let headers = stored::encode(request)?;
+    let (upload, verified) = payload.upload(service).await?;
+    let attributes = Attributes { etag: verified.etag, headers };
+    let position = upload.finish(Command::Append { attributes, idempotency_key }).await;
+    let mut reply = written(position.map_err(from_service)?);
+    reply.headers_mut().insert(ETAG, reply::quoted(verified.etag));
+    Ok(reply)
+}
+
+pub async fn trim(service: &dyn Service, query: &Query<'_>) -> S3Result<Reply> {
+    let before = query.parsed("before")?;
+    let before =
+        before.ok_or_else(|| s3_error!(InvalidArgument, "a trim needs before=POSITION"))?;
+    Ok(written(service.execute(Command::Trim { before }).await.map_err(from_service)?))
+}
+
+fn written(position: Position) -> Reply {
+    reply::at(position, reply::json(&json!({ "position": position })))
+}
+
+/// The first page is fetched before the status is sent, so that its failure is a proper error.
+/// A later failure cuts the answer short; the client learns why when it resumes.
+pub async fn read(service: Arc<dyn Service>, query: &Query<'_>) -> S3Result<Reply> {
+    let mut reader = Reader::new(service, query)?;
+    let first = reader.page().await.map_err(from_service)?;
+    let body = if reader.lines_left == 0 {
+        first.into()
+    } else {
+        let rest = stream::try_unfold(reader, |mut reader| async move {
+            if reader.lines_left == 0 {
+                return Ok(None);
+            }
+            if reader.follow {
+                reader.service.reached(reader.from).await;
+            }
+            Ok(Some((reader.page().await?, reader)))
+        });
+        reply::stream(stream::iter([Ok(first)]).chain(rest))
+    };
+    Ok(reply::typed("application/x-ndjson", body))
+}
+
+struct Reader {
+    service: Arc<dyn Service>,
+    from: Position,
+    lines_left: u64,
+    appends_only: bool,
+    follow: bool,
+}
+
+impl Reader {
+    fn new(service: Arc<dyn Service>, query: &Query) -> S3Result<Reader> {
+        let follow = query.parsed("follow")?.unwrap_or(false);
+        let lines_left = match query.parsed("limit")? {
+            Some(0) => return Err(s3_error!(InvalidArgument, "limit must be at least 1")),
+            limit => limit.unwrap_or(if follow { u64::MAX } else { DEFAULT_LIMIT }),
+        };
+        let appends_only = match query.get("op") {
+            None => false,
+            Some("append") => true,
+            Some(_) => return Err(s3_error!(NotImplemented, "the only filter is op=append")),
+        };
+        let from = query.parsed("from")?.unwrap_or(1).max(1);
+        Ok(Reader { service, from, lines_left, appends_only, follow })
+    }
+
+    async fn page(&mut self) -> Result<Bytes> {
+        // A short page proves that no other append lies at or before what was applied when it
+        // began. Without that, a follower of appends would spin on any other kind of write.
+        let skips = self.follow && self.appends_only;
+        let applied = if skips { self.service.status().position } else { 0 };
+        let limit = self.lines_left.min(PAGE_LINES) as usize;
+        let request = LogRequest { from: self.from, limit, appends_only: self.appends_only };
+        let lines = self.service.log(request).await?;
+
+        self.lines_left -= lines.len() as u64;
+        self.from = lines.last().map_or(self.from, |last| last.position + 1);
+        if lines.len() < limit {
+            self.from = self.from.max(applied + 1);
+            if !self.follow {
+                self.lines_left = 0;
+            }
+        }
+        let mut text = Vec::new();
+        lines.iter().for_each(|line| reply::push_json_line(&mut text, &JsonLine::of(line)));
+        Ok(text.into())
+    }
+}
+
+#[derive(Serialize)]
+struct JsonLine<'a> {
+    position: Position,
+    #[serde(flatten)]
+    op: JsonOp<'a>,
+}
+
+#[derive(Serialize)]
+#[serde(tag = "op", rename_all = "snake_case")]
+enum JsonOp<'a> {
+    CreateBucket { bucket: &'a str },
+    DeleteBucket { bucket: &'a str },
+    Put { bucket: &'a str, key: &'a str, size: u64, etag: String },
+    Delete { bucket: &'a str, key: &'a str },
+    Append { size: u64, etag: String },
+    Trim { before: Position },
+}
+
+impl<'a> JsonLine<'a> {
+    fn of(line: &'a Line) -> JsonLine<'a> {
+        let op = match line.op {
+            Op::CreateBucket { ref bucket } => JsonOp::CreateBucket { bucket },
+            Op::DeleteBucket { ref bucket } => JsonOp::DeleteBucket { bucket },
+            Op::Put { ref key, size, etag } => {
+                JsonOp::Put { bucket: &key.bucket, key: &key.key, size, etag: etag.to_string() }
+            }
+            Op::Delete { ref key } => JsonOp::Delete { bucket: &key.bucket, key: &key.key },
+            Op::Append { size, etag } => JsonOp::Append { size, etag: etag.to_string() },
+            Op::Trim { before } => JsonOp::Trim { before },
+        };
+        JsonLine { position: line.position, op }
+    }
+}

@@ -1,0 +1,119 @@
+//! PutObject, GetObject, HeadObject and DeleteObject: the hot path, which has no XML in it.
+
+use std::ops::Range;
+
+use hyper::header::{self, HeaderValue};
+use hyper::http::request::Parts;
+use hyper::{HeaderMap, Method, StatusCode};
+use s3s::{S3Result, s3_error};
+use shardwright_api::{Attributes, Command, Info, Key, Name, Service};
+
+use crate::conditions::{self, Read};
+use crate::error::from_service;
+use crate::payload::Payload;
+use crate::query::Query;
+use crate::reply::{self, Reply};
+use crate::stored;
+
+pub async fn put(
+    service: &dyn Service,
+    key: Key,
+    request: &HeaderMap,
+    payload: Payload<'_>,
+) -> S3Result<Reply> {
+    if !request.contains_key(header::CONTENT_LENGTH)
+        && !request.contains_key(header::TRANSFER_ENCODING)
+    {
+        return Err(s3_error!(MissingContentLength, "a PUT needs Content-Length"));
+    }
+    let condition = conditions::of_write(request)?;
+    let headers = stored::encode(request)?;
+    let (upload, verified) = payload.upload(service).await?;
+    let attributes = Attributes { etag: verified.etag, headers };
+    let position = upload.finish(Command::Put { key, attributes, condition }).await;
+
+    let mut reply = reply::at(position.map_err(from_service)?, reply::empty(StatusCode::OK));
+    reply.headers_mut().insert(header::ETAG, reply::quoted(verified.etag));
+    for (name, value) in verified.checksums {
+        reply.headers_mut().insert(name, value);
+    }
+    Ok(reply)
+}
+
+pub async fn delete(service: &dyn Service, key: Key, request: &HeaderMap) -> S3Result<Reply> {
+    let command = Command::Delete { key, condition: conditions::of_write(request)? };
+    let position = service.execute(command).await.map_err(from_service)?;
+    Ok(reply::at(position, reply::empty(StatusCode::NO_CONTENT)))
+}
+
+/// Answers a GET or a HEAD, of an object or of a position in the log.
+pub async fn read(
+    service: &dyn Service,
+    name: Name,
+    request: &Parts,
+    query: &Query<'_>,
+) -> S3Result<Reply> {
+    let read = Read::of(&request.headers)?;
+    let mut span = read.span;
+    // A condition often makes the bytes unnecessary, and outranks a bad range.
+    if request.method == Method::HEAD || read.is_conditional() {
+        let info = service.head(&name).await.map_err(from_service)?;
+        if read.is_cached(&info)? {
+            return not_modified(&info);
+        }
+        span = read.span_of(&info);
+        if request.method == Method::HEAD {
+            let range = span.map(|span| span.within(info.size)).transpose();
+            return describe(&info, range.map_err(|refusal| from_service(refusal.into()))?, query);
+        }
+    }
+
+    // The key may have been written since, so the version in hand is judged afresh.
+    let mut download = service.get(&name, span).await.map_err(from_service)?;
+    if span.is_some() && read.span_of(&download.info).is_none() {
+        span = None;
+        download = service.get(&name, span).await.map_err(from_service)?;
+    }
+    if read.is_cached(&download.info)? {
+        return not_modified(&download.info);
+    }
+    let mut reply = describe(&download.info, span.and(Some(download.range)), query)?;
+    *reply.body_mut() = reply::stream(download.body);
+    Ok(reply)
+}
+
+/// The status and headers for sending a value, or a range of it.
+fn describe(info: &Info, range: Option<Range<u64>>, query: &Query) -> S3Result<Reply> {
+    let status = if range.is_some() { StatusCode::PARTIAL_CONTENT } else { StatusCode::OK };
+    let mut reply = identify(info, status)?;
+    let headers = reply.headers_mut();
+    headers.insert(header::ACCEPT_RANGES, HeaderValue::from_static("bytes"));
+    let length = range.as_ref().map_or(info.size, |range| range.end - range.start);
+    headers.insert(header::CONTENT_LENGTH, length.into());
+    if let Some(Range { start, end }) = range {
+        let text = format!("bytes {start}-{}/{}", end - 1, info.size);
+        headers.insert(header::CONTENT_RANGE, reply::text(text));
+    }
+    for (parameter, value) in query.iter() {
+        let wanted = parameter.strip_prefix("response-");
+        if let Some(name) = stored::STANDARD.into_iter().find(|n| Some(n.as_str()) == wanted) {
+            let invalid = |_| s3_error!(InvalidArgument, "{parameter} is not valid in a header");
+            headers.insert(name, value.parse().map_err(invalid)?);
+        }
+    }
+    Ok(reply)
+}
+
+fn not_modified(info: &Info) -> S3Result<Reply> {
+    identify(info, StatusCode::NOT_MODIFIED)
+}
+
+fn identify(info: &Info, status: StatusCode) -> S3Result<Reply> {
+    let mut reply = reply::at(info.position, reply::empty(status));
+    let headers = reply.headers_mut();
+    let modified = httpdate::fmt_http_date(reply::time(info.modified_ms));
+    headers.insert(header::LAST_MODIFIED, reply::text(modified));
+    headers.insert(header::ETAG, reply::quoted(info.attributes.etag));
+    stored::decode(&info.attributes.headers, headers)?;
+    Ok(reply)
+}

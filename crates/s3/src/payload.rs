@@ -1,0 +1,130 @@
+//! A request's content: its body, decoded, and held to everything that the client said about it.
+//!
+//! Length, signatures and checksums can be judged only at the end, so the two ways to consume a
+//! payload both read all of it, and give the caller something to act on only if all were right.
+
+use bytes::Bytes;
+use hyper::{HeaderMap, StatusCode};
+use s3s::{S3Result, s3_error};
+use sha2::{Digest, Sha256};
+use shardwright_api::{Service, Upload};
+
+use crate::checksum::{Checksums, Verified};
+use crate::chunked::Decoder;
+use crate::error::{custom, from_service};
+use crate::query::header;
+use crate::sigv4::Claim;
+use crate::wire::Wire;
+
+/// The size of a body that is not a value, such as an XML document.
+const MAX_DOCUMENT_BYTES: u64 = 2 << 20;
+
+pub struct Payload<'a> {
+    wire: &'a mut Wire,
+    decoder: Option<Decoder>,
+    undecoded: Bytes,
+    signed_hash: Option<(Sha256, [u8; 32])>,
+    checksums: Checksums,
+    declared_bytes: Option<u64>,
+    received_bytes: u64,
+    limit_bytes: u64,
+}
+
+impl<'a> Payload<'a> {
+    pub fn new(
+        headers: &HeaderMap,
+        wire: &'a mut Wire,
+        claim: Claim,
+        limit_bytes: u64,
+    ) -> S3Result<Payload<'a>> {
+        let (decoder, signed_hash) = match claim {
+            Claim::Nothing => (None, None),
+            Claim::Hash(hash) => (None, Some((Sha256::new(), hash))),
+            Claim::Chunks(chain) => (Some(Decoder::new(chain)), None),
+        };
+        // Holding a plain body to a decoded length too keeps undeclared framing out of values.
+        let declared_bytes = match header(headers, "x-amz-decoded-content-length")? {
+            Some(length) => Some(length.parse().map_err(|_| {
+                s3_error!(InvalidArgument, "x-amz-decoded-content-length is not a number")
+            })?),
+            None => wire.length().filter(|_| decoder.is_none()),
+        };
+        Ok(Payload {
+            wire,
+            decoder,
+            undecoded: Bytes::new(),
+            signed_hash,
+            checksums: Checksums::expected_by(headers)?,
+            declared_bytes,
+            received_bytes: 0,
+            limit_bytes,
+        })
+    }
+
+    /// Streams the content to the service as a value. The caller finishes the upload.
+    pub async fn upload(mut self, service: &dyn Service) -> S3Result<(Box<dyn Upload>, Verified)> {
+        self.check_size()?;
+        let mut upload = service.upload(self.declared_bytes).await.map_err(from_service)?;
+        while let Some(bytes) = self.next().await? {
+            upload.push(bytes).await.map_err(from_service)?;
+        }
+        Ok((upload, self.verify()?))
+    }
+
+    /// Reads content that is not a value. Usually there is none.
+    pub async fn document(mut self) -> S3Result<Bytes> {
+        self.limit_bytes = MAX_DOCUMENT_BYTES;
+        self.check_size()?;
+        let mut document = Vec::new();
+        while let Some(bytes) = self.next().await? {
+            document.extend_from_slice(&bytes);
+        }
+        self.verify()?;
+        Ok(document.into())
+    }
+
+    async fn next(&mut self) -> S3Result<Option<Bytes>> {
+        let Some(bytes) = self.next_decoded().await? else { return Ok(None) };
+        self.received_bytes += bytes.len() as u64;
+        self.check_size()?;
+        self.checksums.update(&bytes);
+        if let Some((hash, _)) = &mut self.signed_hash {
+            hash.update(&bytes);
+        }
+        Ok(Some(bytes))
+    }
+
+    async fn next_decoded(&mut self) -> S3Result<Option<Bytes>> {
+        let Some(decoder) = &mut self.decoder else { return self.wire.next().await };
+        loop {
+            if let Some(data) = decoder.decode(&mut self.undecoded)? {
+                return Ok(Some(data));
+            }
+            let Some(bytes) = self.wire.next().await? else { return Ok(None) };
+            self.undecoded = bytes;
+        }
+    }
+
+    fn check_size(&self) -> S3Result<()> {
+        let size = self.declared_bytes.unwrap_or(self.received_bytes);
+        if size > self.limit_bytes {
+            return Err(s3_error!(EntityTooLarge, "the limit is {} bytes", self.limit_bytes));
+        }
+        if self.received_bytes > size {
+            return Err(s3_error!(InvalidRequest, "the body is longer than declared"));
+        }
+        Ok(())
+    }
+
+    fn verify(self) -> S3Result<Verified> {
+        let trailers = self.decoder.map(Decoder::finish).transpose()?.unwrap_or_default();
+        if self.declared_bytes.is_some_and(|declared| declared != self.received_bytes) {
+            return Err(s3_error!(IncompleteBody, "the body is shorter than declared"));
+        }
+        if self.signed_hash.is_some_and(|(hash, signed)| hash.finalize() != signed) {
+            let message = "x-amz-content-sha256 does not match the body";
+            return Err(custom(StatusCode::BAD_REQUEST, "XAmzContentSHA256Mismatch", message));
+        }
+        self.checksums.verify(&trailers)
+    }
+}

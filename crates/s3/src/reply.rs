@@ -1,0 +1,65 @@
+//! The pieces that answers are made of.
+
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use bytes::Bytes;
+use futures::{Stream, TryStreamExt};
+use http_body_util::StreamBody;
+use hyper::StatusCode;
+use hyper::body::Frame;
+use hyper::header::{CONTENT_TYPE, HeaderName, HeaderValue};
+use s3s::Body;
+use serde::Serialize;
+use shardwright_api::{Etag, Position};
+
+pub type Reply = hyper::Response<Body>;
+
+pub const POSITION: HeaderName = HeaderName::from_static("x-shardwright-position");
+
+pub fn empty(status: StatusCode) -> Reply {
+    let mut reply = Reply::new(Body::empty());
+    *reply.status_mut() = status;
+    reply
+}
+
+pub fn typed(content_type: &'static str, body: Body) -> Reply {
+    let mut reply = Reply::new(body);
+    reply.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(content_type));
+    reply
+}
+
+pub fn json(value: &impl Serialize) -> Reply {
+    let mut body = Vec::new();
+    push_json_line(&mut body, value);
+    typed("application/json", body.into())
+}
+
+pub fn push_json_line(text: &mut Vec<u8>, value: &impl Serialize) {
+    serde_json::to_writer(&mut *text, value).expect("our JSON has only strings for keys");
+    text.push(b'\n');
+}
+
+/// A body that an error cuts short, so that the client cannot take it for whole.
+pub fn stream(pieces: impl Stream<Item = shardwright_api::Result<Bytes>> + Send + 'static) -> Body {
+    Body::http_body_unsync(StreamBody::new(pieces.map_ok(Frame::data)))
+}
+
+pub fn at(position: Position, mut reply: Reply) -> Reply {
+    reply.headers_mut().insert(POSITION, position.into());
+    reply
+}
+
+/// A header value from text that we formatted ourselves.
+pub fn text(text: String) -> HeaderValue {
+    text.try_into().expect("we format only visible ASCII")
+}
+
+pub fn quoted(etag: Etag) -> HeaderValue {
+    text(format!("\"{etag}\""))
+}
+
+/// A stored time, in the whole seconds of HTTP and within the years that it can print.
+pub fn time(since_1970_ms: u64) -> SystemTime {
+    const END_OF_9999_S: u64 = 253_402_300_799;
+    UNIX_EPOCH + Duration::from_secs((since_1970_ms / 1000).min(END_OF_9999_S))
+}

@@ -1,0 +1,105 @@
+//! One request, from its head to its answer: authenticate, check, dispatch, and tidy up.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use hyper::body::Incoming;
+use hyper::header::{CONNECTION, CONTENT_LENGTH, HeaderValue};
+use hyper::http::request::Parts;
+use hyper::{Method, Request, Uri};
+use s3s::service::{S3Service, S3ServiceBuilder};
+use s3s::{S3Error, S3Result, s3_error};
+use serde_json::json;
+use shardwright_api::Service;
+
+use crate::bucket::Buckets;
+use crate::payload::Payload;
+use crate::query::{self, Query};
+use crate::reply::{self, Reply};
+use crate::sigv4::{self, Verifier};
+use crate::supported::Operation;
+use crate::wire::Wire;
+use crate::{Limits, Options, error, log, object};
+
+pub struct Router {
+    service: Arc<dyn Service>,
+    verifier: Verifier,
+    xml: S3Service,
+    limits: Limits,
+}
+
+impl Router {
+    pub fn new(service: Arc<dyn Service>, options: Options, limits: Limits) -> Router {
+        let buckets = Buckets { service: service.clone(), region: options.region.clone() };
+        let xml = S3ServiceBuilder::new(buckets).build();
+        Router { service, verifier: Verifier::new(options, limits), xml, limits }
+    }
+
+    pub async fn answer(&self, request: Request<Incoming>) -> Reply {
+        let (head, body) = request.into_parts();
+        let mut wire = Wire::new(&head.headers, body, self.limits);
+        let mut reply = self.dispatch(&head, &mut wire).await.unwrap_or_else(|failure| {
+            tracing::debug!(method = %head.method, path = head.uri.path(), %failure, "refused");
+            match head.uri.path().strip_prefix("/shardwright/") {
+                None | Some("") => error::as_xml(failure),
+                Some(_) => error::as_json(failure),
+            }
+        });
+        if !wire.drain().await {
+            reply.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+        }
+        reply
+    }
+
+    async fn dispatch(&self, head: &Parts, wire: &mut Wire) -> S3Result<Reply> {
+        let service = &*self.service;
+        let path = query::decode(head.uri.path())?;
+        if path == "/shardwright/health" && matches!(head.method, Method::GET | Method::HEAD) {
+            return health(service).await;
+        }
+        let query = Query::parse(&head.uri)?;
+        let claim = self.verifier.verify(head, &path, &query, wire).await?;
+        let operation = Operation::of(&head.method, &path, &query, &head.headers)?;
+        let payload = Payload::new(&head.headers, wire, claim, self.limits.value_bytes)?;
+
+        let document = match operation {
+            Operation::Put(key) => return object::put(service, key, &head.headers, payload).await,
+            Operation::Append => return log::append(service, &head.headers, payload).await,
+            _ => payload.document().await?,
+        };
+        match operation {
+            Operation::Read(name) => object::read(service, name, head, &query).await,
+            Operation::Delete(key) => object::delete(service, key, &head.headers).await,
+            Operation::ReadLog => log::read(self.service.clone(), &query).await,
+            Operation::Trim => log::trim(service, &query).await,
+            Operation::Status => Ok(reply::json(&service.status())),
+            // Boxed, so that the hot path does not carry this large future around.
+            Operation::Xml => Box::pin(self.delegate(head, &query, document)).await,
+            Operation::Put(_) | Operation::Append => unreachable!("answered above"),
+        }
+    }
+
+    /// Hands a request to `s3s` without its signature, which is not for `s3s` to judge again.
+    async fn delegate(&self, head: &Parts, query: &Query<'_>, document: Bytes) -> S3Result<Reply> {
+        let parameters = query.iter().filter(|(name, _)| !sigv4::PARAMETERS.contains(name));
+        let query =
+            form_urlencoded::Serializer::new(String::new()).extend_pairs(parameters).finish();
+        let uri = Uri::try_from(format!("{}?{query}", head.uri.path()));
+        let length = document.len();
+
+        let mut request = Request::new(document.into());
+        *request.method_mut() = head.method.clone();
+        *request.uri_mut() = uri.map_err(|_| s3_error!(InvalidURI, "the URI is too long"))?;
+        *request.headers_mut() = head.headers.clone();
+        request.headers_mut().remove("authorization");
+        request.headers_mut().insert(CONTENT_LENGTH, length.into());
+        let failed = |error| S3Error::with_source(s3s::S3ErrorCode::InternalError, error);
+        self.xml.call(request).await.map_err(|error| failed(error.into()))
+    }
+}
+
+/// Whatever the obstacle, a load balancer should see 503.
+async fn health(service: &dyn Service) -> S3Result<Reply> {
+    service.health().await.map_err(|why| s3_error!(ServiceUnavailable, "{why}"))?;
+    Ok(reply::json(&json!({ "healthy": true })))
+}

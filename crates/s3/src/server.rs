@@ -1,0 +1,131 @@
+//! Connections: how many there may be, how long they may stall, and how they end.
+
+use std::convert::Infallible;
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use socket2::{SockRef, TcpKeepalive};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader, ReadBuf};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::JoinSet;
+use tokio::time::{Sleep, sleep, timeout};
+
+use crate::Limits;
+use crate::router::Router;
+
+/// The largest single read, which also bounds a request's headers.
+const BUFFER_BYTES: usize = 256 << 10;
+/// Accepting fails mostly for want of file descriptors, which takes a moment to pass.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+
+/// Serves connections for ever. Dropping the future closes them all.
+pub async fn accept(listener: TcpListener, router: Arc<Router>, limits: Limits) -> io::Result<()> {
+    let mut connections = JoinSet::new();
+    loop {
+        while connections.try_join_next().is_some() {}
+        if connections.len() >= limits.connections {
+            connections.join_next().await;
+        }
+        match listener.accept().await {
+            Ok((stream, _)) => drop(connections.spawn(converse(stream, router.clone(), limits))),
+            Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept an HTTP connection");
+                sleep(ACCEPT_PAUSE).await;
+            }
+        }
+    }
+}
+
+async fn converse(mut stream: TcpStream, router: Arc<Router>, limits: Limits) {
+    // These fail only on a connection that is already dead, which the first read will notice.
+    // The probes find a client that vanished while following a quiet log.
+    let _ = stream.set_nodelay(true);
+    let probes = TcpKeepalive::new().with_time(Duration::from_secs(60));
+    let _ = SockRef::from(&stream).set_tcp_keepalive(&probes);
+
+    let socket = Socket { stream: &mut stream, patience: limits.stall_timeout, stalled: None };
+    let router = &*router;
+    let answer = |request| async move { Ok::<_, Infallible>(router.answer(request).await) };
+    let outcome = http1::Builder::new()
+        .timer(TokioTimer::new())
+        .header_read_timeout(limits.header_timeout)
+        .max_buf_size(BUFFER_BYTES)
+        .max_headers(MAX_HEADERS)
+        .serve_connection(TokioIo::new(socket), service_fn(answer))
+        .await;
+    match outcome {
+        Err(error) if !error.is_parse() => tracing::debug!(%error, "an HTTP connection failed"),
+        _ => drop(timeout(limits.drain_timeout, linger(stream)).await),
+    }
+}
+
+/// Room for 2 KB of user metadata in short fields.
+const MAX_HEADERS: usize = 256;
+
+/// Closing a socket with unread bytes resets it, and the reset can overtake the last answer.
+/// So say that we are done, and discard what arrives until the client agrees.
+async fn linger(mut stream: TcpStream) -> io::Result<u64> {
+    let _ = stream.shutdown().await;
+    let mut rest = BufReader::with_capacity(64 << 10, stream);
+    tokio::io::copy_buf(&mut rest, &mut tokio::io::sink()).await
+}
+
+/// A socket whose writes fail once the client has stopped reading.
+struct Socket<'a> {
+    stream: &'a mut TcpStream,
+    patience: Duration,
+    stalled: Option<Pin<Box<Sleep>>>,
+}
+
+impl AsyncRead for Socket<'_> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_read(cx, buffer)
+    }
+}
+
+impl AsyncWrite for Socket<'_> {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(cx, &[IoSlice::new(bytes)])
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        if let Poll::Ready(written) = Pin::new(&mut self.stream).poll_write_vectored(cx, slices) {
+            self.stalled = None;
+            return Poll::Ready(written);
+        }
+        let patience = self.patience;
+        ready!(self.stalled.get_or_insert_with(|| Box::pin(sleep(patience))).as_mut().poll(cx));
+        Poll::Ready(Err(io::ErrorKind::TimedOut.into()))
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_flush(cx)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(cx)
+    }
+}

@@ -1,0 +1,320 @@
+//! AWS Signature Version 4, in the `Authorization` header or in a presigned URL.
+//!
+//! A signature covers the request's head and one claim about its body. This module checks the
+//! signature and returns the claim; `payload` holds the body to it. Every `x-amz-*` header must be
+//! signed, and version 2, whose signatures can be replayed with another body, is refused.
+
+use std::sync::Arc;
+
+use hex_simd::AsciiCase;
+use hmac::{Hmac, KeyInit, Mac};
+use hyper::http::request::Parts;
+use parking_lot::RwLock;
+use percent_encoding::utf8_percent_encode as escape;
+use s3s::{S3Error, S3Result, s3_error};
+use sha2::{Digest, Sha256};
+use subtle::ConstantTimeEq;
+use time::macros::format_description;
+use time::{Duration, OffsetDateTime, PrimitiveDateTime};
+use tokio::sync::Semaphore;
+
+use crate::query::{ESCAPED, ESCAPED_IN_PATH, Query, header};
+use crate::wire::Wire;
+use crate::{Limits, Options};
+
+const ALGORITHM: &str = "AWS4-HMAC-SHA256";
+const UNSIGNED: &str = "UNSIGNED-PAYLOAD";
+const MAX_SKEW: Duration = Duration::minutes(15);
+const MAX_LIFETIME: Duration = Duration::days(7);
+
+/// The query parameters that make up a presigned URL's signature.
+pub const PARAMETERS: &[&str] = &[
+    "X-Amz-Algorithm",
+    "X-Amz-Credential",
+    "X-Amz-Date",
+    "X-Amz-Expires",
+    "X-Amz-Signature",
+    "X-Amz-SignedHeaders",
+    "X-Amz-Content-Sha256",
+];
+
+type SigningKey = Hmac<Sha256>;
+
+/// What remains to be checked of an authenticated request's body.
+pub enum Claim {
+    /// Nothing: it is unsigned, or it has been checked already.
+    Nothing,
+    /// It has this SHA-256.
+    Hash([u8; 32]),
+    /// It is aws-chunked; with a chain, each chunk is signed.
+    Chunks(Option<Box<Chain>>),
+}
+
+pub struct Verifier {
+    options: Options,
+    /// Deriving a key costs more than using it, and its scope changes once a day.
+    latest_key: RwLock<Option<(String, SigningKey)>>,
+    held_budget_bytes: Arc<Semaphore>,
+}
+
+impl Verifier {
+    pub fn new(options: Options, limits: Limits) -> Verifier {
+        let held_budget_bytes = Arc::new(Semaphore::new(4 * limits.held_body_bytes));
+        Verifier { options, latest_key: RwLock::new(None), held_budget_bytes }
+    }
+
+    /// Authenticates a request whose decoded path is `path`.
+    pub async fn verify(
+        &self,
+        head: &Parts,
+        path: &str,
+        query: &Query<'_>,
+        wire: &mut Wire,
+    ) -> S3Result<Claim> {
+        let signature = Signature::find(head, query)?;
+        if signature.access_key != self.options.access_key {
+            return Err(s3_error!(InvalidAccessKeyId, "this cluster has no such access key"));
+        }
+        signature.check_time(OffsetDateTime::now_utc())?;
+        signature.check_coverage(head)?;
+        let key = self.key(signature.scope);
+        let check = |payload: &str| signature.covers(&key, head, path, query, payload);
+
+        let declared = header(&head.headers, "x-amz-content-sha256")?;
+        match (declared, signature.lifetime) {
+            (Some(declared), None) if check(declared) => signature.claim(declared, key),
+            (_, Some(_)) if check(UNSIGNED) => signature.claim(declared.unwrap_or(UNSIGNED), key),
+            // Generic signers, older curl among them, sign the body's hash without declaring it.
+            (None, None) => match check(&hex(&wire.hold(&self.held_budget_bytes).await?)) {
+                true => Ok(Claim::Nothing),
+                false => Err(s3_error!(
+                    SignatureDoesNotMatch,
+                    "the signature does not match the request, its body and the secret key"
+                )),
+            },
+            _ => Err(mismatch()),
+        }
+    }
+
+    fn key(&self, scope: &str) -> SigningKey {
+        if let Some((_, key)) = self.latest_key.read().as_ref().filter(|known| known.0 == scope) {
+            return key.clone();
+        }
+        let keyed = |key: &[u8]| SigningKey::new_from_slice(key).expect("HMAC takes any key");
+        let root = keyed(format!("AWS4{}", self.options.secret_key).as_bytes());
+        let key = scope
+            .split('/')
+            .fold(root, |key, part| keyed(&key.chain_update(part).finalize().into_bytes()));
+        *self.latest_key.write() = Some((scope.to_owned(), key.clone()));
+        key
+    }
+}
+
+/// A signature as the client presented it.
+struct Signature<'a> {
+    access_key: &'a str,
+    /// `DAY/REGION/s3/aws4_request`. Any region will do: the secret is what authenticates.
+    scope: &'a str,
+    time: &'a str,
+    /// For how long a presigned URL is good.
+    lifetime: Option<Duration>,
+    signed_headers: &'a str,
+    hex: &'a str,
+}
+
+impl<'a> Signature<'a> {
+    fn find(head: &'a Parts, query: &'a Query<'_>) -> S3Result<Signature<'a>> {
+        let authorization = header(&head.headers, "authorization")?;
+        let (algorithm, found) = match (authorization, query.get("X-Amz-Algorithm")) {
+            (Some(value), None) => {
+                let (algorithm, fields) = value.split_once(' ').unwrap_or((value, ""));
+                (algorithm, Self::in_header(fields, header(&head.headers, "x-amz-date")?))
+            }
+            (None, Some(algorithm)) => (algorithm, Self::in_query(query)),
+            (Some(_), Some(_)) => return Err(s3_error!(InvalidArgument, "signed in two ways")),
+            (None, None) if query.get("Signature").is_some() => ("AWS", None),
+            (None, None) => return Err(s3_error!(AccessDenied, "the request must be signed")),
+        };
+        if algorithm != ALGORITHM {
+            return Err(s3_error!(InvalidRequest, "sign with version 4: {ALGORITHM}"));
+        }
+        found.ok_or_else(|| malformed("a part of the signature, or x-amz-date, is missing"))
+    }
+
+    fn in_header(fields: &'a str, time: Option<&'a str>) -> Option<Signature<'a>> {
+        let field = |name| fields.split(',').find_map(|field| field.trim().strip_prefix(name));
+        let (access_key, scope) = split_credential(field("Credential=")?)?;
+        let (signed_headers, hex) = (field("SignedHeaders=")?, field("Signature=")?);
+        Some(Signature { access_key, scope, time: time?, lifetime: None, signed_headers, hex })
+    }
+
+    fn in_query(query: &'a Query<'_>) -> Option<Signature<'a>> {
+        let (access_key, scope) = split_credential(query.get("X-Amz-Credential")?)?;
+        let seconds: u32 = query.get("X-Amz-Expires")?.parse().ok()?;
+        Some(Signature {
+            access_key,
+            scope,
+            time: query.get("X-Amz-Date")?,
+            lifetime: Some(Duration::seconds(seconds.into())),
+            signed_headers: query.get("X-Amz-SignedHeaders")?,
+            hex: query.get("X-Amz-Signature")?,
+        })
+    }
+
+    fn check_time(&self, now: OffsetDateTime) -> S3Result<()> {
+        let format = format_description!("[year][month][day]T[hour][minute][second]Z");
+        let signed = PrimitiveDateTime::parse(self.time, format)
+            .map_err(|_| malformed("x-amz-date must look like 20270131T235959Z"))?;
+        let day = self.scope.split('/').next();
+        if day != self.time.get(..8) || !self.scope.ends_with("/s3/aws4_request") {
+            return Err(malformed("the scope must be DAY/REGION/s3/aws4_request"));
+        }
+        let age = now - signed.assume_utc();
+        match self.lifetime {
+            Some(lifetime) if lifetime > MAX_LIFETIME => {
+                Err(malformed("a URL lasts 7 days at most"))
+            }
+            Some(lifetime) if age > lifetime => Err(s3_error!(AccessDenied, "the URL has expired")),
+            Some(_) if age >= -MAX_SKEW => Ok(()),
+            None if age.abs() <= MAX_SKEW => Ok(()),
+            _ => Err(s3_error!(RequestTimeTooSkewed, "the server's clock says {now}")),
+        }
+    }
+
+    fn check_coverage(&self, head: &Parts) -> S3Result<()> {
+        // Ascending names also keep a stranger from having one long header hashed many times.
+        let signed: Vec<_> = self.signed_headers.split(';').collect();
+        if !signed.iter().is_sorted_by(|a, b| a < b)
+            || self.signed_headers.bytes().any(|byte| byte.is_ascii_uppercase())
+        {
+            return Err(malformed("the signed headers must be in lower case and in order"));
+        }
+        // These two are covered by the signature even when they are not listed.
+        let implied = |name: &str| {
+            self.lifetime.is_none() && matches!(name, "x-amz-content-sha256" | "x-amz-date")
+        };
+        let names = head.headers.keys().map(|name| name.as_str());
+        let mut needed = names.filter(|n| n.starts_with("x-amz-") && !implied(n)).chain(["host"]);
+        match needed.find(|name| signed.binary_search(name).is_err()) {
+            Some(name) => Err(s3_error!(AccessDenied, "the header {name} must be signed")),
+            None => Ok(()),
+        }
+    }
+
+    /// Older curl signs the path and the query as they were typed, not in their canonical form.
+    /// Both forms decode to the same request, so either is accepted.
+    fn covers(
+        &self,
+        key: &SigningKey,
+        head: &Parts,
+        path: &str,
+        query: &Query,
+        body: &str,
+    ) -> bool {
+        let covers_target = |path: &str, query: &str| {
+            let request = hex(&self.hash_request(head, path, query, body));
+            signs(key, &[ALGORITHM, self.time, self.scope, &request], self.hex)
+        };
+        let mut pairs: Vec<_> = query
+            .iter()
+            .filter(|(name, _)| *name != "X-Amz-Signature")
+            .map(|(name, value)| (escape(name, ESCAPED).to_string(), escape(value, ESCAPED)))
+            .collect();
+        pairs.sort_by(|a, b| a.0.cmp(&b.0));
+        let pairs: Vec<_> = pairs.iter().map(|(name, value)| format!("{name}={value}")).collect();
+        let path = std::borrow::Cow::from(escape(path, ESCAPED_IN_PATH));
+        covers_target(&path, &pairs.join("&"))
+            || covers_target(head.uri.path(), head.uri.query().unwrap_or_default())
+    }
+
+    fn hash_request(&self, head: &Parts, path: &str, query: &str, body: &str) -> [u8; 32] {
+        let mut text = Vec::with_capacity(512);
+        for line in [head.method.as_str(), path, query] {
+            text.extend_from_slice(line.as_bytes());
+            text.push(b'\n');
+        }
+        for name in self.signed_headers.split(';') {
+            text.extend_from_slice(name.as_bytes());
+            text.push(b':');
+            for (index, value) in head.headers.get_all(name).iter().enumerate() {
+                text.extend((index > 0).then_some(b','));
+                let words = value.as_bytes().split(u8::is_ascii_whitespace);
+                for (index, word) in words.filter(|word| !word.is_empty()).enumerate() {
+                    text.extend((index > 0).then_some(b' '));
+                    text.extend_from_slice(word);
+                }
+            }
+            text.push(b'\n');
+        }
+        for part in ["\n", self.signed_headers, "\n", body] {
+            text.extend_from_slice(part.as_bytes());
+        }
+        Sha256::digest(text).into()
+    }
+
+    fn claim(&self, declared: &str, key: SigningKey) -> S3Result<Claim> {
+        match declared {
+            UNSIGNED => Ok(Claim::Nothing),
+            "STREAMING-UNSIGNED-PAYLOAD-TRAILER" => Ok(Claim::Chunks(None)),
+            "STREAMING-AWS4-HMAC-SHA256-PAYLOAD" | "STREAMING-AWS4-HMAC-SHA256-PAYLOAD-TRAILER" => {
+                let context = format!("{}\n{}", self.time, self.scope);
+                let chain = Chain { key, context, previous: self.hex.to_owned() };
+                Ok(Claim::Chunks(Some(Box::new(chain))))
+            }
+            _ => {
+                let hash = hex_simd::decode_to_vec(declared).ok().and_then(|h| h.try_into().ok());
+                hash.map(Claim::Hash)
+                    .ok_or_else(|| s3_error!(InvalidArgument, "x-amz-content-sha256 is not valid"))
+            }
+        }
+    }
+}
+
+/// The signatures of an aws-chunked body, each of which covers the one before.
+pub struct Chain {
+    key: SigningKey,
+    context: String,
+    previous: String,
+}
+
+impl Chain {
+    pub fn check_chunk(&mut self, hash: &[u8], signature: &str) -> S3Result<()> {
+        const NO_HEADERS: &str = "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855";
+        self.check("AWS4-HMAC-SHA256-PAYLOAD", &format!("{NO_HEADERS}\n{}", hex(hash)), signature)
+    }
+
+    pub fn check_trailers(&mut self, hash: &[u8], signature: &str) -> S3Result<()> {
+        self.check("AWS4-HMAC-SHA256-TRAILER", &hex(hash), signature)
+    }
+
+    fn check(&mut self, kind: &str, hashes: &str, signature: &str) -> S3Result<()> {
+        if !signs(&self.key, &[kind, &self.context, &self.previous, hashes], signature) {
+            return Err(mismatch());
+        }
+        signature.clone_into(&mut self.previous);
+        Ok(())
+    }
+}
+
+fn signs(key: &SigningKey, lines: &[&str], signature: &str) -> bool {
+    let expected = hex(&key.clone().chain_update(lines.join("\n")).finalize().into_bytes());
+    expected.as_bytes().ct_eq(signature.as_bytes()).into()
+}
+
+/// Splits `KEY/SCOPE` from the right, since a key may contain slashes.
+fn split_credential(credential: &str) -> Option<(&str, &str)> {
+    let (slash, _) = credential.rmatch_indices('/').nth(3)?;
+    Some((&credential[..slash], &credential[slash + 1..]))
+}
+
+fn hex(bytes: &[u8]) -> String {
+    hex_simd::encode_to_string(bytes, AsciiCase::Lower)
+}
+
+fn mismatch() -> S3Error {
+    s3_error!(SignatureDoesNotMatch, "the signature does not match the request and the secret key")
+}
+
+fn malformed(why: &str) -> S3Error {
+    s3_error!(AuthorizationHeaderMalformed, "{why}")
+}

@@ -1,0 +1,157 @@
+//! Which operation a request names, and whether all that it asks for will be honoured.
+//!
+//! S3 says much through parameters and `x-amz-*` headers: `DELETE /bucket?cors` is not
+//! `DELETE /bucket`, and a PUT may ask for encryption. So these are lists of what is understood,
+//! and anything else gets NotImplemented instead of being ignored.
+
+use hyper::{HeaderMap, Method, StatusCode};
+use s3s::path::{ParseS3PathError, S3Path, parse_path_style};
+use s3s::{S3Error, S3Result, s3_error};
+use shardwright_api::{Key, Name};
+
+use crate::error::custom;
+use crate::query::Query;
+use crate::{checksum, sigv4, stored};
+
+/// The bucket name under which our own routes live.
+const RESERVED: &str = "shardwright";
+
+const LIST_OBJECTS: &[&str] = &[
+    "list-type",
+    "prefix",
+    "delimiter",
+    "max-keys",
+    "continuation-token",
+    "start-after",
+    "encoding-type",
+    "fetch-owner",
+];
+const READ: &[&str] = &[
+    "response-content-type",
+    "response-cache-control",
+    "response-content-disposition",
+    "response-content-encoding",
+    "response-content-language",
+    "response-expires",
+];
+
+pub enum Operation {
+    Put(Key),
+    /// A GET or a HEAD.
+    Read(Name),
+    Delete(Key),
+    Append,
+    ReadLog,
+    Trim,
+    Status,
+    /// One of those in `bucket`.
+    Xml,
+}
+
+impl Operation {
+    pub fn of(method: &Method, path: &str, query: &Query, headers: &HeaderMap) -> S3Result<Self> {
+        let (operation, parameters) = route(method, parse_path(path)?, query)?;
+        // Some SDKs repeat the operation's name in `x-id`.
+        let known = |name| {
+            name == "x-id" || parameters.contains(&name) || sigv4::PARAMETERS.contains(&name)
+        };
+        if let Some((name, _)) = query.iter().find(|(name, _)| !known(name)) {
+            return Err(s3_error!(NotImplemented, "the parameter {name:?} is not supported here"));
+        }
+        match headers.iter().find(|(name, value)| !operation.honours(name.as_str(), value.as_ref()))
+        {
+            Some((name, _)) => {
+                Err(s3_error!(NotImplemented, "this {name} header is not supported"))
+            }
+            None => Ok(operation),
+        }
+    }
+
+    fn honours(&self, header: &str, value: &[u8]) -> bool {
+        use Operation::{Append, Delete, Put, Read};
+        match header {
+            "if-match" => matches!(self, Put(_) | Read(_) | Delete(_)),
+            "if-none-match" => matches!(self, Put(_) | Read(_)),
+            "if-unmodified-since" => matches!(self, Read(_)),
+            "content-range" => false,
+            // These ask for what is so anyway.
+            "x-amz-acl" => matches!(value, b"private" | b"bucket-owner-full-control"),
+            "x-amz-storage-class" => value == b"STANDARD",
+            "x-amz-object-ownership" => value == b"BucketOwnerEnforced",
+            "x-amz-bucket-object-lock-enabled" => value.eq_ignore_ascii_case(b"false"),
+            "x-amz-checksum-type" => value == b"FULL_OBJECT",
+            // These describe the request or its sender, or offer something that we may decline.
+            "x-amz-date" | "x-amz-content-sha256" | "x-amz-decoded-content-length" => true,
+            "x-amz-trailer" | "x-amz-sdk-checksum-algorithm" | "x-amz-checksum-mode" => true,
+            "x-amz-user-agent" | "x-amz-api-version" | "x-amz-te" | "x-amz-request-payer" => true,
+            _ if header.starts_with(stored::METADATA_PREFIX) => matches!(self, Put(_) | Append),
+            _ => !header.starts_with("x-amz-") || checksum::is_verified(header),
+        }
+    }
+}
+
+/// An operation and the parameters that it understands.
+type Route = (Operation, &'static [&'static str]);
+
+fn route(method: &Method, path: S3Path, query: &Query) -> S3Result<Route> {
+    let has = |name| query.get(name).is_some();
+    Ok(match (path, method.as_str()) {
+        (S3Path::Object { bucket, key }, method) if &*bucket == RESERVED => {
+            own_route(method, &key)?
+        }
+        (S3Path::Bucket { bucket }, _) if &*bucket == RESERVED => return Err(reserved()),
+        (S3Path::Object { bucket, key }, method) => {
+            let key = Key { bucket: bucket.into(), key: key.into() };
+            match method {
+                "PUT" => (Operation::Put(key), &[]),
+                "GET" | "HEAD" => (Operation::Read(Name::Key(key)), READ),
+                "DELETE" => (Operation::Delete(key), &[]),
+                _ => return Err(unknown()),
+            }
+        }
+        (S3Path::Bucket { .. }, "PUT" | "HEAD" | "DELETE") => (Operation::Xml, &[]),
+        (S3Path::Bucket { .. }, "GET") if has("location") => (Operation::Xml, &["location"]),
+        (S3Path::Bucket { .. }, "GET") => (Operation::Xml, LIST_OBJECTS),
+        (S3Path::Root, "GET") => (Operation::Xml, &["prefix", "max-buckets", "continuation-token"]),
+        _ => return Err(unknown()),
+    })
+}
+
+fn own_route(method: &str, path: &str) -> S3Result<Route> {
+    Ok(match (method, path, path.strip_prefix("log/")) {
+        ("POST", "log", _) => (Operation::Append, &[]),
+        ("GET", "log", _) => (Operation::ReadLog, &["from", "limit", "follow", "op"]),
+        ("DELETE", "log", _) => (Operation::Trim, &["before"]),
+        ("GET", "status", _) => (Operation::Status, &[]),
+        ("GET" | "HEAD", _, Some(position)) => {
+            let invalid = |_| s3_error!(InvalidArgument, "{position:?} is not a position");
+            (Operation::Read(Name::Position(position.parse().map_err(invalid)?)), READ)
+        }
+        (_, "log" | "status" | "health", _) | (_, _, Some(_)) => {
+            return Err(s3_error!(MethodNotAllowed, "this route does not take {method}"));
+        }
+        ("GET" | "HEAD", ..) => {
+            return Err(custom(StatusCode::NOT_FOUND, "NoSuchRoute", "there is no such route"));
+        }
+        _ => return Err(reserved()),
+    })
+}
+
+fn parse_path(path: &str) -> S3Result<S3Path> {
+    parse_path_style(path).map_err(|error| match error {
+        ParseS3PathError::InvalidPath => s3_error!(InvalidURI, "the path must be /BUCKET/KEY"),
+        ParseS3PathError::KeyTooLong => s3_error!(KeyTooLongError, "the limit is 1024 bytes"),
+        ParseS3PathError::InvalidBucketName => s3_error!(
+            InvalidBucketName,
+            "a bucket's name has 3 to 63 lower-case letters, digits, dots and hyphens"
+        ),
+    })
+}
+
+fn reserved() -> S3Error {
+    s3_error!(InvalidBucketName, "the bucket name {RESERVED} is reserved")
+}
+
+fn unknown() -> S3Error {
+    s3_error!(NotImplemented, "this operation is not supported")
+}

@@ -1,0 +1,134 @@
+//! A request's body as it arrives, before any decoding or checking.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use http_body_util::BodyExt;
+use hyper::HeaderMap;
+use hyper::body::{Body, Incoming};
+use hyper::header::EXPECT;
+use s3s::{S3Result, s3_error};
+use sha2::{Digest, Sha256};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::timeout;
+
+use crate::Limits;
+
+/// Reading this much of a refused body is cheaper for both sides than a new connection.
+const DRAIN_BYTES: u64 = 8 << 20;
+/// Held bodies are copied into blocks of this size, so that they cost what they are charged.
+const BLOCK_BYTES: usize = 64 << 10;
+
+pub struct Wire {
+    body: Incoming,
+    limits: Limits,
+    length: Option<u64>,
+    /// The client is waiting for `100 Continue`, which the first read sends.
+    awaits_continue: bool,
+    broken: bool,
+    held: VecDeque<(Vec<u8>, OwnedSemaphorePermit)>,
+}
+
+impl Wire {
+    pub fn new(headers: &HeaderMap, body: Incoming, limits: Limits) -> Wire {
+        let length = body.size_hint().exact();
+        let awaits_continue = headers.contains_key(EXPECT);
+        Wire { body, limits, length, awaits_continue, broken: false, held: VecDeque::new() }
+    }
+
+    /// The body's whole length, if the client declared it.
+    pub fn length(&self) -> Option<u64> {
+        self.length
+    }
+
+    /// The next bytes, or `None` at the body's proper end.
+    pub async fn next(&mut self) -> S3Result<Option<Bytes>> {
+        match self.held.pop_front() {
+            Some((block, _charge)) => Ok(Some(block.into())),
+            None => self.receive().await,
+        }
+    }
+
+    async fn receive(&mut self) -> S3Result<Option<Bytes>> {
+        if self.body.is_end_stream() {
+            return Ok(None);
+        }
+        self.awaits_continue = false;
+        let error = match timeout(self.limits.stall_timeout, self.body.frame()).await {
+            Ok(None) => return Ok(None),
+            Ok(Some(Ok(frame))) => match frame.into_data() {
+                Ok(bytes) => return Ok(Some(bytes)),
+                Err(_) => s3_error!(NotImplemented, "trailers must use aws-chunked encoding"),
+            },
+            Ok(Some(Err(_))) => s3_error!(IncompleteBody, "the body was cut short"),
+            Err(_) => s3_error!(RequestTimeout, "the body stopped arriving"),
+        };
+        self.broken = true;
+        Err(error)
+    }
+
+    /// Reads the whole body into memory, for [`Wire::next`] to yield later, and returns its
+    /// SHA-256. Its sender is not yet authenticated, so the memory comes out of `budget_bytes`,
+    /// and the whole body gets no longer than a request's headers do.
+    pub async fn hold(&mut self, budget_bytes: &Arc<Semaphore>) -> S3Result<[u8; 32]> {
+        timeout(self.limits.header_timeout, self.hold_all(budget_bytes))
+            .await
+            .map_err(|_| s3_error!(RequestTimeout, "the body took too long to arrive"))?
+    }
+
+    async fn hold_all(&mut self, budget_bytes: &Arc<Semaphore>) -> S3Result<[u8; 32]> {
+        let limit = self.limits.held_body_bytes as u64;
+        let (mut hash, mut received) = (Sha256::new(), 0);
+        while self.length.unwrap_or(received) <= limit {
+            let Some(bytes) = self.receive().await? else { return Ok(hash.finalize().into()) };
+            received += bytes.len() as u64;
+            hash.update(&bytes);
+            self.keep(&bytes, budget_bytes)?;
+        }
+        Err(s3_error!(
+            EntityTooLarge,
+            "a body over {limit} bytes needs x-amz-content-sha256: its hash, or UNSIGNED-PAYLOAD"
+        ))
+    }
+
+    fn keep(&mut self, mut bytes: &[u8], budget_bytes: &Arc<Semaphore>) -> S3Result<()> {
+        let block_bytes = self.length.unwrap_or(u64::MAX).min(BLOCK_BYTES as u64) as usize;
+        while !bytes.is_empty() {
+            if let Some((block, _)) = self.held.back_mut().filter(|b| b.0.len() < block_bytes) {
+                let (fits, rest) = bytes.split_at(bytes.len().min(block_bytes - block.len()));
+                block.extend_from_slice(fits);
+                bytes = rest;
+            } else {
+                let charge = budget_bytes.clone().try_acquire_many_owned(block_bytes as u32);
+                let charge = charge.map_err(|_| s3_error!(SlowDown, "the server is overloaded"))?;
+                self.held.push_back((Vec::with_capacity(block_bytes), charge));
+            }
+        }
+        Ok(())
+    }
+
+    /// Discards what is left of the body, within bounds. Says whether the connection can carry
+    /// another request.
+    pub async fn drain(mut self) -> bool {
+        self.held.clear();
+        if self.awaits_continue || self.broken {
+            return false;
+        }
+        if self.body.is_end_stream() {
+            return true;
+        }
+        timeout(self.limits.drain_timeout, self.discard()).await.unwrap_or(false)
+    }
+
+    async fn discard(&mut self) -> bool {
+        let mut discarded = 0;
+        while discarded + self.body.size_hint().lower().min(DRAIN_BYTES + 1) <= DRAIN_BYTES {
+            match self.receive().await {
+                Ok(Some(bytes)) => discarded += bytes.len() as u64,
+                end => return end.is_ok(),
+            }
+        }
+        false
+    }
+}
