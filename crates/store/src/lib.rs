@@ -6,8 +6,12 @@
 
 mod error;
 pub mod frame;
+mod index;
 pub mod note;
 mod os_disk;
+mod raft_log;
 
 pub use error::{Result, StoreError};
+pub use index::LsmIndex;
 pub use os_disk::OsDisk;
+pub use raft_log::{Ballot, Base, Entry, LogWrite, RaftLog, Recovered};

@@ -1,0 +1,214 @@
+//! Writing sorted entries out as a run of [tables](super::table).
+
+use std::mem;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use shardwright_core::seal::checksum;
+use shardwright_host::File;
+
+use super::block::BlockBuilder;
+use super::filter::{self, KeyHash};
+use super::table::{Chapter, Contents, Extent, Label, Shelf, Table, file_name};
+use super::tree::Run;
+use super::{Entry, Sizes};
+use crate::{Result, StoreError};
+
+/// A run in the making. Dropping it removes the files that it made, unless they were adopted.
+pub struct RunBuilder {
+    shelf: Shelf,
+    open: Option<TableBuilder>,
+    tables: Vec<Arc<Table>>,
+    made: Vec<u64>,
+    last_key: Option<Bytes>,
+}
+
+impl RunBuilder {
+    pub fn new(shelf: &Shelf) -> RunBuilder {
+        let shelf = shelf.clone();
+        RunBuilder { shelf, open: None, tables: Vec::new(), made: Vec::new(), last_key: None }
+    }
+
+    /// Adds an entry that will lie above the runs `older`. A tombstone that has nothing to hide
+    /// there is left out, so a key that lives briefly never travels down the tree.
+    pub fn add_above<'a>(
+        &mut self,
+        entry: Entry,
+        older: impl IntoIterator<Item = &'a Run>,
+    ) -> Result<()> {
+        if entry.1.is_some() {
+            return self.add(entry, 0);
+        }
+        let hash = KeyHash::of(&entry.0);
+        for run in older {
+            if let Some(table) = run.table_for(&entry.0)
+                && let Some(chapter) = table.probe(&entry.0, hash)?
+            {
+                return self.add(entry, chapter.mean_entry_bytes);
+            }
+        }
+        Ok(())
+    }
+
+    pub fn add(&mut self, entry: Entry, hidden_bytes: u64) -> Result<()> {
+        let ascends = self.last_key.as_ref().is_none_or(|last| *last < entry.0);
+        assert!(ascends, "the keys of a run must ascend");
+        let table = match &mut self.open {
+            Some(table) => table,
+            None => {
+                let table = TableBuilder::create(&self.shelf, &entry.0)?;
+                self.made.push(table.id);
+                self.open.insert(table)
+            }
+        };
+        table.add(&entry, hidden_bytes)?;
+        self.last_key = Some(entry.0);
+        if table.is_full() { self.end_table() } else { Ok(()) }
+    }
+
+    /// Whether a table has been begun and not yet ended.
+    pub fn is_open(&self) -> bool {
+        self.open.is_some()
+    }
+
+    /// Adds a table that exists, as it is.
+    pub fn keep(&mut self, table: &Arc<Table>) -> Result<()> {
+        self.end_table()?;
+        self.tables.push(table.clone());
+        Ok(())
+    }
+
+    fn end_table(&mut self) -> Result<()> {
+        if let (Some(table), Some(last_key)) = (self.open.take(), &self.last_key) {
+            self.tables.push(self.shelf.open(table.finish(last_key)?)?);
+        }
+        Ok(())
+    }
+
+    /// Makes the run durable, names and all.
+    pub fn finish(&mut self) -> Result<Run> {
+        self.end_table()?;
+        if !self.made.is_empty() {
+            self.shelf.disk.sync_dir("").map_err(|error| StoreError::sync("index", error))?;
+        }
+        Ok(Run(mem::take(&mut self.tables)))
+    }
+
+    /// Leaves the files in place, because a manifest may name them.
+    pub fn adopt(mut self) {
+        self.made.clear();
+    }
+}
+
+impl Drop for RunBuilder {
+    fn drop(&mut self) {
+        self.shelf.remove(&self.made);
+    }
+}
+
+struct TableBuilder {
+    id: u64,
+    sizes: Sizes,
+    file: Arc<dyn File>,
+    written_bytes: u64,
+    /// The finished blocks of this chapter, which goes out in one write.
+    pending: Vec<u8>,
+    contents: Contents,
+    block: BlockBuilder,
+    chapter: ChapterBuilder,
+}
+
+#[derive(Default)]
+struct ChapterBuilder {
+    directory: BlockBuilder,
+    blocks: usize,
+    raw_bytes: u64,
+    keys: Vec<KeyHash>,
+}
+
+impl TableBuilder {
+    fn create(shelf: &Shelf, first_key: &Bytes) -> Result<TableBuilder> {
+        let id = shelf.new_id();
+        let name = file_name(id);
+        Ok(TableBuilder {
+            id,
+            sizes: shelf.sizes,
+            file: shelf.disk.create(&name).map_err(|error| StoreError::io(&name, error))?,
+            written_bytes: 0,
+            pending: Vec::new(),
+            contents: Contents { first_key: first_key.clone(), ..Contents::default() },
+            block: BlockBuilder::default(),
+            chapter: ChapterBuilder::default(),
+        })
+    }
+
+    fn is_full(&self) -> bool {
+        self.contents.raw_bytes >= self.sizes.table_bytes
+            || self.contents.tombstones >= self.sizes.table_tombstones
+    }
+
+    fn add(&mut self, entry: &Entry, hidden_bytes: u64) -> Result<()> {
+        self.block.add(entry);
+        self.chapter.keys.push(KeyHash::of(&entry.0));
+        self.contents.tombstones += u64::from(entry.1.is_none());
+        self.contents.hidden_bytes += hidden_bytes;
+        if self.block.raw_bytes() >= self.sizes.block_bytes {
+            self.end_block(&entry.0);
+        }
+        if self.chapter.blocks == self.sizes.chapter_blocks {
+            self.end_chapter(&entry.0)?;
+        }
+        Ok(())
+    }
+
+    fn end_block(&mut self, last_key: &Bytes) {
+        self.chapter.raw_bytes += self.block.raw_bytes() as u64;
+        let stored = self.block.finish();
+        let extent = postcard::to_stdvec(&self.push(&stored)).expect("an extent can be encoded");
+        self.chapter.directory.add(&(last_key.clone(), Some(extent.into())));
+        self.chapter.blocks += 1;
+    }
+
+    fn end_chapter(&mut self, last_key: &[u8]) -> Result<()> {
+        let mut built = mem::take(&mut self.chapter);
+        let chapter = Chapter {
+            // A copy, because the key may be a slice that keeps a whole block in memory.
+            last_key: Bytes::copy_from_slice(last_key),
+            mean_entry_bytes: built.raw_bytes / built.keys.len() as u64,
+            directory: self.push(&built.directory.finish()),
+            filter: self.push(&filter::build(&built.keys)),
+        };
+        self.contents.raw_bytes += built.raw_bytes;
+        self.contents.chapters.push(chapter);
+        self.write_pending()
+    }
+
+    fn finish(mut self, last_key: &Bytes) -> Result<Label> {
+        if self.block.raw_bytes() > 0 {
+            self.end_block(last_key);
+        }
+        if self.chapter.blocks > 0 {
+            self.end_chapter(last_key)?;
+        }
+        let contents = postcard::to_stdvec(&self.contents).expect("contents can be encoded");
+        let contents = self.push(&contents);
+        self.write_pending()?;
+        self.file.sync().map_err(|error| StoreError::sync(&file_name(self.id), error))?;
+        Ok(Label { id: self.id, contents })
+    }
+
+    fn push(&mut self, bytes: &[u8]) -> Extent {
+        let offset = self.written_bytes + self.pending.len() as u64;
+        let len = u32::try_from(bytes.len()).expect("an entry is far smaller than 4 GiB");
+        self.pending.extend_from_slice(bytes);
+        Extent { offset, len, sum: checksum(bytes) }
+    }
+
+    fn write_pending(&mut self) -> Result<()> {
+        let written = self.file.write_at(self.written_bytes, &[&self.pending]);
+        written.map_err(|error| StoreError::io(&file_name(self.id), error))?;
+        self.written_bytes += self.pending.len() as u64;
+        self.pending.clear();
+        Ok(())
+    }
+}

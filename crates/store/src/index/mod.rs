@@ -1,0 +1,242 @@
+//! The index on disk: a log-structured merge tree with no journal of its own.
+//!
+//! Writes go to a [`memtable`]. A checkpoint seals it, and a flush turns the sealed ones into
+//! immutable [`table`]s. The [`tree`] says which tables there are, and replacing its manifest is
+//! the only step that changes what a crash leaves. One thread [`compact`]s tables as [`plan`]
+//! directs. No lock that a reader or the writer takes is ever held across a call to the disk.
+//!
+//! Every pointer carries the checksum of what it points to, from the manifest down to each block,
+//! so no stored byte is parsed before it has been verified.
+
+mod block;
+mod builder;
+mod compact;
+mod filter;
+mod memtable;
+mod merge;
+mod plan;
+mod shared;
+mod table;
+#[cfg(test)]
+mod tests;
+mod tree;
+mod view;
+
+use std::path::Path;
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use shardwright_core::index::{self, Change, Index, IndexError, Row, Staged, View};
+use shardwright_host::Disk;
+
+use self::builder::RunBuilder;
+use self::merge::Merge;
+use self::shared::{Shared, State};
+use self::table::Shelf;
+use self::tree::Tree;
+use crate::{OsDisk, Result, StoreError};
+
+/// A key and its value, or a tombstone: `None`, which hides the key's older values.
+type Entry = (Bytes, Option<Bytes>);
+
+/// Entries in the order of their keys.
+type Entries<'a> = Box<dyn Iterator<Item = Result<Entry>> + 'a>;
+
+/// The sizes of things. Bytes are counted before compression.
+#[derive(Clone, Copy, Debug)]
+struct Sizes {
+    block_bytes: usize,
+    chapter_blocks: usize,
+    table_bytes: u64,
+    /// Ends a table early, so that a stretch of deletes can be compacted by itself.
+    table_tombstones: u64,
+    /// No level is used that would have to be kept smaller than this.
+    level_bytes: u64,
+    /// Garbage that is not worth a compaction.
+    slack_bytes: u64,
+    block_cache_bytes: u64,
+    filter_cache_bytes: u64,
+}
+
+const SIZES: Sizes = Sizes {
+    block_bytes: 4 << 10,
+    chapter_blocks: 32,
+    table_bytes: 16 << 20,
+    table_tombstones: 32 << 10,
+    level_bytes: 16 << 20,
+    slack_bytes: 512 << 10,
+    block_cache_bytes: 48 << 20,
+    filter_cache_bytes: 40 << 20,
+};
+
+/// The index, on real files.
+pub struct LsmIndex {
+    shared: Arc<Shared>,
+    compactor: Option<JoinHandle<()>>,
+    flushing: Mutex<()>,
+    /// The table and chapter to scrub next.
+    scrubbed: Mutex<(u64, usize)>,
+}
+
+impl LsmIndex {
+    /// Makes an empty, durable index under `dir/index`, in place of any that is there.
+    pub fn create(dir: &Path) -> index::Result<LsmIndex> {
+        Ok(LsmIndex::create_on(own_disk(dir)?, SIZES)?)
+    }
+
+    /// Opens the index under `dir/index` at its last flushed checkpoint. A missing one is damaged.
+    pub fn open(dir: &Path) -> index::Result<LsmIndex> {
+        Ok(LsmIndex::open_on(own_disk(dir)?, SIZES)?)
+    }
+
+    fn create_on(disk: Arc<dyn Disk>, sizes: Sizes) -> Result<LsmIndex> {
+        let shelf = Shelf::new(disk, sizes);
+        let tree = Tree::create(&shelf)?;
+        LsmIndex::start(shelf, tree)
+    }
+
+    fn open_on(disk: Arc<dyn Disk>, sizes: Sizes) -> Result<LsmIndex> {
+        let shelf = Shelf::new(disk, sizes);
+        let tree = Tree::open(&shelf)?;
+        LsmIndex::start(shelf, tree)
+    }
+
+    fn start(shelf: Shelf, tree: Tree) -> Result<LsmIndex> {
+        let shared = Arc::new(Shared::new(shelf, tree));
+        let compactor = thread::Builder::new().name("index-compactor".into()).spawn({
+            let shared = shared.clone();
+            move || compact::run(&shared)
+        });
+        let compactor = Some(compactor.map_err(|error| StoreError::Failed(error.to_string()))?);
+        Ok(LsmIndex { shared, compactor, flushing: Mutex::default(), scrubbed: Mutex::default() })
+    }
+
+    fn flush_sealed(&self) -> Result<()> {
+        let _flushing = self.flushing.lock();
+        let basis = self.shared.await_compactor()?;
+        if basis.sealed.is_empty() {
+            return Ok(());
+        }
+        let mut builder = RunBuilder::new(&self.shared.shelf);
+        for entry in Merge::new(basis.sealed.iter().map(|sealed| sealed.scan(&[], u64::MAX))) {
+            builder.add_above(entry?, basis.tree.runs())?;
+        }
+        let flushed = basis.sealed.len();
+        self.shared.commit(
+            Some(basis.epoch),
+            builder,
+            |tree, run| tree.fresh.insert(0, run),
+            |state| state.release_sealed(flushed),
+        )
+    }
+
+    fn scrub_tables(&self, bytes: u64) -> Result<()> {
+        let mut next = self.scrubbed.lock();
+        let tree = self.shared.basis()?.tree;
+        let mut tables: Vec<_> = tree.tables().filter(|table| table.id() >= next.0).collect();
+        tables.sort_by_key(|table| table.id());
+        let mut checked = 0;
+        for table in tables {
+            let first = if table.id() == next.0 { next.1 } else { 0 };
+            for chapter in first..table.chapter_count() {
+                *next = (table.id(), chapter);
+                if checked >= bytes {
+                    return Ok(());
+                }
+                checked += table.scrub(chapter)?;
+            }
+        }
+        *next = (0, 0);
+        Ok(())
+    }
+}
+
+fn own_disk(dir: &Path) -> Result<Arc<dyn Disk>> {
+    let disk = OsDisk::open(&dir.join("index")).map_err(|error| StoreError::io("index", error))?;
+    Ok(Arc::new(disk))
+}
+
+impl Index for LsmIndex {
+    fn view(&self) -> Arc<dyn View> {
+        Arc::new(self.shared.view())
+    }
+
+    fn write(&self, changes: Vec<Change>) {
+        let active = self.shared.state.lock().active.clone();
+        active.write(changes);
+    }
+
+    fn seal(&self) {
+        self.shared.state.lock().seal();
+    }
+
+    fn flush(&self) -> index::Result<bool> {
+        match self.flush_sealed() {
+            Err(StoreError::Full) => Ok(false),
+            outcome => Ok(outcome.map(|()| true)?),
+        }
+    }
+
+    fn stage(&self) -> index::Result<Box<dyn Staged>> {
+        let builder = RunBuilder::new(&self.shared.shelf);
+        Ok(Box::new(Replacement { shared: self.shared.clone(), builder, fault: None }))
+    }
+
+    fn scrub(&self, bytes: u64) -> index::Result<()> {
+        self.shared.check_files()?;
+        Ok(self.scrub_tables(bytes)?)
+    }
+
+    fn disk_bytes(&self) -> u64 {
+        const PAGE_BYTES: u64 = 4096;
+        let tree = self.shared.state.lock().tree.clone();
+        let tables = tree.tables().map(|table| table.file_bytes().next_multiple_of(PAGE_BYTES));
+        tables.sum::<u64>() + PAGE_BYTES
+    }
+}
+
+impl Drop for LsmIndex {
+    fn drop(&mut self) {
+        self.shared.close();
+        // Whoever opens the directory next must find nobody at work in it.
+        if let Some(compactor) = self.compactor.take() {
+            compactor.join().ok();
+        }
+    }
+}
+
+/// Tables that no manifest names yet.
+struct Replacement {
+    shared: Arc<Shared>,
+    builder: RunBuilder,
+    /// Once rows have been lost, the rest must never be installed.
+    fault: Option<StoreError>,
+}
+
+impl Staged for Replacement {
+    fn extend(&mut self, rows: Vec<Row>) -> index::Result<()> {
+        if self.fault.is_none() {
+            let mut entries = rows.into_iter().map(|(key, value)| (key, Some(value)));
+            self.fault = entries.try_for_each(|entry| self.builder.add(entry, 0)).err();
+        }
+        self.fault.clone().map_or(Ok(()), |fault| Err(fault.into()))
+    }
+
+    fn install(self: Box<Self>) -> index::Result<()> {
+        self.fault.map_or(Ok(()), Err)?;
+        let replace = |tree: &mut Tree, run| *tree = Tree::of_bottom(run);
+        Ok(self.shared.commit(None, self.builder, replace, State::begin_epoch)?)
+    }
+}
+
+impl From<StoreError> for IndexError {
+    fn from(error: StoreError) -> IndexError {
+        match error {
+            StoreError::Damaged(why) => IndexError::Damaged(why),
+            StoreError::Failed(why) => IndexError::Failed(why),
+            other => IndexError::Failed(other.to_string()),
+        }
+    }
+}

@@ -1,0 +1,331 @@
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use shardwright_core::seal::checksum;
+use shardwright_host::MemoryDisk;
+
+use super::*;
+
+/// So small that a few thousand keys fill several levels, and the caches overflow.
+const TINY: Sizes = Sizes {
+    block_bytes: 100,
+    chapter_blocks: 3,
+    table_bytes: 1000,
+    table_tombstones: 40,
+    level_bytes: 300,
+    slack_bytes: 200,
+    block_cache_bytes: 64 << 10,
+    filter_cache_bytes: 64 << 10,
+};
+
+type Model = BTreeMap<Bytes, Bytes>;
+
+fn key(number: u32) -> Vec<u8> {
+    format!("key/{number:06}").into()
+}
+
+fn create(disk: &MemoryDisk) -> LsmIndex {
+    LsmIndex::create_on(disk.shared(), TINY).unwrap()
+}
+
+fn rows(view: &dyn View) -> index::Result<Model> {
+    view.scan(b"", b"\xff").collect()
+}
+
+fn stored(disk: &MemoryDisk) -> index::Result<Model> {
+    rows(&*LsmIndex::open_on(disk.shared(), TINY)?.view())
+}
+
+fn write(index: &LsmIndex, model: &mut Model, changes: impl IntoIterator<Item = Change>) {
+    let changes: BTreeMap<_, _> = changes.into_iter().collect();
+    for (key, value) in changes.clone() {
+        match value {
+            Some(value) => model.insert(key.into(), value.into()),
+            None => model.remove(&key[..]),
+        };
+    }
+    index.write(changes.into_iter().collect());
+}
+
+/// Scattered changes, or a stretch of puts or of deletes.
+fn write_random(index: &LsmIndex, model: &mut Model, rng: &mut SmallRng) {
+    let (start, style) = (rng.random_range(0..2000u32), rng.random_range(0..4));
+    let change = |step: u32| {
+        let number = if style < 2 { start + step } else { rng.random_range(0..2000) };
+        let put = if style < 2 { style == 0 } else { rng.random_ratio(2, 3) };
+        let len = if rng.random_ratio(1, 50) { 400 } else { rng.random_range(0..20) };
+        (key(number), put.then(|| (0..len).map(|_| rng.random()).collect()))
+    };
+    write(index, model, (0..start % 90).map(change));
+}
+
+fn checkpoint(index: &LsmIndex) {
+    index.seal();
+    assert_eq!(index.flush(), Ok(true));
+}
+
+fn await_state(index: &LsmIndex, reached: impl Fn(&State) -> bool) {
+    while !reached(&index.shared.state.lock()) {
+        index.shared.basis().unwrap();
+        thread::sleep(Duration::from_millis(1));
+    }
+}
+
+fn settle(index: &LsmIndex) {
+    await_state(index, |state| plan::next(&state.tree, &TINY).is_none());
+}
+
+fn replace(index: &LsmIndex, rows: &Model) -> index::Result<()> {
+    let mut staged = index.stage()?;
+    let rows: Vec<_> = rows.clone().into_iter().collect();
+    rows.chunks(50).try_for_each(|rows| staged.extend(rows.to_vec()))?;
+    staged.install()
+}
+
+fn assert_shows(view: &dyn View, model: &Model, rng: &mut SmallRng) {
+    for _ in 0..20 {
+        let key = key(rng.random_range(0..2100));
+        assert_eq!(view.get(&key).unwrap().as_ref(), model.get(&key[..]));
+    }
+    let [from, to] = [(); 2].map(|()| key(rng.random_range(0..2100)));
+    let expected = model.iter().filter(|(key, _)| from[..] <= key[..] && key[..] < to[..]);
+    let expected = expected.map(|(key, value)| Ok((key.clone(), value.clone())));
+    assert!(view.scan(&from, &to).eq(expected));
+}
+
+#[test]
+fn views_keep_their_moment_through_writes_compactions_and_installs() {
+    let mut deepest = 0;
+    for seed in 0..12 {
+        let (disk, rng) = (MemoryDisk::new(seed), &mut SmallRng::seed_from_u64(seed));
+        let (index, mut model) = (create(&disk), Model::new());
+        let mut views = vec![(index.view(), model.clone()); 8];
+        for _ in 0..800 {
+            match rng.random_range(0..200) {
+                0 => {
+                    model = views[0].1.clone();
+                    replace(&index, &model).unwrap();
+                }
+                1..30 => index.seal(),
+                30..60 => assert_eq!(index.flush(), Ok(true)),
+                60..70 => views[rng.random_range(0..8)] = (index.view(), model.clone()),
+                70..80 => index.scrub(2000).unwrap(),
+                _ => write_random(&index, &mut model, rng),
+            }
+            assert_shows(&*index.view(), &model, rng);
+            let (old_view, old_model) = &views[rng.random_range(0..8)];
+            assert_shows(&**old_view, old_model, rng);
+        }
+        settle(&index);
+        let tree = index.shared.basis().unwrap().tree;
+        deepest = deepest.max(tree.levels.iter().filter(|run| !run.0.is_empty()).count());
+    }
+    assert!(deepest >= 3);
+}
+
+#[test]
+fn a_crash_returns_to_exactly_one_checkpoint() {
+    for seed in 0..100 {
+        let (disk, rng) = (MemoryDisk::new(seed), &mut SmallRng::seed_from_u64(seed));
+        drop(create(&disk));
+        let mut allowed = vec![Model::new()];
+        for _ in 0..10 {
+            let index = LsmIndex::open_on(disk.shared(), TINY)
+                .unwrap_or_else(|e| panic!("seed {seed}: {e}"));
+            let mut model = rows(&*index.view()).unwrap();
+            assert!(allowed.contains(&model), "seed {seed}");
+            allowed = vec![model.clone()];
+            match rng.random_ratio(1, 5) {
+                true => disk.fail_sync_after(rng.random_range(0..100)),
+                false => disk.die_after(rng.random_range(0..600)),
+            }
+            loop {
+                write_random(&index, &mut model, rng);
+                index.seal();
+                let install = rng.random_ratio(1, 15);
+                model.retain(|_, _| !install || rng.random());
+                allowed.push(model.clone());
+                write_random(&index, &mut model, rng);
+                let outcome = if install {
+                    model = allowed[1].clone();
+                    replace(&index, &model)
+                } else {
+                    index.flush().map(|flushed| assert!(flushed))
+                };
+                match outcome {
+                    Ok(()) => allowed.remove(0),
+                    Err(IndexError::Failed(_)) => break,
+                    Err(error) => panic!("seed {seed}: {error}"),
+                };
+            }
+            drop(index);
+            if rng.random() { disk.crash() } else { disk.kill() }
+        }
+    }
+}
+
+#[test]
+fn an_install_voids_a_flush_that_began_before_it() {
+    let disk = MemoryDisk::new(0);
+    let index = create(&disk);
+    let epoch = index.shared.basis().unwrap().epoch;
+    let mut builder = RunBuilder::new(&index.shared.shelf);
+    builder.add((key(1).into(), Some(Bytes::new())), 0).unwrap();
+    replace(&index, &Model::new()).unwrap();
+    index.shared.commit(Some(epoch), builder, |tree, run| tree.fresh.push(run), |_| ()).unwrap();
+    assert_eq!(rows(&*index.view()), Ok(Model::new()));
+    assert_eq!(disk.files().len(), 1);
+}
+
+#[test]
+fn a_replacement_that_is_dropped_or_has_lost_rows_leaves_no_trace() {
+    let disk = MemoryDisk::new(0);
+    let index = create(&disk);
+    let files = disk.files();
+    let rows = |start| (start..start + 500).map(|n| (key(n).into(), key(n).into())).collect();
+    index.stage().unwrap().extend(rows(0)).unwrap();
+    assert_eq!(disk.files(), files);
+
+    let mut staged = index.stage().unwrap();
+    disk.set_capacity(Some(0));
+    assert!(staged.extend(rows(0)).is_err());
+    disk.set_capacity(None);
+    assert!(staged.extend(rows(500)).is_err() && staged.install().is_err());
+    assert_eq!(disk.files(), files);
+}
+
+#[test]
+fn a_full_disk_loses_nothing_and_is_recovered_from() {
+    let (disk, rng) = (MemoryDisk::new(0), &mut SmallRng::seed_from_u64(0));
+    let (index, mut model) = (create(&disk), Model::new());
+    let (mut refusals, mut cramped) = (0, false);
+    while refusals < 100 || !cramped {
+        write_random(&index, &mut model, rng);
+        index.seal();
+        disk.set_capacity(Some(disk.used_bytes() + rng.random_range(0..5000)));
+        refusals += u32::from(!index.flush().unwrap());
+        assert_shows(&*index.view(), &model, rng);
+        cramped |= index.shared.state.lock().cramped;
+    }
+    disk.set_capacity(None);
+    checkpoint(&index);
+    settle(&index);
+    let named = index.shared.basis().unwrap().tree.ids().len();
+    drop(index);
+    assert_eq!(disk.files().iter().filter(|(name, _)| name.ends_with(".table")).count(), named);
+    disk.crash();
+    assert_eq!(stored(&disk), Ok(model));
+}
+
+#[test]
+fn garbage_goes_by_itself() {
+    let disk = MemoryDisk::new(0);
+    let (index, mut model) = (create(&disk), Model::new());
+    let mut change = |numbers: &mut dyn Iterator<Item = u32>, value: Option<Vec<u8>>| {
+        for numbers in numbers.collect::<Vec<_>>().chunks(100) {
+            write(&index, &mut model, numbers.iter().map(|&n| (key(n), value.clone())));
+            checkpoint(&index);
+        }
+        settle(&index);
+        await_state(&index, |state| state.retired.is_empty());
+        let tree = index.shared.basis().unwrap().tree;
+        tree.tables().map(|table| table.contents.raw_bytes).sum::<u64>()
+    };
+    let full_bytes = change(&mut (0..3000), Some(vec![1; 200]));
+    assert!(change(&mut (0..9000).map(|n| n * 7 % 3000), Some(vec![2; 200])) < full_bytes * 3 / 2);
+    assert!(change(&mut (0..3000).filter(|n| n % 10 > 0), None) < full_bytes * 3 / 20);
+    assert_eq!(change(&mut (0..3000).step_by(10), None), 0);
+    drop(index);
+    assert_eq!(disk.files().len(), 1);
+}
+
+/// A settled index of a few tables, some with tombstones.
+fn sample() -> (MemoryDisk, LsmIndex, Model) {
+    let disk = MemoryDisk::new(0);
+    let (index, mut model) = (create(&disk), Model::new());
+    replace(&index, &(0..100).map(|n| (key(n).into(), key(n * 77).into())).collect()).unwrap();
+    model.extend(rows(&*index.view()).unwrap());
+    write(&index, &mut model, [(key(3), None), (key(70), Some(vec![9])), (key(99), None)]);
+    checkpoint(&index);
+    assert!(plan::next(&index.shared.basis().unwrap().tree, &TINY).is_none());
+    (disk, index, model)
+}
+
+fn is_damaged<T>(outcome: index::Result<T>) -> bool {
+    matches!(outcome, Err(IndexError::Damaged(_)))
+}
+
+#[test]
+fn every_flipped_bit_is_found_and_none_changes_an_answer() {
+    let (disk, running, model) = sample();
+    for (name, len) in disk.files() {
+        for offset in 0..len {
+            disk.flip_bit(&name, offset, offset as u8 % 8);
+            assert!(is_damaged((0..40).try_for_each(|_| running.scrub(300))), "{name} {offset}");
+            match LsmIndex::open_on(disk.durable_copy().shared(), TINY) {
+                Err(error) => assert!(is_damaged::<()>(Err(error.into()))),
+                Ok(index) => {
+                    let view = index.view();
+                    let found = rows(&*view);
+                    assert!(found.as_ref() == Ok(&model) || is_damaged(found));
+                    for key in (0..100).map(key) {
+                        let found = view.get(&key);
+                        assert!(found == Ok(model.get(&key[..]).cloned()) || is_damaged(found));
+                    }
+                }
+            }
+            disk.flip_bit(&name, offset, offset as u8 % 8);
+        }
+    }
+    running.scrub(u64::MAX).unwrap();
+}
+
+#[test]
+fn a_missing_or_shortened_file_is_damage() {
+    for (name, len) in sample().0.files() {
+        for kept_bytes in [None, Some(0), Some(len - 1)] {
+            let (disk, index, _) = sample();
+            match kept_bytes {
+                None => disk.lose_file(&name),
+                Some(len) => disk.open(&name).unwrap().truncate(len).unwrap(),
+            }
+            assert!(is_damaged(index.scrub(u64::MAX)) && is_damaged(stored(&disk)), "{name}");
+        }
+    }
+}
+
+#[test]
+fn compaction_reports_rot_rather_than_dropping_rows() {
+    let (disk, index, mut model) = sample();
+    disk.flip_bit(&table::file_name(0), 10, 0);
+    let fault = loop {
+        write(&index, &mut model, (0..100).map(|n| (key(n), Some(vec![1]))));
+        index.seal();
+        if let Err(fault) = index.flush() {
+            break fault;
+        }
+    };
+    assert!(matches!(fault, IndexError::Damaged(_)));
+}
+
+#[test]
+fn the_format_is_pinned() {
+    let (disk, ..) = sample();
+    let describe = |(name, len): (String, u64)| {
+        let bytes = disk.open(&name).unwrap().read_at(0, len as usize).unwrap();
+        format!("{name} {len} {:08x}", checksum(&bytes))
+    };
+    let files: Vec<_> = disk.files().into_iter().map(describe).collect();
+    assert_eq!(
+        files,
+        [
+            "0000000000.table 933 5d483612",
+            "0000000001.table 948 c8144498",
+            "0000000002.table 235 1999f588",
+            "0000000003.table 107 181892e0",
+            "manifest 56 9563ec52"
+        ]
+    );
+}

@@ -1,0 +1,59 @@
+//! The index at one moment: a version of the active memtable, and the immutable parts beneath it.
+//!
+//! A view pins only what it reads from, however long it is kept and whatever is written meanwhile.
+
+use std::iter;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use shardwright_core::index::{Result, Row, View};
+
+use super::filter::KeyHash;
+use super::memtable::Memtable;
+use super::merge::Merge;
+use super::table::Reading;
+use super::tree::{self, Tree};
+
+pub struct Moment {
+    pub active: Arc<Memtable>,
+    pub version: u64,
+    /// Newest first.
+    pub sealed: Vec<Arc<Memtable>>,
+    pub tree: Arc<Tree>,
+}
+
+impl Moment {
+    /// Each memtable and the version to read it at, newest first.
+    fn memtables(&self) -> impl Iterator<Item = (&Arc<Memtable>, u64)> {
+        let sealed = self.sealed.iter().map(|sealed| (sealed, u64::MAX));
+        iter::once((&self.active, self.version)).chain(sealed)
+    }
+}
+
+impl View for Moment {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
+        if let Some(found) = self.memtables().find_map(|(table, version)| table.get(key, version)) {
+            return Ok(found);
+        }
+        let hash = KeyHash::of(key);
+        for table in self.tree.runs().filter_map(|run| run.table_for(key)) {
+            if let Some(found) = table.get(key, hash)? {
+                return Ok(found);
+            }
+        }
+        Ok(None)
+    }
+
+    fn scan(&self, from: &[u8], to: &[u8]) -> Box<dyn Iterator<Item = Result<Row>> + '_> {
+        let (from, to) = (Bytes::copy_from_slice(from), Bytes::copy_from_slice(to));
+        let in_memory = self.memtables().map(|(table, version)| table.scan(&from, version));
+        let tables = self.tree.runs().map(|run| run.overlapping(&from, &to));
+        let on_disk = tables.map(|tables| tree::scan(tables, from.clone(), Reading::Cached));
+        let mut merge = Merge::new(in_memory.chain(on_disk));
+        let entries = iter::from_fn(move || merge.next_if(|key| key < &to[..]).transpose());
+        Box::new(entries.filter_map(|entry| match entry {
+            Ok((key, value)) => value.map(|value| Ok((key, value))),
+            Err(error) => Some(Err(error.into())),
+        }))
+    }
+}

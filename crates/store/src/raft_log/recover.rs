@@ -1,0 +1,96 @@
+//! Reading the log back, and telling what a crash can do from what only damage can.
+//!
+//! Nothing on the disk is touched until the whole log has been found sound.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use shardwright_host::Disk;
+
+use super::commit::{Commit, State};
+use super::segment::{self, COMMIT, LINK, Segment, Tip, damaged};
+use super::{RaftLog, Recovered};
+use crate::frame::{self, HEADER_BYTES};
+use crate::{Result, StoreError};
+
+/// A segment as it was read.
+struct Scanned {
+    segment: Segment,
+    commits: Vec<Commit>,
+    linked: bool,
+}
+
+pub fn open(disk: Arc<dyn Disk>) -> Result<(RaftLog, Recovered)> {
+    let present = segment::list(&*disk)?;
+    let newest = *present.last().ok_or(StoreError::Damaged("the Raft log is missing".into()))?;
+    let (tip_number, state) = find_tip(&*disk, newest)?;
+
+    let mut entries = VecDeque::new();
+    let mut linked = VecDeque::new();
+    for number in state.first_segment..=tip_number {
+        let mut scanned = scan(&*disk, number)?;
+        if scanned.linked != (number < tip_number) {
+            let why =
+                if scanned.linked { "the next segment is missing" } else { "it is cut short" };
+            return Err(damaged(number, why));
+        }
+        for commit in scanned.commits {
+            commit.update_tops(linked.iter_mut(), &mut scanned.segment);
+            commit.replay(&mut entries);
+        }
+        linked.push_back(scanned.segment);
+    }
+    let expected = (state.base.index..state.last_index).map(|before| before + 1);
+    let whole = entries.iter().map(|entry| entry.index).eq(expected);
+    let tip = linked.pop_back().filter(|_| whole);
+    let tip = tip.ok_or_else(|| damaged(tip_number, "entries are missing"))?;
+
+    // A process that was killed leaves writes that can be read but are not yet durable.
+    if let Some(previous) = linked.back() {
+        segment::sync(&*segment::open(&*disk, previous.number)?, previous.number)?;
+    }
+    let tip = Tip::reopen(&*disk, tip)?;
+    for &number in present.iter().filter(|n| !(state.first_segment..=tip_number).contains(n)) {
+        segment::remove(&*disk, number)?;
+    }
+    let recovered = Recovered { ballot: state.ballot, base: state.base, entries: entries.into() };
+    Ok((RaftLog::new(disk, state, linked, tip), recovered))
+}
+
+/// The segment to go on writing in, and the state after the last commit.
+fn find_tip(disk: &dyn Disk, newest: u64) -> Result<(u64, State)> {
+    if let Some(last) = scan(disk, newest)?.commits.last() {
+        return Ok((newest, last.state));
+    }
+    // A crash came before its first commit, and perhaps before the link to it.
+    let empty = || damaged(newest, "it has no commit, nor a segment before it that has");
+    let previous = scan(disk, newest.checked_sub(1).ok_or_else(empty)?)?;
+    let state = previous.commits.last().ok_or_else(empty)?.state;
+    Ok((if previous.linked { newest } else { newest - 1 }, state))
+}
+
+fn scan(disk: &dyn Disk, number: u64) -> Result<Scanned> {
+    let file = segment::open(disk, number)?;
+    let file_bytes = file.size().map_err(segment::failed(number))?;
+    let bytes = file.read_at(0, file_bytes as usize).map_err(segment::failed(number))?;
+    let mut segment = Segment { number, file_bytes, ..Segment::default() };
+    let (mut commits, mut linked) = (Vec::new(), false);
+    loop {
+        let (rest, place) = (&bytes[segment.end as usize..], segment.place(segment.end));
+        let bad = || damaged(number, &format!("a bad frame at {}", place.offset));
+        let Some(frame) = frame::parse(rest, place)? else {
+            let torn_at_most = frame::find(rest, place).is_none();
+            return if torn_at_most {
+                Ok(Scanned { segment, commits, linked })
+            } else {
+                Err(bad())
+            };
+        };
+        match (frame.kind, linked) {
+            (COMMIT, false) => commits.push(Commit::decode(frame.body).ok_or_else(bad)?),
+            (LINK, false) => linked = true,
+            _ => return Err(bad()),
+        }
+        segment.end += (HEADER_BYTES + frame.body.len()) as u64;
+    }
+}

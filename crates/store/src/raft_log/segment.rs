@@ -1,0 +1,145 @@
+//! The log's files. Each is a row of [frames](crate::frame): commits, and then, in all but the
+//! newest, a link that says that another file follows.
+//!
+//! The newest is filled with zeros some way ahead. Most commits then overwrite blocks that exist,
+//! and their sync has no length or allocation to record.
+
+use std::sync::Arc;
+
+use shardwright_host::{Disk, File};
+
+use crate::frame::{self, HEADER_BYTES, Place};
+use crate::{Result, StoreError};
+
+pub const DIR: &str = "raft";
+
+/// The kinds of frame.
+pub const COMMIT: u8 = b'C';
+pub const LINK: u8 = b'L';
+
+pub fn path(number: u64) -> String {
+    format!("{DIR}/{number:010}.log")
+}
+
+pub fn damaged(number: u64, why: &str) -> StoreError {
+    StoreError::Damaged(format!("{}: {why}", path(number)))
+}
+
+/// The numbers of the segments that exist, in order.
+pub fn list(disk: &dyn Disk) -> Result<Vec<u64>> {
+    let names = disk.list(DIR).map_err(|error| StoreError::io(DIR, error))?;
+    let number = |name: &String| name.strip_suffix(".log")?.parse().ok();
+    let mut numbers: Vec<u64> = names.iter().filter_map(number).collect();
+    numbers.sort_unstable();
+    Ok(numbers)
+}
+
+pub fn open(disk: &dyn Disk, number: u64) -> Result<Arc<dyn File>> {
+    disk.open(&path(number)).map_err(failed(number))
+}
+
+pub fn remove(disk: &dyn Disk, number: u64) -> Result<()> {
+    disk.remove(&path(number)).map_err(failed(number))
+}
+
+pub fn sync(file: &dyn File, number: u64) -> Result<()> {
+    file.sync().map_err(|error| StoreError::sync(&path(number), error))
+}
+
+pub fn sync_dir(disk: &dyn Disk, dir: &str) -> Result<()> {
+    disk.sync_dir(dir).map_err(|error| StoreError::sync(DIR, error))
+}
+
+pub fn failed(number: u64) -> impl Fn(std::io::Error) -> StoreError {
+    move |error| StoreError::io(&path(number), error)
+}
+
+/// What is remembered of a segment.
+#[derive(Clone, Copy, Default)]
+pub struct Segment {
+    pub number: u64,
+    /// Where its frames end.
+    pub end: u64,
+    pub file_bytes: u64,
+    /// None of its entries above this index is still in the log.
+    pub top_index: u64,
+}
+
+impl Segment {
+    pub fn place(&self, offset: u64) -> Place {
+        Place { file: self.number, offset }
+    }
+
+    /// Checks about `bytes` of frames, from the one at `start`. Returns where it stopped.
+    pub fn scrub(&self, disk: &dyn Disk, start: u64, bytes: u64) -> Result<u64> {
+        let file = open(disk, self.number)?;
+        let len = bytes.min(self.end - start) as usize;
+        let chunk = file.read_at(start, len).map_err(failed(self.number))?;
+        let mut at = 0;
+        while at < len {
+            let place = self.place(start + at as u64);
+            let body_len = match frame::parse(&chunk[at..], place)? {
+                Some(frame) => Some(frame.body.len()),
+                // It may only have run off the end of the chunk.
+                None => frame::read(&*file, &path(self.number), self.end, place)?
+                    .map(|frame| frame.body.len()),
+            };
+            let bad = || damaged(self.number, &format!("a bad frame at {}", place.offset));
+            at += HEADER_BYTES + body_len.ok_or_else(bad)?;
+        }
+        Ok(start + at as u64)
+    }
+}
+
+/// The newest segment, open for writing.
+pub struct Tip {
+    pub segment: Segment,
+    file: Arc<dyn File>,
+}
+
+impl Tip {
+    /// Makes an empty segment with a durable name.
+    pub fn create(disk: &dyn Disk, number: u64) -> Result<Tip> {
+        let file = disk.create(&path(number)).map_err(failed(number))?;
+        sync_dir(disk, DIR)?;
+        Ok(Tip { segment: Segment { number, ..Segment::default() }, file })
+    }
+
+    /// Makes a segment's frames durable, and drops whatever follows them.
+    pub fn reopen(disk: &dyn Disk, segment: Segment) -> Result<Tip> {
+        let mut tip = Tip { segment, file: open(disk, segment.number)? };
+        tip.cut()?;
+        sync(&*tip.file, segment.number)?;
+        Ok(tip)
+    }
+
+    /// Adds a frame, durably. If that lengthens the file, zeros follow it up to `zeros_end`.
+    pub fn append(&mut self, kind: u8, body: &[u8], zeros_end: u64) -> Result<()> {
+        let Segment { number, end: start, file_bytes, .. } = self.segment;
+        let header = frame::header(self.segment.place(start), kind, &[body]);
+        let end = start + (header.len() + body.len()) as u64;
+        let zeros =
+            vec![0; if end > file_bytes { zeros_end.saturating_sub(end) } else { 0 } as usize];
+        match self.file.write_at(start, &[&header, body, &zeros]).map_err(failed(number)) {
+            Ok(()) => {}
+            Err(StoreError::Full) => {
+                self.cut()?;
+                return if zeros.is_empty() {
+                    Err(StoreError::Full)
+                } else {
+                    self.append(kind, body, 0)
+                };
+            }
+            Err(error) => return Err(error),
+        }
+        sync(&*self.file, number)?;
+        self.segment.end = end;
+        self.segment.file_bytes = file_bytes.max(end + zeros.len() as u64);
+        Ok(())
+    }
+
+    fn cut(&mut self) -> Result<()> {
+        self.segment.file_bytes = self.segment.end;
+        self.file.truncate(self.segment.end).map_err(failed(self.segment.number))
+    }
+}

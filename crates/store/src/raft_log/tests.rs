@@ -1,0 +1,266 @@
+use std::collections::BTreeSet;
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use shardwright_host::MemoryDisk;
+
+use super::*;
+use crate::frame::{self, Place};
+
+fn entry(index: u64, len: usize) -> Entry {
+    Entry { index, term: 1, kind: 0, data: vec![index as u8 | 1; len].into() }
+}
+
+fn append(index: u64, len: usize) -> [LogWrite; 1] {
+    [LogWrite::Entries(vec![entry(index, len)])]
+}
+
+fn compact(index: u64) -> [LogWrite; 1] {
+    [LogWrite::Compact(Base { index, term: 1 })]
+}
+
+/// What the log should hold, and its progress.
+#[derive(Clone, Debug, Default, PartialEq)]
+struct Model(Recovered, u64);
+
+impl Model {
+    fn of(disk: &MemoryDisk) -> Result<Model> {
+        RaftLog::open(disk.shared()).map(|(log, recovered)| Model(recovered, log.progress()))
+    }
+
+    fn random_write(&mut self, rng: &mut SmallRng) -> LogWrite {
+        let Recovered { ballot, base, entries } = &mut self.0;
+        let last = base.index + entries.len() as u64;
+        let term = rng.random_range(0..1000);
+        match rng.random_range(0..40) {
+            0 => {
+                *base = Base { index: rng.random_range(last.saturating_sub(9)..last + 9), term };
+                entries.clear();
+                LogWrite::Reset(*base)
+            }
+            1..5 => {
+                let index = rng.random_range(base.index.saturating_sub(2)..last + 2);
+                if index > base.index {
+                    *base = Base { index, term };
+                    entries.retain(|entry| entry.index > index);
+                }
+                LogWrite::Compact(Base { index, term })
+            }
+            5..12 => {
+                *ballot = Ballot { term, vote: rng.random(), commit: last };
+                LogWrite::Ballot(*ballot)
+            }
+            choice => {
+                let first =
+                    rng.random_range(if choice < 16 { base.index } else { last }..=last) + 1;
+                let make = |index| {
+                    let data = (0..rng.random_range(0..300)).map(|_| rng.random::<u8>()).collect();
+                    Entry { index, term, kind: rng.random(), data }
+                };
+                let new: Vec<_> = (first..=first + term % 4).map(make).collect();
+                entries.retain(|entry| entry.index < first);
+                entries.extend(new.clone());
+                LogWrite::Entries(new)
+            }
+        }
+    }
+
+    fn random_commit(&mut self, rng: &mut SmallRng) -> Vec<LogWrite> {
+        self.1 += 1;
+        (0..rng.random_range(0..4)).map(|_| self.random_write(rng)).collect()
+    }
+}
+
+/// Commits until the disk dies. Returns the states that it may have been left in.
+fn work(log: &mut RaftLog, disk: &MemoryDisk, mut model: Model, rng: &mut SmallRng) -> Vec<Model> {
+    let mut refused = Vec::new();
+    loop {
+        let cramped = rng.random_ratio(1, 8);
+        disk.set_capacity(cramped.then(|| disk.used_bytes() + rng.random_range(0..200)));
+        let mut next = model.clone();
+        match log.commit(&next.random_commit(rng)) {
+            Ok(()) => (model, refused) = (next, Vec::new()),
+            Err(StoreError::Full) => refused.push(next),
+            Err(StoreError::Failed(_)) => return [vec![model, next], refused].concat(),
+            Err(error) => panic!("{error}"),
+        }
+        assert!(log.scrub(rng.random_range(0..900)).is_ok() || disk.is_dead());
+    }
+}
+
+#[test]
+fn crashes_kills_failed_syncs_and_full_disks_leave_a_whole_commit() {
+    for seed in 0..600 {
+        let (disk, rng) = (MemoryDisk::new(seed), &mut SmallRng::seed_from_u64(seed));
+        RaftLog::create(disk.shared(), Base::default()).unwrap();
+        let mut allowed = vec![Model::default()];
+        for _ in 0..20 {
+            if rng.random_ratio(1, 3) {
+                disk.die_after(rng.random_range(0..4));
+                RaftLog::open(disk.shared()).ok();
+                disk.crash();
+            }
+            let (mut log, recovered) =
+                RaftLog::open(disk.shared()).unwrap_or_else(|e| panic!("seed {seed}: {e}"));
+            let model = Model(recovered, log.progress());
+            assert!(allowed.contains(&model), "seed {seed}");
+            assert_eq!(Model::of(&disk.durable_copy()).as_ref(), Ok(&model), "seed {seed}");
+
+            log.set_segment_bytes(rng.random_range(1..3000));
+            let sync_fails = rng.random_ratio(1, 5);
+            match sync_fails {
+                true => disk.fail_sync_after(rng.random_range(0..30)),
+                false => disk.die_after(rng.random_range(0..80)),
+            }
+            allowed = work(&mut log, &disk, model, rng);
+            assert!(log.commit(&[]).is_err(), "seed {seed}: it went on after a failure");
+            disk.set_capacity(None);
+            if sync_fails || rng.random() { disk.crash() } else { disk.kill() }
+        }
+    }
+}
+
+/// A log of several segments.
+fn sample() -> (MemoryDisk, RaftLog) {
+    let disk = MemoryDisk::new(0);
+    let mut log = RaftLog::create(disk.shared(), Base::default()).unwrap();
+    log.set_segment_bytes(200);
+    (1..=22).for_each(|index| log.commit(&append(index, 20)).unwrap());
+    assert!(disk.files().len() >= 4);
+    (disk, log)
+}
+
+fn is_damaged<T>(outcome: Result<T>) -> bool {
+    matches!(outcome, Err(StoreError::Damaged(_)))
+}
+
+#[test]
+fn a_flipped_bit_before_the_last_commit_is_damage() {
+    let (disk, mut log) = sample();
+    let whole = Model::of(&disk.durable_copy()).unwrap();
+    let last_start = log.tip.segment.end;
+    log.set_segment_bytes(1000);
+    log.commit(&append(23, 20)).unwrap();
+    for segment in log.segments().copied().collect::<Vec<_>>() {
+        for offset in 0..segment.end {
+            let flip = || disk.flip_bit(&segment::path(segment.number), offset, offset as u8 % 8);
+            flip();
+            let opened = Model::of(&disk.durable_copy());
+            if segment.number == log.tip.segment.number && offset >= last_start {
+                assert_eq!(opened.as_ref(), Ok(&whole));
+            } else {
+                assert!(is_damaged(opened), "segment {}, byte {offset}", segment.number);
+            }
+            assert!(is_damaged((0..60).try_for_each(|_| log.scrub(70))));
+            flip();
+            log.scrub(u64::MAX).unwrap();
+        }
+    }
+}
+
+#[test]
+fn any_missing_segments_are_damage() {
+    let files = sample().0.files();
+    for lost in 1..1u32 << files.len() {
+        let (disk, mut log) = sample();
+        let lost_files = files.iter().enumerate().filter(|(at, _)| lost >> at & 1 == 1);
+        lost_files.for_each(|(_, (path, _))| disk.lose_file(path));
+        assert!(is_damaged(log.scrub(1)) && is_damaged(Model::of(&disk)), "{lost:b}");
+    }
+    assert!(is_damaged(Model::of(&MemoryDisk::new(0))));
+}
+
+#[test]
+fn an_interrupted_create_leaves_the_old_log_the_new_one_or_none() {
+    let base = Base { index: 7, term: 3 };
+    let (old, new) = (Model::of(&sample().0), Ok(Model(Recovered { base, ..<_>::default() }, 0)));
+    for seed in 0..400 {
+        let disk = MemoryDisk::new(seed);
+        disk.restore(&sample().0.image());
+        disk.die_after(seed % 20);
+        let created = RaftLog::create(disk.shared(), base).is_ok();
+        disk.crash();
+        let found = Model::of(&disk);
+        assert!(found == new || !created && (found == old || is_damaged(found)), "seed {seed}");
+    }
+}
+
+#[test]
+fn most_commits_are_one_write_and_one_sync_and_compaction_frees_the_rest() {
+    let disk = MemoryDisk::new(0);
+    let mut log = RaftLog::create(disk.shared(), Base::default()).unwrap();
+    let ballot = Ballot { term: 4, vote: 2, commit: 0 };
+    log.commit(&[LogWrite::Ballot(ballot)]).unwrap();
+    let before = disk.operations();
+    (1..=2000).for_each(|index| log.commit(&append(index, 10_000)).unwrap());
+    assert!(disk.operations() - before < 2000 * 2 + 150);
+
+    log.commit(&compact(1000)).unwrap();
+    assert!(log.disk_bytes() < 12_000_000);
+    log.commit(&compact(2000)).unwrap();
+    assert!(log.disk_bytes() <= SEGMENT_BYTES);
+    assert_eq!(disk.files().iter().map(|(_, len)| len).sum::<u64>(), log.disk_bytes());
+    disk.crash();
+    let base = Base { index: 2000, term: 1 };
+    assert_eq!(Model::of(&disk), Ok(Model(Recovered { ballot, base, entries: vec![] }, 2003)));
+}
+
+#[test]
+fn nonsense_under_good_checksums_never_panics() {
+    let mut outcomes = BTreeSet::new();
+    for seed in 0..20_000 {
+        let (disk, rng) = (MemoryDisk::new(seed), &mut SmallRng::seed_from_u64(seed));
+        disk.create_dir(DIR).unwrap();
+        for number in 0..rng.random_range(1..3) {
+            let mut tip = Tip::create(&disk, number).unwrap();
+            for _ in 0..rng.random_range(0..3) {
+                let byte = |_| if rng.random_ratio(1, 9) { 255 } else { rng.random_range(0..3) };
+                let body: Vec<u8> = (0..24).map(byte).collect();
+                tip.append([COMMIT, COMMIT, LINK, 0][rng.random_range(0..4)], &body, 0).unwrap();
+            }
+        }
+        let opened = Model::of(&disk);
+        outcomes.insert(opened.is_ok());
+        match opened {
+            Ok(Model(Recovered { base, entries, .. }, _)) => {
+                assert!(entries.iter().zip(base.index + 1..).all(|(e, index)| e.index == index));
+            }
+            other => assert!(is_damaged(other), "seed {seed}"),
+        }
+    }
+    assert_eq!(outcomes.len(), 2);
+}
+
+#[test]
+fn a_newer_format_is_refused_and_left_alone() {
+    let (disk, log) = sample();
+    let Segment { number, end, .. } = log.tip.segment;
+    let header = frame::header_of_version(2, Place { file: number, offset: end }, COMMIT, &[]);
+    disk.open(&segment::path(number)).unwrap().write_at(end, &[&header]).unwrap();
+    let before = disk.operations();
+    assert!(matches!(Model::of(&disk), Err(StoreError::Unsupported(_))));
+    assert_eq!(disk.operations(), before);
+}
+
+#[test]
+fn the_format_is_pinned() {
+    let disk = MemoryDisk::new(0);
+    let mut log = RaftLog::create(disk.shared(), Base { index: 5, term: 1 }).unwrap();
+    log.set_segment_bytes(30);
+    let ballot = LogWrite::Ballot(Ballot { term: 2, vote: 3, commit: 4 });
+    log.commit(&[ballot, LogWrite::Entries(vec![entry(6, 2)])]).unwrap();
+    log.commit(&append(7, 1)).unwrap();
+
+    let frames = |number: u64, frames: &[(u8, &[u8])]| {
+        let mut bytes = Vec::new();
+        for (kind, body) in frames {
+            let place = Place { file: number, offset: bytes.len() as u64 };
+            bytes.extend(frame::encode(place, *kind, body));
+        }
+        let file = disk.open(&format!("raft/000000000{number}.log")).unwrap();
+        assert_eq!(file.read_at(0, file.size().unwrap() as usize).unwrap(), bytes);
+    };
+    let created: &[u8] = &[0, 0, 0, 0, 5, 1, 5, 0, 0];
+    frames(0, &[(b'C', created), (b'C', &[1, 2, 3, 4, 5, 1, 6, 0, 1, 1, 0, 2, 7, 7]), (b'L', &[])]);
+    frames(1, &[(b'C', &[2, 2, 3, 4, 5, 1, 7, 0, 1, 1, 0, 1, 7])]);
+}
