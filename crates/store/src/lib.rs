@@ -10,8 +10,10 @@ mod index;
 pub mod note;
 mod os_disk;
 mod raft_log;
+mod shares;
 
 pub use error::{Result, StoreError};
 pub use index::LsmIndex;
 pub use os_disk::OsDisk;
 pub use raft_log::{Ballot, Base, Entry, LogWrite, RaftLog, Recovered};
+pub use shares::{Delivery, ShareOptions, ShareStore, Usage, WouldBlock};

@@ -1,0 +1,230 @@
+//! How much of each segment is waste, and which segment to free next. No I/O.
+//!
+//! Removing a segment in which nothing is held is free, and values mostly die in the order of
+//! their birth. So under load copying waits until a good deal is wasted, and only in quiet times
+//! does it go after the last percent. It always starts where it gains most for each byte copied.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::segment::{Extent, Listing, SegmentId};
+use super::{ShareOptions, Usage};
+
+/// About what an extent takes in its two listings, so that even an empty one weighs something.
+const LISTING_BYTES: u64 = 32;
+/// What a file may lose to the rounding of its last block.
+const FILE_BYTES: u64 = 4096;
+/// Closed segments below this size, which restarts leave behind, are worth merging.
+const SMALL_BYTES: u64 = 1 << 20;
+/// Under load, waste may reach this fraction of what is held, beside that in open segments.
+const BUSY_DIVISOR: u64 = 4;
+/// In quiet times it may reach this one.
+const QUIET_DIVISOR: u64 = 128;
+/// The appender and the reclaimer have two each.
+const OPEN_SEGMENTS: u64 = 4;
+
+/// What is known of one segment.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Account {
+    pub size: u64,
+    /// The number of the latest append in it.
+    pub progress: u64,
+    /// A writer may still add to it.
+    pub open: bool,
+    /// It is to be emptied and removed, however little of it is waste.
+    pub doomed: bool,
+    held_extents: u64,
+    forgotten_bytes: u64,
+}
+
+/// Which of the ledger's queues a segment is in.
+enum Standing {
+    Dead,
+    Doomed,
+    Wasteful { bytes: u64 },
+    Tight,
+}
+
+pub struct Ledger {
+    options: ShareOptions,
+    accounts: BTreeMap<SegmentId, Account>,
+    dead: BTreeSet<SegmentId>,
+    doomed: BTreeSet<SegmentId>,
+    /// By the fraction wasted, most first, and then by age.
+    wasteful: BTreeSet<(Reverse<u64>, SegmentId)>,
+    last_id: SegmentId,
+    progress: u64,
+    disk_bytes: u64,
+    held_bytes: u64,
+    /// The size of the dead and the doomed.
+    due_bytes: u64,
+    /// The waste in the wasteful.
+    waste_bytes: u64,
+}
+
+fn weight(extent: &Extent) -> u64 {
+    extent.stored_bytes() + LISTING_BYTES
+}
+
+impl Ledger {
+    pub fn new(options: ShareOptions, progress: u64) -> Ledger {
+        Ledger {
+            options,
+            accounts: BTreeMap::new(),
+            dead: BTreeSet::new(),
+            doomed: BTreeSet::new(),
+            wasteful: BTreeSet::new(),
+            last_id: SegmentId(0),
+            progress,
+            disk_bytes: 0,
+            held_bytes: 0,
+            due_bytes: 0,
+            waste_bytes: 0,
+        }
+    }
+
+    pub fn progress(&self) -> u64 {
+        self.progress
+    }
+
+    pub fn usage(&self) -> Usage {
+        let excess_bytes = if self.wastes_too_much(true) { self.waste_bytes } else { 0 };
+        let reclaim_bytes = self.due_bytes + excess_bytes;
+        Usage { disk_bytes: self.disk_bytes, held_bytes: self.held_bytes, reclaim_bytes }
+    }
+
+    pub fn account(&self, id: SegmentId) -> Option<Account> {
+        self.accounts.get(&id).copied()
+    }
+
+    /// The first segment with a number above `id`.
+    pub fn segment_after(&self, id: SegmentId) -> Option<SegmentId> {
+        self.accounts.range(id..).map(|(&next, _)| next).find(|&next| next != id)
+    }
+
+    pub fn next_id(&mut self) -> SegmentId {
+        self.last_id.0 = self.last_id.0.checked_add(1).expect("segment numbers last");
+        self.last_id
+    }
+
+    /// Enters a segment, as open and empty.
+    pub fn open(&mut self, id: SegmentId) {
+        self.last_id = self.last_id.max(id);
+        self.enter(id, Account { open: true, ..Account::default() });
+    }
+
+    /// Books durable extents. They count as forgotten until they are held.
+    pub fn grow(&mut self, id: SegmentId, size: u64, added: &Listing) {
+        self.progress = self.progress.max(added.progress);
+        self.update(id, |account| {
+            account.size = size;
+            account.progress = account.progress.max(added.progress);
+            account.forgotten_bytes += added.extents.iter().map(weight).sum::<u64>();
+        });
+    }
+
+    pub fn close(&mut self, id: SegmentId, size: u64) {
+        self.update(id, |account| (account.open, account.size) = (false, size));
+    }
+
+    pub fn doom(&mut self, id: SegmentId) {
+        self.update(id, |account| account.doomed = true);
+    }
+
+    pub fn remove(&mut self, id: SegmentId) {
+        assert!(self.dead.contains(&id), "only dead segments are removed");
+        self.withdraw(id);
+    }
+
+    pub fn hold(&mut self, extent: &Extent) {
+        self.held_bytes += u64::from(extent.len);
+        self.update(extent.segment, |account| {
+            account.held_extents += 1;
+            account.forgotten_bytes -= weight(extent);
+        });
+    }
+
+    pub fn release(&mut self, extent: &Extent) {
+        self.held_bytes -= u64::from(extent.len);
+        self.update(extent.segment, |account| {
+            account.held_extents -= 1;
+            account.forgotten_bytes += weight(extent);
+        });
+    }
+
+    /// A closed segment in which nothing is held. It stays so.
+    pub fn next_dead(&self) -> Option<SegmentId> {
+        self.dead.first().copied()
+    }
+
+    /// The segment to empty next, if any is worth it.
+    pub fn next_to_empty(&self, thorough: bool) -> Option<SegmentId> {
+        let mut wasteful = self.wasteful.iter().map(|&(_, id)| id);
+        let worst = wasteful.find(|id| thorough || !self.accounts[id].open);
+        worst.filter(|_| self.wastes_too_much(thorough)).or(self.doomed.first().copied())
+    }
+
+    fn wastes_too_much(&self, thorough: bool) -> bool {
+        let allowed_bytes = match thorough {
+            true => self.held_bytes / QUIET_DIVISOR,
+            false => self.held_bytes / BUSY_DIVISOR + OPEN_SEGMENTS * self.options.segment_bytes,
+        };
+        self.waste_bytes > allowed_bytes + self.options.slack_bytes
+    }
+
+    fn standing(&self, account: &Account) -> Standing {
+        // A segment that copying has filled is never small, so merging comes to an end.
+        let small = !account.open && account.size < SMALL_BYTES.min(self.options.segment_bytes);
+        match account.forgotten_bytes + if small { FILE_BYTES } else { 0 } {
+            _ if !account.open && account.held_extents == 0 => Standing::Dead,
+            _ if account.doomed => Standing::Doomed,
+            0 => Standing::Tight,
+            bytes => Standing::Wasteful { bytes },
+        }
+    }
+
+    /// Changes an account, unless its segment has been removed.
+    fn update(&mut self, id: SegmentId, change: impl FnOnce(&mut Account)) {
+        if let Some(mut account) = self.withdraw(id) {
+            change(&mut account);
+            self.enter(id, account);
+        }
+    }
+
+    fn enter(&mut self, id: SegmentId, account: Account) {
+        self.accounts.insert(id, account);
+        self.book(id, &account, true);
+    }
+
+    fn withdraw(&mut self, id: SegmentId) -> Option<Account> {
+        self.accounts.remove(&id).inspect(|account| self.book(id, account, false))
+    }
+
+    /// Puts an account into the totals and its queue, or takes it out of them.
+    fn book(&mut self, id: SegmentId, account: &Account, present: bool) {
+        fn list<T: Ord>(queue: &mut BTreeSet<T>, item: T, present: bool) {
+            assert!(if present { queue.insert(item) } else { queue.remove(&item) });
+        }
+        let count = |total: &mut u64, bytes| {
+            *total = if present { *total + bytes } else { *total - bytes };
+        };
+        // Even an empty file is something to act on.
+        let size = account.size.max(1);
+        count(&mut self.disk_bytes, account.size);
+        match self.standing(account) {
+            Standing::Dead => {
+                count(&mut self.due_bytes, size);
+                list(&mut self.dead, id, present);
+            }
+            Standing::Doomed => {
+                count(&mut self.due_bytes, size);
+                list(&mut self.doomed, id, present);
+            }
+            Standing::Wasteful { bytes } => {
+                count(&mut self.waste_bytes, bytes);
+                list(&mut self.wasteful, (Reverse((bytes << 16) / size), id), present);
+            }
+            Standing::Tight => {}
+        }
+    }
+}

@@ -1,0 +1,225 @@
+//! A server's shares, in append-only segment files under `shares/`.
+//!
+//! - [`segment`] is the format. Layer 0 and the upper layers never share a segment, so pruning
+//!   never rewrites layer 0.
+//! - [`catalog`] says in memory where each held layer lies. Forgetting a layer changes only that.
+//! - [`writer`] makes a group commit durable, and only then enters it in the catalog.
+//! - [`ledger`] counts each segment's waste, and [`reclaim`] frees it: by removing segments in
+//!   which nothing is held, after copying out the remainder if need be.
+//! - [`read`] and [`scrub`] verify blocks, and forget the layers that fail.
+//! - [`recover`] rebuilds the catalog after a restart.
+//!
+//! A pack's id always means the same bytes, so all sound copies of a layer are equal. That is why
+//! there are no tombstones or versions: a forgotten layer that returns after a restart is merely
+//! surplus.
+//!
+//! The catalog's lock is never held across I/O. The others are, and are taken in the order in
+//! which [`ShareStore`] lists them.
+
+mod catalog;
+mod files;
+mod ledger;
+mod progress;
+mod read;
+mod reclaim;
+mod recover;
+mod scrub;
+mod segment;
+mod writer;
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock};
+
+use parking_lot::Mutex;
+use shardwright_code::Level;
+use shardwright_core::ids::{PackId, ServerId};
+use shardwright_core::seal::Sealed;
+use shardwright_host::Disk;
+
+use self::catalog::Catalog;
+use self::files::Files;
+use self::progress::Mark;
+pub use self::read::WouldBlock;
+use self::reclaim::Reclaimer;
+use self::scrub::Scrubber;
+use self::segment::Extent;
+use self::writer::{Piece, Writer};
+use crate::{Result, StoreError};
+
+const DIR: &str = "shares";
+
+/// Consecutive layers of this server's share of a pack, which the caller has verified.
+#[derive(Clone, Debug)]
+pub struct Delivery {
+    /// The pack.
+    pub pack: PackId,
+    /// Which layer comes first.
+    pub first_layer: Level,
+    /// Whole layers. Any may be empty.
+    pub layers: Vec<Sealed>,
+}
+
+/// The sizes that a [`ShareStore`] works with. They may differ from one start to the next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ShareOptions {
+    /// A segment is closed once it has this many bytes; at most 1 GiB.
+    pub segment_bytes: u64,
+    /// About how much one call of [`ShareStore::reclaim`] copies.
+    pub step_bytes: u64,
+    /// Waste that is never worth copying for.
+    pub slack_bytes: u64,
+    /// How many segments are kept open for reading.
+    pub open_files: usize,
+}
+
+impl Default for ShareOptions {
+    fn default() -> ShareOptions {
+        ShareOptions {
+            segment_bytes: 32 << 20,
+            step_bytes: 4 << 20,
+            slack_bytes: 512 << 10,
+            open_files: 128,
+        }
+    }
+}
+
+impl ShareOptions {
+    /// Sizes at which a few small packs exercise everything, for tests and simulations.
+    pub fn tiny() -> ShareOptions {
+        ShareOptions { segment_bytes: 16 << 10, step_bytes: 4 << 10, slack_bytes: 0, open_files: 2 }
+    }
+}
+
+/// What the shares take up.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Usage {
+    /// The length of all segments.
+    pub disk_bytes: u64,
+    /// The length of all layers that are held.
+    pub held_bytes: u64,
+    /// What thorough reclaiming would still act on: 0 when settled.
+    pub reclaim_bytes: u64,
+}
+
+/// The shares that one server holds. Methods said to work in memory never wait for the disk.
+pub struct ShareStore {
+    options: ShareOptions,
+    files: Files,
+    failure: OnceLock<StoreError>,
+    scrubber: Mutex<Scrubber>,
+    reclaimer: Mutex<Reclaimer>,
+    appender: Mutex<Writer>,
+    mark: Mutex<Mark>,
+    catalog: Mutex<Catalog>,
+}
+
+impl ShareStore {
+    /// Opens the store, or creates it. All that it then holds is durable. Damage never fails
+    /// this: a share that is bad or missing is just not held.
+    pub fn open(disk: Arc<dyn Disk>, server: ServerId, options: ShareOptions) -> Result<Self> {
+        assert!(options.segment_bytes <= 1 << 30, "offsets in a segment must fit in 32 bits");
+        let files = Files::new(disk, server, options.open_files);
+        let (catalog, mark) = recover::recover(&files, options)?;
+        Ok(ShareStore {
+            options,
+            files,
+            failure: OnceLock::new(),
+            scrubber: Mutex::default(),
+            reclaimer: Mutex::default(),
+            appender: Mutex::default(),
+            mark: Mutex::new(mark),
+            catalog: Mutex::new(catalog),
+        })
+    }
+
+    /// One group commit, of under 2 GiB: durable on return, and visible no sooner. Layers that are
+    /// held already are skipped, as are those that would leave a gap.
+    pub fn append(&self, deliveries: &[Delivery]) -> Result<()> {
+        let mut writer = self.appender.lock();
+        self.unless_failed(|| {
+            let pieces = self.new_pieces(deliveries);
+            if pieces.is_empty() {
+                return Ok(());
+            }
+            let progress = self.progress() + 1;
+            writer.commit(self, &pieces, progress, |catalog, _, extent| catalog.add(extent))
+        })
+    }
+
+    /// The longest durable prefix of a pack's layers. In memory.
+    pub fn level(&self, pack: PackId) -> Option<Level> {
+        self.catalog.lock().level(pack)
+    }
+
+    /// The packs of which anything is held, sorted. In memory.
+    pub fn packs(&self) -> Vec<PackId> {
+        self.sweep(|extent| (extent.layer == 0).then_some(extent.pack))
+    }
+
+    /// Forgets a pack's layers above `level`, or all of them. In memory: they may be held again
+    /// after a restart, until the caller repeats this.
+    pub fn keep(&self, pack: PackId, level: Option<Level>) {
+        self.catalog.lock().keep(pack, level);
+    }
+
+    /// The packs that have lost layers to damage since the last call, sorted. In memory.
+    pub fn take_damaged(&self) -> Vec<PackId> {
+        self.catalog.lock().take_damaged()
+    }
+
+    /// How many appends have ever stored something. No honest crash lowers it. In memory.
+    pub fn progress(&self) -> u64 {
+        self.catalog.lock().ledger.progress()
+    }
+
+    /// What the shares take up. In memory.
+    pub fn usage(&self) -> Usage {
+        self.catalog.lock().ledger.usage()
+    }
+
+    /// The layers that extend what is held. An empty layer rides on the piece before it.
+    fn new_pieces<'a>(&self, deliveries: &'a [Delivery]) -> Vec<Piece<'a>> {
+        let mut deliveries: Vec<_> = deliveries.iter().collect();
+        deliveries.sort_by_key(|delivery| delivery.first_layer);
+        let mut levels = BTreeMap::new();
+        let mut pieces: Vec<Piece> = Vec::new();
+        for &Delivery { pack, first_layer, ref layers } in deliveries {
+            let level = levels.entry(pack).or_insert_with(|| self.level(pack));
+            for (sealed, layer) in layers.iter().zip(first_layer..=Level::MAX) {
+                if layer.checked_sub(1) != *level {
+                    continue;
+                }
+                *level = Some(layer);
+                match pieces.last_mut() {
+                    Some(last) if last.pack == pack && sealed.bytes.is_empty() => last.top = layer,
+                    _ => pieces.push(Piece { pack, layer, top: layer, sealed }),
+                }
+            }
+        }
+        pieces
+    }
+
+    /// Goes over the whole catalog, a little at a time so as not to hold up reads.
+    fn sweep<T>(&self, mut pick: impl FnMut(Extent) -> Option<T>) -> Vec<T> {
+        let (mut picked, mut last) = (Vec::new(), None);
+        loop {
+            let page: Vec<_> = self.catalog.lock().extents_after(last).take(1024).collect();
+            let Some(&end) = page.last() else { return picked };
+            last = Some(end);
+            picked.extend(page.into_iter().filter_map(&mut pick));
+        }
+    }
+
+    /// Does work that changes the disk. After one failure nothing is known of the disk, and a
+    /// later sync could succeed falsely, so all such work fails from then on.
+    fn unless_failed<T>(&self, work: impl FnOnce() -> Result<T>) -> Result<T> {
+        if let Some(failure) = self.failure.get() {
+            return Err(failure.clone());
+        }
+        work().inspect_err(|error| {
+            if matches!(error, StoreError::Failed(_)) {
+                self.failure.get_or_init(|| error.clone());
+            }
+        })
+    }
+}

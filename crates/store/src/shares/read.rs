@@ -1,0 +1,119 @@
+//! Reading layers. Whatever is returned has been verified, and whatever fails is forgotten.
+
+use std::io;
+use std::ops::Range;
+
+use bytes::Bytes;
+use shardwright_code::Level;
+use shardwright_core::ids::PackId;
+use shardwright_core::seal::{Sealed, whole_blocks};
+
+use super::ShareStore;
+use super::files::is_transient;
+use super::segment::{Extent, Segment, SegmentId};
+use crate::{Result, StoreError};
+
+/// The bytes are not in memory. [`ShareStore::read`] will wait for them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the read would have to wait for the disk")]
+pub struct WouldBlock;
+
+fn no_blocks() -> Sealed {
+    Sealed { bytes: Bytes::new(), sums: Bytes::new() }
+}
+
+impl ShareStore {
+    /// The whole blocks of a layer that contain `range`, or `None` if it is not held. If they are
+    /// damaged, the layer and those above it are forgotten, and the pack is noted as damaged.
+    pub fn read(&self, pack: PackId, layer: Level, range: Range<usize>) -> Option<Sealed> {
+        loop {
+            let (extent, blocks) = self.locate(pack, layer, range.clone())?;
+            if blocks.is_empty() {
+                return Some(no_blocks());
+            }
+            let read = self.files.get(extent.segment).and_then(|segment| {
+                segment.read_blocks(&extent, blocks, |file, at, len| file.read_at(at, len))
+            });
+            match read {
+                Ok(sealed) => return Some(sealed),
+                Err(error) if is_transient(&error) => return None,
+                // The next turn finds it forgotten, or in the place to which it has been moved.
+                Err(error) => self.condemn(&extent, &error),
+            }
+        }
+    }
+
+    /// Like [`ShareStore::read`], but in memory: for tasks to try before they hand the read to a
+    /// thread. Any trouble is left for that thread to look into.
+    pub fn read_cached(
+        &self,
+        pack: PackId,
+        layer: Level,
+        range: Range<usize>,
+    ) -> Result<Option<Sealed>, WouldBlock> {
+        let Some((extent, blocks)) = self.locate(pack, layer, range) else { return Ok(None) };
+        if blocks.is_empty() {
+            return Ok(Some(no_blocks()));
+        }
+        let segment = self.files.cached(extent.segment).ok_or(WouldBlock)?;
+        let read = segment.read_blocks(&extent, blocks, |file, at, len| file.read_cached(at, len));
+        read.map(Some).map_err(|_| WouldBlock)
+    }
+
+    fn locate(
+        &self,
+        pack: PackId,
+        layer: Level,
+        range: Range<usize>,
+    ) -> Option<(Extent, Range<usize>)> {
+        let extent = self.catalog.lock().find(pack, layer)?;
+        let len = if extent.layer == layer { extent.len as usize } else { 0 };
+        Some((extent, whole_blocks(range, len)))
+    }
+
+    fn condemn(&self, extent: &Extent, error: &io::Error) {
+        if self.catalog.lock().condemn(extent) {
+            let (pack, layer, path) = (extent.pack, extent.layer, extent.segment.path());
+            tracing::warn!(%pack, layer, path, %error, "a stored layer is damaged");
+        }
+    }
+
+    /// Opens a segment to go through it. If it is lost, so is all that was held in it.
+    pub(super) fn visit(&self, id: SegmentId) -> Result<Option<Segment>> {
+        match self.files.open(id) {
+            Ok(segment) => Ok(Some(segment)),
+            Err(error) if is_transient(&error) => Err(StoreError::io(&id.path(), error)),
+            Err(error) => {
+                self.doom_and_list(id).iter().for_each(|extent| self.condemn(extent, &error));
+                Ok(None)
+            }
+        }
+    }
+
+    /// At least the extents that are held in a segment, last first. They come from its own
+    /// listings, which saves keeping a second index in memory, and checks those listings too.
+    pub(super) fn list(&self, segment: &Segment) -> Result<Vec<Extent>> {
+        let account = self.catalog.lock().ledger.account(segment.id);
+        let listing = match account {
+            Some(account) if account.open => segment.read_batches(account.size)?,
+            Some(account) => segment.read_footer(account.size)?,
+            None => return Ok(Vec::new()),
+        };
+        let mut extents = listing.map_or_else(|| self.doom_and_list(segment.id), |it| it.extents);
+        extents.sort_by_key(|extent| std::cmp::Reverse(extent.offset));
+        Ok(extents)
+    }
+
+    /// The slow way to list a segment, for one that cannot speak for itself and so has to go.
+    fn doom_and_list(&self, id: SegmentId) -> Vec<Extent> {
+        self.catalog.lock().ledger.doom(id);
+        self.sweep(|extent| (extent.segment == id).then_some(extent))
+    }
+
+    /// A listed extent as it is now and its bytes, if it is still held and proves sound.
+    pub(super) fn check(&self, segment: &Segment, listed: &Extent) -> Option<(Extent, Sealed)> {
+        let extent = self.catalog.lock().current(listed)?;
+        let read = segment.read_extent(&extent).inspect_err(|error| self.condemn(&extent, error));
+        Some((extent, read.ok()?))
+    }
+}

@@ -1,0 +1,91 @@
+//! Freeing the blocks of forgotten layers.
+//!
+//! A segment is removed only when it is closed and the catalog points at nothing in it, and the
+//! catalog turns to a copy only when that is durable. So whatever runs alongside, and wherever
+//! the power fails, every held layer is on the disk at least once.
+
+use super::ShareStore;
+use super::segment::{Extent, SegmentId};
+use super::writer::{Piece, Writer};
+use crate::Result;
+
+#[derive(Default)]
+pub struct Reclaimer {
+    writer: Writer,
+    /// What is left to copy from the segment being emptied, last first.
+    to_copy: Vec<Extent>,
+}
+
+impl ShareStore {
+    /// Does a bounded step of freeing, beside any appends and reads, and tells whether there is
+    /// more to do. Unless it is `thorough`, which is for when writes are quiet, it puts up with
+    /// waste of a quarter of what is held and four segments.
+    ///
+    /// [`StoreError::Full`](crate::StoreError::Full) means that all that is left to do takes
+    /// copying, and that there is no room for that.
+    pub fn reclaim(&self, thorough: bool) -> Result<bool> {
+        let reclaimer = &mut *self.reclaimer.lock();
+        self.unless_failed(|| {
+            let catalog = self.catalog.lock();
+            let (dead, next) = (catalog.ledger.next_dead(), catalog.ledger.next_to_empty(thorough));
+            drop(catalog);
+            match (dead, reclaimer.to_copy.last(), next) {
+                (Some(id), _, _) => self.remove(reclaimer, id)?,
+                (_, Some(extent), _) => self.copy_some(extent.segment, reclaimer)?,
+                (_, _, Some(id)) => self.start_emptying(reclaimer, id)?,
+                _ => return Ok(false),
+            }
+            let ledger = &self.catalog.lock().ledger;
+            Ok(ledger.next_dead().or(ledger.next_to_empty(thorough)).is_some())
+        })
+    }
+
+    fn remove(&self, reclaimer: &mut Reclaimer, id: SegmentId) -> Result<()> {
+        let account = self.catalog.lock().ledger.account(id).expect("only the reclaimer removes");
+        self.mark.lock().reach(&self.files, account.progress, self.progress())?;
+        self.files.remove(id)?;
+        self.catalog.lock().ledger.remove(id);
+        reclaimer.to_copy.retain(|extent| extent.segment != id);
+        Ok(())
+    }
+
+    fn start_emptying(&self, reclaimer: &mut Reclaimer, id: SegmentId) -> Result<()> {
+        self.catalog.lock().ledger.doom(id);
+        reclaimer.writer.close_spent(self)?;
+        if self.catalog.lock().ledger.account(id).is_some_and(|account| account.open) {
+            self.appender.lock().close_spent(self)?;
+        }
+        if let Some(segment) = self.visit(id)? {
+            reclaimer.to_copy = self.list(&segment)?;
+        }
+        Ok(())
+    }
+
+    /// After an error the rest of the list is dropped, so that the next step can choose afresh:
+    /// on a full disk, another segment may have become cheaper to free.
+    fn copy_some(&self, id: SegmentId, reclaimer: &mut Reclaimer) -> Result<()> {
+        let mut to_copy = std::mem::take(&mut reclaimer.to_copy);
+        let Some(segment) = self.visit(id)? else { return Ok(()) };
+        let (mut sound, mut bytes) = (Vec::new(), 0);
+        while let Some(listed) = to_copy.pop_if(|_| bytes <= self.options.step_bytes) {
+            if let Some((extent, sealed)) = self.check(&segment, &listed) {
+                bytes += extent.stored_bytes();
+                sound.push((extent, sealed));
+            }
+        }
+        let pieces: Vec<_> = sound
+            .iter()
+            .map(|&(Extent { pack, layer, top, .. }, ref sealed)| Piece {
+                pack,
+                layer,
+                top,
+                sealed,
+            })
+            .collect();
+        reclaimer.writer.commit(self, &pieces, 0, |catalog, number, copy| {
+            catalog.relocate(&sound[number].0, copy);
+        })?;
+        reclaimer.to_copy = to_copy;
+        Ok(())
+    }
+}

@@ -1,0 +1,150 @@
+//! Group commits: one write and one sync for each of the two streams that has anything to add.
+//!
+//! New layers and reclaimed ones go through a writer each, so that copying never holds up an
+//! append, and so that long-lived layers come to lie together.
+
+use shardwright_code::Level;
+use shardwright_core::ids::PackId;
+use shardwright_core::seal::Sealed;
+
+use super::ShareStore;
+use super::catalog::Catalog;
+use super::segment::{Extent, Listing, Segment, SegmentId};
+use crate::Result;
+
+/// An [`Extent`] that has no place yet.
+pub struct Piece<'a> {
+    pub pack: PackId,
+    pub layer: Level,
+    pub top: Level,
+    pub sealed: &'a Sealed,
+}
+
+/// The open segments: that for layer 0, and that for the upper layers.
+#[derive(Default)]
+pub struct Writer {
+    streams: [Option<OpenSegment>; 2],
+}
+
+struct OpenSegment {
+    segment: Segment,
+    /// The bytes that are durable, and what is in them.
+    size: u64,
+    listing: Listing,
+}
+
+/// A batch that has been written but not synced.
+struct Batch {
+    stream: usize,
+    /// For each extent, the number of its piece.
+    numbers: Vec<usize>,
+    listing: Listing,
+    end: u64,
+}
+
+impl Writer {
+    /// Makes the pieces durable, and then has `enter` put each in the catalog, given its number
+    /// and its extent. After an error before that, the segments are as they were.
+    pub fn commit(
+        &mut self,
+        store: &ShareStore,
+        pieces: &[Piece],
+        progress: u64,
+        mut enter: impl FnMut(&mut Catalog, usize, Extent),
+    ) -> Result<()> {
+        // A doomed segment may have lost its very name.
+        self.close_spent(store)?;
+        let batches = self.write_and_sync(store, pieces, progress).or_else(|error| {
+            // After a failed sync, the cache would show the next start bytes that the disk lacks.
+            let mut open = self.streams.iter().flatten();
+            open.try_for_each(|open| open.segment.truncate(open.size)).and(Err(error))
+        })?;
+
+        let mut catalog = store.catalog.lock();
+        for Batch { stream, numbers, listing, end } in batches {
+            let open = self.streams[stream].as_mut().expect("a batch has a segment");
+            catalog.ledger.grow(open.segment.id, end, &listing);
+            for (&number, &extent) in numbers.iter().zip(&listing.extents) {
+                enter(&mut catalog, number, extent);
+            }
+            open.size = end;
+            open.listing.extend(listing);
+        }
+        drop(catalog);
+        self.close_spent(store)
+    }
+
+    /// Closes the open segments that are full or doomed.
+    pub fn close_spent(&mut self, store: &ShareStore) -> Result<()> {
+        let is_spent = |open: &mut OpenSegment| {
+            let account = store.catalog.lock().ledger.account(open.segment.id);
+            open.size >= store.options.segment_bytes || account.is_some_and(|it| it.doomed)
+        };
+        for stream in &mut self.streams {
+            if let Some(OpenSegment { segment, size, listing }) = stream.take_if(is_spent) {
+                let size = segment.write_footer(size, &listing)?;
+                store.catalog.lock().ledger.close(segment.id, size);
+            }
+        }
+        Ok(())
+    }
+
+    fn write_and_sync(
+        &mut self,
+        store: &ShareStore,
+        pieces: &[Piece],
+        progress: u64,
+    ) -> Result<Vec<Batch>> {
+        let (base, upper) = (0..pieces.len()).partition(|&number| pieces[number].layer == 0);
+        let mut batches = Vec::new();
+        for (stream, numbers) in <[Vec<usize>; 2]>::into_iter([base, upper]).enumerate() {
+            if !numbers.is_empty() {
+                let chosen = numbers.iter().map(|&number| &pieces[number]);
+                let (listing, end) = self.open(store, stream)?.write(chosen, progress)?;
+                batches.push(Batch { stream, numbers, listing, end });
+            }
+        }
+        let written = || batches.iter().flat_map(|batch| &self.streams[batch.stream]);
+        written().try_for_each(|open| open.segment.sync())?;
+        if written().any(|open| open.size == 0) {
+            store.files.sync_names()?;
+        }
+        Ok(batches)
+    }
+
+    fn open(&mut self, store: &ShareStore, stream: usize) -> Result<&OpenSegment> {
+        match &mut self.streams[stream] {
+            Some(open) => Ok(open),
+            vacant => {
+                let id = store.catalog.lock().ledger.next_id();
+                let segment = store.files.create(id)?;
+                store.catalog.lock().ledger.open(id);
+                Ok(vacant.insert(OpenSegment { segment, size: 0, listing: Listing::default() }))
+            }
+        }
+    }
+}
+
+impl OpenSegment {
+    /// Writes a batch, straight from the callers' buffers. Returns its listing and its end.
+    fn write<'a>(
+        &self,
+        pieces: impl Iterator<Item = &'a Piece<'a>>,
+        progress: u64,
+    ) -> Result<(Listing, u64)> {
+        let narrow = |bytes: u64| u32::try_from(bytes).expect("a batch is under 4 GiB");
+        let (mut extents, mut parts, mut body_bytes) = (Vec::new(), vec![&[][..]], 0);
+        for &Piece { pack, layer, top, sealed } in pieces {
+            assert_eq!(sealed.sums.len(), Sealed::sums_len(sealed.bytes.len()));
+            let (len, offset) = (narrow(sealed.bytes.len() as u64), narrow(body_bytes));
+            let extent = Extent { pack, layer, top, len, offset, segment: SegmentId::default() };
+            body_bytes += extent.stored_bytes();
+            extents.push(extent);
+            parts.extend([&sealed.sums[..], &sealed.bytes[..]]);
+        }
+        let (frame, listing) = self.segment.batch_frame(self.size, Listing { progress, extents });
+        parts[0] = &frame;
+        self.segment.write(self.size, &parts)?;
+        Ok((listing, self.size + frame.len() as u64 + body_bytes))
+    }
+}
