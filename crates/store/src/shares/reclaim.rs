@@ -46,7 +46,8 @@ impl ShareStore {
         self.files.remove(id)?;
         self.catalog.lock().ledger.remove(id);
         reclaimer.to_copy.retain(|extent| extent.segment != id);
-        Ok(())
+        // A crash may bring back mere surplus, but should not bring back known rot.
+        if account.doomed { self.files.sync_names() } else { Ok(()) }
     }
 
     fn start_emptying(&self, reclaimer: &mut Reclaimer, id: SegmentId) -> Result<()> {

@@ -1,0 +1,94 @@
+//! The stored format: pinned, versioned, and safe even when its checksums lie.
+
+use rand::Rng;
+use shardwright_core::seal::checksum;
+use shardwright_store::StoreError;
+use shardwright_store::frame::{self, Place};
+
+use super::*;
+
+const PATH: &str = "shares/0000000001.segment";
+const PINNED: &str = concat!(
+    "b3736b4201420a00000032a4ec07", // the batch's frame
+    "010103ac020000010500",         // its listing
+    "f0ff98df7368617265",           // a block sum and the layer
+    "dc6dbe6e01530a000000923b6b9d", // the footer's frame
+    "010103ac020000010518",         // its listing
+    "a42d8e9501540800000034aa14c8", // the trailer's frame
+    "2100000000000000",             // the footer's offset
+);
+
+fn place(offset: usize) -> Place {
+    Place { file: u64::from(SERVER.0) << 32 | 1, offset: offset as u64 }
+}
+
+fn disk_with(segment: &[u8]) -> MemoryDisk {
+    let disk = MemoryDisk::new(0);
+    disk.shared().create_dir("shares").unwrap();
+    disk.shared().create(PATH).unwrap().write_at(0, &[segment]).unwrap();
+    disk
+}
+
+#[test]
+fn a_segment_and_the_progress_mark_are_pinned() {
+    let seal = |layer, bytes: &'static [u8]| {
+        Sealed::new(Label { pack: pack(300), server: SERVER, layer }, bytes.into())
+    };
+    let layers = vec![seal(0, b"share"), seal(1, b"")];
+    let disk = MemoryDisk::new(0);
+    open(&disk).append(&[Delivery { pack: pack(300), first_layer: 0, layers }]).unwrap();
+    let store = open(&disk);
+    let hex: String = contents(&disk, PATH).iter().map(|byte| format!("{byte:02x}")).collect();
+    assert_eq!(hex, PINNED);
+    assert_eq!(store.read(pack(300), 0, ALL), Some(seal(0, b"share")));
+
+    store.keep(pack(300), None);
+    settle(&store);
+    assert_eq!(disk.files(), [("shares/0000000000000001-fffffffffffffffe.progress".into(), 0)]);
+}
+
+#[test]
+fn a_newer_format_is_refused_and_left_untouched() {
+    let disk = MemoryDisk::new(0);
+    open(&disk).append(&[delivery(1, 0, &[100])]).unwrap();
+    let fields = [2, b'B', 0, 0, 0, 0, 0, 0, 0, 0];
+    let sum = checksum(&[&(place(0).file + 1).to_le_bytes()[..], &[0; 8], &fields].concat());
+    let newer = disk.shared().create("shares/0000000002.segment").unwrap();
+    newer.write_at(0, &[&sum.to_le_bytes(), &fields]).unwrap();
+
+    let before = disk.files();
+    let outcome = ShareStore::open(disk.shared(), SERVER, ShareOptions::tiny());
+    assert!(matches!(outcome, Err(StoreError::Unsupported(_))));
+    assert_eq!(disk.files(), before);
+}
+
+/// A listing whose every number is small, or at the edge of its type.
+fn hostile_listing(rng: &mut SmallRng) -> Vec<u8> {
+    let mut number = |max: u64| [0, 1, 2, 40, max / 2, max][rng.random_range(0..6)];
+    let mut body = postcard::to_stdvec(&(number(1 << 62), number(u64::MAX))).unwrap();
+    for _ in 0..2 {
+        let layers = (number(255) as u8, number(255) as u8);
+        let extent = (pack(number(3)), layers, number(u32::MAX.into()), number(u32::MAX.into()));
+        body.extend(postcard::to_stdvec(&extent).unwrap());
+    }
+    body
+}
+
+#[test]
+fn nonsense_under_valid_checksums_is_harmless() {
+    for seed in 0..20_000 {
+        let rng = &mut SmallRng::seed_from_u64(seed);
+        let mut bytes = frame::encode(place(0), b'B', &hostile_listing(rng));
+        bytes.resize(200, 1);
+        if rng.random() {
+            bytes.extend(frame::encode(place(200), b'S', &hostile_listing(rng)));
+            let summary_offset = [200, 200, 0, u64::MAX][rng.random_range(0..4)];
+            bytes.extend(frame::encode(place(bytes.len()), b'T', &summary_offset.to_le_bytes()));
+        }
+        let store = open(&disk_with(&bytes));
+        assert!(store.usage().held_bytes < 400, "seed {seed}");
+        scrub_all(&store);
+        settle(&store);
+        assert_eq!(store.usage().held_bytes, 0, "seed {seed}");
+    }
+}

@@ -1,0 +1,65 @@
+//! Every call at once, on threads.
+
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::thread;
+
+use rand::Rng;
+
+use super::*;
+
+const PACKS: u64 = 3000;
+
+/// Sets a flag when dropped, so that a panic in one thread ends the others.
+struct Finish<'a>(&'a AtomicBool);
+
+impl Drop for Finish<'_> {
+    fn drop(&mut self) {
+        self.0.store(true, SeqCst);
+    }
+}
+
+#[test]
+fn reclaiming_disturbs_no_read_append_or_prune() {
+    let disk = MemoryDisk::new(0);
+    let (store, appended, finished) = (&open(&disk), &AtomicU64::new(0), &AtomicBool::new(false));
+    // Every fourth pack keeps layers 0 and 1 throughout. All else comes and goes.
+    let recent = |rng: &mut SmallRng| appended.load(SeqCst).checked_sub(rng.random_range(1..30));
+    let chores: [&(dyn Fn(&mut SmallRng) + Sync); 5] = [
+        &|_| assert!(store.reclaim(true).is_ok()),
+        &|_| store.scrub(20_000).unwrap(),
+        &|rng| recent(rng).into_iter().for_each(|it| assert_holds(store, it / 4 * 4, 1)),
+        &|rng| recent(rng).into_iter().for_each(|it| prune(store, it)),
+        &|_| {
+            let promised = appended.load(SeqCst);
+            let durable = open(&disk.durable_copy());
+            (0..promised).step_by(4).for_each(|it| assert!(durable.level(pack(it)) >= Some(1)));
+        },
+    ];
+    thread::scope(|scope| {
+        for (chore, seed) in chores.into_iter().zip(0..) {
+            scope.spawn(move || {
+                let (_finish, mut rng) = (Finish(finished), SmallRng::seed_from_u64(seed));
+                while !finished.load(SeqCst) {
+                    chore(&mut rng);
+                    thread::yield_now();
+                }
+            });
+        }
+        let _finish = Finish(finished);
+        for number in 0..PACKS {
+            store.append(&[mixed(number, 0..=3), mixed(number.saturating_sub(9), 0..=3)]).unwrap();
+            appended.store(number + 1, SeqCst);
+        }
+    });
+
+    (0..PACKS).for_each(|number| prune(store, number));
+    settle(store);
+    assert_eq!(store.take_damaged(), []);
+    let durable = open(&disk.durable_copy());
+    (0..PACKS).step_by(4).for_each(|number| assert_holds(&durable, number, 1));
+}
+
+fn prune(store: &ShareStore, number: u64) {
+    store.keep(pack(number), number.is_multiple_of(4).then_some(1));
+}

@@ -1,0 +1,100 @@
+//! Blocks are really freed, on a real file system.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::sync::Arc;
+
+use rand::Rng;
+use shardwright_store::OsDisk;
+
+use super::*;
+
+const MIB: u64 = 1 << 20;
+/// The share of a lone 64 KiB value among 25 servers, at level 2.
+const LENS: [usize; 3] = [5042, 420, 497];
+
+fn open_real(dir: &Path, segment_bytes: u64) -> ShareStore {
+    let options = ShareOptions { segment_bytes, open_files: 4, ..ShareOptions::default() };
+    ShareStore::open(Arc::new(OsDisk::open(dir).unwrap()), SERVER, options).unwrap()
+}
+
+fn allocated_bytes(dir: &Path) -> u64 {
+    let files = fs::read_dir(dir.join("shares")).unwrap();
+    files.map(|file| file.unwrap().metadata().unwrap().blocks() * 512).sum()
+}
+
+fn append_all(store: &ShareStore, numbers: std::ops::Range<u64>) {
+    store.append(&numbers.map(|number| delivery(number, 0, &LENS)).collect::<Vec<_>>()).unwrap();
+}
+
+#[track_caller]
+fn assert_settles_tight(store: &ShareStore, dir: &Path) {
+    settle(store);
+    let (allocated, held) = (allocated_bytes(dir), store.usage().held_bytes);
+    assert!(allocated <= held + held / 50 + MIB, "{allocated} bytes allocated for {held} held");
+}
+
+#[test]
+fn any_pattern_of_deletion_settles_within_two_percent() {
+    let dir = tempfile::tempdir().unwrap();
+    let store = open_real(dir.path(), 8 * MIB);
+    (0..40).for_each(|batch| append_all(&store, batch * 500..(batch + 1) * 500));
+    let rng = &mut SmallRng::seed_from_u64(0);
+    let patterns: [&mut dyn FnMut(u64) -> Option<Level>; 6] = [
+        &mut |_| Some(1),
+        &mut |number| (number % 25 != 0).then_some(0),
+        &mut |number| (number > 3000).then_some(0),
+        &mut |_| rng.random_bool(0.5).then_some(0),
+        &mut |number| (number % 1001 == 0).then_some(0),
+        &mut |_| None,
+    ];
+    for pattern in patterns {
+        (0..20_000).for_each(|number| store.keep(pack(number), pattern(number)));
+        let packs = store.packs();
+        assert_settles_tight(&store, dir.path());
+        for pack in packs {
+            assert_eq!(store.read(pack, 0, ALL), Some(layer(pack, 0, LENS[0])));
+        }
+    }
+}
+
+#[test]
+fn the_small_segments_of_many_restarts_are_merged() {
+    let disk = MemoryDisk::new(0);
+    (0..50).for_each(|number| open(&disk).append(&[delivery(number, 0, &[10])]).unwrap());
+    let store = open(&disk);
+    settle(&store);
+    assert_eq!((segments(&disk).len(), store.packs().len()), (1, 50));
+}
+
+#[test]
+fn under_load_waste_is_bounded_though_every_segment_keeps_something() {
+    let dir = tempfile::tempdir().unwrap();
+    let store = open_real(dir.path(), MIB);
+    for batch in 0..200 {
+        append_all(&store, batch * 100..(batch + 1) * 100);
+        for number in batch.saturating_sub(10) * 100..batch.saturating_sub(9) * 100 {
+            store.keep(pack(number), (number % 10 == 0).then_some(1));
+        }
+        reclaim_all(&store, false);
+        let held = store.usage().held_bytes;
+        assert!(allocated_bytes(dir.path()) < held + held * 27 / 100 + 5 * MIB);
+    }
+    assert_settles_tight(&store, dir.path());
+}
+
+#[test]
+fn under_load_deleting_the_oldest_first_copies_nothing() {
+    let disk = MemoryDisk::new(0);
+    let store = open(&disk);
+    for number in 0..300 {
+        append_all(&store, number..number + 1);
+        store.keep(pack(number), Some(0));
+        store.keep(pack(number.wrapping_sub(50)), None);
+        let before = segments(&disk);
+        reclaim_all(&store, false);
+        assert!(segments(&disk).iter().all(|segment| before.contains(segment)));
+    }
+    assert!(disk.used_bytes() < 60 * 5042);
+}
