@@ -13,6 +13,9 @@ use crate::link::Link;
 /// Frames fall due on the nearest tick, which bounds the thread's wake-ups and adds no bias.
 const TICK_NANOS: u64 = 250_000;
 
+/// About how long it takes for the thread to wake and then to wake the connection's task.
+const WAKING: Duration = Duration::from_micros(175);
+
 pub(crate) struct Delay {
     one_way: Duration,
     first_tick: Instant,
@@ -31,7 +34,8 @@ impl Delay {
                 link.wake();
             }
         });
-        Delay { one_way: round_trip / 2, first_tick: Instant::now(), alarms }
+        let one_way = (round_trip / 2).saturating_sub(WAKING);
+        Delay { one_way, first_tick: Instant::now(), alarms }
     }
 
     /// [`Link::push`], for a frame that is to leave half a round trip from now.
