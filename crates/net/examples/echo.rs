@@ -11,6 +11,10 @@ use shardwright_core::ids::ServerId;
 use shardwright_host::{Inbox, Lane, Network};
 use shardwright_net::{Authority, Error, Mesh, Options};
 
+/// The servers' allocator. With glibc's, page faults are a large part of the cost.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 struct Echo {
     mesh: Weak<Mesh>,
     frames: Arc<AtomicU64>,
