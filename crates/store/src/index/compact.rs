@@ -1,15 +1,15 @@
 //! The compactor: the thread that merges tables downwards, and frees what views have let go of.
 
+use std::panic::{self, AssertUnwindSafe};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use parking_lot::MutexGuard;
 
 use super::builder::RunBuilder;
 use super::merge::Merge;
 use super::plan::{self, Job};
-use super::shared::{Basis, Shared};
+use super::shared::Shared;
 use super::table::{Reading, Table};
 use super::tree::{self, Run, Tree};
 use crate::{Result, StoreError};
@@ -19,23 +19,26 @@ const PAUSE: Duration = Duration::from_secs(1);
 
 /// Works until the index is closed or fails.
 pub fn run(shared: &Shared) {
-    while let Ok(basis) = shared.basis() {
-        let seen = Arc::downgrade(&basis.tree);
-        let job = plan::next(&basis.tree, &shared.shelf.sizes);
-        let outcome = job.map(|job| compact(shared, &basis, &job));
-        drop(basis);
+    if panic::catch_unwind(AssertUnwindSafe(|| work(shared))).is_err() {
+        shared.fail(StoreError::Failed("the index's compactor panicked".into()));
+    }
+}
+
+fn work(shared: &Shared) {
+    while let Ok((epoch, tree)) = shared.basis().map(|basis| (basis.epoch, basis.tree)) {
+        let seen = Arc::downgrade(&tree);
+        let job = plan::next(&tree, &shared.shelf.sizes);
+        let outcome = job.map(|job| compact(shared, epoch, &tree, &job));
+        drop(tree);
 
         let cramped = outcome == Some(Err(StoreError::Full));
         if let Some(Err(fault)) = outcome.filter(|_| !cramped) {
             return shared.fail(fault);
         }
+        shared.free_retired();
         let mut state = shared.state.lock();
         state.cramped = cramped;
         shared.changed.notify_all();
-        let unpinned = state.retired.extract_if(.., |retired| Arc::strong_count(retired) == 1);
-        let unpinned: Vec<_> = unpinned.collect();
-        MutexGuard::unlocked(&mut state, || drop(unpinned));
-
         if state.fault.is_some() || seen.as_ptr() != Arc::as_ptr(&state.tree) {
             continue;
         }
@@ -47,14 +50,14 @@ pub fn run(shared: &Shared) {
     }
 }
 
-fn compact(shared: &Shared, basis: &Basis, job: &Job) -> Result<()> {
+fn compact(shared: &Shared, epoch: u64, tree: &Tree, job: &Job) -> Result<()> {
     let scan = |run| tree::scan(run, Bytes::new(), Reading::Once);
     let mut rewrite = Rewrite {
         upper: Merge::new(job.upper.iter().map(|run| scan(&run.0))),
         builder: RunBuilder::new(&shared.shelf),
-        older: &basis.tree.levels[job.level + 1..],
+        older: &tree.levels[job.level + 1..],
     };
-    let lower = &basis.tree.levels[job.level].0;
+    let lower = &tree.levels[job.level].0;
     for (at, table) in lower.iter().enumerate() {
         if shared.is_closed() {
             return Ok(());
@@ -76,7 +79,7 @@ fn compact(shared: &Shared, basis: &Basis, job: &Job) -> Result<()> {
         }
         tree.levels[job.level] = run;
     };
-    shared.commit(Some(basis.epoch), rewrite.builder, place, |_| ())
+    shared.commit(Some(epoch), rewrite.builder, place, |_| ())
 }
 
 /// One pass along a level. A table that no new entry falls in is kept as it is, so rows that are

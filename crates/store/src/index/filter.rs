@@ -28,10 +28,12 @@ impl KeyHash {
 
 pub fn build(keys: &[KeyHash]) -> Vec<u8> {
     let mut filter = vec![0; (keys.len() * BITS_PER_KEY).div_ceil(8).max(8)];
-    for key in keys {
-        key.probes(filter.len()).for_each(|(byte, mask)| filter[byte] |= mask);
-    }
+    keys.iter().for_each(|&key| add(&mut filter, key));
     filter
+}
+
+pub fn add(filter: &mut [u8], key: KeyHash) {
+    key.probes(filter.len()).for_each(|(byte, mask)| filter[byte] |= mask);
 }
 
 pub fn may_hold(filter: &[u8], key: KeyHash) -> bool {

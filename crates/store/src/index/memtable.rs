@@ -10,18 +10,29 @@ use bytes::Bytes;
 use parking_lot::RwLock;
 use shardwright_core::index::Change;
 
+use super::filter::{self, KeyHash};
 use super::{Entries, Entry};
 
 /// How many keys a scan visits before it lets the writer in.
 const SCAN_STEP_KEYS: usize = 32;
 
+/// Enough for the keys of a usual checkpoint. With more, lookups are only slower.
+const FILTER_BYTES: usize = 128 << 10;
+
 #[derive(Default)]
 pub struct Memtable(RwLock<Inner>);
 
-#[derive(Default)]
 struct Inner {
     version: u64,
     keys: BTreeMap<Bytes, History>,
+    /// Most lookups miss, and a walk down the map costs a trip to memory at every comparison.
+    filter: Vec<u8>,
+}
+
+impl Default for Inner {
+    fn default() -> Inner {
+        Inner { version: 0, keys: BTreeMap::new(), filter: vec![0; FILTER_BYTES] }
+    }
 }
 
 /// A key's values, with the versions that wrote them. Most keys have one.
@@ -55,6 +66,7 @@ impl Memtable {
             let latest = (inner.version, value.map(exact));
             match inner.keys.entry(exact(key)) {
                 btree_map::Entry::Vacant(slot) => {
+                    filter::add(&mut inner.filter, KeyHash::of(slot.key()));
                     slot.insert(History { latest, earlier: Vec::new() });
                 }
                 btree_map::Entry::Occupied(slot) => {
@@ -66,8 +78,9 @@ impl Memtable {
     }
 
     /// The key's value or tombstone at `version`, if it had been written by then.
-    pub fn get(&self, key: &[u8], version: u64) -> Option<Option<Bytes>> {
-        self.0.read().keys.get(key)?.at(version)
+    pub fn get(&self, key: &[u8], hash: KeyHash, version: u64) -> Option<Option<Bytes>> {
+        let inner = self.0.read();
+        filter::may_hold(&inner.filter, hash).then(|| inner.keys.get(key)?.at(version))?
     }
 
     /// The entries at `version`, starting at `from`.

@@ -115,6 +115,8 @@ impl LsmIndex {
 
     fn flush_sealed(&self) -> Result<()> {
         let _flushing = self.flushing.lock();
+        // A long compaction would let the memtables of earlier flushes pile up.
+        self.shared.free_retired();
         let basis = self.shared.await_compactor()?;
         if basis.sealed.is_empty() {
             return Ok(());

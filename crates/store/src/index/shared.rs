@@ -38,7 +38,7 @@ pub struct State {
     /// Counts installs. Work that was begun before one is void after it.
     epoch: u64,
     /// Tables and memtables that only views still need. Freeing them can take a while, so it is
-    /// left to the compactor rather than to whoever drops the last view.
+    /// left to the compactor and the flusher, not to whoever drops the last view.
     pub retired: Vec<Arc<dyn Any + Send + Sync>>,
     /// Whether the last compaction found no room.
     pub cramped: bool,
@@ -145,6 +145,15 @@ impl Shared {
         self.changed.notify_all();
         self.shelf.remove(&unused_ids);
         Ok(())
+    }
+
+    /// Frees the retired tables and memtables that no view needs any more.
+    pub fn free_retired(&self) {
+        let mut state = self.state.lock();
+        let unpinned = state.retired.extract_if(.., |retired| Arc::strong_count(retired) == 1);
+        let unpinned: Vec<_> = unpinned.collect();
+        drop(state);
+        drop(unpinned);
     }
 
     pub fn check_files(&self) -> Result<()> {

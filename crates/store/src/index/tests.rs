@@ -180,6 +180,19 @@ fn an_install_voids_a_flush_that_began_before_it() {
 }
 
 #[test]
+fn flushed_memtables_are_freed_without_the_compactor() {
+    let shelf = Shelf::new(MemoryDisk::new(0).shared(), TINY);
+    let shared = Arc::new(Shared::new(shelf, Tree::default()));
+    let index = LsmIndex { shared, compactor: None, flushing: ().into(), scrubbed: (0, 0).into() };
+    let _long_kept = index.view();
+    for number in 0..10 {
+        index.write(vec![(key(number), Some(vec![]))]);
+        checkpoint(&index);
+        assert!(index.shared.state.lock().retired.len() <= 2);
+    }
+}
+
+#[test]
 fn a_replacement_that_is_dropped_or_has_lost_rows_leaves_no_trace() {
     let disk = MemoryDisk::new(0);
     let index = create(&disk);

@@ -32,10 +32,11 @@ impl Moment {
 
 impl View for Moment {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
-        if let Some(found) = self.memtables().find_map(|(table, version)| table.get(key, version)) {
+        let hash = KeyHash::of(key);
+        let in_memory = self.memtables().find_map(|(table, version)| table.get(key, hash, version));
+        if let Some(found) = in_memory {
             return Ok(found);
         }
-        let hash = KeyHash::of(key);
         for table in self.tree.runs().filter_map(|run| run.table_for(key)) {
             if let Some(found) = table.get(key, hash)? {
                 return Ok(found);
