@@ -1,0 +1,191 @@
+//! What a read of one key may return.
+//!
+//! Every attempt to put or delete gets the key's next version, which doubles as a clock. A write
+//! is *confirmed* once it is acknowledged or a read has returned it. Confirming a write rules out
+//! those that were confirmed before it began. A write whose outcome is unknown stays possible
+//! until it is seen, because it may land at any time; but it lands at most once.
+//!
+//! A read may return any write that was possible when the read began, or that began during it.
+//! So the check never accuses a linearizable store, and it catches any value older than the last
+//! one acknowledged, or read, before the read began.
+
+use parking_lot::Mutex;
+
+/// One key of a workload.
+pub struct Object {
+    pub key: String,
+    /// What its content is derived from.
+    pub seed: u64,
+    /// The length of each of its values.
+    pub size: usize,
+    pub ledger: Mutex<Ledger>,
+}
+
+/// What a write leaves behind, and what a read finds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum State {
+    Absent,
+    Version(u64),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Change {
+    Put,
+    Delete,
+}
+
+#[derive(Clone, Copy)]
+struct Write {
+    version: u64,
+    change: Change,
+    /// The next version at the moment when it was confirmed.
+    confirmed_at: Option<u64>,
+}
+
+#[derive(Clone)]
+pub struct Ledger {
+    possible: Vec<Write>,
+    next_version: u64,
+    last_delete: u64,
+}
+
+impl Default for Ledger {
+    fn default() -> Ledger {
+        let never_written = Write { version: 0, change: Change::Delete, confirmed_at: Some(1) };
+        Ledger { possible: vec![never_written], next_version: 1, last_delete: 0 }
+    }
+}
+
+impl Write {
+    fn state(&self) -> State {
+        match self.change {
+            Change::Put => State::Version(self.version),
+            Change::Delete => State::Absent,
+        }
+    }
+}
+
+impl Ledger {
+    /// Call before sending a write. Returns its version.
+    pub fn begin(&mut self, change: Change) -> u64 {
+        let version = self.next_version;
+        self.next_version += 1;
+        self.possible.push(Write { version, change, confirmed_at: None });
+        if change == Change::Delete {
+            self.last_delete = version;
+        }
+        version
+    }
+
+    /// The write has taken effect.
+    pub fn confirm(&mut self, version: u64) {
+        if let Some(write) = self.possible.iter_mut().find(|write| write.version == version) {
+            write.confirmed_at.get_or_insert(self.next_version);
+        }
+        self.possible.retain(|write| write.confirmed_at.is_none_or(|at| at > version));
+    }
+
+    /// The write was refused, so it never takes effect.
+    pub fn cancel(&mut self, version: u64) {
+        self.possible.retain(|write| write.version != version);
+    }
+
+    /// Judges what a read found, given a copy of this ledger from `before` it was sent.
+    pub fn judge(&mut self, before: &Ledger, found: State) -> Result<(), String> {
+        let since = before.next_version..self.next_version;
+        let concurrent = match found {
+            State::Absent => since.contains(&self.last_delete),
+            State::Version(version) => since.contains(&version),
+        };
+        if !concurrent && !before.possible.iter().any(|write| write.state() == found) {
+            let legal: Vec<_> = before.possible.iter().map(Write::state).collect();
+            return Err(match found {
+                State::Absent => format!("false 404: it held one of {legal:?}"),
+                State::Version(version) => {
+                    format!("stale version {version}: it held one of {legal:?}")
+                }
+            });
+        }
+        if let State::Version(version) = found {
+            self.confirm(version);
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::State::{Absent, Version};
+    use super::*;
+
+    fn write(ledger: &mut Ledger, change: Change) -> u64 {
+        let version = ledger.begin(change);
+        ledger.confirm(version);
+        version
+    }
+
+    fn allows(ledger: &Ledger, found: State) -> bool {
+        ledger.clone().judge(ledger, found).is_ok()
+    }
+
+    #[test]
+    fn an_acknowledged_write_hides_all_earlier_ones() {
+        let mut ledger = Ledger::default();
+        assert!(allows(&ledger, Absent) && !allows(&ledger, Version(1)));
+        let (old, new) = (write(&mut ledger, Change::Put), write(&mut ledger, Change::Put));
+        assert!(allows(&ledger, Version(new)));
+        assert!(!allows(&ledger, Version(old)) && !allows(&ledger, Absent));
+        write(&mut ledger, Change::Delete);
+        assert!(allows(&ledger, Absent) && !allows(&ledger, Version(new)));
+    }
+
+    #[test]
+    fn overlapping_writes_may_land_in_either_order() {
+        let mut ledger = Ledger::default();
+        let (first, second) = (ledger.begin(Change::Put), ledger.begin(Change::Put));
+        ledger.confirm(first);
+        ledger.confirm(second);
+        assert!(allows(&ledger, Version(first)) && allows(&ledger, Version(second)));
+    }
+
+    #[test]
+    fn a_slow_read_may_return_anything_written_meanwhile() {
+        let mut ledger = Ledger::default();
+        let old = write(&mut ledger, Change::Put);
+        let before = ledger.clone();
+        write(&mut ledger, Change::Delete);
+        let (middle, new) = (write(&mut ledger, Change::Put), write(&mut ledger, Change::Put));
+        for found in [Version(old), Absent, Version(middle), Version(new)] {
+            assert_eq!(ledger.judge(&before, found), Ok(()));
+        }
+        assert!(allows(&ledger, Version(new)) && !allows(&ledger, Version(old)));
+    }
+
+    #[test]
+    fn a_write_of_unknown_outcome_may_land_late_but_only_once() {
+        let mut ledger = Ledger::default();
+        let unknown = ledger.begin(Change::Put);
+        let retry = write(&mut ledger, Change::Put);
+        assert!(allows(&ledger, Version(retry)));
+        assert_eq!(ledger.judge(&ledger.clone(), Version(unknown)), Ok(()));
+        write(&mut ledger, Change::Put);
+        assert!(!allows(&ledger, Version(unknown)));
+    }
+
+    #[test]
+    fn what_one_read_has_seen_the_next_may_not_miss() {
+        let mut ledger = Ledger::default();
+        let pending = ledger.begin(Change::Put);
+        assert!(allows(&ledger, Absent));
+        assert_eq!(ledger.judge(&ledger.clone(), Version(pending)), Ok(()));
+        assert!(!allows(&ledger, Absent));
+    }
+
+    #[test]
+    fn a_refused_write_must_not_appear() {
+        let mut ledger = Ledger::default();
+        let refused = ledger.begin(Change::Put);
+        ledger.cancel(refused);
+        assert!(!allows(&ledger, Version(refused)));
+    }
+}

@@ -1,0 +1,273 @@
+//! The command line. Rates, concurrency, keys and bytes are totals over all threads and shards.
+
+use std::path::PathBuf;
+use std::str::FromStr;
+use std::time::Duration;
+
+use clap::{Args, Subcommand};
+
+use crate::content::{MIN_BYTES, fraction};
+
+/// A workload and its options.
+#[derive(Clone, Debug, Subcommand)]
+pub enum Workload {
+    /// Write fresh keys, then read a sample back.
+    Put(Put),
+    /// Preload keys, then read them.
+    Get(Get),
+    /// Preload keys, overwrite them, and leave them in place so that disk use can be measured.
+    Overwrite(Overwrite),
+    /// Live video at a given rate: segments, playlists, readers and retention.
+    Live(Live),
+    /// Find the highest `live` rate that meets the latency limits.
+    LiveSearch(Search),
+}
+
+#[derive(Clone, Debug, Args)]
+#[command(args_override_self = true)]
+pub struct Put {
+    /// Value size, or a range such as 64K-4M (K, M and G are powers of 1024).
+    #[arg(long, default_value = "64K")]
+    pub size: Sizes,
+    /// Delete the oldest values so as to keep only this many bytes.
+    #[arg(long, value_name = "BYTES", value_parser = bytes)]
+    pub retain: Option<usize>,
+    /// How many values to read back afterwards.
+    #[arg(long, default_value_t = 1000)]
+    pub sample: usize,
+    #[command(flatten)]
+    pub load: Load,
+    #[command(flatten)]
+    pub common: Common,
+}
+
+#[derive(Clone, Debug, Args)]
+#[command(args_override_self = true)]
+pub struct Get {
+    #[command(flatten)]
+    pub keys: Keys,
+    #[command(flatten)]
+    pub load: Load,
+    #[command(flatten)]
+    pub common: Common,
+}
+
+#[derive(Clone, Debug, Args)]
+#[command(args_override_self = true)]
+pub struct Overwrite {
+    #[command(flatten)]
+    pub keys: Keys,
+    /// Stop after overwriting this many times as many values as there are keys, not at a time.
+    #[arg(long, value_name = "TIMES", value_parser = non_negative, conflicts_with_all = ["duration", "warmup"])]
+    pub turnover: Option<f64>,
+    /// The chance that a write is accompanied by a read.
+    #[arg(long, value_name = "FRACTION", default_value = "0.1", value_parser = proportion)]
+    pub reads: f64,
+    /// Afterwards, delete this fraction of the keys at random.
+    #[arg(long, value_name = "FRACTION", default_value = "0", value_parser = proportion)]
+    pub delete: f64,
+    /// How many keys to read back at the end.
+    #[arg(long, default_value_t = 1000)]
+    pub sample: usize,
+    #[command(flatten)]
+    pub load: Load,
+    #[command(flatten)]
+    pub common: Common,
+}
+
+#[derive(Clone, Debug, Args)]
+#[command(args_override_self = true)]
+pub struct Live {
+    /// Segment megabytes (10^6 bytes) offered each second.
+    #[arg(long, value_name = "MB/S", default_value = "50", value_parser = positive)]
+    pub rate: f64,
+    #[command(flatten)]
+    pub common: Common,
+}
+
+#[derive(Clone, Debug, Args)]
+#[command(args_override_self = true)]
+pub struct Search {
+    /// The first rate to try.
+    #[arg(long, value_name = "MB/S", default_value = "100", value_parser = positive)]
+    pub from: f64,
+    /// Stop when the best rate is known to within this fraction.
+    #[arg(long, value_name = "FRACTION", default_value = "0.05", value_parser = positive)]
+    pub precision: f64,
+    #[command(flatten)]
+    pub common: Common,
+}
+
+#[derive(Clone, Debug, Args)]
+pub struct Keys {
+    /// How many keys.
+    #[arg(long = "keys", default_value_t = 10_000)]
+    pub count: usize,
+    /// Value size, or a range such as 64K-4M (K, M and G are powers of 1024).
+    #[arg(long, default_value = "64K")]
+    pub size: Sizes,
+    /// The exponent of the keys' Zipf popularity.
+    #[arg(long, value_name = "EXPONENT", default_value = "0.99", value_parser = non_negative)]
+    pub zipf: f64,
+    /// Make all keys equally popular.
+    #[arg(long, conflicts_with = "zipf")]
+    pub uniform: bool,
+}
+
+#[derive(Clone, Debug, Args)]
+pub struct Load {
+    /// Closed loop: keep this many requests in flight.
+    #[arg(long, default_value = "64", value_parser = count)]
+    pub concurrency: usize,
+    /// Open loop: begin this many requests a second, however slow the answers.
+    #[arg(long, value_parser = positive, overrides_with = "concurrency")]
+    pub rate: Option<f64>,
+}
+
+#[derive(Clone, Debug, Args)]
+#[command(next_help_heading = "Options of every workload")]
+pub struct Common {
+    /// Seconds to measure for [default: 20; 10 for each trial of live-search].
+    #[arg(long, value_name = "SECONDS", value_parser = positive_seconds)]
+    pub duration: Option<Duration>,
+    /// Seconds to run before measuring [default: 3; 6 for live, by when deletes have begun].
+    #[arg(long, value_name = "SECONDS", value_parser = seconds)]
+    pub warmup: Option<Duration>,
+    /// The bucket, which is created if need be. Each run writes under a prefix of its own.
+    #[arg(long, default_value = "bench")]
+    pub bucket: String,
+    /// Leave the run's objects behind.
+    #[arg(long)]
+    pub keep: bool,
+    /// Try another server after this much silence [default: 1 in open loop, 10 in closed].
+    #[arg(long, value_name = "SECONDS", value_parser = positive_seconds)]
+    pub attempt_timeout: Option<Duration>,
+    /// Count a request as failed this long after it was due [default: 10 attempt timeouts].
+    #[arg(long, value_name = "SECONDS", value_parser = positive_seconds)]
+    pub patience: Option<Duration>,
+    /// Give up on a request that is answered with 503 SlowDown.
+    #[arg(long)]
+    pub no_retry_slowdown: bool,
+    /// Sign the SHA-256 of each body instead of UNSIGNED-PAYLOAD.
+    #[arg(long)]
+    pub sign_payloads: bool,
+    /// Open-loop requests beyond this many in one shard wait, with their clocks running.
+    #[arg(long, default_value = "4096", value_parser = count)]
+    pub max_in_flight: usize,
+    /// Threads in this shard [default: one for each core, up to 8].
+    #[arg(long, value_parser = count)]
+    pub threads: Option<usize>,
+    /// Generate only part I (from 0) of N of the load.
+    #[arg(long, value_name = "I/N")]
+    pub shard: Option<Part>,
+    /// Begin the warm-up at this Unix time, so that shards run together.
+    #[arg(long, value_name = "SECONDS", value_parser = seconds)]
+    pub start_at: Option<Duration>,
+    /// Write each second's figures to this file, as CSV.
+    #[arg(long, value_name = "FILE")]
+    pub timeline: Option<PathBuf>,
+    /// Print no progress.
+    #[arg(long)]
+    pub quiet: bool,
+}
+
+/// One of several equal parts of some work: a shard's, or a thread's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Part {
+    pub index: usize,
+    pub count: usize,
+}
+
+impl Part {
+    pub const WHOLE: Part = Part { index: 0, count: 1 };
+
+    /// This part's portion of `total`. The portions of all parts add up to it exactly.
+    pub fn of(self, total: usize) -> usize {
+        total / self.count + usize::from(self.index < total % self.count)
+    }
+
+    /// This part's items.
+    pub fn select<I: IntoIterator>(self, items: I) -> impl Iterator<Item = I::Item> {
+        items.into_iter().skip(self.index).step_by(self.count)
+    }
+}
+
+impl FromStr for Part {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Part, String> {
+        let parts = text.split_once('/').map(|(index, count)| (index.parse(), count.parse()));
+        match parts {
+            Some((Ok(index), Ok(count))) if index < count => Ok(Part { index, count }),
+            _ => Err("expected I/N, with I from 0 to N-1".into()),
+        }
+    }
+}
+
+/// Value sizes, spread evenly on a logarithmic scale.
+#[derive(Clone, Copy, Debug)]
+pub struct Sizes {
+    least: usize,
+    most: usize,
+}
+
+impl Sizes {
+    /// The size of a workload's `index`th key, the same in every run.
+    pub fn of(self, index: usize) -> usize {
+        let ratio = self.most as f64 / self.least as f64;
+        (self.least as f64 * ratio.powf(fraction(0, index as u64))) as usize
+    }
+}
+
+impl FromStr for Sizes {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Sizes, String> {
+        let (least, most) = text.split_once('-').unwrap_or((text, text));
+        match (bytes(least)?, bytes(most)?) {
+            (least, most) if MIN_BYTES <= least && least <= most => Ok(Sizes { least, most }),
+            _ => Err(format!("sizes start at {MIN_BYTES} bytes, and a range goes upwards")),
+        }
+    }
+}
+
+fn bytes(text: &str) -> Result<usize, String> {
+    let number = text.trim_end_matches(char::is_alphabetic);
+    let shift = match text[number.len()..].to_lowercase().as_str() {
+        "" | "b" => 0,
+        "k" | "kib" => 10,
+        "m" | "mib" => 20,
+        "g" | "gib" => 30,
+        _ => return Err("the units are K, M and G".into()),
+    };
+    Ok((non_negative(number)? * f64::from(1 << shift)) as usize)
+}
+
+fn number(text: &str, wanted: &str, accept: fn(f64) -> bool) -> Result<f64, String> {
+    let number = text.parse().ok().filter(|&number: &f64| number < 1e15 && accept(number));
+    number.ok_or_else(|| format!("expected a number {wanted}"))
+}
+
+fn non_negative(text: &str) -> Result<f64, String> {
+    number(text, "that is 0 or more", |number| number >= 0.0)
+}
+
+fn positive(text: &str) -> Result<f64, String> {
+    number(text, "that is 0.001 or more", |number| number >= 0.001)
+}
+
+fn proportion(text: &str) -> Result<f64, String> {
+    number(text, "from 0 to 1", |number| (0.0..=1.0).contains(&number))
+}
+
+fn count(text: &str) -> Result<usize, String> {
+    text.parse().ok().filter(|&count| count > 0).ok_or_else(|| "expected 1 or more".into())
+}
+
+fn seconds(text: &str) -> Result<Duration, String> {
+    non_negative(text).map(Duration::from_secs_f64)
+}
+
+fn positive_seconds(text: &str) -> Result<Duration, String> {
+    positive(text).map(Duration::from_secs_f64)
+}

@@ -1,0 +1,246 @@
+//! One thread's requests: sent, failed over, verified and timed from when they were due.
+
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use shardwright_client::{Error, SingleClient};
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::{Instant, sleep, timeout_at};
+
+use crate::balancer::Balancer;
+use crate::content::{Checker, generate};
+use crate::ledger::{Change, Object, State};
+use crate::options::Part;
+use crate::stage::{Bench, Plan};
+use crate::tally::{Class, Tally};
+
+const FIRST_BACKOFF: Duration = Duration::from_millis(10);
+const MAX_BACKOFF: Duration = Duration::from_millis(200);
+/// A put takes one more place in flight for each of these, which bounds the generator's memory.
+const BYTES_PER_PLACE: usize = 512 << 10;
+
+/// A worker's figures. The only other thread that looks is the monitor, once a second.
+#[derive(Default)]
+pub struct Books {
+    /// The measured window, and wrong answers at any time.
+    pub measured: Tally,
+    /// Everything since the monitor last looked.
+    pub recent: Tally,
+}
+
+pub struct Worker {
+    pub bench: Arc<Bench>,
+    pub plan: Plan,
+    /// This thread among its shard's.
+    pub thread: Part,
+    balancer: Balancer,
+    places: Semaphore,
+    place_count: usize,
+    books: Arc<Mutex<Books>>,
+}
+
+/// Why a request came to nothing.
+enum Loss {
+    Failed(String),
+    Shed,
+}
+
+/// The bytes that a read found, or what is wrong with its answer.
+type Verdict = Result<usize, String>;
+
+impl Worker {
+    pub fn new(
+        bench: Arc<Bench>,
+        plan: Plan,
+        thread: Part,
+        books: Arc<Mutex<Books>>,
+    ) -> anyhow::Result<Worker> {
+        let config = bench.target.config.clone().with_timeout(plan.attempt_timeout);
+        let balancer = Balancer::new(&bench.target.endpoints, &config, &bench.common.bucket)?;
+        let place_count = plan.max_in_flight.div_ceil(thread.count).min(Semaphore::MAX_PERMITS);
+        let places = Semaphore::new(place_count);
+        Ok(Worker { bench, plan, thread, balancer, places, place_count, books })
+    }
+
+    /// This thread's portion of a total that all shards share.
+    pub fn portion(&self, total: usize) -> usize {
+        self.thread.of(self.bench.shard.of(total))
+    }
+
+    /// Runs `work` beside the caller. The stage ends only when all such work has.
+    pub fn spawn(self: &Rc<Self>, work: impl AsyncFnOnce(Rc<Worker>) + 'static) {
+        tokio::task::spawn_local(work(self.clone()));
+    }
+
+    /// Writes a new version. Returns the server that acknowledged it.
+    pub async fn put(&self, class: Class, object: &Object, due: Instant) -> Option<usize> {
+        self.write(class, object, Change::Put, due).await
+    }
+
+    pub async fn delete(&self, object: &Object, due: Instant) {
+        self.write(Class::Delete, object, Change::Delete, due).await;
+    }
+
+    /// Reads and verifies, if possible through a server other than `avoid`.
+    pub async fn get(&self, class: Class, object: &Object, due: Instant, avoid: Option<usize>) {
+        let read = async {
+            let _place = self.admit(0, due).await?;
+            self.persist(due, avoid, async |client| self.read(client, object).await).await
+        };
+        match read.await {
+            Ok((_, Ok(bytes))) => self.record(class, object, due, Ok(bytes)),
+            Ok((server, Err(fault))) => {
+                let address = self.balancer.client(server).address();
+                let example = format!("GET {} from {address}: {fault}", object.key);
+                self.enter(true, |tally| tally.note_wrong(&example));
+            }
+            Err(loss) => self.record(class, object, due, Err(loss)),
+        }
+    }
+
+    async fn write(
+        &self,
+        class: Class,
+        object: &Object,
+        change: Change,
+        due: Instant,
+    ) -> Option<usize> {
+        let bytes = if change == Change::Put { object.size } else { 0 };
+        // A version that has certainly not taken effect yet. One that may have is never sent
+        // again, so that each version lands at most once.
+        let mut unspent: Option<(u64, Bytes)> = None;
+        let attempt = async |client: &SingleClient| {
+            let (version, value) = unspent.take().unwrap_or_else(|| draft(object, change));
+            let (bucket, key) = (&self.bench.common.bucket, &object.key);
+            let result = match change {
+                Change::Put => client.put(bucket, key, value.clone()).await.map(drop),
+                Change::Delete => client.delete(bucket, key).await.map(drop),
+            };
+            match &result {
+                Ok(()) => object.ledger.lock().confirm(version),
+                Err(error) if error.may_have_happened() => {}
+                Err(_) => unspent = Some((version, value)),
+            }
+            result
+        };
+        let outcome = match self.admit(bytes, due).await {
+            Ok(_place) => self.persist(due, None, attempt).await,
+            Err(loss) => Err(loss),
+        };
+        if let Some((version, _)) = unspent {
+            object.ledger.lock().cancel(version);
+        }
+        let server = outcome.as_ref().ok().map(|(server, ())| *server);
+        self.record(class, object, due, outcome.map(|_| bytes));
+        server
+    }
+
+    async fn read(&self, client: &SingleClient, object: &Object) -> Result<Verdict, Error> {
+        let before = object.ledger.lock().clone();
+        let judge = |found| object.ledger.lock().judge(&before, found);
+        let mut download = match client.download(&self.bench.common.bucket, &object.key, None).await
+        {
+            Ok(Some(download)) => download,
+            Ok(None) => return Ok(judge(State::Absent).map(|()| 0)),
+            Err(error) if error.status() == Some(404) => {
+                return Ok(Err(format!("false 404: {error}")));
+            }
+            Err(error) => return Err(error),
+        };
+        let mut checker = Checker::new(object.seed);
+        while let Some(chunk) = download.chunk().await? {
+            if let Err(fault) = checker.feed(&chunk) {
+                return Ok(Err(fault));
+            }
+        }
+        let version = checker.finish(object.size);
+        Ok(version.and_then(|version| judge(State::Version(version))).map(|()| object.size))
+    }
+
+    async fn admit(&self, bytes: usize, due: Instant) -> Result<SemaphorePermit<'_>, Loss> {
+        let places = (1 + bytes / BYTES_PER_PLACE).min(self.place_count) as u32;
+        match timeout_at(due + self.plan.patience, self.places.acquire_many(places)).await {
+            Ok(Ok(permit)) if !self.plan.is_abandoned() => Ok(permit),
+            _ => Err(Loss::Failed("never sent: too many requests were in flight".into())),
+        }
+    }
+
+    /// Makes attempts, each at another server, until one succeeds or patience runs out.
+    async fn persist<T>(
+        &self,
+        due: Instant,
+        mut avoid: Option<usize>,
+        mut attempt: impl AsyncFnMut(&SingleClient) -> Result<T, Error>,
+    ) -> Result<(usize, T), Loss> {
+        let mut backoff = Duration::ZERO;
+        loop {
+            let (server, sent) = (self.balancer.pick(avoid), Instant::now());
+            let error = match attempt(self.balancer.client(server)).await {
+                Ok(answer) => return Ok((server, answer)),
+                Err(error) if error.is_transient() => error,
+                Err(error) => return Err(Loss::Failed(error.to_string())),
+            };
+            if error == Error::Overloaded {
+                self.enter(self.plan.measures(due), |tally| {
+                    tally.slow_downs += 1;
+                    tally.slow_down_latency.record(sent.elapsed());
+                });
+                if !self.plan.retry_slow_downs {
+                    return Err(Loss::Shed);
+                }
+                backoff = backoff.max(FIRST_BACKOFF);
+            } else {
+                self.enter(self.plan.measures(due), |tally| tally.retries += 1);
+                self.balancer.suspect(server);
+            }
+            if due.elapsed() >= self.plan.patience || self.plan.is_abandoned() {
+                return Err(Loss::Failed(error.to_string()));
+            }
+            sleep(backoff.mul_f64(rand::random_range(0.5..1.0))).await;
+            backoff = (backoff * 2).clamp(FIRST_BACKOFF, MAX_BACKOFF);
+            avoid = Some(server);
+        }
+    }
+
+    /// Latency belongs to the window in which a request was due, and throughput to the one in
+    /// which it ended, so a store that falls behind is flattered in neither.
+    fn record(&self, class: Class, object: &Object, due: Instant, outcome: Result<usize, Loss>) {
+        let now = Instant::now();
+        match outcome {
+            Ok(bytes) => {
+                self.enter(self.plan.measures(due), |tally| {
+                    tally.class(class).latency.record(now - due)
+                });
+                self.enter(self.plan.measures(now), |tally| {
+                    let served = tally.class(class);
+                    served.requests += 1;
+                    served.bytes += bytes as u64;
+                });
+            }
+            Err(Loss::Shed) => self.enter(self.plan.measures(due), |tally| tally.shed += 1),
+            Err(Loss::Failed(reason)) => self.enter(self.plan.measures(due), |tally| {
+                tally.class(class).latency.record(self.plan.patience.max(now - due));
+                tally.note_failed(&format!("{} {}: {reason}", class.name(), object.key));
+            }),
+        }
+    }
+
+    fn enter(&self, measured: bool, entry: impl Fn(&mut Tally)) {
+        let mut books = self.books.lock();
+        entry(&mut books.recent);
+        if measured {
+            entry(&mut books.measured);
+        }
+    }
+}
+
+fn draft(object: &Object, change: Change) -> (u64, Bytes) {
+    let version = object.ledger.lock().begin(change);
+    match change {
+        Change::Put => (version, generate(object.seed, version, object.size)),
+        Change::Delete => (version, Bytes::new()),
+    }
+}

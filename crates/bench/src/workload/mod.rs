@@ -1,0 +1,7 @@
+//! The workloads. Versions of the store are compared through them, so their shapes must not change.
+
+pub mod keyed;
+mod lineup;
+pub mod live;
+pub mod put;
+pub mod search;

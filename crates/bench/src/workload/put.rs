@@ -1,0 +1,82 @@
+//! `put`: fresh keys, optionally deleted again, oldest first, so that a long run fits a small disk.
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::rc::Rc;
+
+use anyhow::Result;
+use rand::seq::IndexedRandom;
+
+use crate::ledger::Object;
+use crate::options::Put;
+use crate::stage::{Bench, Plan};
+use crate::tally::Class;
+use crate::{Report, Target, chores, pace};
+
+/// The objects that one thread remembers, to delete them or to read them back.
+#[derive(Default)]
+struct Shelf {
+    objects: VecDeque<Object>,
+    bytes: usize,
+    begun: usize,
+    ended: usize,
+}
+
+impl Shelf {
+    /// Keeps the newest `limit_bytes`, and returns the objects that this pushes out.
+    fn retain(&mut self, object: Object, limit_bytes: usize) -> Vec<Object> {
+        self.bytes += object.size;
+        self.objects.push_back(object);
+        let mut expired = Vec::new();
+        while let Some(oldest) = self.objects.pop_front_if(|_| self.bytes > limit_bytes) {
+            self.bytes -= oldest.size;
+            expired.push(oldest);
+        }
+        expired
+    }
+
+    /// Keeps a fair sample of `count` among all the objects that it is given.
+    fn sample(&mut self, object: Object, count: usize) {
+        self.ended += 1;
+        if self.objects.len() < count {
+            self.objects.push_back(object);
+        } else if let Some(slot) = self.objects.get_mut(rand::random_range(0..self.ended)) {
+            *slot = object;
+        }
+    }
+}
+
+pub fn run(target: &Target, options: &Put) -> Result<Report> {
+    let bench = Bench::new(target, &options.common)?;
+    let &Put { size, retain, sample, .. } = options;
+    let plan = Plan::timed("put", &options.common, options.load.rate.is_some())?;
+    let outcome = bench.stage(plan, async |worker| {
+        let shelf = Rc::new(RefCell::new(Shelf::default()));
+        let retain_bytes = retain.map(|bytes| pace::portion(&worker, &options.load, bytes));
+        let shared = shelf.clone();
+        pace::drive(&worker, &options.load, None, async move |worker, due| {
+            let index = shared.borrow().begun * worker.thread.count + worker.thread.index;
+            shared.borrow_mut().begun += 1;
+            let object = worker.bench.object(format_args!("{index:010}"), size.of(index));
+            if worker.put(Class::Put, &object, due).await.is_none() {
+                return;
+            }
+            let Some(limit_bytes) = retain_bytes else {
+                return shared.borrow_mut().sample(object, sample);
+            };
+            for expired in shared.borrow_mut().retain(object, limit_bytes) {
+                let due = tokio::time::Instant::now();
+                worker.spawn(async move |worker| worker.delete(&expired, due).await);
+            }
+        })
+        .await;
+        shelf.take().objects
+    })?;
+
+    let mut report = Report::new("put", &bench, &outcome);
+    let kept: Vec<_> = outcome.results.into_iter().flatten().collect();
+    let chosen: Vec<_> = kept.choose_multiple(&mut rand::rng(), bench.shard.of(sample)).collect();
+    chores::read_back(&bench, &chosen, &mut report)?;
+    chores::clean_up(&bench);
+    Ok(report)
+}

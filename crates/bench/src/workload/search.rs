@@ -1,0 +1,79 @@
+//! `live-search`: double or halve the rate until the limits are bracketed, then bisect.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+
+use super::live;
+use crate::options::{Common, Search};
+use crate::report::WRITE_LIMIT_MS;
+use crate::tally::Tally;
+use crate::{Report, Target, chores};
+
+const TRIAL_DURATION: Duration = Duration::from_secs(10);
+const LEAST_MB_PER_S: f64 = 1.0;
+
+pub fn run(target: &Target, options: &Search) -> Result<Report> {
+    let common = &options.common;
+    ensure!(
+        common.shard.is_none() && common.start_at.is_none(),
+        "a search cannot be sharded: run `live` with --shard at each rate instead"
+    );
+    let common = Common { duration: common.duration.or(Some(TRIAL_DURATION)), ..common.clone() };
+    let (mut trials, mut best, mut rate) = (Vec::new(), None, options.from);
+    loop {
+        let (report, bench) = live::trial(target, &common, rate, is_hopeless)?;
+        let missed = report.missed_limits();
+        trials.push((rate, missed.is_empty()));
+        if !common.quiet {
+            let verdict =
+                if missed.is_empty() { "met the limits".into() } else { missed.join(", ") };
+            eprintln!("{rate:.1} MB/s: {verdict}");
+        }
+        // No rate makes up for a wrong answer.
+        let next = next_rate(&trials, options.precision).filter(|_| report.is_correct());
+        if missed.is_empty() || !report.is_correct() {
+            best = Some(report.clone());
+        }
+        let Some(next) = next else {
+            return Ok(Report { workload: "live-search".into(), trials, ..best.unwrap_or(report) });
+        };
+        rate = next;
+        chores::let_settle(&bench)?;
+    }
+}
+
+fn is_hopeless(second: &Tally) -> bool {
+    second.failed + second.shed + second.wrong > 0 || second.slowest_write_ms() > WRITE_LIMIT_MS
+}
+
+fn next_rate(trials: &[(f64, bool)], precision: f64) -> Option<f64> {
+    let rates = |met| trials.iter().filter(move |trial| trial.1 == met).map(|trial| trial.0);
+    match (rates(true).reduce(f64::max), rates(false).reduce(f64::min)) {
+        (Some(good), Some(bad)) => (bad / good > 1.0 + precision).then(|| (good * bad).sqrt()),
+        (Some(good), None) => Some(good * 2.0),
+        (None, bad) => bad.map(|bad| bad / 2.0).filter(|&rate| rate >= LEAST_MB_PER_S),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn search(capacity: f64) -> Option<f64> {
+        let mut trials = vec![(100.0, capacity >= 100.0)];
+        while let Some(rate) = next_rate(&trials, 0.05) {
+            trials.push((rate, capacity >= rate));
+        }
+        assert!(trials.len() <= 10, "{trials:?}");
+        trials.iter().filter(|trial| trial.1).map(|trial| trial.0).reduce(f64::max)
+    }
+
+    #[test]
+    fn the_search_ends_just_under_the_capacity() {
+        for capacity in [7.0, 99.0, 100.0, 333.0, 1900.0] {
+            assert!((capacity / 1.05..=capacity).contains(&search(capacity).unwrap()));
+        }
+        assert_eq!(search(0.0), None);
+    }
+}
