@@ -37,7 +37,7 @@ pub struct Refusal {
     #[serde(skip)]
     pub status: u16,
     /// The S3 error code, such as `NoSuchKey`. Empty if the answer had no body.
-    #[serde(alias = "Code", alias = "error")]
+    #[serde(alias = "Code")]
     pub code: String,
     /// The explanation for people.
     #[serde(alias = "Message")]

@@ -1,0 +1,62 @@
+//! Finding the cluster: from its `cluster.json`, or from endpoints and the `AWS_*` variables.
+
+use std::env;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use clap::Args;
+use shardwright_client::{Client, ClusterFile, Config, Retries};
+
+/// Somebody is waiting at a terminal, so give up sooner than a program would; but not before an
+/// attempt has timed out, or a paused server could be the only one asked.
+const PATIENCE: Duration = Duration::from_secs(12);
+
+#[derive(Args)]
+#[command(next_help_heading = "Finding the cluster")]
+pub struct Connect {
+    /// The cluster's cluster.json, or its directory [default: shardwright-data].
+    #[arg(long, global = true, value_name = "FILE", env = "SHARDWRIGHT_CLUSTER")]
+    cluster: Option<PathBuf>,
+    /// Use these servers instead, with AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_REGION.
+    #[arg(long, global = true, value_name = "HOST:PORT,…", value_delimiter = ',')]
+    endpoints: Vec<String>,
+}
+
+impl Connect {
+    /// The servers' addresses, and how to sign for them.
+    pub fn resolve(&self) -> Result<(Vec<String>, Config)> {
+        if self.endpoints.is_empty() {
+            let cluster = self.cluster_file()?;
+            return Ok((cluster.endpoints(), Config::from(&cluster)));
+        }
+        let variable = |name| env::var(name).with_context(|| format!("--endpoints needs {name}"));
+        let mut config = match self.cluster {
+            Some(_) => Config::from(&self.cluster_file()?),
+            None => Config::new(variable("AWS_ACCESS_KEY_ID")?, variable("AWS_SECRET_ACCESS_KEY")?),
+        };
+        if let Ok(region) = env::var("AWS_REGION").or_else(|_| env::var("AWS_DEFAULT_REGION")) {
+            config.region = region;
+        }
+        Ok((self.endpoints.clone(), config))
+    }
+
+    pub fn client(&self) -> Result<Client> {
+        let (endpoints, config) = self.resolve()?;
+        let retries = Retries { patience: PATIENCE, ..Retries::default() };
+        Ok(Client::with_retries(&endpoints, &config, retries)?)
+    }
+
+    fn cluster_file(&self) -> Result<ClusterFile> {
+        let given = self.cluster.as_deref().unwrap_or(Path::new(ClusterFile::DEFAULT_DIR));
+        let is_dir = self.cluster.is_none() || given.is_dir();
+        let path = if is_dir { given.join(ClusterFile::NAME) } else { given.to_owned() };
+        ClusterFile::load(&path).with_context(|| {
+            format!(
+                "cannot read {} (start a cluster with `shardwright cluster up`, or name one with \
+                 --cluster or --endpoints)",
+                path.display()
+            )
+        })
+    }
+}

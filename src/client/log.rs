@@ -1,0 +1,173 @@
+//! `log append`, `read`, `get`, `tail` and `trim`.
+
+use std::io::{self, Write};
+use std::path::PathBuf;
+
+use anyhow::Result;
+use clap::{Args, Subcommand};
+use shardwright_client::{Client, Error, LogLine, LogOp, LogQuery, Payload, Position, Refusal};
+
+use super::connect::Connect;
+use super::{streams, units, write_failed};
+
+const PAGE_LINES: usize = 1000;
+/// How much of the past `tail` shows unless told where to begin.
+const TAIL_LINES: u64 = 10;
+/// Appended text up to this size is shown beside its line.
+const PREVIEW_BYTES: u64 = 200;
+
+#[derive(Args)]
+pub struct Log {
+    #[command(subcommand)]
+    action: Action,
+    #[command(flatten)]
+    connect: Connect,
+}
+
+#[derive(Subcommand)]
+enum Action {
+    /// Append a value, and print its position.
+    Append {
+        /// The value [default: standard input].
+        value: Option<String>,
+        /// Take the value from this file.
+        #[arg(long, conflicts_with = "value")]
+        file: Option<PathBuf>,
+        /// Repeating the command with the same key appends only once.
+        #[arg(long, value_name = "KEY")]
+        idempotency_key: Option<String>,
+    },
+    /// Print the log's lines.
+    Read {
+        /// The first position [default: the oldest that is kept].
+        #[arg(long, value_name = "POSITION")]
+        from: Option<Position>,
+        /// At most this many lines.
+        #[arg(long)]
+        limit: Option<usize>,
+        #[command(flatten)]
+        view: View,
+    },
+    /// Write the value at a position to standard output.
+    Get { position: Position },
+    /// Print lines as they are written, until interrupted.
+    Tail {
+        /// The first position [default: ten lines back].
+        #[arg(long, value_name = "POSITION")]
+        from: Option<Position>,
+        #[command(flatten)]
+        view: View,
+    },
+    /// Forget the lines and appended values before a position. Objects stay.
+    Trim {
+        /// The first position to keep.
+        #[arg(long, value_name = "POSITION")]
+        before: Position,
+    },
+}
+
+#[derive(Args)]
+struct View {
+    /// Only appends, not the history of objects.
+    #[arg(long)]
+    appends: bool,
+    /// One JSON object a line.
+    #[arg(long)]
+    json: bool,
+}
+
+impl Log {
+    pub async fn run(self) -> Result<()> {
+        let (client, mut out) = (self.connect.client()?, io::stdout());
+        match self.action {
+            Action::Append { value, file, idempotency_key } => {
+                let value = value.map_or_else(|| streams::payload(file.as_deref()), |text| Ok(Payload::from(text)))?;
+                let appended = match idempotency_key {
+                    Some(key) => client.append_once(&key, value).await,
+                    None => client.append(value).await,
+                };
+                writeln!(out, "{}", appended.map_err(write_failed)?)?;
+            }
+            Action::Read { from, limit, view } => read(&client, from, limit, &view).await?,
+            Action::Get { position } => out.write_all(&client.value_at(position).await?)?,
+            Action::Tail { from, view } => tail(&client, from, &view).await?,
+            Action::Trim { before } => {
+                client.trim(before).await.map_err(write_failed)?;
+                writeln!(out, "trimmed the log before position {before}")?;
+            }
+        }
+        Ok(out.flush()?)
+    }
+}
+
+async fn read(client: &Client, from: Option<Position>, limit: Option<usize>, view: &View) -> Result<()> {
+    let mut from = match from {
+        Some(from) => from,
+        None => first_kept(client, 1, view).await?,
+    };
+    let mut wanted = limit.unwrap_or(usize::MAX);
+    while wanted > 0 {
+        let page = wanted.min(PAGE_LINES);
+        let query = LogQuery { from, limit: Some(page), appends_only: view.appends };
+        let lines = client.read_log(query).await?;
+        for line in &lines {
+            view.print(client, line).await?;
+            from = line.position + 1;
+        }
+        wanted = if lines.len() < page { 0 } else { wanted - page };
+    }
+    Ok(())
+}
+
+async fn tail(client: &Client, from: Option<Position>, view: &View) -> Result<()> {
+    let from = match from {
+        Some(from) => from,
+        None => {
+            let recent = client.status().await?.position.saturating_sub(TAIL_LINES) + 1;
+            first_kept(client, recent, view).await?
+        }
+    };
+    let mut tail = client.tail(from, view.appends);
+    loop {
+        match tail.next().await {
+            Ok(line) => view.print(client, &line).await?,
+            Err(error) if error.is_transient() => eprintln!("still trying: {error}"),
+            Err(error) => return Err(error.into()),
+        }
+    }
+}
+
+/// The first position, at or after `from`, that has not been trimmed.
+async fn first_kept(client: &Client, from: Position, view: &View) -> Result<Position> {
+    match client.read_log(LogQuery { from, limit: Some(1), appends_only: view.appends }).await {
+        Ok(_) => Ok(from),
+        Err(Error::Refused(Refusal { oldest: Some(oldest), .. })) => Ok(oldest),
+        Err(error) => Err(error.into()),
+    }
+}
+
+impl View {
+    async fn print(&self, client: &Client, line: &LogLine) -> Result<()> {
+        if self.json {
+            return Ok(writeln!(io::stdout(), "{}", serde_json::to_string(line)?)?);
+        }
+        let subject = match (&line.bucket, &line.key, line.before) {
+            (Some(bucket), Some(key), _) => format!("{bucket}/{}", key.escape_debug()),
+            (Some(bucket), None, _) => bucket.clone(),
+            (None, _, Some(before)) => format!("before {before}"),
+            (None, _, None) => preview(client, line).await.unwrap_or_default(),
+        };
+        let op = serde_json::to_value(line.op)?;
+        let (op, size) = (op.as_str().unwrap_or_default(), line.size.map(units::bytes));
+        let text = format!("{:>8}  {op:<13} {:>9}  {subject}", line.position, size.unwrap_or_default());
+        Ok(writeln!(io::stdout(), "{}", text.trim_end())?)
+    }
+}
+
+async fn preview(client: &Client, line: &LogLine) -> Option<String> {
+    if line.op != LogOp::Append || line.size? > PREVIEW_BYTES {
+        return None;
+    }
+    let value = client.value_at(line.position).await.ok()?;
+    Some(format!("{:?}", str::from_utf8(&value).ok()?))
+}

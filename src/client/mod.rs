@@ -1,0 +1,61 @@
+//! The commands that talk to a running cluster.
+
+mod bench;
+mod connect;
+mod log;
+mod objects;
+mod status;
+mod streams;
+mod units;
+
+use std::io;
+
+use anyhow::Result;
+use clap::Subcommand;
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Show the leader, each server's state, disk use, and what is left to repair or prune.
+    Status(status::Status),
+    /// Store a file, or standard input, as an object.
+    Put(objects::Put),
+    /// Fetch an object into a file, or to standard output.
+    Get(objects::Get),
+    /// List buckets, or the keys in one.
+    Ls(objects::Ls),
+    /// Delete an object, or an empty bucket.
+    Rm(objects::Rm),
+    /// Append to, read, follow or trim the log.
+    Log(log::Log),
+    /// Put load on any S3 endpoints, verifying every answer.
+    Bench(Box<bench::Bench>),
+}
+
+impl Command {
+    pub fn run(self) -> Result<()> {
+        let result = match self {
+            Command::Status(status) => block_on(status.run()),
+            Command::Put(put) => block_on(put.run()),
+            Command::Get(get) => block_on(get.run()),
+            Command::Ls(ls) => block_on(ls.run()),
+            Command::Rm(rm) => block_on(rm.run()),
+            Command::Log(log) => block_on(log.run()),
+            Command::Bench(bench) => return bench.run(),
+        };
+        // As in `shardwright ls video | head`: the reader has all that it wants.
+        let closed = |error: &io::Error| error.kind() == io::ErrorKind::BrokenPipe;
+        result.or_else(|error| if error.downcast_ref().is_some_and(closed) { Ok(()) } else { Err(error) })
+    }
+}
+
+fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(command)
+}
+
+/// Words a failed write so that the user knows whether it may have happened anyway.
+fn write_failed(error: shardwright_client::Error) -> anyhow::Error {
+    match error.may_have_happened() {
+        true => anyhow::Error::new(error).context("the write may or may not have happened"),
+        false => error.into(),
+    }
+}

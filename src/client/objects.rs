@@ -1,0 +1,200 @@
+//! `put`, `get`, `ls` and `rm`: objects, for those with no S3 client at hand.
+
+use std::fmt;
+use std::io::{self, Write};
+use std::path::PathBuf;
+use std::str::FromStr;
+
+use anyhow::{Context, Result, bail};
+use clap::Args;
+use shardwright_client::{Client, Condition, ListOptions, Position, PutOptions, Span};
+
+use super::connect::Connect;
+use super::{streams, units, write_failed};
+
+#[derive(Args)]
+pub struct Put {
+    /// Where to store it. The bucket is created if need be.
+    #[arg(value_name = "BUCKET/KEY")]
+    name: Name,
+    /// What to store [default: standard input].
+    file: Option<PathBuf>,
+    /// The media type that readers will be told.
+    #[arg(long, value_name = "TYPE")]
+    content_type: Option<String>,
+    /// Only if the key holds nothing.
+    #[arg(long, conflicts_with = "if_match")]
+    if_absent: bool,
+    /// Only if the key holds the value with this entity tag.
+    #[arg(long, value_name = "ETAG")]
+    if_match: Option<String>,
+    #[command(flatten)]
+    connect: Connect,
+}
+
+#[derive(Args)]
+pub struct Get {
+    #[arg(value_name = "BUCKET/KEY")]
+    name: Name,
+    /// Where to write it [default: standard output].
+    file: Option<PathBuf>,
+    /// Only these bytes, as in HTTP: 0-99, 100- or -100.
+    #[arg(long, value_parser = parse_span, allow_hyphen_values = true)]
+    range: Option<Span>,
+    #[command(flatten)]
+    connect: Connect,
+}
+
+#[derive(Args)]
+pub struct Ls {
+    /// What to list [default: the buckets].
+    #[arg(value_name = "BUCKET[/PREFIX]")]
+    name: Option<Name>,
+    /// Show only one level, treating `/` as a directory separator.
+    #[arg(long, short)]
+    directories: bool,
+    #[command(flatten)]
+    connect: Connect,
+}
+
+#[derive(Args)]
+pub struct Rm {
+    #[arg(value_name = "BUCKET[/KEY]")]
+    name: Name,
+    #[command(flatten)]
+    connect: Connect,
+}
+
+impl Put {
+    pub async fn run(self) -> Result<()> {
+        let (bucket, key) = self.name.of_object()?;
+        let client = self.connect.client()?;
+        let value = streams::payload(self.file.as_deref())?;
+        let size = units::bytes(value.size());
+        let condition = match self.if_match {
+            Some(etag) => Condition::Matches(etag.trim_matches('"').to_owned()),
+            None if self.if_absent => Condition::Absent,
+            None => Condition::Always,
+        };
+        ensure_bucket(&client, bucket).await?;
+        let options = PutOptions { condition, content_type: self.content_type };
+        let written = client.put_with(bucket, key, value, options).await.map_err(write_failed)?;
+        let (name, place) = (&self.name, at(written.position));
+        Ok(writeln!(io::stdout(), "stored {name}{place} ({size}, etag {})", written.etag)?)
+    }
+}
+
+async fn ensure_bucket(client: &Client, bucket: &str) -> Result<()> {
+    if client.has_bucket(bucket).await? {
+        return Ok(());
+    }
+    match client.create_bucket(bucket).await {
+        Ok(_) => eprintln!("created the bucket {bucket}"),
+        Err(error) if error.has_code("BucketAlreadyOwnedByYou") => {}
+        Err(error) => return Err(error).context("cannot create the bucket"),
+    }
+    Ok(())
+}
+
+impl Get {
+    pub async fn run(self) -> Result<()> {
+        let (bucket, key) = self.name.of_object()?;
+        let reader = self.connect.client()?.reader(bucket, key, self.range).await?;
+        let reader = reader.with_context(|| format!("{} does not exist", self.name))?;
+        let info = reader.info().clone();
+        streams::save(reader, self.file.as_deref()).await?;
+        if streams::named(self.file.as_deref()).is_some() {
+            let (size, place) = (units::bytes(info.size), at(info.position));
+            let part = if self.range.is_some() { "part of " } else { "" };
+            eprintln!("fetched {part}{} ({size}, written{place})", self.name);
+        }
+        Ok(())
+    }
+}
+
+impl Ls {
+    pub async fn run(self) -> Result<()> {
+        let (client, mut out) = (self.connect.client()?, io::stdout());
+        let Some(Name { bucket, key: prefix }) = self.name else {
+            return Ok(client.buckets().await?.iter().try_for_each(|name| writeln!(out, "{name}"))?);
+        };
+        let delimiter = self.directories.then(|| "/".to_owned());
+        let mut options = ListOptions { prefix, delimiter, ..ListOptions::default() };
+        loop {
+            let listing = client.list(&bucket, &options).await?;
+            for prefix in listing.prefixes {
+                writeln!(out, "{:30}  {prefix}", "")?;
+            }
+            for object in listing.objects {
+                let time = object.last_modified.replace('T', " ");
+                writeln!(out, "{time:19.19}  {:>9}  {}", units::bytes(object.size), object.key)?;
+            }
+            options.page = listing.next;
+            if options.page.is_none() {
+                return Ok(());
+            }
+        }
+    }
+}
+
+impl Rm {
+    pub async fn run(self) -> Result<()> {
+        let (client, Name { bucket, key }) = (self.connect.client()?, &self.name);
+        let deleted = match key.is_empty() {
+            true => client.delete_bucket(bucket).await,
+            false => client.delete(bucket, key).await,
+        };
+        Ok(writeln!(io::stdout(), "deleted {}{}", self.name, at(deleted.map_err(write_failed)?))?)
+    }
+}
+
+fn at(position: Option<Position>) -> String {
+    position.map(|position| format!(" at position {position}")).unwrap_or_default()
+}
+
+/// `bucket/key` or `s3://bucket/key`. The key may be empty.
+#[derive(Clone)]
+struct Name {
+    bucket: String,
+    key: String,
+}
+
+impl Name {
+    fn of_object(&self) -> Result<(&str, &str)> {
+        if self.key.is_empty() {
+            bail!("expected BUCKET/KEY, but {self} has no key");
+        }
+        Ok((&self.bucket, &self.key))
+    }
+}
+
+impl FromStr for Name {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Name, Self::Err> {
+        let text = text.strip_prefix("s3://").unwrap_or(text);
+        match text.split_once('/').unwrap_or((text, "")) {
+            ("", _) => Err("the bucket's name is missing"),
+            (bucket, key) => Ok(Name { bucket: bucket.into(), key: key.into() }),
+        }
+    }
+}
+
+impl fmt::Display for Name {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let separator = if self.key.is_empty() { "" } else { "/" };
+        write!(f, "{}{separator}{}", self.bucket, self.key)
+    }
+}
+
+fn parse_span(text: &str) -> Result<Span> {
+    let span = match text.split_once('-').context("expected FIRST-LAST, FIRST- or -LENGTH")? {
+        ("", length) => Span::Suffix { length: length.parse()? },
+        (first, "") => Span::From { first: first.parse()?, last: None },
+        (first, last) => Span::From { first: first.parse()?, last: Some(last.parse()?) },
+    };
+    if matches!(span, Span::From { first, last: Some(last) } if last < first) {
+        bail!("the range ends before it begins");
+    }
+    Ok(span)
+}

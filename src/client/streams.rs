@@ -1,0 +1,55 @@
+//! Where values come from and go to: files, or standard input and output (written `-`).
+
+use std::fs::{self, File};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use shardwright_client::{Payload, Reader};
+
+/// The contents of a file or of standard input, however large.
+pub fn payload(path: Option<&Path>) -> Result<Payload> {
+    let Some(path) = named(path) else { return Ok(spool(io::stdin())?) };
+    let open = || {
+        let file = File::open(path)?;
+        if file.metadata()?.is_file() { Payload::file(file) } else { spool(file) }
+    };
+    open().with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// A pipe can be read only once, but a request needs a length and may be sent again.
+fn spool(mut pipe: impl Read) -> io::Result<Payload> {
+    let mut file = tempfile::tempfile()?;
+    io::copy(&mut pipe, &mut file)?;
+    Payload::file(file)
+}
+
+/// Copies a value to standard output or to a file, which is replaced only once it is complete.
+pub async fn save(reader: Reader, path: Option<&Path>) -> Result<()> {
+    let Some(path) = named(path) else { return copy(reader, io::stdout()).await };
+    let cannot = || format!("cannot write {}", path.display());
+    let existing = fs::symlink_metadata(path).ok();
+    if existing.as_ref().is_some_and(|existing| !existing.is_file()) {
+        // A device, pipe or link must be written through, not replaced.
+        return copy(reader, File::create(path).with_context(cannot)?).await;
+    }
+    let permissions = existing.map_or(fs::Permissions::from_mode(0o666), |file| file.permissions());
+    let dir = path.parent().unwrap_or(Path::new("."));
+    let partial = tempfile::Builder::new().permissions(permissions).tempfile_in(dir);
+    let mut partial = partial.with_context(cannot)?;
+    copy(reader, &mut partial).await?;
+    partial.persist(path).with_context(cannot)?;
+    Ok(())
+}
+
+async fn copy(mut reader: Reader, mut output: impl Write) -> Result<()> {
+    while let Some(chunk) = reader.chunk().await? {
+        output.write_all(&chunk)?;
+    }
+    Ok(output.flush()?)
+}
+
+pub fn named(path: Option<&Path>) -> Option<&Path> {
+    path.filter(|&path| path != Path::new("-"))
+}
