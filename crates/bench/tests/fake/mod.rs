@@ -1,0 +1,134 @@
+//! Just enough of S3, in memory, with servers that can be told to misbehave.
+
+use std::collections::BTreeMap;
+use std::future::pending;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use http_body_util::{BodyExt, Full};
+use hyper::body::Incoming;
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper::{Method, Request, Response};
+use hyper_util::rt::TokioIo;
+use parking_lot::Mutex;
+use tokio::net::TcpListener;
+use tokio::runtime::Runtime;
+
+/// What a server does with requests for objects.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Manner {
+    Honest,
+    /// Returns the value before the latest, if there was one.
+    Stale,
+    /// Flips the last bit of each value.
+    Corrupt,
+    /// Drops the last byte of each value.
+    Short,
+    /// Answers 404 to every read.
+    Forgetful,
+    /// Acknowledges deletes without doing them.
+    Hoarding,
+    /// Never answers.
+    Paused,
+    /// Answers 500 to a write, and carries it out a little later.
+    Tardy,
+    /// Answers 503 SlowDown.
+    Overloaded,
+}
+
+/// Every value that each key has had since it was last deleted.
+type Values = Arc<Mutex<BTreeMap<String, Vec<Bytes>>>>;
+
+pub struct Store {
+    pub endpoints: Vec<String>,
+    values: Values,
+    _runtime: Runtime,
+}
+
+impl Store {
+    pub fn start(manners: &[Manner]) -> Store {
+        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
+        let values = Values::default();
+        let listen = |&manner: &Manner| {
+            let listener = runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
+            let address = listener.local_addr().unwrap().to_string();
+            runtime.spawn(serve(listener, manner, values.clone()));
+            address
+        };
+        Store { endpoints: manners.iter().map(listen).collect(), values, _runtime: runtime }
+    }
+
+    pub fn live_bytes(&self) -> u64 {
+        self.values.lock().values().map(|history| history.last().unwrap().len() as u64).sum()
+    }
+}
+
+async fn serve(listener: TcpListener, manner: Manner, values: Values) {
+    while let Ok((stream, _)) = listener.accept().await {
+        stream.set_nodelay(true).unwrap();
+        let values = values.clone();
+        let service = service_fn(move |request| answer(request, manner, values.clone()));
+        tokio::spawn(http1::Builder::new().serve_connection(TokioIo::new(stream), service));
+    }
+}
+
+async fn answer(
+    request: Request<Incoming>,
+    manner: Manner,
+    values: Values,
+) -> hyper::Result<Response<Full<Bytes>>> {
+    let (head, body) = request.into_parts();
+    let body = body.collect().await?.to_bytes();
+    let key = head.uri.path().strip_prefix("/bench/").map(str::to_owned);
+    let (status, body) = match (key, head.method, manner) {
+        (None, ..) if head.uri.path() != "/bench" => (404, Bytes::new()),
+        (None, ..) => (200, listing(&values)),
+        (_, _, Manner::Paused) => pending().await,
+        (_, _, Manner::Overloaded) => (503, "<Error><Code>SlowDown</Code></Error>".into()),
+        (Some(key), Method::GET, _) => match read(&values, &key, manner) {
+            Some(value) => (200, value),
+            None => (404, "<Error><Code>NoSuchKey</Code></Error>".into()),
+        },
+        (_, Method::DELETE, Manner::Hoarding) => (204, Bytes::new()),
+        (Some(key), method, Manner::Tardy) => {
+            tokio::spawn(async move {
+                tokio::time::sleep(Duration::from_millis(20)).await;
+                write(&values, method, key, body);
+            });
+            (500, Bytes::new())
+        }
+        (Some(key), method, _) => {
+            write(&values, method, key, body);
+            (200, Bytes::new())
+        }
+    };
+    Ok(Response::builder().status(status).body(Full::new(body)).unwrap())
+}
+
+fn read(values: &Values, key: &str, manner: Manner) -> Option<Bytes> {
+    let values = values.lock();
+    let (latest, earlier) = values.get(key)?.split_last()?;
+    let (last_byte, rest) = latest.split_last()?;
+    match manner {
+        Manner::Stale => Some(earlier.last().unwrap_or(latest).clone()),
+        Manner::Corrupt => Some([rest, &[last_byte ^ 1]].concat().into()),
+        Manner::Short => Some(rest.to_vec().into()),
+        Manner::Forgetful => None,
+        _ => Some(latest.clone()),
+    }
+}
+
+fn write(values: &Values, method: Method, key: String, value: Bytes) {
+    match method {
+        Method::PUT => values.lock().entry(key).or_default().push(value),
+        _ => drop(values.lock().remove(&key)),
+    }
+}
+
+fn listing(values: &Values) -> Bytes {
+    let entry = |key| format!("<Contents><Key>{key}</Key></Contents>");
+    let entries: String = values.lock().keys().map(entry).collect();
+    format!("<ListBucketResult>{entries}</ListBucketResult>").into()
+}

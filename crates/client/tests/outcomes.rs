@@ -1,0 +1,240 @@
+//! What the client concludes, and what it sends next, when servers follow a script.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use shardwright_client::{Client, Condition, Config, Error, ListOptions, Payload, Retries};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::{TcpListener, TcpStream};
+
+/// Nothing listens on this port, and no test can be given it.
+const DEAD: &str = "127.0.0.1:1";
+
+enum Step {
+    Answer(String),
+    /// Sends this much, then hangs up.
+    Break(String),
+    Stall,
+}
+
+fn answer(status: u16, body: &str) -> Step {
+    Step::Answer(response(status, "", body))
+}
+
+fn response(status: u16, headers: &str, body: &str) -> String {
+    format!("HTTP/1.1 {status} -\r\ncontent-length: {}\r\n{headers}\r\n{body}", body.len())
+}
+
+fn hang_up() -> Step {
+    Step::Break(String::new())
+}
+
+fn slow_down() -> Step {
+    answer(503, "<?xml version=\"1.0\"?><Error><Code>SlowDown</Code></Error>")
+}
+
+struct Seen {
+    server: usize,
+    client_port: u16,
+    head: String,
+    body: Vec<u8>,
+}
+
+/// Two servers that take their steps from one script, whichever is asked. Health checks succeed.
+#[derive(Clone, Default)]
+struct Servers {
+    addresses: Vec<String>,
+    script: Arc<Mutex<VecDeque<Step>>>,
+    seen: Arc<Mutex<Vec<Seen>>>,
+}
+
+impl Servers {
+    async fn start(script: impl IntoIterator<Item = Step>) -> Servers {
+        let mut servers = Servers::default();
+        servers.script.lock().extend(script);
+        for server in 0..2 {
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            servers.addresses.push(listener.local_addr().unwrap().to_string());
+            let servers = servers.clone();
+            tokio::spawn(async move {
+                while let Ok((stream, _)) = listener.accept().await {
+                    tokio::spawn(servers.clone().converse(server, stream));
+                }
+            });
+        }
+        servers
+    }
+
+    async fn converse(self, server: usize, stream: TcpStream) -> Option<()> {
+        let client_port = stream.peer_addr().ok()?.port();
+        let mut stream = BufReader::new(stream);
+        loop {
+            let mut head = String::new();
+            while !head.ends_with("\r\n\r\n") {
+                stream.read_line(&mut head).await.ok().filter(|&read| read > 0)?;
+            }
+            let mut body = vec![0; header(&head, "content-length").map_or(0, |n| n.parse().unwrap())];
+            stream.read_exact(&mut body).await.ok()?;
+            let step = if head.contains("/shardwright/health") {
+                answer(200, "")
+            } else {
+                self.seen.lock().push(Seen { server, client_port, head, body });
+                self.script.lock().pop_front()?
+            };
+            match step {
+                Step::Answer(text) => stream.write_all(text.as_bytes()).await.ok()?,
+                Step::Break(text) => return stream.write_all(text.as_bytes()).await.ok(),
+                Step::Stall => std::future::pending().await,
+            }
+        }
+    }
+
+    fn client(&self) -> Client {
+        Client::new(&self.addresses, &config()).unwrap()
+    }
+
+    fn requests(&self) -> usize {
+        self.seen.lock().len()
+    }
+}
+
+fn header<'a>(head: &'a str, name: &str) -> Option<&'a str> {
+    head.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(": "))
+}
+
+fn config() -> Config {
+    Config::new("access", "secret").with_timeout(Duration::from_secs(2))
+}
+
+#[tokio::test]
+async fn one_attempt_says_whether_a_write_may_have_happened() {
+    let refusal = "<Error><Code>PreconditionFailed</Code><Message>no</Message></Error>";
+    let cases = [
+        (answer(412, refusal), false),
+        (answer(507, ""), false),
+        (slow_down(), false),
+        (answer(503, "<Error><Code>ServiceUnavailable</Code></Error>"), true),
+        (answer(500, "oops"), true),
+        (hang_up(), true),
+        (Step::Stall, true),
+    ];
+    for (step, may_have_happened) in cases {
+        let acknowledgement = response(200, "etag: \"abc\"\r\nx-shardwright-position: 7\r\n", "");
+        let servers = Servers::start([Step::Answer(acknowledgement), step]).await;
+        let client = Client::single(&servers.addresses[0], &config()).unwrap();
+        let written = client.put("b", "k", "first").await.unwrap();
+        assert_eq!((written.position, written.etag.as_str()), (Some(7), "abc"));
+        let error = client.put("b", "k", "second").await.unwrap_err();
+        assert_eq!(error.may_have_happened(), may_have_happened, "{error}");
+        let seen = servers.seen.lock();
+        assert_eq!((seen.len(), seen[0].client_port), (2, seen[1].client_port));
+    }
+    let dead = Client::single(DEAD, &config()).unwrap();
+    assert!(matches!(dead.put("b", "k", "v").await, Err(Error::NotSent(_))));
+}
+
+#[tokio::test]
+async fn a_write_that_did_not_happen_is_tried_elsewhere() {
+    let servers = Servers::start([slow_down(), slow_down(), answer(200, "")]).await;
+    let client = Client::new(&[DEAD, &servers.addresses[0]], &config()).unwrap();
+    client.put_if("b", "k", "v", Condition::Absent).await.unwrap();
+    assert_eq!(servers.requests(), 3);
+}
+
+#[tokio::test]
+async fn a_put_that_may_have_happened_is_repeated_only_on_request() {
+    let servers = Servers::start([hang_up(), hang_up(), hang_up(), answer(200, "")]).await;
+    assert!(servers.client().put("b", "k", "v").await.unwrap_err().may_have_happened());
+    assert_eq!(servers.requests(), 1);
+
+    let retries = Retries { repeat_overwrites: true, ..Retries::default() };
+    let eager = Client::with_retries(&servers.addresses, &config(), retries).unwrap();
+    assert!(eager.put_if("b", "k", "v", Condition::Absent).await.unwrap_err().may_have_happened());
+    assert_eq!(servers.requests(), 2);
+    eager.put("b", "k", "v").await.unwrap();
+}
+
+#[tokio::test]
+async fn no_write_is_spent_on_a_paused_server() {
+    let paused = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let servers = Servers::start((0..16).map(|_| answer(200, ""))).await;
+    let addresses = [paused.local_addr().unwrap().to_string(), servers.addresses[0].clone()];
+    // Each client begins at a random server.
+    let put = async |_| Client::new(&addresses, &config())?.put("b", "k", "v").await;
+    futures::future::try_join_all((0..16).map(put)).await.unwrap();
+}
+
+#[tokio::test]
+async fn an_append_is_repeated_elsewhere_with_the_same_key_and_the_whole_file() {
+    let contents: Vec<u8> = (0..700_000u32).map(|index| (index % 251) as u8).collect();
+    let mut file = tempfile::tempfile().unwrap();
+    std::io::Write::write_all(&mut file, &contents).unwrap();
+    let servers = Servers::start([Step::Stall, answer(200, r#"{"position": 9}"#)]).await;
+    assert_eq!(servers.client().append(Payload::file(file).unwrap()).await, Ok(9));
+
+    let seen = servers.seen.lock();
+    let key = |attempt: usize| header(&seen[attempt].head, "idempotency-key").unwrap();
+    assert_eq!(key(0), key(1));
+    assert_ne!(seen[0].server, seen[1].server);
+    assert!(seen.iter().all(|request| request.body == contents));
+}
+
+#[tokio::test]
+async fn a_refusal_after_an_unknown_outcome_is_still_unknown() {
+    let servers = Servers::start([hang_up(), answer(507, "")]).await;
+    assert!(servers.client().append("v").await.unwrap_err().may_have_happened());
+}
+
+#[tokio::test]
+async fn a_tail_resumes_after_its_last_whole_line_and_reports_a_gap() {
+    let line = |position| format!("{{\"position\":{position},\"op\":\"append\"}}\n");
+    let cut = response(200, "", &(line(5) + &line(6)));
+    let servers = Servers::start([
+        Step::Break(cut[..cut.len() - 4].into()),
+        answer(200, &line(6)),
+        answer(410, r#"{"code": "Gone", "message": "trimmed", "oldest": 40}"#),
+    ])
+    .await;
+    let mut tail = servers.client().tail(5, false);
+    assert_eq!(tail.next().await.unwrap().position, 5);
+    assert_eq!(tail.next().await.unwrap().position, 6);
+    assert!(matches!(tail.next().await, Err(Error::Refused(gap)) if gap.oldest == Some(40)));
+    let seen = servers.seen.lock();
+    assert!(seen[1].head.contains("from=6 ") && seen[1].server != seen[0].server);
+}
+
+#[tokio::test]
+async fn a_reader_resumes_the_same_value_but_never_another() {
+    for (second_etag, expected) in [("a", Some("0123456789")), ("b", None)] {
+        let whole = response(200, "etag: a\r\n", "0123456789");
+        let headers = format!("etag: {second_etag}\r\ncontent-range: bytes 4-9/10\r\n");
+        let rest = Step::Answer(response(206, &headers, "456789"));
+        let servers = Servers::start([Step::Break(whole[..whole.len() - 6].into()), rest]).await;
+        let mut reader = servers.client().reader("b", "k", None).await.unwrap().unwrap();
+        let read = async {
+            let mut bytes = Vec::new();
+            while let Some(chunk) = reader.chunk().await.ok()? {
+                bytes.extend(chunk);
+            }
+            String::from_utf8(bytes).ok()
+        };
+        assert_eq!(read.await.as_deref(), expected);
+        assert_eq!(header(&servers.seen.lock()[1].head, "range"), Some("bytes=4-9"));
+    }
+}
+
+#[tokio::test]
+async fn awkward_keys_are_escaped_on_the_way_out_and_restored_on_the_way_back() {
+    let xml = "<ListBucketResult><EncodingType>url</EncodingType>\
+        <Contents><Key>a+b%2B%C3%A9</Key><Size>3</Size><ETag>&quot;e&quot;</ETag></Contents>\
+        <CommonPrefixes><Prefix>c%20/</Prefix></CommonPrefixes></ListBucketResult>";
+    let servers = Servers::start([answer(404, ""), answer(200, xml)]).await;
+    assert_eq!(servers.client().get("b", "../a b+é?").await, Ok(None));
+    assert!(servers.seen.lock()[0].head.starts_with("GET /b/../a%20b%2B%C3%A9%3F "));
+    let listing = servers.client().list("b", &ListOptions::default()).await.unwrap();
+    assert_eq!((listing.objects[0].key.as_str(), listing.objects[0].etag.as_str()), ("a b+é", "e"));
+    assert_eq!(listing.prefixes, ["c /"]);
+    assert!(matches!(servers.client().delete("b", "").await, Err(Error::Invalid(_))));
+}
