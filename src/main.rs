@@ -1,5 +1,7 @@
 //! The `shardwright` command: servers, clusters of them, and their clients.
 
+mod client;
+
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
@@ -14,10 +16,15 @@ struct Cli {
 
 /// Each command builds the runtime that suits it.
 #[derive(Subcommand)]
-enum Command {}
+enum Command {
+    #[command(flatten)]
+    Client(client::Command),
+}
 
 fn run(cli: Cli) -> anyhow::Result<()> {
-    match cli.command {}
+    match cli.command {
+        Command::Client(command) => command.run(),
+    }
 }
 
 fn main() -> ExitCode {

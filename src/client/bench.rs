@@ -39,14 +39,18 @@ impl Bench {
             }
             Action::Merge { files } => {
                 let read = |path: &PathBuf| {
-                    fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+                    fs::read_to_string(path)
+                        .with_context(|| format!("cannot read {}", path.display()))
                 };
                 Report::merge(&files.iter().map(read).collect::<Result<Vec<_>>>()?)?
             }
         };
         writeln!(io::stdout(), "\n{report}\n{}", report.to_json())?;
         let (wrong, unreadable) = (report.tally.wrong, report.unreadable);
-        ensure!(report.is_correct(), "{wrong} answers were wrong, and {unreadable} keys unreadable");
+        ensure!(
+            report.is_correct(),
+            "{wrong} answers were wrong, and {unreadable} keys unreadable"
+        );
         Ok(())
     }
 }

@@ -81,7 +81,10 @@ impl Log {
         let (client, mut out) = (self.connect.client()?, io::stdout());
         match self.action {
             Action::Append { value, file, idempotency_key } => {
-                let value = value.map_or_else(|| streams::payload(file.as_deref()), |text| Ok(Payload::from(text)))?;
+                let value = value.map_or_else(
+                    || streams::payload(file.as_deref()),
+                    |text| Ok(Payload::from(text)),
+                )?;
                 let appended = match idempotency_key {
                     Some(key) => client.append_once(&key, value).await,
                     None => client.append(value).await,
@@ -100,7 +103,12 @@ impl Log {
     }
 }
 
-async fn read(client: &Client, from: Option<Position>, limit: Option<usize>, view: &View) -> Result<()> {
+async fn read(
+    client: &Client,
+    from: Option<Position>,
+    limit: Option<usize>,
+    view: &View,
+) -> Result<()> {
     let mut from = match from {
         Some(from) => from,
         None => first_kept(client, 1, view).await?,
@@ -159,7 +167,8 @@ impl View {
         };
         let op = serde_json::to_value(line.op)?;
         let (op, size) = (op.as_str().unwrap_or_default(), line.size.map(units::bytes));
-        let text = format!("{:>8}  {op:<13} {:>9}  {subject}", line.position, size.unwrap_or_default());
+        let text =
+            format!("{:>8}  {op:<13} {:>9}  {subject}", line.position, size.unwrap_or_default());
         Ok(writeln!(io::stdout(), "{}", text.trim_end())?)
     }
 }

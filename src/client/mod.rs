@@ -44,7 +44,9 @@ impl Command {
         };
         // As in `shardwright ls video | head`: the reader has all that it wants.
         let closed = |error: &io::Error| error.kind() == io::ErrorKind::BrokenPipe;
-        result.or_else(|error| if error.downcast_ref().is_some_and(closed) { Ok(()) } else { Err(error) })
+        result.or_else(
+            |error| if error.downcast_ref().is_some_and(closed) { Ok(()) } else { Err(error) },
+        )
     }
 }
 

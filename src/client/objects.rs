@@ -116,7 +116,11 @@ impl Ls {
     pub async fn run(self) -> Result<()> {
         let (client, mut out) = (self.connect.client()?, io::stdout());
         let Some(Name { bucket, key: prefix }) = self.name else {
-            return Ok(client.buckets().await?.iter().try_for_each(|name| writeln!(out, "{name}"))?);
+            return Ok(client
+                .buckets()
+                .await?
+                .iter()
+                .try_for_each(|name| writeln!(out, "{name}"))?);
         };
         let delimiter = self.directories.then(|| "/".to_owned());
         let mut options = ListOptions { prefix, delimiter, ..ListOptions::default() };

@@ -44,7 +44,9 @@ impl Status {
         let mut fallback = None;
         while let Some(answer) = answers.next().await {
             match answer {
-                Ok(status) if status.leader.is_some() && status.problem.is_none() => return Ok(status),
+                Ok(status) if status.leader.is_some() && status.problem.is_none() => {
+                    return Ok(status);
+                }
                 _ if matches!(fallback, Some(Ok(_))) => {}
                 answer => fallback = Some(answer),
             }
@@ -63,13 +65,16 @@ impl Overview<'_> {
     fn servers(&self) -> String {
         let others = [(NodeState::Recovering, "recovering"), (NodeState::Down, "down")]
             .map(|(state, name)| (self.count(state), name))
-            .map(|(count, name)| if count > 0 { format!(", {count} {name}") } else { String::new() });
+            .map(
+                |(count, name)| if count > 0 { format!(", {count} {name}") } else { String::new() },
+            );
         format!("{} of {} up{}", self.count(NodeState::Up), self.0.nodes.len(), others.concat())
     }
 
     fn disk(&self) -> String {
         let disk_bytes: u64 = self.0.nodes.iter().map(|node| node.disk_bytes).sum();
-        let (disk, live, copies) = (bytes(disk_bytes), bytes(self.0.live_bytes), self.0.nodes.len());
+        let (disk, live, copies) =
+            (bytes(disk_bytes), bytes(self.0.live_bytes), self.0.nodes.len());
         match self.0.live_bytes {
             0 => format!("{disk}, and no live data"),
             live_bytes => {
@@ -96,11 +101,16 @@ impl Overview<'_> {
             (node.incarnation > 1, format!("incarnation {}", node.incarnation)),
             (node.damaged_shares > 0, format!("{} damaged shares found", node.damaged_shares)),
         ];
-        let notes: Vec<_> = notes.into_iter().filter_map(|(applies, note)| applies.then_some(note)).collect();
+        let notes: Vec<_> =
+            notes.into_iter().filter_map(|(applies, note)| applies.then_some(note)).collect();
         let [disk, repair, prune] = [node.disk_bytes, node.repair_bytes, node.reclaim_bytes]
             .map(|count| if count == 0 { "-".to_owned() } else { bytes(count) });
         let state = format!("{:?}", node.state).to_lowercase();
-        format!("{:>6}  {state:<10} {disk:>9}  {repair:>9}  {prune:>9}  {}", node.id, notes.join(", "))
+        format!(
+            "{:>6}  {state:<10} {disk:>9}  {repair:>9}  {prune:>9}  {}",
+            node.id,
+            notes.join(", ")
+        )
     }
 }
 

@@ -91,7 +91,10 @@ fn retention_bounds_what_put_leaves() {
 #[test]
 fn writes_that_land_after_their_retries_are_no_wrong_answers() {
     let report = run(&Store::start(&[Honest, Tardy]), &format!("{OVERWRITE} --rate 1000"));
-    assert!(report.is_correct() && report.tally.failed == 0 && report.tally.retries > 0, "{report}");
+    assert!(
+        report.is_correct() && report.tally.failed == 0 && report.tally.retries > 0,
+        "{report}"
+    );
 }
 
 #[test]
@@ -120,7 +123,8 @@ fn shards_add_up_to_the_whole_run() {
     let start = (UNIX_EPOCH.elapsed().unwrap() + Duration::from_secs(5)).as_secs();
     let shard = |index: usize| {
         let timeline = dir.path().join(index.to_string());
-        let sharding = format!("--shard {index}/2 --start-at {start} --timeline {}", timeline.display());
+        let sharding =
+            format!("--shard {index}/2 --start-at {start} --timeline {}", timeline.display());
         let report = run(&store, &format!("{OVERWRITE} {sharding}"));
         let rows = std::fs::read_to_string(timeline).unwrap();
         let column = rows.split(',').position(|name| name == "put_requests").unwrap();

@@ -75,7 +75,8 @@ impl Servers {
             while !head.ends_with("\r\n\r\n") {
                 stream.read_line(&mut head).await.ok().filter(|&read| read > 0)?;
             }
-            let mut body = vec![0; header(&head, "content-length").map_or(0, |n| n.parse().unwrap())];
+            let mut body =
+                vec![0; header(&head, "content-length").map_or(0, |n| n.parse().unwrap())];
             stream.read_exact(&mut body).await.ok()?;
             let step = if head.contains("/shardwright/health") {
                 answer(200, "")

@@ -49,7 +49,11 @@ pub struct Store {
 
 impl Store {
     pub fn start(manners: &[Manner]) -> Store {
-        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(2)
+            .enable_all()
+            .build()
+            .unwrap();
         let values = Values::default();
         let listen = |&manner: &Manner| {
             let listener = runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
