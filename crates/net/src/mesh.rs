@@ -36,9 +36,10 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 /// stranger lock the peers out with idle sockets.
 const MAX_HANDSHAKES: usize = 256;
 
-/// A connection is dropped when the peer has taken none of its bytes for this long.
+/// A connection is dropped when the peer has taken none of its bytes for this long. By then TCP
+/// has tried about four times, and its next try is further off than a new connection.
 #[cfg(target_os = "linux")]
-const STALL_TIMEOUT: Duration = Duration::from_secs(3);
+const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// How long a silent connection goes before the kernel checks that the peer still has it.
 const KEEPALIVE_IDLE: Duration = Duration::from_secs(10);
