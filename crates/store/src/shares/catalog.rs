@@ -35,6 +35,10 @@ fn key(pack: PackId, layer: Level) -> Key {
     Key { batch: pack.batch, part: pack.part, layer }
 }
 
+fn split(&Extent { pack, layer, top, len, offset, segment }: &Extent) -> (Key, Slot) {
+    (key(pack, layer), Slot { segment, offset, len, top })
+}
+
 fn join((&Key { batch, part, layer }, slot): (&Key, &Slot)) -> Extent {
     let &Slot { segment, offset, len, top } = slot;
     Extent { pack: PackId { batch, part }, layer, top, len, offset, segment }
@@ -47,8 +51,15 @@ pub struct Catalog {
 }
 
 impl Catalog {
-    pub fn new(ledger: Ledger) -> Catalog {
-        Catalog { slots: BTreeMap::new(), damaged: BTreeSet::new(), ledger }
+    /// A catalog of extents that form a prefix for each pack. Building it in bulk is much faster
+    /// than adding them one by one.
+    pub fn new(mut ledger: Ledger, mut extents: Vec<Extent>) -> Catalog {
+        let slots = extents.iter().map(split).collect();
+        extents.sort_unstable_by_key(|extent| extent.segment);
+        for neighbours in extents.chunk_by(|a, b| a.segment == b.segment) {
+            ledger.hold(neighbours[0].segment, neighbours);
+        }
+        Catalog { slots, damaged: BTreeSet::new(), ledger }
     }
 
     pub fn level(&self, pack: PackId) -> Option<Level> {
@@ -121,8 +132,45 @@ impl Catalog {
     }
 
     fn insert(&mut self, extent: Extent) {
-        let Extent { pack, layer, top, len, offset, segment } = extent;
-        self.slots.insert(key(pack, layer), Slot { segment, offset, len, top });
-        self.ledger.hold(&extent);
+        let (key, slot) = split(&extent);
+        self.slots.insert(key, slot);
+        self.ledger.hold(extent.segment, &[extent]);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shardwright_core::ids::SessionId;
+
+    use super::super::ShareOptions;
+    use super::super::segment::Listing;
+    use super::*;
+
+    const PACK: PackId = PackId { batch: BatchId { session: SessionId(1), sequence: 1 }, part: 0 };
+
+    /// Layers from `layer` to `top`, made durable in a segment of their own.
+    fn written(catalog: &mut Catalog, layer: Level, top: Level) -> Extent {
+        let segment = catalog.ledger.next_id();
+        let extent = Extent { pack: PACK, layer, top, len: 10, offset: 0, segment };
+        catalog.ledger.open(segment);
+        catalog.ledger.grow(segment, 100, &Listing { progress: 0, extents: vec![extent] });
+        extent
+    }
+
+    #[test]
+    fn what_is_forgotten_while_the_disk_works_stays_forgotten() {
+        let catalog = &mut Catalog::new(Ledger::new(ShareOptions::tiny(), 0), Vec::new());
+        let [original, copy, second_copy] = [(); 3].map(|()| written(catalog, 0, 2));
+        let upper = written(catalog, 3, 3);
+        catalog.add(original);
+        catalog.keep(PACK, Some(1));
+        catalog.relocate(&original, copy);
+        catalog.add(upper);
+        assert_eq!(catalog.find(PACK, 0), Some(Extent { top: 1, ..copy }));
+        assert_eq!(catalog.level(PACK), Some(1));
+
+        catalog.keep(PACK, None);
+        catalog.relocate(&copy, second_copy);
+        assert_eq!((catalog.level(PACK), catalog.ledger.usage().held_bytes), (None, 0));
     }
 }

@@ -102,6 +102,10 @@ impl Ledger {
         self.accounts.range(id..).map(|(&next, _)| next).find(|&next| next != id)
     }
 
+    pub fn last_id(&self) -> SegmentId {
+        self.last_id
+    }
+
     pub fn next_id(&mut self) -> SegmentId {
         self.last_id.0 = self.last_id.0.checked_add(1).expect("segment numbers last");
         self.last_id
@@ -136,11 +140,12 @@ impl Ledger {
         self.withdraw(id);
     }
 
-    pub fn hold(&mut self, extent: &Extent) {
-        self.held_bytes += u64::from(extent.len);
-        self.update(extent.segment, |account| {
-            account.held_extents += 1;
-            account.forgotten_bytes -= weight(extent);
+    /// Books extents of one segment as held.
+    pub fn hold(&mut self, id: SegmentId, extents: &[Extent]) {
+        self.held_bytes += extents.iter().map(|extent| u64::from(extent.len)).sum::<u64>();
+        self.update(id, |account| {
+            account.held_extents += extents.len() as u64;
+            account.forgotten_bytes -= extents.iter().map(weight).sum::<u64>();
         });
     }
 

@@ -60,28 +60,32 @@ pub fn recover(files: &Files, options: ShareOptions) -> Result<(Catalog, Mark)> 
     }
     files.sync_names()?;
     files.disk.sync_dir("").map_err(|error| StoreError::sync(DIR, error))?;
-    Ok((assemble(files, ledger, extents)?, mark))
+    let held = prefixes(files, &mut ledger, extents)?;
+    Ok((Catalog::new(ledger, held), mark))
 }
 
 fn open(files: &Files, id: SegmentId) -> Result<Segment> {
     files.open(id).map_err(|error| StoreError::io(&id.path(), error))
 }
 
-/// Holds the longest prefix of each pack's layers that the extents make up.
-fn assemble(files: &Files, ledger: Ledger, mut extents: Vec<Extent>) -> Result<Catalog> {
-    extents
-        .sort_unstable_by_key(|it| (it.pack, it.layer, Reverse((it.top, it.segment, it.offset))));
-    let mut catalog = Catalog::new(ledger);
-    for copies in extents.chunk_by(|a, b| (a.pack, a.layer) == (b.pack, b.layer)) {
-        let Some(extent) = choose(files, &mut catalog.ledger, copies)? else { continue };
-        // Empty layers that were forgotten and appended again are in two extents.
-        let level = catalog.level(extent.pack);
-        if extent.len == 0 && Some(extent.top) > level {
-            catalog.keep(extent.pack, extent.layer.checked_sub(1));
+/// The extents that make up the longest prefix of each pack's layers.
+fn prefixes(files: &Files, ledger: &mut Ledger, mut found: Vec<Extent>) -> Result<Vec<Extent>> {
+    found.sort_unstable_by_key(|it| (it.pack, it.layer, Reverse((it.top, it.segment, it.offset))));
+    let mut held: Vec<Extent> = Vec::with_capacity(found.len());
+    for copies in found.chunk_by(|a, b| (a.pack, a.layer) == (b.pack, b.layer)) {
+        let Some(extent) = choose(files, ledger, copies)? else { continue };
+        let below = held.last_mut().filter(|below| below.pack == extent.pack);
+        match (below, extent.layer.checked_sub(1)) {
+            (None, None) => {}
+            // They overlap if empty layers were forgotten and then appended again.
+            (Some(below), Some(needed)) if (needed..extent.top).contains(&below.top) => {
+                below.top = needed;
+            }
+            _ => continue,
         }
-        catalog.add(extent);
+        held.push(extent);
     }
-    Ok(catalog)
+    Ok(held)
 }
 
 /// The first sound copy. There are several after a crash in the middle of reclaiming, and where a

@@ -3,6 +3,7 @@
 use shardwright_core::seal::BLOCK_BYTES;
 
 use super::ShareStore;
+use super::ledger::Ledger;
 use super::segment::{Extent, SegmentId};
 use crate::Result;
 
@@ -10,8 +11,22 @@ use crate::Result;
 pub struct Scrubber {
     /// The segment being checked, or 0 between rounds.
     segment: SegmentId,
+    /// The round's last segment. Appends may outrun the scrub, and must not keep it from old data.
+    last: SegmentId,
     /// What is left to check in it, last first.
     to_check: Vec<Extent>,
+}
+
+impl Scrubber {
+    /// Moves on to the next segment, and returns false at the end of a round.
+    fn advance(&mut self, ledger: &Ledger) -> bool {
+        if self.segment == SegmentId::default() {
+            self.last = ledger.last_id();
+        }
+        let next = ledger.segment_after(self.segment).filter(|&next| next <= self.last);
+        self.segment = next.unwrap_or_default();
+        next.is_some()
+    }
 }
 
 impl ShareStore {
@@ -22,12 +37,8 @@ impl ShareStore {
         let scrubber = &mut *self.scrubber.lock();
         let mut left_bytes = bytes;
         while left_bytes > 0 {
-            if scrubber.to_check.is_empty() {
-                let next = self.catalog.lock().ledger.segment_after(scrubber.segment);
-                scrubber.segment = next.unwrap_or_default();
-                if next.is_none() {
-                    return self.unless_failed(|| self.mark.lock().restore(&self.files));
-                }
+            if scrubber.to_check.is_empty() && !scrubber.advance(&self.catalog.lock().ledger) {
+                return self.unless_failed(|| self.mark.lock().restore(&self.files));
             }
             let checked_bytes = self.scrub_segment(scrubber, left_bytes)?;
             left_bytes = left_bytes.saturating_sub(checked_bytes.max(BLOCK_BYTES as u64));

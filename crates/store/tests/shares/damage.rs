@@ -45,6 +45,33 @@ fn a_rotten_copy_in_a_later_segment_does_not_shadow_it_either() {
 }
 
 #[test]
+fn known_rot_is_cleared_away_even_under_load() {
+    let disk = MemoryDisk::new(0);
+    let store = open(&disk);
+    store.append(&[delivery(1, 0, &[100]), delivery(2, 0, &[20_000])]).unwrap();
+    rot(&disk, &layer(pack(1), 0, 100));
+    assert_eq!(store.read(pack(1), 0, ALL), None);
+    reclaim_all(&store, false);
+    assert_eq!(open(&disk.durable_copy()).packs(), [pack(2)]);
+}
+
+#[test]
+fn the_scrub_returns_to_old_data_though_appends_outrun_it() {
+    let disk = MemoryDisk::new(0);
+    let store = open(&disk);
+    for number in 0..50 {
+        store.append(&[delivery(number, 0, &[20_000])]).unwrap();
+        if number % 2 == 1 {
+            store.scrub(20_000).unwrap();
+        }
+        if number == 10 {
+            rot(&disk, &layer(pack(0), 0, 20_000));
+        }
+    }
+    assert_eq!(store.take_damaged(), [pack(0)]);
+}
+
+#[test]
 fn layers_above_a_gap_do_not_count() {
     let disk = MemoryDisk::new(0);
     let store = open(&disk);
