@@ -1,6 +1,6 @@
 //! Notes: small files that hold one value each, replaced atomically and durably.
 //!
-//! A note is a single [frame](crate::frame) around the value's Postcard encoding. It is written
+//! A note is a single [`frame`] around the value's Postcard encoding. It is written
 //! under a draft name and renamed, so a crash leaves the old value or the new one.
 
 use std::io::ErrorKind;
