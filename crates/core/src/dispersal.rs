@@ -93,9 +93,8 @@ impl Dispersal {
     }
 
     fn silent(&self) -> Level {
-        let silent =
-            self.held.iter().zip(&self.away).filter(|&(held, &away)| away || held.is_none());
-        silent.count() as Level
+        let servers = self.held.iter().zip(&self.away);
+        servers.filter(|&(&held, &away)| away || held < Some(self.level)).count() as Level
     }
 }
 

@@ -57,18 +57,26 @@ pub struct Ledger<S> {
 }
 
 impl<S: Shelf> Ledger<S> {
-    /// A ledger that knows of no pack yet, for a server that holds `held`.
-    pub fn new(shelf: S, set: SetId, head: Arc<Head>, held: Vec<PackId>) -> Ledger<S> {
-        Ledger {
+    /// The ledger of a server that holds `held`, at a state whose pack table is `table`.
+    pub fn new(
+        shelf: S,
+        held: Vec<PackId>,
+        set: SetId,
+        head: Arc<Head>,
+        table: Vec<(PackId, Pack)>,
+    ) -> Ledger<S> {
+        let mut ledger = Ledger {
             shelf,
             set,
-            head,
+            head: head.clone(),
             packs: BTreeMap::new(),
             serials: BTreeMap::new(),
             short: BTreeMap::new(),
             unclaimed: held.into_iter().map(|pack| (pack, None)).collect(),
             owed_through: 0,
-        }
+        };
+        ledger.reload(head, table);
+        ledger
     }
 
     /// The state that the ledger has followed up to.
@@ -176,6 +184,11 @@ impl<S: Shelf> Ledger<S> {
             let level = self.floor(&pack).min(absent);
             (held < Some(level)).then_some(Want { id, pack, held, level })
         })
+    }
+
+    /// Whether a pack is live, and held below its floor.
+    pub fn is_short(&self, id: PackId) -> bool {
+        self.serials.get(&id).is_some_and(|serial| self.short.contains_key(serial))
     }
 
     /// Whether this server still counts as one of the tolerated failures.

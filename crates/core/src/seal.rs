@@ -7,7 +7,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use crc_fast::crc32_iscsi;
+use crc_fast::{CrcAlgorithm, Digest, crc32_iscsi};
 use serde::{Deserialize, Serialize};
 use shardwright_code::Level;
 
@@ -19,6 +19,13 @@ pub const BLOCK_BYTES: usize = 4096;
 /// CRC-32C.
 pub fn checksum(bytes: &[u8]) -> u32 {
     crc32_iscsi(bytes)
+}
+
+/// The [`checksum`] of some pieces, end to end.
+pub fn checksum_of(pieces: &[Bytes]) -> u32 {
+    let mut digest = Digest::new(CrcAlgorithm::Crc32Iscsi);
+    pieces.iter().for_each(|piece| digest.update(piece));
+    digest.finalize() as u32
 }
 
 /// The smallest run of whole blocks that contains `range`, in a layer of `len` bytes.

@@ -37,6 +37,11 @@ impl Release {
         sequence < self.below && self.except.binary_search(&sequence).is_err()
     }
 
+    /// Whether `other` would add nothing to this.
+    pub fn includes(&self, other: &Release) -> bool {
+        self.union(other) == *self
+    }
+
     fn union(&self, other: &Release) -> Release {
         let (older, newer) = if self.below <= other.below { (self, other) } else { (other, self) };
         let except = newer.except.iter().copied().filter(|&open| !older.contains(open));

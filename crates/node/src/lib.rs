@@ -1,1 +1,123 @@
 //! One server: gateway, holder and voter.
+//!
+//! - As a [`gateway`] it gathers clients' values into packs, gets them covered and proposes them.
+//! - As a [`holder`] it keeps shares for all gateways, and prunes and repairs them.
+//! - As a [`voter`] it runs Raft and applies the log to the index.
+//! - As a [`reader`] it turns extents back into bytes.
+//!
+//! The decisions that safety rests on are in `shardwright_core`. This crate carries them out, and
+//! reaches time, disk and network only through `shardwright_host`, so the simulator runs it as is.
+
+mod boot;
+mod budget;
+mod chores;
+mod context;
+mod gateway;
+mod holder;
+mod message;
+mod peers;
+mod reader;
+mod server;
+mod service;
+mod settings;
+mod status;
+mod voter;
+mod watch;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use shardwright_code::Shape;
+use shardwright_core::ids::{ServerId, SetId};
+use shardwright_core::index::{self, Index};
+use shardwright_host::{Disk, Host, Inbox, Lane, Network};
+
+pub use crate::boot::format;
+use crate::context::Context;
+pub use crate::context::Stop;
+use crate::server::Server;
+pub use crate::settings::Settings;
+use crate::watch::Watch;
+
+/// Which server of which cluster this is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seat {
+    /// A random number, so that a data directory is never used in the wrong cluster.
+    pub cluster: u64,
+    /// This server.
+    pub me: ServerId,
+    /// The size of each set.
+    pub shape: Shape,
+}
+
+impl Seat {
+    fn set(&self) -> SetId {
+        self.me.set(self.shape)
+    }
+
+    /// The other servers of this one's set.
+    fn peers(&self) -> impl Iterator<Item = ServerId> + use<> {
+        let me = self.me;
+        self.set().servers(self.shape).filter(move |&server| server != me)
+    }
+}
+
+/// Where the index is kept.
+pub trait IndexDir: Send + Sync {
+    /// Makes a durable, empty index, in place of any old one.
+    fn create(&self) -> index::Result<Arc<dyn Index>>;
+    /// Opens the index at its last checkpoint.
+    fn open(&self) -> index::Result<Arc<dyn Index>>;
+}
+
+/// Everything outside a server.
+#[derive(Clone)]
+pub struct Surroundings {
+    /// Time, tasks and randomness.
+    pub host: Host,
+    /// The data directory.
+    pub disk: Arc<dyn Disk>,
+    /// The index, which is part of the data directory.
+    pub index: Arc<dyn IndexDir>,
+    /// The other servers.
+    pub network: Arc<dyn Network>,
+}
+
+/// A running server. Clients reach it as a `shardwright_api::Service`, and peers as an [`Inbox`].
+pub struct Node {
+    context: Arc<Context>,
+    /// There is none until the disk has been loaded and found to be current.
+    server: Watch<Option<Arc<Server>>>,
+}
+
+impl Node {
+    /// Starts a server. It loads its disk, or rejoins without one, in the background.
+    pub fn start(seat: Seat, settings: Settings, surroundings: Surroundings) -> Arc<Node> {
+        let context = Arc::new(Context::new(seat, settings, surroundings));
+        let node = Arc::new(Node { context: context.clone(), server: Watch::new(None) });
+        let booting = node.clone();
+        context.spawn_vital(async move {
+            let context = &booting.context;
+            let server = Server::start(context, boot::boot(context).await?).await?;
+            booting.server.set(Some(server));
+            Ok(())
+        });
+        node
+    }
+
+    /// Returns when the server cannot go on. The process must then end.
+    pub async fn stopped(&self) -> Stop {
+        self.context.stopped().await
+    }
+}
+
+impl Inbox for Node {
+    fn receive(&self, from: ServerId, lane: Lane, frame: Bytes) {
+        self.context.peers.receive(from, lane, frame);
+    }
+
+    fn broken(&self, peer: ServerId, lane: Lane) {
+        self.context.peers.broken(peer, lane);
+    }
+}

@@ -1,0 +1,196 @@
+//! From a data directory to a state that may be trusted.
+//!
+//! The *identity* file says that the Raft log and the index beside it belong to one incarnation.
+//! Only [`format`] and a committed rejoin record ever write it. Without it, or with anything behind
+//! it damaged, the server asks the cluster for a new incarnation, and keeps only its shares. With
+//! it, the server still waits for its peers to confirm that the disk has not gone back in time.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use shardwright_api::{NodeState, NodeStatus};
+use shardwright_core::ids::Incarnation;
+use shardwright_core::record::Rejoin;
+use shardwright_core::witness::{Stamp, Witness};
+use shardwright_host::{Disk, Lane};
+use shardwright_store::{Base, RaftLog, ShareOptions, ShareStore, StoreError, note};
+
+use crate::context::{Context, Stop};
+use crate::message::{Reply, Report, Request};
+use crate::voter::Durable;
+use crate::{IndexDir, Seat};
+
+const IDENTITY: &str = "identity";
+const WITNESS: &str = "witness";
+
+/// How long a starting server waits for the peers beyond the F that it must hear from.
+const CLEARANCE_GRACE: Duration = Duration::from_millis(1000);
+const CLEARANCE_POLL: Duration = Duration::from_millis(20);
+const PING_INTERVAL: Duration = Duration::from_millis(100);
+const REJOIN_WAIT: Duration = Duration::from_millis(1000);
+const WITNESS_INTERVAL: Duration = Duration::from_millis(1000);
+
+#[derive(Serialize, Deserialize)]
+struct Identity {
+    seat: Seat,
+    incarnation: Incarnation,
+}
+
+/// A data directory that is known to be current.
+pub(crate) struct Loaded {
+    pub(crate) incarnation: Incarnation,
+    pub(crate) durable: Durable,
+    pub(crate) shares: ShareStore,
+}
+
+/// Prepares the directory of one of a cluster's founding servers. It may wait for the disk.
+pub fn format(seat: Seat, disk: &Arc<dyn Disk>, index: &dyn IndexDir) -> Result<(), Stop> {
+    if let Some(name) = disk.list("")?.iter().find(|name| *name != "lost+found") {
+        let advice = "only an empty directory can be formatted";
+        return Err(Stop::Fatal(format!("the data directory already holds `{name}`; {advice}")));
+    }
+    begin(Identity { seat, incarnation: Incarnation::FIRST }, disk, index)
+}
+
+/// Gives up the Raft state. Its files stay until the cluster has admitted a successor, since with
+/// too many disks lost they might be all that is left.
+pub(crate) fn disown(disk: &dyn Disk) -> Result<(), Stop> {
+    if disk.list("")?.iter().any(|name| name == IDENTITY) {
+        disk.remove(IDENTITY)?;
+    }
+    Ok(disk.sync_dir("")?)
+}
+
+pub(crate) async fn boot(context: &Arc<Context>) -> Result<Loaded, Stop> {
+    let witness = on_disk(context, |context| match note::load(&*context.disk, WITNESS) {
+        Err(StoreError::Damaged(_)) => Ok(Witness::default()),
+        witness => Ok(witness?.unwrap_or_default()),
+    });
+    context.peers.listen(witness.await?);
+
+    let loaded = match on_disk(context, load).await {
+        Err(Stop::Restart(reason)) => {
+            tracing::warn!("{reason}: asking to rejoin as a new incarnation");
+            on_disk(context, |context| disown(&*context.disk)).await?;
+            let identity = Identity { seat: context.seat, incarnation: rejoin(context).await };
+            on_disk(context, |context| begin(identity, &context.disk, &*context.index_dir)).await?;
+            on_disk(context, load).await?
+        }
+        loaded => loaded?,
+    };
+    let (incarnation, origin) = (loaded.incarnation, loaded.durable.progress());
+    let run = context.host.random();
+    context.peers.set_stamp(Stamp { incarnation, run, origin, progress: origin });
+    context.spawn_vital(keep_witness(context.clone()));
+    context.spawn_vital(await_accusation(context.clone()));
+    await_clearance(context, incarnation).await;
+    tracing::info!(%incarnation, "the disk is current");
+    Ok(loaded)
+}
+
+fn begin(identity: Identity, disk: &Arc<dyn Disk>, index: &dyn IndexDir) -> Result<(), Stop> {
+    RaftLog::create(disk.clone(), Base::default())?;
+    index.create()?;
+    Ok(note::save(&**disk, IDENTITY, &identity)?)
+}
+
+fn load(context: &Context) -> Result<Loaded, Stop> {
+    let Some(Identity { seat, incarnation }) = note::load(&*context.disk, IDENTITY)? else {
+        return Err(Stop::Restart("the data directory has no identity".into()));
+    };
+    if seat != context.seat {
+        let Seat { cluster, me, shape } = seat;
+        return Err(Stop::Fatal(format!(
+            "the data directory belongs to server {me} of the {} in cluster {cluster:x}",
+            shape.servers()
+        )));
+    }
+    let durable = Durable::load(context)?;
+    let options =
+        ShareOptions { segment_bytes: context.settings.segment_bytes, ..ShareOptions::default() };
+    let shares = ShareStore::open(context.disk.clone(), seat.me, options)?;
+    Ok(Loaded { incarnation, durable, shares })
+}
+
+/// Asks one peer after another to propose a rejoin record, for as long as it takes.
+async fn rejoin(context: &Context) -> Incarnation {
+    let (host, peers) = (&context.host, &context.peers);
+    let mut rejoin =
+        Rejoin { server: context.seat.me, nonce: host.random(), replaces: Incarnation::FIRST };
+    loop {
+        peers.ping_all(starting(context, Incarnation::default()));
+        host.sleep(PING_INTERVAL).await;
+        let serving: Vec<_> = context.seat.peers().filter(|&peer| peers.is_serving(peer)).collect();
+        let Some(&peer) = serving.get(host.random() as usize % serving.len().max(1)) else {
+            continue;
+        };
+        let reply = peers.call(peer, Lane::Order, Request::Rejoin(rejoin));
+        match host.timeout(REJOIN_WAIT, reply).await {
+            Some(Reply::Rejoin { incarnation, yours: true }) => return incarnation,
+            Some(Reply::Rejoin { incarnation, .. }) => {
+                rejoin.replaces = rejoin.replaces.max(incarnation)
+            }
+            _ => {}
+        }
+    }
+}
+
+/// Waits for F peers, which is as many as a majority needs anyway, and a little for the rest.
+async fn await_clearance(context: &Context, incarnation: Incarnation) {
+    let (shape, started) = (context.seat.shape, context.host.now());
+    let mut next_ping = started;
+    loop {
+        let patient = context.host.since(started) < CLEARANCE_GRACE;
+        let needed = if patient { shape.servers() - 1 } else { shape.faults().into() };
+        if context.peers.clearances() >= needed {
+            return;
+        }
+        if context.host.now() >= next_ping {
+            context.peers.ping_all(starting(context, incarnation));
+            next_ping = context.host.now() + PING_INTERVAL;
+        }
+        context.host.sleep(CLEARANCE_POLL).await;
+    }
+}
+
+async fn await_accusation(context: Arc<Context>) -> Result<(), Stop> {
+    let peer = context.peers.accuser().await;
+    Err(Stop::Restart(format!("this disk is an old one: server {peer} has seen it get further")))
+}
+
+/// Saves what has been witnessed, so that it outlasts a power cut of the whole cluster.
+async fn keep_witness(context: Arc<Context>) -> Result<(), Stop> {
+    let mut saved = Witness::default();
+    loop {
+        context.host.sleep(WITNESS_INTERVAL).await;
+        let witness = context.peers.witnessed();
+        if witness != saved {
+            let (disk, copy) = (context.disk.clone(), witness.clone());
+            match context.host.blocking(move || note::save(&*disk, WITNESS, &copy)).await {
+                Ok(()) => saved = witness,
+                Err(StoreError::Full) => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+    }
+}
+
+/// The report of a server that is not serving yet. One without a disk has incarnation 0.
+fn starting(context: &Context, incarnation: Incarnation) -> Report {
+    let status = NodeStatus {
+        id: context.seat.me.0,
+        state: NodeState::Recovering,
+        incarnation: incarnation.0,
+        ..NodeStatus::default()
+    };
+    Report { status, ..Report::default() }
+}
+
+async fn on_disk<T: Send + 'static>(
+    context: &Arc<Context>,
+    work: impl FnOnce(&Context) -> Result<T, Stop> + Send + 'static,
+) -> Result<T, Stop> {
+    let shared = context.clone();
+    context.host.blocking(move || work(&shared)).await
+}

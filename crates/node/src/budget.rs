@@ -1,0 +1,35 @@
+//! Memory for values in flight. A request that cannot have its share soon is refused, so that
+//! overload shows as `SlowDown`, and not as queues that grow without end.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use shardwright_api::{Error, Result};
+use shardwright_host::Host;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+const WAIT: Duration = Duration::from_millis(1000);
+
+/// Memory that is given back when this is dropped.
+pub(crate) type Reservation = OwnedSemaphorePermit;
+
+pub(crate) struct Budget {
+    host: Host,
+    total_bytes: u64,
+    free: Arc<Semaphore>,
+}
+
+impl Budget {
+    pub(crate) fn new(host: Host, total_bytes: u64) -> Budget {
+        Budget { host, total_bytes, free: Arc::new(Semaphore::new(total_bytes as usize)) }
+    }
+
+    pub(crate) async fn reserve(&self, bytes: u64) -> Result<Reservation> {
+        let acquire = self.free.clone().acquire_many_owned(bytes.min(self.total_bytes) as u32);
+        self.host.timeout(WAIT, acquire).await.and_then(Result::ok).ok_or(Error::Overloaded)
+    }
+
+    pub(crate) fn try_reserve(&self, bytes: u64) -> Option<Reservation> {
+        self.free.clone().try_acquire_many_owned(bytes.min(self.total_bytes) as u32).ok()
+    }
+}

@@ -1,0 +1,104 @@
+//! What every part of a server shares, and how any part stops the whole.
+
+use std::sync::Arc;
+
+use shardwright_code::Code;
+use shardwright_core::index::IndexError;
+use shardwright_host::{Disk, Host};
+use shardwright_store::StoreError;
+
+use crate::peers::Peers;
+use crate::watch::Watch;
+use crate::{IndexDir, Seat, Settings, Surroundings, boot};
+
+/// Why a server's process must end.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Stop {
+    /// Its Raft log or index is damaged or out of date. Started again, it rejoins by itself as a
+    /// new incarnation.
+    #[error("{0}; this server will rejoin as a new incarnation")]
+    Restart(String),
+    /// It needs an operator: the disk fails, or the directory is not its own.
+    #[error("{0}")]
+    Fatal(String),
+}
+
+impl From<StoreError> for Stop {
+    fn from(error: StoreError) -> Stop {
+        match error {
+            StoreError::Damaged(_) => Stop::Restart(error.to_string()),
+            _ => Stop::Fatal(error.to_string()),
+        }
+    }
+}
+
+impl From<IndexError> for Stop {
+    fn from(error: IndexError) -> Stop {
+        match error {
+            IndexError::Damaged(_) => Stop::Restart(error.to_string()),
+            IndexError::Failed(_) => Stop::Fatal(error.to_string()),
+        }
+    }
+}
+
+impl From<std::io::Error> for Stop {
+    fn from(error: std::io::Error) -> Stop {
+        Stop::Fatal(format!("the data directory cannot be used: {error}"))
+    }
+}
+
+pub(crate) struct Context {
+    pub(crate) seat: Seat,
+    pub(crate) settings: Settings,
+    pub(crate) host: Host,
+    pub(crate) disk: Arc<dyn Disk>,
+    pub(crate) index_dir: Arc<dyn IndexDir>,
+    pub(crate) code: Code,
+    pub(crate) peers: Arc<Peers>,
+    stop: Watch<Option<Stop>>,
+}
+
+impl Context {
+    pub(crate) fn new(seat: Seat, settings: Settings, surroundings: Surroundings) -> Context {
+        let Surroundings { host, disk, index, network } = surroundings;
+        let peers = Arc::new(Peers::new(seat, host.clone(), network));
+        let code = Code::new(seat.shape);
+        Context {
+            seat,
+            settings,
+            host,
+            disk,
+            index_dir: index,
+            code,
+            peers,
+            stop: Watch::new(None),
+        }
+    }
+
+    /// Runs a task whose failure stops the server.
+    pub(crate) fn spawn_vital(
+        self: &Arc<Self>,
+        task: impl Future<Output = Result<(), Stop>> + Send + 'static,
+    ) {
+        let context = self.clone();
+        self.host.spawn(async move {
+            if let Err(stop) = task.await {
+                context.stop(stop);
+            }
+        });
+    }
+
+    /// Silences the server at once, and asks for its process to end. The first reason counts.
+    pub(crate) fn stop(&self, stop: Stop) {
+        if self.peers.silence() {
+            self.stop.set(Some(stop));
+        }
+    }
+
+    pub(crate) async fn stopped(&self) -> Stop {
+        let stop = self.stop.wait(Clone::clone).await;
+        let Stop::Restart(_) = stop else { return stop };
+        let disk = self.disk.clone();
+        self.host.blocking(move || boot::disown(&*disk)).await.err().unwrap_or(stop)
+    }
+}

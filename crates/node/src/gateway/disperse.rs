@@ -1,0 +1,150 @@
+//! Coding a pack and sending its shares, until it is covered. The leader does this for everyone.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use shardwright_api::{Error, Result};
+use shardwright_core::dispersal::Dispersal;
+use shardwright_core::head::Head;
+use shardwright_core::ids::PackId;
+use shardwright_core::record::Cover;
+use shardwright_core::seal::{Label, Sealed};
+use shardwright_host::Lane;
+
+use super::Gateway;
+use crate::message::{Reply, Request};
+use crate::peers::Responder;
+
+/// An attempt that has taken this long has probably lost a message. The next gets twice as long.
+const FIRST_ATTEMPT: Duration = Duration::from_millis(1000);
+const RETRY_WAIT: Duration = Duration::from_millis(50);
+
+impl Gateway {
+    /// Has the leader disperse a pack. Repeating that is harmless, since the id fixes the bytes.
+    pub(super) async fn disperse(&self, pack: PackId, bytes: &Bytes) -> Result<Cover> {
+        let (host, mut limit) = (&self.context.host, FIRST_ATTEMPT * 2);
+        loop {
+            let (leader, deposed) = self.voter.await_leader().await;
+            let request = Request::Disperse { pack, bytes: bytes.clone() };
+            let reply = host.timeout(limit, self.context.peers.call(leader, Lane::Write, request));
+            tokio::select! {
+                biased;
+                reply = reply => match reply {
+                    Some(Reply::Disperse(cover)) => return Ok(cover),
+                    Some(Reply::Full) => return Err(Error::Full),
+                    Some(_) => host.sleep(RETRY_WAIT).await,
+                    None => limit *= 2,
+                },
+                () = deposed => {}
+            }
+        }
+    }
+
+    pub(crate) fn disperse_for(self: &Arc<Self>, pack: PackId, bytes: Bytes, responder: Responder) {
+        let permit = self.forwarded.clone().try_acquire_owned().ok();
+        let Some(permit) = permit.filter(|_| !bytes.is_empty()) else {
+            return responder.reply(Reply::Refused);
+        };
+        let gateway = self.clone();
+        self.context.host.spawn(async move {
+            responder.reply(match gateway.in_time(gateway.disperse_here(pack, &bytes)).await {
+                Ok(cover) => Reply::Disperse(cover),
+                Err(Error::Full) => Reply::Full,
+                Err(_) => Reply::Refused,
+            });
+            drop(permit);
+        });
+    }
+
+    async fn disperse_here(&self, pack: PackId, bytes: &Bytes) -> Result<Cover> {
+        let (context, mut limit) = (&self.context, FIRST_ATTEMPT);
+        let (shape, peers) = (context.seat.shape, &context.peers);
+        loop {
+            let servers = context.seat.set().servers(shape);
+            let away = servers.clone().map(|server| !peers.takes_shares(server)).collect();
+            let dispersal = Dispersal::new(shape, away, context.settings.slack);
+            if dispersal.is_hopeless()
+                && servers.filter(|&server| peers.is_serving(server)).count() >= shape.threshold()
+            {
+                return Err(Error::Full);
+            }
+            let head = self.voter.state().head;
+            match context.host.timeout(limit, self.attempt(pack, bytes, &head, dispersal)).await {
+                Some(Some(cover)) => return Ok(cover),
+                Some(None) => context.host.sleep(RETRY_WAIT).await,
+                None => limit *= 2,
+            }
+        }
+    }
+
+    /// Sends shares to the incarnations that `head` lists. Stragglers still get theirs afterwards,
+    /// since the messages are already on their way.
+    async fn attempt(
+        &self,
+        pack: PackId,
+        bytes: &Bytes,
+        head: &Head,
+        mut dispersal: Dispersal,
+    ) -> Option<Cover> {
+        let (context, host) = (&self.context, &self.context.host);
+        let (shape, set) = (context.seat.shape, context.seat.set());
+        let mut replies = FuturesUnordered::new();
+        let (mut sent_at, mut majority_at) = (host.now(), None);
+        while !dispersal.is_hopeless() {
+            let sends = dispersal.sends();
+            if !sends.is_empty() {
+                let shares = context.code.encode(bytes, dispersal.level());
+                for (place, layers) in sends {
+                    let (server, first_layer) = (set.server(shape, place), *layers.start());
+                    let share = &shares[pack.row(shape, place)];
+                    let seal = |layer| {
+                        Sealed::new(
+                            Label { pack, server, layer },
+                            share[usize::from(layer)].clone(),
+                        )
+                    };
+                    let to = head.set(set).members[place].incarnation;
+                    let request = Request::Store {
+                        to,
+                        pack,
+                        first_layer,
+                        layers: layers.map(seal).collect(),
+                    };
+                    replies.push(
+                        context
+                            .peers
+                            .call(server, Lane::Write, request)
+                            .map(move |reply| (place, reply)),
+                    );
+                }
+                (sent_at, majority_at) = (host.now(), None);
+            }
+            // Stragglers are judged against the majority, so that general slowness has none.
+            let unit = |majority_at: Duration| {
+                (majority_at - sent_at)
+                    .max(Duration::from_millis(context.settings.straggler_wait_ms))
+            };
+            let since = majority_at.unwrap_or_else(|| host.now());
+            let reply = match dispersal.patience(unit(since)) {
+                Some(patience) => {
+                    majority_at = Some(since);
+                    host.timeout(patience.saturating_sub(host.since(since)), replies.next()).await
+                }
+                None => Some(replies.next().await),
+            };
+            match reply {
+                Some(Some((place, Reply::Store(level)))) => dispersal.acknowledged(place, level),
+                Some(Some((place, _))) => dispersal.failed(place),
+                Some(None) => return None,
+                None => dispersal.give_up_on_silent(),
+            }
+            if let Some((level, absent)) = dispersal.cover() {
+                return Some(Cover { level, absent, roster: head.applied });
+            }
+        }
+        None
+    }
+}

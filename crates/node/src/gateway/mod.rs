@@ -1,0 +1,112 @@
+//! A write, from its bytes to its position.
+//!
+//! 1. An [`upload`] reserves memory and gathers the value.
+//! 2. A [`batcher`] joins the values that are waiting into one pack.
+//! 3. [`disperse`] codes the pack and sends shares until it is covered on disk.
+//! 4. The batch's record is proposed, and its outcome read from this server's own state.
+//!
+//! Shares come first and order second, so every entry in any Raft log can already be rebuilt.
+
+mod batcher;
+mod disperse;
+mod session;
+mod upload;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use shardwright_api::{Command, Error, Position, Result};
+use shardwright_core::ids::PackId;
+use shardwright_core::record::{Batch, NewPack, Record, Write};
+use shardwright_core::seal::checksum;
+use shardwright_core::session::Outcome;
+use tokio::sync::Semaphore;
+
+use self::batcher::Batcher;
+use self::session::{Sessions, Ticket};
+use self::upload::Incoming;
+use crate::budget::Budget;
+use crate::context::Context;
+use crate::status;
+use crate::voter::Voter;
+
+/// What a write is taken to cost in memory, apart from its value.
+const WRITE_OVERHEAD_BYTES: u64 = 2048;
+/// Batches without a pack that may await their outcomes at once.
+const BARE_BATCHES_IN_FLIGHT: usize = 4;
+/// Packs that the leader may be coding for other gateways at once.
+const FORWARDED_PACKS: usize = 64;
+
+pub(crate) struct Gateway {
+    context: Arc<Context>,
+    voter: Arc<Voter>,
+    sessions: Arc<Sessions>,
+    memory: Budget,
+    values: Batcher,
+    /// Writes without a value go separately, so that deletes never wait for a full or slow disk.
+    bare: Batcher,
+    forwarded: Arc<Semaphore>,
+}
+
+impl Gateway {
+    pub(crate) fn start(context: &Arc<Context>, voter: &Arc<Voter>) -> Arc<Gateway> {
+        let settings = &context.settings;
+        let gateway = Arc::new(Gateway {
+            context: context.clone(),
+            voter: voter.clone(),
+            sessions: Sessions::start(context, voter),
+            memory: Budget::new(context.host.clone(), settings.write_memory_bytes),
+            values: Batcher::new(settings.packs_in_flight),
+            bare: Batcher::new(BARE_BATCHES_IN_FLIGHT),
+            forwarded: Arc::new(Semaphore::new(FORWARDED_PACKS)),
+        });
+        context.host.spawn(batcher::run(gateway.clone(), |gateway| &gateway.values));
+        context.host.spawn(batcher::run(gateway.clone(), |gateway| &gateway.bare));
+        gateway
+    }
+
+    /// Returns once this gateway has a session.
+    pub(crate) async fn ready(&self) {
+        self.sessions.ready().await;
+    }
+
+    pub(crate) async fn upload(self: &Arc<Self>, size: Option<u64>) -> Result<Incoming> {
+        let buffered = size.unwrap_or(u64::MAX).min(self.context.settings.pack_bytes);
+        Ok(Incoming::new(self.clone(), self.memory.reserve(buffered + WRITE_OVERHEAD_BYTES).await?))
+    }
+
+    pub(crate) async fn execute(&self, command: Command) -> Result<Position> {
+        let memory = self.memory.reserve(WRITE_OVERHEAD_BYTES).await?;
+        self.bare.write(command, Vec::new(), memory).await
+    }
+
+    /// Gets one pack of a batch covered.
+    async fn cover(&self, id: PackId, bytes: &Bytes) -> Result<NewPack> {
+        let (set, len, checksum) = (self.context.seat.set(), bytes.len() as u32, checksum(bytes));
+        Ok(NewPack { set, len, checksum, cover: self.disperse(id, bytes).await? })
+    }
+
+    /// Proposes a batch whose packs are covered, until its outcome is known.
+    async fn order(
+        &self,
+        ticket: &Ticket,
+        packs: Vec<NewPack>,
+        writes: Vec<Write>,
+    ) -> Result<Outcome> {
+        let (id, time_ms) = (ticket.id, self.context.host.wall_ms());
+        let record = Record::Batch(Batch { id, release: ticket.release(), time_ms, packs, writes });
+        let outcome = self.voter.propose(record, |head| match head.sessions.get(&id.session) {
+            Some(session) => session.outcome(id.sequence).cloned().map(Ok),
+            None => {
+                Some(Err(Error::Unavailable("this server was cut off during the write".into())))
+            }
+        });
+        outcome.await
+    }
+
+    /// Gives `work` as long as a request may take.
+    async fn in_time<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        let done = self.context.host.timeout(self.context.settings.request_timeout(), work).await;
+        done.unwrap_or_else(|| Err(status::timed_out(&self.context, Some(&self.voter))))
+    }
+}

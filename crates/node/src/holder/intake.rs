@@ -1,0 +1,123 @@
+//! Putting shares on disk. Whatever has arrived shares one sync, and nothing is acknowledged or
+//! vouched for before that sync has returned.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use shardwright_code::Level;
+use shardwright_core::ids::PackId;
+use shardwright_core::seal::{Label, Sealed};
+use shardwright_store::{Delivery, StoreError};
+use tokio::sync::Notify;
+
+use super::Holder;
+use crate::budget::{Budget, Reservation};
+use crate::context::{Context, Stop};
+use crate::message::Reply;
+use crate::peers::Responder;
+
+/// A disk that is this far behind is treated as absent.
+const QUEUE_BYTES: u64 = 128 << 20;
+const SHARE_OVERHEAD_BYTES: u64 = 512;
+/// How often an idle server looks at its free space.
+const SPACE_INTERVAL: Duration = Duration::from_millis(500);
+
+pub(super) struct Intake {
+    queue: Mutex<Vec<Arrival>>,
+    arrived: Notify,
+    memory: Budget,
+    full: AtomicBool,
+}
+
+struct Arrival {
+    delivery: Delivery,
+    reply: Box<dyn FnOnce(Reply) + Send>,
+    memory: Reservation,
+}
+
+impl Intake {
+    pub(super) fn new(context: &Context) -> Intake {
+        let memory = Budget::new(context.host.clone(), QUEUE_BYTES);
+        Intake {
+            queue: Mutex::default(),
+            arrived: Notify::new(),
+            memory,
+            full: AtomicBool::new(false),
+        }
+    }
+
+    pub(super) fn is_full(&self) -> bool {
+        self.full.load(Ordering::Relaxed)
+    }
+}
+
+impl Holder {
+    pub(crate) fn store(
+        &self,
+        pack: PackId,
+        first_layer: Level,
+        layers: Vec<Sealed>,
+        responder: Responder,
+    ) {
+        self.take_in(Delivery { pack, first_layer, layers }, |reply| responder.reply(reply));
+    }
+
+    pub(super) fn take_in(&self, delivery: Delivery, reply: impl FnOnce(Reply) + Send + 'static) {
+        let bytes: usize = delivery.layers.iter().map(|layer| layer.bytes.len()).sum();
+        let memory = self.intake.memory.try_reserve(bytes as u64 + SHARE_OVERHEAD_BYTES);
+        let Some(memory) = memory.filter(|_| self.is_intact(&delivery)) else {
+            return reply(Reply::Refused);
+        };
+        self.intake.queue.lock().push(Arrival { delivery, reply: Box::new(reply), memory });
+        self.intake.arrived.notify_one();
+    }
+
+    fn is_intact(&self, Delivery { pack, first_layer, layers }: &Delivery) -> bool {
+        let (server, shape) = (self.context.seat.me, self.context.seat.shape);
+        let fits = usize::from(*first_layer) + layers.len() <= shape.threshold();
+        let opens = |(sealed, layer): (&Sealed, Level)| {
+            sealed.open(Label { pack: *pack, server, layer }, 0).is_ok()
+        };
+        fits && layers.iter().zip(*first_layer..).all(opens)
+    }
+
+    fn write(&self, arrivals: Vec<Arrival>) -> Result<(), Stop> {
+        let (deliveries, waiting): (Vec<_>, Vec<_>) = arrivals
+            .into_iter()
+            .map(|arrival| (arrival.delivery, (arrival.reply, arrival.memory)))
+            .unzip();
+        let stored = match self.has_room()? {
+            true if deliveries.is_empty() => true,
+            true => match self.shares.append(&deliveries) {
+                Ok(()) => true,
+                Err(StoreError::Full) => false,
+                Err(error) => return Err(Stop::Fatal(error.to_string())),
+            },
+            false => false,
+        };
+        self.intake.full.store(!stored, Ordering::Relaxed);
+        for (Delivery { pack, .. }, (reply, _memory)) in deliveries.iter().zip(waiting) {
+            reply(if stored { Reply::Store(self.shares.level(*pack)) } else { Reply::Full });
+        }
+        let mut ledger = self.ledger.lock();
+        deliveries.iter().for_each(|delivery| ledger.review(delivery.pack));
+        Ok(())
+    }
+
+    fn has_room(&self) -> Result<bool, Stop> {
+        let (settings, space) = (&self.context.settings, self.context.disk.space()?);
+        let in_quota = settings.capacity_bytes == 0
+            || self.shares.usage().disk_bytes < settings.capacity_bytes;
+        Ok(in_quota && space.free_bytes > settings.reserve_bytes.min(space.total_bytes / 8))
+    }
+}
+
+pub(super) async fn run(holder: Arc<Holder>) -> Result<(), Stop> {
+    loop {
+        let (writer, arrivals) = (holder.clone(), std::mem::take(&mut *holder.intake.queue.lock()));
+        holder.host().blocking(move || writer.write(arrivals)).await?;
+        holder.host().timeout(SPACE_INTERVAL, holder.intake.arrived.notified()).await;
+    }
+}

@@ -1,0 +1,176 @@
+//! Keeping shares: storing them for gateways, serving them to readers, and holding exactly the
+//! floor of every live pack. What to prune and repair is decided by the core's `Ledger`.
+
+mod intake;
+mod repair;
+mod upkeep;
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+
+use parking_lot::Mutex;
+use shardwright_api::{NodeState, NodeStatus};
+use shardwright_code::Level;
+use shardwright_core::head::Head;
+use shardwright_core::ids::{Incarnation, PackId};
+use shardwright_core::ledger::{Ledger, Shelf};
+use shardwright_core::machine::PackChanges;
+use shardwright_core::query::State;
+use shardwright_host::Host;
+use shardwright_store::ShareStore;
+use tokio::sync::Semaphore;
+
+use self::intake::Intake;
+use crate::context::{Context, Stop};
+use crate::message::{Reply, Report};
+use crate::peers::Responder;
+use crate::voter::{Follower, Voter};
+
+/// Reads for other servers that may wait for the disk at once. Further ones are refused.
+const READS_IN_FLIGHT: usize = 4096;
+
+pub(crate) struct Holder {
+    context: Arc<Context>,
+    incarnation: Incarnation,
+    shares: Arc<ShareStore>,
+    ledger: Mutex<Ledger<Shares>>,
+    intake: Intake,
+    reads: Arc<Semaphore>,
+    /// Whether the ledger has been current at least once since the start.
+    caught_up: AtomicBool,
+    repaired_bytes: AtomicU64,
+    damaged_shares: AtomicU64,
+}
+
+struct Shares(Arc<ShareStore>);
+
+impl Shelf for Shares {
+    fn level(&self, pack: PackId) -> Option<Level> {
+        self.0.level(pack)
+    }
+
+    fn keep(&self, pack: PackId, level: Option<Level>) {
+        self.0.keep(pack, level);
+    }
+}
+
+impl Holder {
+    pub(crate) async fn open(
+        context: &Arc<Context>,
+        incarnation: Incarnation,
+        shares: ShareStore,
+        state: State,
+    ) -> Result<Arc<Holder>, Stop> {
+        let (shares, set) = (Arc::new(shares), context.seat.set());
+        let shelf = Shares(shares.clone());
+        let ledger = context.host.blocking(move || {
+            let (held, table) = (shelf.0.packs(), state.packs(set)?);
+            Ok::<_, Stop>(Ledger::new(shelf, held, set, state.head, table))
+        });
+        Ok(Arc::new(Holder {
+            context: context.clone(),
+            incarnation,
+            shares,
+            ledger: Mutex::new(ledger.await?),
+            intake: Intake::new(context),
+            reads: Arc::new(Semaphore::new(READS_IN_FLIGHT)),
+            caught_up: AtomicBool::new(false),
+            repaired_bytes: AtomicU64::new(0),
+            damaged_shares: AtomicU64::new(0),
+        }))
+    }
+
+    pub(crate) fn start(self: &Arc<Self>, voter: &Arc<Voter>) {
+        let context = &self.context;
+        context.spawn_vital(intake::run(self.clone()));
+        context.spawn_vital(upkeep::reclaim(self.clone()));
+        context.spawn_vital(upkeep::scrub(self.clone()));
+        let (holder, voter) = (self.clone(), voter.clone());
+        context.host.spawn(async move {
+            // An old checkpoint lists packs that have since died and floors that have since
+            // fallen. Repairing by it would be safe, but wasted.
+            voter.current().await;
+            holder.ledger.lock().caught_up();
+            holder.caught_up.store(true, Ordering::Relaxed);
+            holder.host().spawn(repair::run(holder.clone()));
+            upkeep::announce(holder, voter).await;
+        });
+    }
+
+    pub(crate) fn serve_fragment(&self, pack: PackId, range: Range<usize>, responder: Responder) {
+        self.serve(responder, move |shares| shares.read(pack, 0, range).map(Reply::Fragment));
+    }
+
+    pub(crate) fn serve_share(&self, pack: PackId, responder: Responder) {
+        self.serve(responder, move |shares| {
+            let layers = (0..=shares.level(pack)?)
+                .map_while(|layer| shares.read(pack, layer, 0..usize::MAX));
+            Some(Reply::Share(layers.collect()))
+        });
+    }
+
+    fn serve(
+        &self,
+        responder: Responder,
+        read: impl FnOnce(&ShareStore) -> Option<Reply> + Send + 'static,
+    ) {
+        let Ok(permit) = self.reads.clone().try_acquire_owned() else {
+            return responder.reply(Reply::Refused);
+        };
+        let shares = self.shares.clone();
+        self.host().spawn_blocking(Box::new(move || {
+            responder.reply(read(&shares).unwrap_or(Reply::Refused));
+            drop(permit);
+        }));
+    }
+
+    pub(crate) fn report(&self) -> Report {
+        let (usage, absent) = (self.shares.usage(), self.absent());
+        let ledger = self.ledger.lock();
+        let recovering = !self.caught_up.load(Ordering::Relaxed) || ledger.is_recovering();
+        let mut status = NodeStatus {
+            id: self.context.seat.me.0,
+            state: if recovering { NodeState::Recovering } else { NodeState::Up },
+            incarnation: self.incarnation.0,
+            disk_bytes: usage.disk_bytes,
+            full: self.intake.is_full(),
+            repaired_bytes: self.repaired_bytes.load(Ordering::Relaxed),
+            reclaim_bytes: usage.reclaim_bytes,
+            damaged_shares: self.damaged_shares.load(Ordering::Relaxed),
+            ..NodeStatus::default()
+        };
+        for want in ledger.wants(absent) {
+            status.repair_packs += 1;
+            status.repair_bytes += repair::bytes_wanted(&self.context.code, &want);
+        }
+        let settled = !recovering
+            && usage.reclaim_bytes == 0
+            && ledger.is_balanced()
+            && self.unannounced(&ledger).is_none();
+        Report { status, serving: true, settled_at: settled.then(|| ledger.head().applied) }
+    }
+
+    /// How many of the set's servers seem unable to hold anything.
+    fn absent(&self) -> Level {
+        let peers = &self.context.peers;
+        self.context.seat.peers().filter(|&peer| !peers.takes_shares(peer)).count() as Level
+    }
+
+    fn host(&self) -> &Host {
+        &self.context.host
+    }
+}
+
+impl Follower for Holder {
+    fn follow(&self, head: Arc<Head>, changes: PackChanges) {
+        let ours = changes.into_iter().filter(|&((set, _), _)| set == self.context.seat.set());
+        self.ledger.lock().follow(head, ours.map(|((_, id), pack)| (id, pack)));
+    }
+
+    fn reload(&self, state: &State) -> Result<(), Stop> {
+        let table = state.packs(self.context.seat.set())?;
+        self.ledger.lock().reload(state.head.clone(), table);
+        Ok(())
+    }
+}

@@ -1,0 +1,115 @@
+//! What servers say to each other.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use shardwright_api::NodeStatus;
+use shardwright_code::Level;
+use shardwright_core::ids::{Incarnation, PackId};
+use shardwright_core::index::Row;
+use shardwright_core::record::{Cover, Record, Rejoin};
+use shardwright_core::rows::Pack;
+use shardwright_core::seal::Sealed;
+use shardwright_core::witness::Stamp;
+use shardwright_host::Frame;
+
+use crate::voter::RaftMessage;
+
+/// One frame.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Envelope {
+    /// A server that is waiting to be admitted has none, and may only ping and ask for that.
+    pub(crate) stamp: Option<Stamp>,
+    pub(crate) body: Body,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Body {
+    Ping {
+        /// The receiver's run that the sender has admitted.
+        cleared: Option<u64>,
+        report: Report,
+    },
+    /// This run of the receiver began from less than the sender has witnessed.
+    Behind {
+        run: u64,
+    },
+    Notice(Notice),
+    Request(u64, Request),
+    Reply(u64, Reply),
+}
+
+/// What a server says of itself, several times a second.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Report {
+    pub(crate) status: NodeStatus,
+    /// It has loaded its disk, and takes shares.
+    pub(crate) serving: bool,
+    /// The Raft index at which it has nothing to repair, prune or reclaim, if there is one.
+    pub(crate) settled_at: Option<u64>,
+}
+
+/// A message that gets no reply.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Notice {
+    Raft(RaftMessage),
+    /// To the leader. The proposer learns the outcome by applying the log.
+    Propose(Record),
+}
+
+/// A message that gets the [`Reply`] of the same name, or [`Reply::Refused`].
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Request {
+    /// To the leader: code this pack, and get it covered.
+    Disperse { pack: PackId, bytes: Bytes },
+    /// Put these layers on disk.
+    Store { to: Incarnation, pack: PackId, first_layer: Level, layers: Vec<Sealed> },
+    /// The blocks of layer 0 that hold these bytes.
+    Fragment { pack: PackId, start: u32, end: u32 },
+    /// All the layers held.
+    Share { pack: PackId },
+    /// Decode this pack, and code these layers of the asker's share.
+    Rebuild { id: PackId, pack: Pack, first_layer: Level, level: Level },
+    /// To the leader: how far must a reader have applied?
+    ReadIndex,
+    /// The rows from this key on, of the snapshot that the asker calls `transfer`.
+    Snapshot { transfer: u64, from: Bytes },
+    /// Propose this for a server that has no Raft state.
+    Rejoin(Rejoin),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Reply {
+    /// The server cannot or will not; also stands for a server that cannot be reached.
+    Refused,
+    /// There is no room on disk.
+    Full,
+    Disperse(Cover),
+    /// The level that is now on disk.
+    Store(Option<Level>),
+    Fragment(Sealed),
+    Share(Vec<Sealed>),
+    Rebuild(Vec<Sealed>),
+    ReadIndex(u64),
+    /// Each part names its state, so that a late repeat of a first request cannot mix two.
+    Snapshot {
+        applied: u64,
+        rows: Vec<Row>,
+    },
+    /// The seat's incarnation, and whether it is the asker's.
+    Rejoin {
+        incarnation: Incarnation,
+        yours: bool,
+    },
+}
+
+impl Envelope {
+    pub(crate) fn encode(&self) -> Frame {
+        let size = postcard::experimental::serialized_size(self).expect("a message serializes");
+        let bytes = postcard::to_extend(self, Vec::with_capacity(size)).expect("as above");
+        vec![bytes.into()]
+    }
+
+    pub(crate) fn decode(frame: &Bytes) -> Option<Envelope> {
+        postcard::from_bytes(frame).ok()
+    }
+}

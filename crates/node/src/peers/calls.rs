@@ -1,0 +1,98 @@
+//! Matching replies to requests. A call has no deadline of its own: whoever makes several at once
+//! keeps one timer for them all, and drops those that it no longer needs.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use parking_lot::Mutex;
+use shardwright_core::ids::ServerId;
+use shardwright_host::Lane;
+use tokio::sync::oneshot;
+
+use super::Peers;
+use crate::message::{Body, Reply, Request};
+
+pub(super) struct Calls {
+    /// Starts at random, so that a reply meant for an earlier run matches nothing.
+    next_id: AtomicU64,
+    waiting: Mutex<BTreeMap<u64, Waiting>>,
+}
+
+struct Waiting {
+    to: ServerId,
+    lane: Lane,
+    reply: oneshot::Sender<Reply>,
+}
+
+impl Calls {
+    pub(super) fn new(first_id: u64) -> Calls {
+        Calls { next_id: AtomicU64::new(first_id), waiting: Mutex::default() }
+    }
+
+    pub(super) fn complete(&self, from: ServerId, id: u64, reply: Reply) {
+        let waiting = self.waiting.lock().remove(&id);
+        if let Some(waiting) = waiting.filter(|waiting| waiting.to == from) {
+            let _ = waiting.reply.send(reply);
+        }
+    }
+
+    pub(super) fn fail_all(&self, peer: ServerId, lane: Lane) {
+        self.waiting.lock().retain(|_, waiting| (waiting.to, waiting.lane) != (peer, lane));
+    }
+}
+
+/// Forgets a call when its caller loses interest.
+struct Forget(Arc<Peers>, u64);
+
+impl Drop for Forget {
+    fn drop(&mut self) {
+        self.0.calls.waiting.lock().remove(&self.1);
+    }
+}
+
+impl Peers {
+    /// Sends a request now, perhaps to this server itself. The reply may never come.
+    pub(crate) fn call(
+        self: &Arc<Self>,
+        to: ServerId,
+        lane: Lane,
+        request: Request,
+    ) -> impl Future<Output = Reply> + use<> {
+        let id = self.calls.next_id.fetch_add(1, Ordering::Relaxed);
+        let (reply, replied) = oneshot::channel();
+        self.calls.waiting.lock().insert(id, Waiting { to, lane, reply });
+        if to == self.seat.me {
+            self.request(to, lane, id, request);
+        } else if !self.send(to, lane, Body::Request(id, request)) {
+            self.calls.complete(to, id, Reply::Refused);
+        }
+        let forget = Forget(self.clone(), id);
+        async move {
+            let _forget = forget;
+            replied.await.unwrap_or(Reply::Refused)
+        }
+    }
+
+    pub(super) fn request(self: &Arc<Self>, from: ServerId, lane: Lane, id: u64, request: Request) {
+        let responder = Responder { peers: self.clone(), asker: from, lane, id };
+        match self.handler() {
+            Some(handler) => handler.request(request, responder),
+            None => responder.reply(Reply::Refused),
+        }
+    }
+}
+
+/// The means to answer one request.
+pub(crate) struct Responder {
+    peers: Arc<Peers>,
+    pub(crate) asker: ServerId,
+    lane: Lane,
+    id: u64,
+}
+
+impl Responder {
+    pub(crate) fn reply(self, reply: Reply) {
+        self.peers.send(self.asker, self.lane, Body::Reply(self.id, reply));
+    }
+}

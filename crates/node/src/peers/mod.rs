@@ -1,0 +1,165 @@
+//! Talking to the other servers: who is listened to, who is alive, and requests with replies.
+
+mod calls;
+mod pings;
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock, Weak};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use shardwright_core::ids::ServerId;
+use shardwright_core::witness::{Stamp, Witness};
+use shardwright_host::{Host, Lane, Network};
+
+use self::calls::Calls;
+pub(crate) use self::calls::Responder;
+use self::pings::Heard;
+use crate::Seat;
+use crate::message::{Body, Envelope, Notice, Reply, Report, Request};
+use crate::watch::Watch;
+
+/// Where messages go once they are admitted. Every call returns at once.
+pub(crate) trait Handler: Send + Sync {
+    fn notice(&self, from: ServerId, notice: Notice);
+    fn request(&self, request: Request, responder: Responder);
+    fn broken(&self, peer: ServerId, lane: Lane);
+}
+
+pub(crate) struct Peers {
+    seat: Seat,
+    host: Host,
+    network: Arc<dyn Network>,
+    /// Nothing is heard until this has been loaded, or an old disk might go unnoticed.
+    witness: OnceLock<Mutex<Witness>>,
+    stamp: Mutex<Option<Stamp>>,
+    report: Mutex<Report>,
+    heard: Mutex<BTreeMap<ServerId, Heard>>,
+    calls: Calls,
+    handler: OnceLock<Weak<dyn Handler>>,
+    /// The peer that has seen this server's disk get further than it is.
+    accuser: Watch<Option<ServerId>>,
+    silenced: AtomicBool,
+}
+
+impl Peers {
+    pub(crate) fn new(seat: Seat, host: Host, network: Arc<dyn Network>) -> Peers {
+        Peers {
+            seat,
+            network,
+            witness: OnceLock::new(),
+            stamp: Mutex::new(None),
+            report: Mutex::default(),
+            heard: Mutex::default(),
+            calls: Calls::new(host.random()),
+            handler: OnceLock::new(),
+            accuser: Watch::new(None),
+            silenced: AtomicBool::new(false),
+            host,
+        }
+    }
+
+    /// Starts listening, with what was witnessed in earlier runs.
+    pub(crate) fn listen(&self, witness: Witness) {
+        self.witness.get_or_init(|| Mutex::new(witness));
+    }
+
+    /// Starts passing on requests and notices. Until now they were refused and dropped.
+    pub(crate) fn serve(&self, handler: Weak<dyn Handler>) {
+        self.handler.get_or_init(|| handler);
+    }
+
+    /// Stops sending and receiving for good. Returns `false` if that had been done already.
+    pub(crate) fn silence(&self) -> bool {
+        !self.silenced.swap(true, Ordering::SeqCst)
+    }
+
+    pub(crate) fn witnessed(&self) -> Witness {
+        self.witness.get().map(|witness| witness.lock().clone()).unwrap_or_default()
+    }
+
+    pub(crate) fn set_stamp(&self, stamp: Stamp) {
+        *self.stamp.lock() = Some(stamp);
+    }
+
+    /// Call this after a write to the Raft log is durable, and before anything that relies on it
+    /// is sent.
+    pub(crate) fn set_progress(&self, progress: u64) {
+        self.stamp.lock().as_mut().expect("a voter has a stamp").progress = progress;
+    }
+
+    pub(crate) async fn accuser(&self) -> ServerId {
+        self.accuser.wait(|accuser| *accuser).await
+    }
+
+    /// Sends a notice, perhaps to this server itself. Returns `false` if it is surely lost.
+    pub(crate) fn notify(&self, to: ServerId, notice: Notice) -> bool {
+        self.send(to, Lane::Order, Body::Notice(notice))
+    }
+
+    pub(crate) fn receive(self: &Arc<Self>, from: ServerId, lane: Lane, frame: Bytes) {
+        let Some(witness) = self.witness.get() else { return };
+        let Some(Envelope { stamp, body }) = Envelope::decode(&frame) else {
+            tracing::warn!(%from, "dropped a malformed frame");
+            return;
+        };
+        match (stamp, &body) {
+            (Some(stamp), _) if witness.lock().admit(from, stamp) => {}
+            // Two old disks must be able to tell each other so.
+            (Some(_), Body::Behind { .. }) => {}
+            (Some(Stamp { run, .. }), _) => {
+                self.send(from, Lane::Order, Body::Behind { run });
+                return;
+            }
+            (None, Body::Ping { .. } | Body::Request(_, Request::Rejoin(_))) => {}
+            (None, Body::Behind { .. } | Body::Reply(_, Reply::Refused)) => {}
+            (None, _) => return,
+        }
+        match body {
+            Body::Ping { cleared, report } => self.pinged(from, stamp, cleared, report),
+            Body::Behind { run } if self.run() == Some(run) => self.accuser.set(Some(from)),
+            Body::Behind { .. } => {}
+            Body::Request(id, request) => self.request(from, lane, id, request),
+            Body::Notice(_) | Body::Reply(..) => self.deliver(from, body),
+        }
+    }
+
+    pub(crate) fn broken(&self, peer: ServerId, lane: Lane) {
+        self.calls.fail_all(peer, lane);
+        if lane == Lane::Order {
+            self.lost(peer);
+        }
+        if let Some(handler) = self.handler() {
+            handler.broken(peer, lane);
+        }
+    }
+
+    fn send(&self, to: ServerId, lane: Lane, body: Body) -> bool {
+        if self.silenced.load(Ordering::SeqCst) {
+            return false;
+        }
+        if to == self.seat.me {
+            self.deliver(to, body);
+            return true;
+        }
+        let stamp = *self.stamp.lock();
+        self.network.send(to, lane, Envelope { stamp, body }.encode())
+    }
+
+    fn deliver(&self, from: ServerId, body: Body) {
+        match (body, self.handler()) {
+            (Body::Reply(id, reply), _) => self.calls.complete(from, id, reply),
+            (Body::Notice(notice), Some(handler)) => handler.notice(from, notice),
+            _ => {}
+        }
+    }
+
+    fn handler(&self) -> Option<Arc<dyn Handler>> {
+        self.handler.get()?.upgrade().filter(|_| !self.silenced.load(Ordering::SeqCst))
+    }
+
+    fn run(&self) -> Option<u64> {
+        self.stamp.lock().map(|stamp| stamp.run)
+    }
+}

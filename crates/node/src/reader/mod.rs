@@ -1,0 +1,175 @@
+//! From an extent back to its bytes.
+//!
+//! The code is systematic, so usually that is a plain read from the one or few servers whose
+//! fragments the extent lies in. If one of them is slow or away, the same columns are read from K
+//! others ([`strip`]). If fewer than K servers hold the pack at all, whole shares are decoded.
+//! Servers are always asked side by side, never one after another.
+
+mod strip;
+
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use shardwright_api::Result;
+use shardwright_code::Level;
+use shardwright_core::ids::PackId;
+use shardwright_core::rows::{Extent, Pack};
+use shardwright_core::seal::{Label, Sealed, checksum_of};
+use shardwright_host::Lane;
+
+use self::strip::Strip;
+use crate::budget::{Budget, Reservation};
+use crate::context::Context;
+use crate::message::{Reply, Request};
+use crate::peers::Responder;
+
+/// How long to wait for whole shares.
+const SHARES_WAIT: Duration = Duration::from_secs(2);
+const RETRY_WAIT: Duration = Duration::from_millis(100);
+/// The memory for packs that are being decoded for other servers' repairs.
+const REBUILD_BYTES: u64 = 64 << 20;
+
+pub(crate) struct Reader {
+    context: Arc<Context>,
+    memory: Budget,
+    rebuilds: Budget,
+    /// A moving average of the time that a fragment takes to come, in microseconds.
+    usual_us: AtomicU64,
+}
+
+/// Bytes that count against the budget until the client has been sent them.
+struct Charged {
+    bytes: Bytes,
+    _memory: Reservation,
+}
+
+impl AsRef<[u8]> for Charged {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+impl Reader {
+    pub(crate) fn new(context: Arc<Context>) -> Reader {
+        Reader {
+            memory: Budget::new(context.host.clone(), context.settings.read_memory_bytes),
+            rebuilds: Budget::new(context.host.clone(), REBUILD_BYTES),
+            usual_us: AtomicU64::new(0),
+            context,
+        }
+    }
+
+    /// A range of an extent, in pieces. `None` if too few servers gave their fragments.
+    pub(crate) async fn read(
+        &self,
+        extent: &Extent,
+        range: Range<usize>,
+    ) -> Result<Option<Vec<Bytes>>> {
+        let memory = self.memory.reserve(range.len() as u64).await?;
+        let mut pieces = self.fetch(extent, range, Lane::Read).await;
+        if let Some(last) = pieces.as_mut().and_then(|pieces| pieces.last_mut()) {
+            *last = Bytes::from_owner(Charged { bytes: last.clone(), _memory: memory });
+        }
+        Ok(pieces)
+    }
+
+    /// Waits a little before a read is tried again.
+    pub(crate) async fn back_off(&self) {
+        self.context.host.sleep(RETRY_WAIT).await;
+    }
+
+    /// Decodes a pack, and answers with some layers of the asker's share of it.
+    pub(crate) fn rebuild_for(
+        self: &Arc<Self>,
+        id: PackId,
+        pack: Pack,
+        layers: RangeInclusive<Level>,
+        responder: Responder,
+    ) {
+        let (reader, shape, server) = (self.clone(), self.context.seat.shape, responder.asker);
+        let sane =
+            pack.len > 0 && u64::from(pack.len) <= REBUILD_BYTES && *layers.end() <= shape.faults();
+        self.context.host.spawn(async move {
+            let rebuild = async {
+                let _memory =
+                    reader.rebuilds.reserve(sane.then_some(pack.len.into())?).await.ok()?;
+                let extent = pack.extent(server.set(shape), id);
+                let bytes =
+                    reader.fetch(&extent, 0..pack.len as usize, Lane::Background).await?.concat();
+                let row = id.row(shape, server.place(shape));
+                let share = reader.context.code.encode_row(&bytes.into(), row, *layers.end());
+                let seal = |layer| {
+                    Sealed::new(
+                        Label { pack: id, server, layer },
+                        share[usize::from(layer)].clone(),
+                    )
+                };
+                Some(Reply::Rebuild(layers.map(seal).collect()))
+            };
+            responder.reply(rebuild.await.unwrap_or(Reply::Refused));
+        });
+    }
+
+    async fn fetch(&self, extent: &Extent, range: Range<usize>, lane: Lane) -> Option<Vec<Bytes>> {
+        let start = extent.offset as usize + range.start;
+        let in_pack = start..start + range.len();
+        let strips = Strip::across(self, extent, in_pack.clone(), lane);
+        let pieces = match futures::future::try_join_all(strips.into_iter().map(Strip::read)).await
+        {
+            Ok(strips) => strips.concat(),
+            Err(strip::TooFew) => vec![self.decode_shares(extent, lane).await?.slice(in_pack)],
+        };
+        // Every block has been checked already. This guards against mistakes in putting them together.
+        if range.len() == extent.len as usize && checksum_of(&pieces) != extent.checksum {
+            tracing::error!(pack = %extent.pack, "intact fragments gave the wrong bytes");
+            return None;
+        }
+        Some(pieces)
+    }
+
+    async fn decode_shares(&self, extent: &Extent, lane: Lane) -> Option<Bytes> {
+        let (context, shape, pack) = (&self.context, self.context.seat.shape, extent.pack);
+        let ask = |server| {
+            context
+                .peers
+                .call(server, lane, Request::Share { pack })
+                .map(move |reply| (server, reply))
+        };
+        let mut replies: FuturesUnordered<_> = extent.set.servers(shape).map(ask).collect();
+        let decode = async {
+            let mut shares = Vec::new();
+            loop {
+                let (server, Reply::Share(layers)) = replies.next().await? else { continue };
+                let open = |(sealed, layer): (&Sealed, Level)| {
+                    sealed.open(Label { pack, server, layer }, 0).ok().cloned()
+                };
+                let layers: Vec<_> =
+                    layers.iter().zip(0..=shape.faults()).map_while(open).collect();
+                if !layers.is_empty() {
+                    shares.push((pack.row(shape, server.place(shape)), layers));
+                }
+                if let Ok(bytes) = context.code.decode(extent.pack_len as usize, &shares) {
+                    return Some(bytes);
+                }
+            }
+        };
+        context.host.timeout(SHARES_WAIT, decode).await?
+    }
+
+    /// How long to wait for a fragment before asking others. It follows the usual wait, or a busy
+    /// cluster would answer slowness with K times the load.
+    fn hedge_after(&self) -> Duration {
+        let usual = Duration::from_micros(self.usual_us.load(Ordering::Relaxed));
+        (usual * 4).max(Duration::from_millis(self.context.settings.hedge_ms))
+    }
+
+    fn observe(&self, waited: Duration) {
+        let (usual, waited) = (self.usual_us.load(Ordering::Relaxed), waited.min(SHARES_WAIT / 8));
+        self.usual_us.store((usual * 31 + waited.as_micros() as u64) / 32, Ordering::Relaxed);
+    }
+}

@@ -1,0 +1,188 @@
+//! Reading pieces of plain fragments that share a range of columns. Those columns of any K
+//! fragments stand in for whichever pieces do not come.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use shardwright_core::ids::ServerId;
+use shardwright_core::rows::Extent;
+use shardwright_core::seal::{Label, whole_blocks};
+use shardwright_host::Lane;
+
+use super::Reader;
+use crate::message::{Reply, Request};
+
+/// How long to wait once every server has been asked.
+const LAST_WAIT: Duration = Duration::from_secs(1);
+
+/// Fewer than K servers gave these columns.
+pub(super) struct TooFew;
+
+/// A row of the code, and a range of its fragment.
+type Piece = (usize, Range<usize>);
+
+pub(super) struct Strip<'a> {
+    reader: &'a Reader,
+    extent: &'a Extent,
+    lane: Lane,
+    columns: Range<usize>,
+    wanted: Vec<(Piece, Option<Bytes>)>,
+    /// The rows whose whole `columns` have come.
+    rows: Vec<(usize, Bytes)>,
+    /// By row: whether it has been asked for the whole `columns`, or has failed.
+    asked: Vec<bool>,
+    /// How many rows may yet come with the whole `columns`, not counting those given up as late.
+    expected: usize,
+    replies: FuturesUnordered<BoxFuture<'static, (Piece, Reply)>>,
+}
+
+impl<'a> Strip<'a> {
+    /// The strips of a range of a pack. A range shorter than a fragment may still end one and begin
+    /// the next; as one strip, that would take whole fragments to rebuild.
+    pub(super) fn across(
+        reader: &'a Reader,
+        extent: &'a Extent,
+        range: Range<usize>,
+        lane: Lane,
+    ) -> Vec<Strip<'a>> {
+        let code = &reader.context.code;
+        let fragment_len = code.layer_len(extent.pack_len as usize, 0);
+        let strip = |columns, pieces: Vec<Piece>| Strip {
+            reader,
+            extent,
+            lane,
+            columns,
+            wanted: pieces.into_iter().map(|piece| (piece, None)).collect(),
+            rows: Vec::new(),
+            asked: vec![false; code.shape().servers()],
+            expected: 0,
+            replies: FuturesUnordered::new(),
+        };
+        let pieces = code.locate(extent.pack_len as usize, range.clone());
+        if range.len() >= fragment_len {
+            vec![strip(0..fragment_len, pieces.collect())]
+        } else {
+            pieces.map(|piece| strip(piece.1.clone(), vec![piece])).collect()
+        }
+    }
+
+    pub(super) async fn read(mut self) -> Result<Vec<Bytes>, TooFew> {
+        let (reader, host) = (self.reader, &self.reader.context.host);
+        let (started, mut degraded) = (host.now(), false);
+        for piece in self.wanted.iter().map(|(piece, _)| piece.clone()).collect::<Vec<_>>() {
+            if reader.context.peers.is_serving(self.server(piece.0)) {
+                self.ask(piece);
+            } else {
+                degraded = true;
+            }
+        }
+        let mut timer = host.sleep(reader.hedge_after());
+        let mut everyone_asked = false;
+        while !self.is_complete() {
+            if degraded {
+                self.ask_enough();
+            }
+            tokio::select! {
+                biased;
+                reply = self.replies.next() => degraded |= !self.take(reply.ok_or(TooFew)?),
+                () = &mut timer => {
+                    if everyone_asked {
+                        return Err(TooFew);
+                    }
+                    (degraded, self.expected) = (true, 0);
+                    self.ask_enough();
+                    everyone_asked = !self.asked.contains(&false);
+                    timer = host.sleep(if everyone_asked { LAST_WAIT } else { reader.hedge_after() });
+                }
+            }
+        }
+        reader.observe(host.since(started));
+        self.finish()
+    }
+
+    fn is_complete(&self) -> bool {
+        self.wanted.iter().all(|(_, bytes)| bytes.is_some()) || self.rows.len() >= self.threshold()
+    }
+
+    /// Asks more rows, until K have come or are expected. Servers that seem to be away come last.
+    fn ask_enough(&mut self) {
+        let missing = self.threshold().saturating_sub(self.rows.len() + self.expected);
+        if missing > 0 {
+            let mut rows: Vec<usize> =
+                (0..self.asked.len()).filter(|&row| !self.asked[row]).collect();
+            rows.sort_by_cached_key(|&row| !self.reader.context.peers.is_serving(self.server(row)));
+            rows.into_iter().take(missing).for_each(|row| self.ask((row, self.columns.clone())));
+        }
+    }
+
+    fn ask(&mut self, piece: Piece) {
+        let (row, range) = &piece;
+        if *range == self.columns {
+            self.asked[*row] = true;
+            self.expected += 1;
+        }
+        let request = Request::Fragment {
+            pack: self.extent.pack,
+            start: range.start as u32,
+            end: range.end as u32,
+        };
+        let reply = self.reader.context.peers.call(self.server(*row), self.lane, request);
+        self.replies.push(reply.map(|reply| (piece, reply)).boxed());
+    }
+
+    /// Takes in a reply, and says whether it had the bytes.
+    fn take(&mut self, ((row, range), reply): (Piece, Reply)) -> bool {
+        let is_whole = range == self.columns;
+        self.expected = self.expected.saturating_sub(is_whole.into());
+        let Some(bytes) = self.open(row, &range, reply) else {
+            self.asked[row] = true;
+            return false;
+        };
+        if let Some(((_, piece), found)) =
+            self.wanted.iter_mut().find(|((wanted, _), _)| *wanted == row)
+        {
+            *found = Some(bytes.slice(piece.start - range.start..piece.end - range.start));
+        }
+        if is_whole {
+            self.rows.push((row, bytes));
+        }
+        true
+    }
+
+    fn open(&self, row: usize, range: &Range<usize>, reply: Reply) -> Option<Bytes> {
+        let Reply::Fragment(sealed) = reply else { return None };
+        let fragment_len = self.reader.context.code.layer_len(self.extent.pack_len as usize, 0);
+        let blocks = whole_blocks(range.clone(), fragment_len);
+        let label = Label { pack: self.extent.pack, server: self.server(row), layer: 0 };
+        let bytes =
+            sealed.open(label, blocks.start).ok().filter(|bytes| bytes.len() == blocks.len())?;
+        Some(bytes.slice(range.start - blocks.start..range.end - blocks.start))
+    }
+
+    fn finish(self) -> Result<Vec<Bytes>, TooFew> {
+        let missing = self.wanted.iter().filter(|(_, bytes)| bytes.is_none());
+        let missing: Vec<usize> = missing.map(|&((row, _), _)| row).collect();
+        let rebuilt = match missing.is_empty() {
+            true => Vec::new(),
+            false => self.reader.context.code.rebuild(&missing, &self.rows).map_err(|_| TooFew)?,
+        };
+        let (mut rebuilt, start) = (rebuilt.into_iter(), self.columns.start);
+        let piece = |((_, range), bytes): (Piece, Option<Bytes>)| {
+            bytes.or_else(|| Some(rebuilt.next()?.slice(range.start - start..range.end - start)))
+        };
+        self.wanted.into_iter().map(piece).collect::<Option<_>>().ok_or(TooFew)
+    }
+
+    fn server(&self, row: usize) -> ServerId {
+        let shape = self.reader.context.seat.shape;
+        self.extent.set.server(shape, self.extent.pack.place(shape, row))
+    }
+
+    fn threshold(&self) -> usize {
+        self.reader.context.seat.shape.threshold()
+    }
+}

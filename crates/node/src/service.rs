@@ -1,0 +1,157 @@
+//! Clients' requests. Every read first waits for a state that is known to be current.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use shardwright_api::{
+    Bucket, Command, Download, Error, Info, Line, ListRequest, Listing, LogRequest, Name, Position,
+    Result, Service, Span, Status, Upload,
+};
+use shardwright_core::query::{Answer, State};
+use shardwright_core::rows::{Extent, Value};
+
+use crate::server::Server;
+use crate::{Node, status};
+
+const HEALTH_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(1);
+
+impl Node {
+    /// Does `work` on the running server, or says why it was not done in time.
+    async fn serve<T, F>(&self, work: impl FnOnce(Arc<Server>) -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        let work = async { work(self.server.wait(Clone::clone).await).await };
+        let done = self.context.host.timeout(self.context.settings.request_timeout(), work).await;
+        done.unwrap_or_else(|| Err(self.timed_out()))
+    }
+
+    fn timed_out(&self) -> Error {
+        status::timed_out(&self.context, self.server.get().as_ref().map(|server| &*server.voter))
+    }
+}
+
+#[async_trait]
+impl Service for Node {
+    async fn upload(&self, size: Option<u64>) -> Result<Box<dyn Upload>> {
+        self.serve(async |server| Ok(Box::new(server.gateway.upload(size).await?) as _)).await
+    }
+
+    async fn execute(&self, command: Command) -> Result<Position> {
+        self.serve(async |server| server.gateway.execute(command).await).await
+    }
+
+    async fn head(&self, name: &Name) -> Result<Info> {
+        self.serve(async |server| Ok(server.look_up(name).await?.info)).await
+    }
+
+    async fn get(&self, name: &Name, span: Option<Span>) -> Result<Download> {
+        self.serve(async |server| server.download(name, span).await).await
+    }
+
+    async fn buckets(&self) -> Result<Vec<Bucket>> {
+        self.serve(async |server| Ok(server.voter.current().await.buckets())).await
+    }
+
+    async fn list(&self, request: &ListRequest) -> Result<Listing> {
+        let request = request.clone();
+        self.serve(async |server| server.scan(move |state| state.list(&request)).await).await
+    }
+
+    async fn log(&self, request: LogRequest) -> Result<Vec<Line>> {
+        self.serve(async |server| server.scan(move |state| state.log(request)).await).await
+    }
+
+    async fn reached(&self, position: Position) {
+        let server = self.server.wait(Clone::clone).await;
+        server.voter.wait(|head| (head.position >= position).then_some(())).await;
+    }
+
+    fn status(&self) -> Status {
+        status::status(&self.context, self.server.get().as_deref())
+    }
+
+    async fn health(&self) -> Result<()> {
+        let server = self.server.get().filter(|server| server.voter.leader().is_some());
+        let server = server.ok_or_else(|| self.timed_out())?;
+        let ready = async {
+            server.voter.current().await;
+            server.gateway.ready().await;
+        };
+        self.context.host.timeout(HEALTH_TIMEOUT, ready).await.ok_or_else(|| self.timed_out())
+    }
+}
+
+impl Server {
+    async fn look_up(&self, name: &Name) -> Result<Value> {
+        self.answer(self.voter.current().await.value(name))
+    }
+
+    async fn scan<T: Send + 'static>(
+        &self,
+        scan: impl FnOnce(&State) -> Answer<T> + Send + 'static,
+    ) -> Result<T> {
+        let state = self.voter.current().await;
+        self.answer(self.context.host.blocking(move || scan(&state)).await)
+    }
+
+    fn answer<T>(&self, answer: Answer<T>) -> Result<T> {
+        let answer = answer.map_err(|error| {
+            self.context.stop(error.clone().into());
+            Error::Unavailable(error.to_string())
+        });
+        Ok(answer??)
+    }
+
+    /// Fetches a value's first extent before anything is promised to the client. If that fails,
+    /// the value may have died since it was looked up, so it is looked up again.
+    async fn download(self: Arc<Self>, name: &Name, span: Option<Span>) -> Result<Download> {
+        loop {
+            let Value { info, extents } = self.look_up(name).await?;
+            let range = span.map_or(Ok(0..info.size), |span| span.within(info.size))?;
+            let mut parts = parts(&extents, range.clone()).into_iter();
+            let first = match parts.next() {
+                Some((extent, range)) => self.reader.read(&extent, range).await?,
+                None => Some(Vec::new()),
+            };
+            let Some(first) = first else {
+                self.reader.back_off().await;
+                continue;
+            };
+            let rest =
+                stream::iter(parts).map(move |(extent, range)| self.clone().read_on(extent, range));
+            let body = stream::iter([Ok(first)]).chain(rest.buffered(2));
+            let body = body.map_ok(|pieces| stream::iter(pieces).map(Ok)).try_flatten().boxed();
+            return Ok(Download { info, range, body });
+        }
+    }
+
+    /// Fetches a later extent. The response has begun, so there is nothing to do but keep trying.
+    async fn read_on(self: Arc<Self>, extent: Extent, range: Range<usize>) -> Result<Vec<Bytes>> {
+        let read = async {
+            loop {
+                match self.reader.read(&extent, range.clone()).await {
+                    Ok(Some(pieces)) => return pieces,
+                    Ok(None) | Err(_) => self.reader.back_off().await,
+                }
+            }
+        };
+        let pieces = self.context.host.timeout(self.context.settings.request_timeout(), read).await;
+        pieces.ok_or_else(|| status::timed_out(&self.context, Some(&self.voter)))
+    }
+}
+
+/// The extents that a range of a value lies in, and its range within each.
+fn parts(extents: &[Extent], range: Range<u64>) -> Vec<(Extent, Range<usize>)> {
+    let mut start = 0;
+    let part = |extent: &Extent| {
+        let within = |at: u64| at.saturating_sub(start).min(extent.len.into()) as usize;
+        let part = within(range.start)..within(range.end);
+        start += u64::from(extent.len);
+        (!part.is_empty()).then_some((*extent, part))
+    };
+    extents.iter().filter_map(part).collect()
+}

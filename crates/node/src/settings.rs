@@ -1,0 +1,119 @@
+//! What can be tuned. No setting can make a server lose data or answer wrongly.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use shardwright_core::record::Caps;
+
+const MIB: u64 = 1 << 20;
+
+/// The `[tuning]` table of a server's configuration.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    /// How long a request may wait for a majority or for fragments before it gets a 503.
+    pub request_timeout_ms: u64,
+    /// How long a leader may be silent before the others elect a new one.
+    pub election_timeout_ms: u64,
+
+    /// The size of a full pack. Larger values are cut into packs of this size.
+    pub pack_bytes: u64,
+    /// How many packs a gateway disperses at once. Values that arrive meanwhile share the next.
+    pub packs_in_flight: usize,
+    /// How many stragglers a write does not wait for, beyond the servers known to be away.
+    pub slack: u8,
+    /// The least time to wait for further stragglers before sending the others more layers.
+    pub straggler_wait_ms: u64,
+    /// The least time to wait for a fragment before asking other servers for theirs.
+    pub hedge_ms: u64,
+    /// The memory for values on their way in. Beyond it, writes get `SlowDown`.
+    pub write_memory_bytes: u64,
+    /// The memory for values on their way out. Beyond it, reads get `SlowDown`.
+    pub read_memory_bytes: u64,
+
+    /// The most that this server's shares may take. 0 means the whole file system.
+    pub capacity_bytes: u64,
+    /// The free space at which new shares are refused, so that deletes and Raft can go on. It is
+    /// never taken to be more than an eighth of the file system.
+    pub reserve_bytes: u64,
+    /// The size of a file of shares.
+    pub segment_bytes: u64,
+    /// How many bytes a second are read back to look for rot.
+    pub scrub_bytes_per_s: u64,
+    /// How many packs a server has rebuilt for it at once.
+    pub repairs_in_flight: usize,
+
+    /// How much of the Raft log is applied between checkpoints of the index.
+    pub checkpoint_bytes: u64,
+    /// How long a Raft entry is kept at least, so that a server that was away needs no snapshot.
+    pub log_keep_ms: u64,
+    /// How much of the Raft log is kept at most. It is all in memory too.
+    pub log_keep_bytes: u64,
+    /// The size of one part of a snapshot.
+    pub snapshot_part_bytes: u64,
+    /// The cap on history: the log's lines other than appends. The leader's setting counts.
+    pub history_bytes: u64,
+    /// How many idempotency keys are remembered. The leader's setting counts.
+    pub idempotency_keys: u64,
+}
+
+impl Default for Settings {
+    fn default() -> Settings {
+        Settings {
+            request_timeout_ms: 8000,
+            election_timeout_ms: 600,
+            pack_bytes: 4 * MIB,
+            packs_in_flight: 2,
+            slack: 2,
+            straggler_wait_ms: 30,
+            hedge_ms: 40,
+            write_memory_bytes: 96 * MIB,
+            read_memory_bytes: 192 * MIB,
+            capacity_bytes: 0,
+            reserve_bytes: 1024 * MIB,
+            segment_bytes: 64 * MIB,
+            scrub_bytes_per_s: 4 * MIB,
+            repairs_in_flight: 16,
+            checkpoint_bytes: 8 * MIB,
+            log_keep_ms: 30_000,
+            log_keep_bytes: 64 * MIB,
+            snapshot_part_bytes: MIB,
+            history_bytes: 1024 * MIB,
+            idempotency_keys: 1_000_000,
+        }
+    }
+}
+
+impl Settings {
+    /// Says what is wrong with these settings, if anything.
+    pub fn check(&self) -> Result<(), String> {
+        let limits = [
+            ("request_timeout_ms", self.request_timeout_ms, 1, 3_600_000),
+            ("election_timeout_ms", self.election_timeout_ms, 200, 3_600_000),
+            ("pack_bytes", self.pack_bytes, 64, 8 * MIB),
+            ("packs_in_flight", self.packs_in_flight as u64, 1, 1024),
+            ("straggler_wait_ms", self.straggler_wait_ms, 1, 60_000),
+            ("hedge_ms", self.hedge_ms, 1, 60_000),
+            ("write_memory_bytes", self.write_memory_bytes, self.pack_bytes, u32::MAX.into()),
+            ("read_memory_bytes", self.read_memory_bytes, self.pack_bytes, u32::MAX.into()),
+            ("segment_bytes", self.segment_bytes, 1024, 1024 * MIB),
+            ("repairs_in_flight", self.repairs_in_flight as u64, 1, 1024),
+            ("log_keep_bytes", self.log_keep_bytes, 1, 4096 * MIB),
+            ("snapshot_part_bytes", self.snapshot_part_bytes, 1, 8 * MIB),
+        ];
+        match limits.into_iter().find(|&(_, value, min, max)| !(min..=max).contains(&value)) {
+            Some((name, value, min, max)) => {
+                Err(format!("{name} is {value}, but must be from {min} to {max}"))
+            }
+            None => Ok(()),
+        }
+    }
+
+    pub(crate) fn request_timeout(&self) -> Duration {
+        Duration::from_millis(self.request_timeout_ms)
+    }
+
+    pub(crate) fn caps(&self) -> Caps {
+        Caps { history_bytes: self.history_bytes, idempotency_keys: self.idempotency_keys }
+    }
+}

@@ -1,0 +1,153 @@
+//! The task that applies committed entries, and the one that makes checkpoints durable.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use shardwright_core::ids::Incarnation;
+use shardwright_core::index::Staged;
+use shardwright_core::machine::{Machine, Payload};
+use shardwright_core::membership::Membership;
+use shardwright_core::query::State;
+use shardwright_core::record::Record;
+use shardwright_host::Moment;
+use tokio::sync::{mpsc, oneshot};
+
+use super::driver::Event;
+use super::{Follower, Voter};
+use crate::context::Stop;
+
+/// The longest that applied entries wait for a checkpoint.
+const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(5);
+const FULL_RETRY: Duration = Duration::from_millis(500);
+
+pub(super) enum Apply {
+    Entries(Vec<Committed>),
+    Snapshot { staged: Box<dyn Staged>, done: oneshot::Sender<()> },
+}
+
+pub(super) struct Committed {
+    pub(super) index: u64,
+    pub(super) term: u64,
+    pub(super) data: Bytes,
+    /// Raft's configuration after this entry, if the entry changed it.
+    pub(super) membership: Option<Membership>,
+}
+
+struct Applier {
+    voter: Arc<Voter>,
+    incarnation: Incarnation,
+    machine: Machine,
+    follower: Arc<dyn Follower>,
+    /// What has been applied since the last checkpoint, and since when.
+    dirty: Option<(u64, Moment)>,
+    checkpoints: mpsc::Sender<u64>,
+}
+
+/// The queue needs no bound of its own: its entries are in the log in memory, which has one.
+pub(super) fn start(
+    voter: &Arc<Voter>,
+    incarnation: Incarnation,
+    machine: Machine,
+    follower: Arc<dyn Follower>,
+) -> mpsc::UnboundedSender<Apply> {
+    let (applies, queue) = mpsc::unbounded_channel();
+    let (checkpoints, sealed) = mpsc::channel(1);
+    let applier =
+        Applier { voter: voter.clone(), incarnation, machine, follower, dirty: None, checkpoints };
+    voter.context.spawn_vital(run(Box::new(applier), queue));
+    voter.context.spawn_vital(flush(voter.clone(), sealed));
+    applies
+}
+
+async fn run(
+    mut applier: Box<Applier>,
+    mut queue: mpsc::UnboundedReceiver<Apply>,
+) -> Result<(), Stop> {
+    let host = applier.voter.context.host.clone();
+    loop {
+        let mut work = Vec::new();
+        if host.timeout(CHECKPOINT_INTERVAL, queue.recv_many(&mut work, 64)).await == Some(0) {
+            return Ok(());
+        }
+        applier = host.blocking(move || applier.round(work).map(|()| applier)).await?;
+    }
+}
+
+impl Applier {
+    fn round(&mut self, work: Vec<Apply>) -> Result<(), Stop> {
+        for apply in work {
+            match apply {
+                Apply::Entries(entries) => {
+                    entries.into_iter().try_for_each(|entry| self.apply(entry))?
+                }
+                Apply::Snapshot { staged, done } => {
+                    self.install(staged)?;
+                    let _ = done.send(());
+                }
+            }
+        }
+        let (state, changes) = self.machine.publish();
+        self.follower.follow(state.head.clone(), changes);
+        self.publish(state)?;
+        self.checkpoint_if_due();
+        Ok(())
+    }
+
+    fn apply(
+        &mut self,
+        Committed { index, term, data, membership }: Committed,
+    ) -> Result<(), Stop> {
+        let unknown = || Stop::Fatal(format!("Raft entry {index} was written by a newer version"));
+        let payload = match membership {
+            Some(membership) => Payload::Membership(membership),
+            None if data.is_empty() => Payload::Empty,
+            None => Payload::Record(Record::decode(&data).ok_or_else(unknown)?),
+        };
+        self.dirty.get_or_insert_with(|| (0, self.voter.context.host.now())).0 += data.len() as u64;
+        Ok(self.machine.apply(index, term, payload)?)
+    }
+
+    fn install(&mut self, staged: Box<dyn Staged>) -> Result<(), Stop> {
+        staged.install()?;
+        self.machine = Machine::open(self.voter.index.clone(), self.voter.context.seat.shape)?;
+        let (state, _) = self.machine.publish();
+        tracing::info!(index = state.head.applied, "installed a snapshot");
+        self.dirty = Some((0, self.voter.context.host.now()));
+        self.follower.reload(&state)
+    }
+
+    fn publish(&self, state: State) -> Result<(), Stop> {
+        let me = state.head.member(self.voter.context.seat.me);
+        if me.is_some_and(|me| me.incarnation > self.incarnation) {
+            return Err(Stop::Restart("a later incarnation has taken this server's seat".into()));
+        }
+        self.voter.state.set(state);
+        Ok(())
+    }
+
+    fn checkpoint_if_due(&mut self) {
+        let (context, Some((bytes, since))) = (&self.voter.context, self.dirty) else { return };
+        let due = bytes >= context.settings.checkpoint_bytes
+            || context.host.since(since) >= CHECKPOINT_INTERVAL;
+        if due && let Ok(slot) = self.checkpoints.try_reserve() {
+            slot.send(self.machine.checkpoint());
+            self.dirty = None;
+        }
+    }
+}
+
+async fn flush(voter: Arc<Voter>, mut sealed: mpsc::Receiver<u64>) -> Result<(), Stop> {
+    let host = &voter.context.host;
+    while let Some(applied) = sealed.recv().await {
+        loop {
+            let index = voter.index.clone();
+            if host.blocking(move || index.flush()).await? {
+                break;
+            }
+            host.sleep(FULL_RETRY).await;
+        }
+        voter.tell(Event::Checkpointed(applied)).await;
+    }
+    Ok(())
+}

@@ -1,0 +1,321 @@
+//! The task that owns Raft's state machine: events in, and out go messages, writes and entries.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use protobuf::Message as _;
+use raft::eraftpb::{self, ConfChangeV2, EntryType, Message, MessageType};
+use raft::{RawNode, Ready, StateRole};
+use shardwright_core::ids::ServerId;
+use shardwright_core::membership::{RaftId, server_of};
+use shardwright_store::{Ballot, Base, LogWrite, Recovered};
+use tokio::sync::{mpsc, oneshot};
+
+use super::applier::{Apply, Committed};
+use super::election::{self, Election, TICK};
+use super::leading::Leading;
+use super::log::Log;
+use super::snapshot::{self, Fetched};
+use super::writer::Job;
+use super::{Leadership, RaftMessage, Voter, wire};
+use crate::context::Stop;
+use crate::message::Notice;
+use crate::peers::Responder;
+
+/// The most events taken in before their effects go out.
+const EVENTS_PER_ROUND: usize = 1024;
+/// Slow housekeeping is done every this many ticks.
+const HOUSEKEEPING_TICKS: u64 = 10;
+/// The log may grow to this many times its limit for a snapshot's sake, or a slow applier's.
+const LOG_OVERDRAFT: u64 = 4;
+
+pub(super) enum Event {
+    Tick,
+    Message(Box<Message>),
+    Propose(Bytes),
+    ReadIndex(Responder),
+    Lost(ServerId),
+    /// This many more of the writer's jobs are durable.
+    Persisted(usize),
+    /// The index is durable up to here.
+    Checkpointed(u64),
+    /// The snapshot that was being fetched has arrived, or will not.
+    Fetched(Option<Box<Fetched>>),
+}
+
+/// What waits for one of the writer's jobs.
+struct Unpersisted {
+    ready: u64,
+    messages: Vec<Message>,
+}
+
+pub(super) struct Driver {
+    voter: Arc<Voter>,
+    raft: RawNode<Log>,
+    election: Election,
+    leading: Leading,
+    writes: mpsc::UnboundedSender<Job>,
+    applies: mpsc::UnboundedSender<Apply>,
+    unpersisted: VecDeque<Unpersisted>,
+    checkpointed: u64,
+    ticks: u64,
+    is_fetching: bool,
+}
+
+impl Driver {
+    pub(super) fn new(
+        voter: Arc<Voter>,
+        id: RaftId,
+        recovered: Recovered,
+        writes: mpsc::UnboundedSender<Job>,
+        applies: mpsc::UnboundedSender<Apply>,
+    ) -> Driver {
+        let (context, head) = (&voter.context, voter.state().head);
+        let config = raft::Config {
+            id,
+            applied: head.applied,
+            max_size_per_msg: 1 << 20,
+            max_inflight_msgs: 64,
+            ..election::config(&context.settings)
+        };
+        let log = Log::new(recovered, &head.membership, context.host.now());
+        let quiet = slog::Logger::root(slog::Discard, slog::o!());
+        Driver {
+            raft: RawNode::new(&config, log, &quiet).expect("Raft's configuration is valid"),
+            election: Election::new(context.clone()),
+            leading: Leading::default(),
+            writes,
+            applies,
+            unpersisted: VecDeque::new(),
+            checkpointed: head.applied,
+            ticks: 0,
+            is_fetching: false,
+            voter,
+        }
+    }
+
+    pub(super) async fn run(mut self, mut inbox: mpsc::Receiver<Event>) -> Result<(), Stop> {
+        let ticker = self.voter.clone();
+        self.voter.context.host.spawn(async move {
+            loop {
+                ticker.context.host.sleep(TICK).await;
+                ticker.tell(Event::Tick).await;
+            }
+        });
+        let mut events = Vec::new();
+        while inbox.recv_many(&mut events, EVENTS_PER_ROUND).await > 0 {
+            for event in events.drain(..) {
+                self.handle(event)?;
+            }
+            self.advance(None)?;
+        }
+        Ok(())
+    }
+
+    fn handle(&mut self, event: Event) -> Result<(), Stop> {
+        match event {
+            Event::Tick => self.tick(),
+            Event::Message(message) => self.step(*message)?,
+            Event::Propose(record) => self.leading.propose(record),
+            Event::ReadIndex(responder) => self.leading.read(responder),
+            Event::Lost(peer) => self.election.lost(&mut self.raft.raft, peer),
+            Event::Persisted(jobs) => {
+                for _ in 0..jobs {
+                    let done = self.unpersisted.pop_front().expect("a job was outstanding");
+                    self.persisted(done);
+                }
+            }
+            Event::Checkpointed(index) => self.checkpointed = self.checkpointed.max(index),
+            Event::Fetched(fetched) => {
+                self.is_fetching = false;
+                if let Some(fetched) = fetched {
+                    // Raft decides whether the snapshot is still of use. If so it shows up in the
+                    // very next `Ready`.
+                    let _ = self.raft.step(fetched.message.clone());
+                    self.advance(Some(*fetched))?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn tick(&mut self) {
+        self.ticks += 1;
+        self.election.tick(&mut self.raft);
+        self.leading.tick();
+        if self.ticks.is_multiple_of(HOUSEKEEPING_TICKS) {
+            self.leading.keep_house(&mut self.raft, &self.voter.state().head);
+            self.compact_log();
+        }
+    }
+
+    fn step(&mut self, message: Message) -> Result<(), Stop> {
+        let raft = &self.raft.raft;
+        if message.to != raft.id {
+            // It is for an incarnation whose votes and log this one does not have.
+            return Ok(());
+        }
+        match message.msg_type {
+            MessageType::MsgHeartbeat
+                if message.term >= raft.term && message.commit > raft.raft_log.last_index() =>
+            {
+                return Err(Stop::Restart(
+                    "the Raft log lacks entries that it acknowledged".into(),
+                ));
+            }
+            MessageType::MsgAppend if self.is_overdrawn() && !message.entries.is_empty() => {}
+            MessageType::MsgSnapshot if message.index > raft.raft_log.committed => {
+                if message.term >= raft.term && !std::mem::replace(&mut self.is_fetching, true) {
+                    snapshot::fetch(&self.voter, message);
+                }
+            }
+            // An offer that is not needed has no membership, so Raft only says how far it has got.
+            _ => drop(self.raft.step(message)),
+        }
+        Ok(())
+    }
+
+    /// Carries out everything that Raft wants done.
+    fn advance(&mut self, mut fetched: Option<Fetched>) -> Result<(), Stop> {
+        loop {
+            self.leading.flush(&mut self.raft);
+            if !self.raft.has_ready() {
+                break;
+            }
+            let mut ready = self.raft.ready();
+            self.leading.confirmed(ready.take_read_states());
+            self.send(ready.take_messages());
+            let (committed, number) = (ready.take_committed_entries(), ready.number());
+            // A heartbeat's answer promises nothing about the disk, and reads wait for it.
+            let (beats, messages) = (ready.take_persisted_messages().into_iter())
+                .partition(|message| message.msg_type == MessageType::MsgHeartbeatResponse);
+            self.send(beats);
+            let job = self.store(&mut ready, fetched.take());
+            self.raft.advance_append_async(ready);
+            self.after_persisting(job, Unpersisted { ready: number, messages });
+            self.commit(committed)?;
+        }
+        let raft = &self.raft.raft;
+        let leader = (raft.leader_id != raft::INVALID_ID).then(|| server_of(raft.leader_id));
+        let leadership = Leadership { leader, term: raft.term };
+        if leadership != self.voter.leadership.get() {
+            if raft.state == StateRole::Leader {
+                tracing::info!(term = raft.term, "this server leads");
+            }
+            self.voter.leadership.set(leadership);
+        }
+        Ok(())
+    }
+
+    /// Puts a `Ready`'s snapshot and entries in the log in memory, and makes the job that will put
+    /// them on disk. A commit index alone is not worth a write.
+    fn store(&mut self, ready: &mut Ready, fetched: Option<Fetched>) -> Option<Job> {
+        if !ready.must_sync() {
+            return None;
+        }
+        let mut job = Job::default();
+        if !ready.snapshot().is_empty() {
+            let metadata = ready.snapshot().get_metadata();
+            let base = Base { index: metadata.index, term: metadata.term };
+            let staged = fetched.expect("Raft is only given snapshots that are here").staged;
+            let (done, installed) = oneshot::channel();
+            let _ = self.applies.send(Apply::Snapshot { staged, done });
+            self.raft.mut_store().reset(base);
+            job = Job { after: Some(installed), writes: vec![LogWrite::Reset(base)] };
+        }
+        let entries: Vec<_> = ready.take_entries().into_iter().map(wire::stored_entry).collect();
+        if !entries.is_empty() {
+            self.raft.mut_store().append(&entries, self.voter.context.host.now());
+            job.writes.push(LogWrite::Entries(entries));
+        }
+        let eraftpb::HardState { term, vote, commit, .. } = self.raft.raft.hard_state();
+        job.writes.push(LogWrite::Ballot(Ballot { term, vote, commit }));
+        Some(job)
+    }
+
+    /// Holds messages back until `job`, and every job before it, is durable.
+    fn after_persisting(&mut self, job: Option<Job>, waiting: Unpersisted) {
+        match (job, self.unpersisted.back_mut()) {
+            (Some(job), _) => {
+                let _ = self.writes.send(job);
+                self.unpersisted.push_back(waiting);
+            }
+            (None, Some(last)) => {
+                last.ready = last.ready.max(waiting.ready);
+                last.messages.extend(waiting.messages);
+            }
+            (None, None) => self.persisted(waiting),
+        }
+    }
+
+    fn persisted(&mut self, Unpersisted { ready, messages }: Unpersisted) {
+        self.raft.on_persist_ready(ready);
+        self.send(messages);
+    }
+
+    /// Hands entries to the applier. Raft's own configuration changes here and now.
+    fn commit(&mut self, entries: Vec<eraftpb::Entry>) -> Result<(), Stop> {
+        if entries.is_empty() {
+            return Ok(());
+        }
+        let mut committed = Vec::with_capacity(entries.len());
+        for eraftpb::Entry { entry_type, index, term, data, .. } in entries {
+            let mut membership = None;
+            if entry_type == EntryType::EntryConfChangeV2 {
+                let change = ConfChangeV2::parse_from_bytes(&data).map_err(raft::Error::from);
+                let state = change.and_then(|change| self.raft.apply_conf_change(&change));
+                let state =
+                    state.map_err(|error| Stop::Fatal(format!("Raft entry {index}: {error}")))?;
+                membership = Some(wire::membership(state));
+            }
+            committed.push(Committed { index, term, data, membership });
+        }
+        self.raft.advance_apply();
+        let _ = self.applies.send(Apply::Entries(committed));
+        Ok(())
+    }
+
+    fn send(&mut self, messages: Vec<Message>) {
+        for message in messages {
+            self.election.sending(&self.raft.raft, &message);
+            let to = message.to;
+            if !self
+                .voter
+                .context
+                .peers
+                .notify(server_of(to), Notice::Raft(RaftMessage::new(message)))
+            {
+                self.raft.report_unreachable(to);
+            }
+        }
+    }
+
+    /// An entry is worth keeping while it is young, or while the log is cheaper to send than a
+    /// snapshot would be.
+    fn compact_log(&mut self) {
+        let (voter, checkpointed) = (&self.voter, self.checkpointed);
+        let (settings, host) = (&voter.context.settings, &voter.context.host);
+        let (limit, keep) = (settings.log_keep_bytes, Duration::from_millis(settings.log_keep_ms));
+        let (pinned, snapshot_bytes) =
+            (voter.transfers.oldest(host.now()), voter.index.disk_bytes());
+        let now = host.now();
+        let base = self.raft.mut_store().compact(|index, arrived, bytes| {
+            let is_old = now >= arrived + keep && bytes > snapshot_bytes / 4;
+            let is_pinned =
+                pinned.is_some_and(|pinned| index > pinned) && bytes < limit * (LOG_OVERDRAFT - 1);
+            index <= checkpointed && (is_old || bytes > limit) && !is_pinned
+        });
+        if let Some(base) = base {
+            let job = Job { after: None, writes: vec![LogWrite::Compact(base)] };
+            self.after_persisting(Some(job), Unpersisted { ready: 0, messages: Vec::new() });
+        }
+    }
+
+    /// Whether this follower must stop taking entries until it has applied the ones it has.
+    fn is_overdrawn(&self) -> bool {
+        let limit = self.voter.context.settings.log_keep_bytes * LOG_OVERDRAFT;
+        self.raft.store().bytes() > limit && self.checkpointed < self.raft.raft.raft_log.committed
+    }
+}

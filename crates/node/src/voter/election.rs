@@ -1,0 +1,92 @@
+//! When to stand for election.
+//!
+//! With 12 of 25 down a candidate needs every remaining vote, so any two candidates at once waste a
+//! term. Instead of drawing timeouts at random, the servers that seem alive take turns, and a
+//! server that has just encouraged another gives it time. Pre-vote keeps all this harmless.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use raft::eraftpb::{Message, MessageType};
+use raft::{Raft, RawNode, StateRole};
+use shardwright_core::ids::ServerId;
+use shardwright_core::membership::server_of;
+
+use super::log::Log;
+use crate::Settings;
+use crate::context::Context;
+
+/// Raft's unit of time. A late tick is not made up for, so a pause does not look like a timeout.
+pub(super) const TICK: Duration = Duration::from_millis(20);
+
+const HEARTBEAT_TICKS: usize = 5;
+/// The time between one server's turn and the next one's.
+const TURN_TICKS: usize = 2;
+/// The time that a candidate needs: two round trips and two syncs.
+const COURTESY_TICKS: usize = 15;
+
+pub(super) fn config(settings: &Settings) -> raft::Config {
+    raft::Config {
+        heartbeat_tick: HEARTBEAT_TICKS,
+        election_tick: (settings.election_timeout_ms / TICK.as_millis() as u64) as usize,
+        max_election_tick: usize::MAX,
+        pre_vote: true,
+        check_quorum: true,
+        ..raft::Config::default()
+    }
+}
+
+pub(super) struct Election {
+    context: Arc<Context>,
+    /// Ticks that must still pass before this server stands.
+    courtesy: usize,
+}
+
+impl Election {
+    pub(super) fn new(context: Arc<Context>) -> Election {
+        Election { context, courtesy: 0 }
+    }
+
+    /// Ticks Raft, with our timeout in place of the one that it drew from ambient randomness.
+    pub(super) fn tick(&mut self, node: &mut RawNode<Log>) {
+        let raft = &mut node.raft;
+        self.courtesy = self.courtesy.saturating_sub(1);
+        let due =
+            raft.state != StateRole::Leader && raft.election_elapsed + 1 >= raft.election_timeout();
+        let wait =
+            if due && self.courtesy == 0 { self.turn(raft) * TURN_TICKS } else { usize::MAX / 2 };
+        raft.set_randomized_election_timeout(raft.election_timeout() + wait);
+        node.tick();
+    }
+
+    /// A broken connection to the leader usually means that it has died, so there is no need to
+    /// sit out the timeout. If it has not, its next heartbeat undoes this.
+    pub(super) fn lost(&self, raft: &mut Raft<Log>, peer: ServerId) {
+        if raft.state == StateRole::Follower
+            && raft.leader_id != raft::INVALID_ID
+            && server_of(raft.leader_id) == peer
+        {
+            raft.election_elapsed = raft.election_elapsed.max(raft.election_timeout());
+        }
+    }
+
+    pub(super) fn sending(&mut self, raft: &Raft<Log>, message: &Message) {
+        if message.msg_type == MessageType::MsgRequestPreVoteResponse && !message.reject {
+            // Never so long that a candidate which cannot hear us could keep us waiting for ever.
+            self.courtesy = COURTESY_TICKS.min(raft.election_timeout() / 2);
+        }
+    }
+
+    /// How many servers go before this one. The order changes with the term.
+    fn turn(&self, raft: &Raft<Log>) -> usize {
+        let seat = self.context.seat;
+        let rank =
+            |server: ServerId| (u64::from(server.0) + raft.term) % seat.shape.servers() as u64;
+        let is_leader =
+            |peer| raft.leader_id != raft::INVALID_ID && server_of(raft.leader_id) == peer;
+        let ahead = seat.peers().filter(|&peer| rank(peer) < rank(seat.me) && !is_leader(peer));
+        // Servers that disagree about who is alive could otherwise collide time after time.
+        let jitter = usize::from(!self.context.host.random().is_multiple_of(2));
+        ahead.filter(|&peer| self.context.peers.is_serving(peer)).count() + jitter
+    }
+}

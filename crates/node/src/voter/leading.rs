@@ -1,0 +1,144 @@
+//! What only the leader does: batch proposals, confirm reads, and seat new incarnations.
+//!
+//! A round of Raft costs a message to and from every voter, however little it carries. So a round
+//! starts at once only when few are under way; otherwise whatever arrives shares the next one.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use raft::eraftpb::{
+    ConfChangeTransition, ConfChangeType, ConfChangeV2, Entry, Message, MessageType,
+};
+use raft::{ProgressState, RawNode, ReadState, SnapshotStatus, StateRole};
+use shardwright_core::head::Head;
+use shardwright_core::membership::{RaftId, Step};
+
+use super::log::Log;
+use super::wire;
+use crate::message::Reply;
+use crate::peers::Responder;
+
+/// Rounds of proposals that may be uncommitted before the next waits for one of them, or a tick.
+const ROUNDS_IN_FLIGHT: usize = 2;
+/// Read requests beyond this many are refused. Each server has one outstanding, plus its retries.
+const MAX_READS: usize = 4096;
+
+#[derive(Default)]
+pub(super) struct Leading {
+    /// The term that all this belongs to.
+    term: u64,
+    proposals: Vec<Entry>,
+    /// The last index of each uncommitted round.
+    rounds: VecDeque<u64>,
+    ticked: bool,
+    reads: Vec<Responder>,
+    /// The reads that a round of heartbeats is under way for.
+    confirming: Vec<Responder>,
+    /// Names that round. It is never reused, so a late answer confirms nothing newer.
+    read_round: u64,
+    /// The commit index at the last housekeeping. A learner that has reached it is keeping up.
+    recent_commit: u64,
+}
+
+impl Leading {
+    pub(super) fn propose(&mut self, record: Bytes) {
+        self.proposals.push(Entry { data: record, ..Entry::default() });
+    }
+
+    pub(super) fn read(&mut self, responder: Responder) {
+        if self.reads.len() < MAX_READS {
+            self.reads.push(responder);
+        } else {
+            responder.reply(Reply::Refused);
+        }
+    }
+
+    pub(super) fn tick(&mut self) {
+        self.ticked = true;
+    }
+
+    /// Starts the rounds that are due.
+    pub(super) fn flush(&mut self, node: &mut RawNode<Log>) {
+        let raft = &node.raft;
+        if raft.state != StateRole::Leader || raft.term != self.term {
+            self.term = raft.term;
+            self.rounds.clear();
+            self.reads.append(&mut self.confirming);
+        }
+        if raft.state != StateRole::Leader {
+            self.proposals.clear();
+            self.reads.drain(..).for_each(|responder| responder.reply(Reply::Refused));
+            return;
+        }
+        while self.rounds.pop_front_if(|last| *last <= raft.raft_log.committed).is_some() {}
+        let due = std::mem::take(&mut self.ticked) || self.rounds.len() < ROUNDS_IN_FLIGHT;
+        if due && !self.proposals.is_empty() {
+            let entries = std::mem::take(&mut self.proposals).into();
+            let (msg_type, from) = (MessageType::MsgPropose, raft.id);
+            let _ = node.step(Message { msg_type, from, entries, ..Message::default() });
+            self.rounds.push_back(node.raft.raft_log.last_index());
+        }
+        if self.confirming.is_empty()
+            && !self.reads.is_empty()
+            && node.raft.commit_to_current_term()
+        {
+            self.confirming = std::mem::take(&mut self.reads);
+            self.read_round += 1;
+            node.read_index(self.read_round.to_le_bytes().into());
+        }
+    }
+
+    /// Answers the reads for which a majority has confirmed that this server still leads.
+    pub(super) fn confirmed(&mut self, states: Vec<ReadState>) {
+        let round = self.read_round.to_le_bytes();
+        if let Some(state) = states.iter().find(|state| state.request_ctx == round) {
+            self.confirming.drain(..).for_each(|read| read.reply(Reply::ReadIndex(state.index)));
+        }
+    }
+
+    pub(super) fn keep_house(&mut self, node: &mut RawNode<Log>, head: &Head) {
+        let recent_commit =
+            std::mem::replace(&mut self.recent_commit, node.raft.raft_log.committed);
+        if node.raft.state != StateRole::Leader {
+            return;
+        }
+        // An offer of a snapshot may be lost, and repeating it costs nothing.
+        let offered =
+            node.raft.prs().iter().filter(|(_, peer)| peer.state == ProgressState::Snapshot);
+        for id in offered.map(|(&id, _)| id).collect::<Vec<_>>() {
+            node.report_snapshot(id, SnapshotStatus::Failure);
+        }
+        let (newest, progress) = (head.newest_voters(), node.raft.prs());
+        if node.raft.has_pending_conf() || !newest.contains(&node.raft.id) {
+            return;
+        }
+        let caught_up =
+            |id| progress.get(id).is_some_and(|peer| peer.matched >= recent_commit.max(1));
+        let membership = wire::membership(progress.conf().to_conf_state());
+        if let Some(step) = membership.next_step(&newest, caught_up) {
+            tracing::info!(?step, "changing Raft's membership");
+            let _ = node.propose_conf_change(Vec::new(), conf_change(step));
+        }
+    }
+}
+
+fn conf_change(step: Step) -> ConfChangeV2 {
+    let mut change = ConfChangeV2::default();
+    let mut add = |kind: ConfChangeType, id: RaftId| {
+        let single = change.changes.push_default();
+        (single.change_type, single.node_id) = (kind, id);
+    };
+    match step {
+        Step::AddLearner(id) => add(ConfChangeType::AddLearnerNode, id),
+        Step::RemoveLearner(id) => add(ConfChangeType::RemoveNode, id),
+        Step::Swap(pairs) => {
+            for (old, new) in pairs {
+                add(ConfChangeType::RemoveNode, old);
+                add(ConfChangeType::AddNode, new);
+            }
+            change.transition = ConfChangeTransition::Explicit;
+        }
+        Step::Finish => {}
+    }
+    change
+}

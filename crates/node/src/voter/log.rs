@@ -1,0 +1,123 @@
+//! The retained Raft log, in memory, so that Raft never waits for a disk to read it.
+
+use std::collections::VecDeque;
+
+use raft::eraftpb::{self, HardState};
+use raft::{GetEntriesContext, RaftState, Storage, StorageError};
+use shardwright_core::membership::Membership;
+use shardwright_host::Moment;
+use shardwright_store::{Ballot, Base, Entry, Recovered};
+
+use super::wire;
+
+/// What an entry costs in memory beyond its data, roughly.
+const ENTRY_OVERHEAD_BYTES: u64 = 96;
+
+pub(super) struct Log {
+    initial: RaftState,
+    base: Base,
+    /// The entries after `base`, and when each arrived.
+    entries: VecDeque<(Entry, Moment)>,
+    bytes: u64,
+}
+
+impl Log {
+    pub(super) fn new(recovered: Recovered, membership: &Membership, now: Moment) -> Log {
+        let Ballot { term, vote, commit } = recovered.ballot;
+        let hard_state = HardState { term, vote, commit, ..HardState::default() };
+        let initial = RaftState::new(hard_state, wire::conf_state(membership));
+        let mut log = Log { initial, base: recovered.base, entries: VecDeque::new(), bytes: 0 };
+        log.append(&recovered.entries, now);
+        log
+    }
+
+    pub(super) fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    /// Adds entries, in place of any from the first one's index on.
+    pub(super) fn append(&mut self, entries: &[Entry], now: Moment) {
+        let Some(first) = entries.first() else { return };
+        let replaced = self.entries.drain(self.offset(first.index)..);
+        self.bytes -= replaced.map(|(entry, _)| cost(&entry)).sum::<u64>();
+        self.bytes += entries.iter().map(cost).sum::<u64>();
+        self.entries.extend(entries.iter().map(|entry| (entry.clone(), now)));
+    }
+
+    pub(super) fn reset(&mut self, base: Base) {
+        (self.base, self.bytes) = (base, 0);
+        self.entries.clear();
+    }
+
+    /// Forgets the oldest entries while `expendable` says so, given an entry's index, its arrival
+    /// and the size of the log. Returns the new base, if there is one.
+    pub(super) fn compact(
+        &mut self,
+        expendable: impl Fn(u64, Moment, u64) -> bool,
+    ) -> Option<Base> {
+        let before = self.base.index;
+        while let Some((entry, _)) =
+            self.entries.pop_front_if(|(entry, at)| expendable(entry.index, *at, self.bytes))
+        {
+            self.bytes -= cost(&entry);
+            self.base = Base { index: entry.index, term: entry.term };
+        }
+        (self.base.index > before).then_some(self.base)
+    }
+
+    fn offset(&self, index: u64) -> usize {
+        (index - self.base.index - 1) as usize
+    }
+}
+
+fn cost(entry: &Entry) -> u64 {
+    entry.data.len() as u64 + ENTRY_OVERHEAD_BYTES
+}
+
+impl Storage for Log {
+    fn initial_state(&self) -> raft::Result<RaftState> {
+        Ok(self.initial.clone())
+    }
+
+    fn entries(
+        &self,
+        low: u64,
+        high: u64,
+        max_bytes: impl Into<Option<u64>>,
+        _: GetEntriesContext,
+    ) -> raft::Result<Vec<eraftpb::Entry>> {
+        if low <= self.base.index {
+            return Err(StorageError::Compacted.into());
+        }
+        let (mut room, mut entries) = (max_bytes.into().unwrap_or(u64::MAX), Vec::new());
+        for (entry, _) in self.entries.range(self.offset(low)..self.offset(high)) {
+            match room.checked_sub(cost(entry)) {
+                None if !entries.is_empty() => break,
+                left => room = left.unwrap_or(0),
+            }
+            entries.push(wire::raft_entry(entry.clone()));
+        }
+        Ok(entries)
+    }
+
+    fn term(&self, index: u64) -> raft::Result<u64> {
+        if index <= self.base.index {
+            let known = (index == self.base.index).then_some(self.base.term);
+            return Ok(known.ok_or(StorageError::Compacted)?);
+        }
+        Ok(self.entries.get(self.offset(index)).ok_or(StorageError::Unavailable)?.0.term)
+    }
+
+    fn first_index(&self) -> raft::Result<u64> {
+        Ok(self.base.index + 1)
+    }
+
+    fn last_index(&self) -> raft::Result<u64> {
+        Ok(self.base.index + self.entries.len() as u64)
+    }
+
+    /// Only an offer. The follower then fetches a real snapshot, which is at least as new.
+    fn snapshot(&self, _: u64, _: u64) -> raft::Result<eraftpb::Snapshot> {
+        Ok(wire::snapshot(self.base, &Membership::default()))
+    }
+}

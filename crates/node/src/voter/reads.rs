@@ -1,0 +1,73 @@
+//! Getting a state that is current: one request to the leader, for all the reads that are waiting.
+//!
+//! The leader answers with its commit index, once a majority has confirmed that it still leads. A
+//! read may use that index only if it began before the request was sent. No clock is involved.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use shardwright_core::query::State;
+use shardwright_host::Lane;
+use tokio::sync::{Notify, oneshot};
+
+use super::Voter;
+use crate::message::{Reply, Request};
+
+/// How long to wait for an answer before supposing that a message was lost.
+const ANSWER_WAIT: Duration = Duration::from_millis(500);
+const REFUSAL_WAIT: Duration = Duration::from_millis(20);
+
+#[derive(Default)]
+pub(super) struct Reads {
+    waiting: Mutex<Vec<oneshot::Sender<State>>>,
+    arrived: Notify,
+}
+
+impl Voter {
+    /// A state that includes every write acknowledged, by any server, before this call.
+    pub(crate) async fn current(&self) -> State {
+        loop {
+            let (sender, state) = oneshot::channel();
+            self.reads.waiting.lock().push(sender);
+            self.reads.arrived.notify_one();
+            if let Ok(state) = state.await {
+                return state;
+            }
+        }
+    }
+
+    async fn read_index(&self) -> Option<u64> {
+        let (leader, deposed) = self.await_leader().await;
+        let reply = self.context.peers.call(leader, Lane::Order, Request::ReadIndex);
+        tokio::select! {
+            biased;
+            reply = reply => if let Reply::ReadIndex(index) = reply { return Some(index) },
+            () = deposed => return None,
+        }
+        self.context.host.sleep(REFUSAL_WAIT).await;
+        None
+    }
+}
+
+pub(super) async fn run(voter: Arc<Voter>) {
+    let (host, mut batch) = (&voter.context.host, Vec::<oneshot::Sender<State>>::new());
+    loop {
+        batch.append(&mut voter.reads.waiting.lock());
+        batch.retain(|read| !read.is_closed());
+        if batch.is_empty() {
+            voter.reads.arrived.notified().await;
+        } else if let Some(Some(index)) = host.timeout(ANSWER_WAIT, voter.read_index()).await {
+            host.spawn(answer(voter.clone(), index, std::mem::take(&mut batch)));
+        }
+    }
+}
+
+async fn answer(voter: Arc<Voter>, index: u64, reads: Vec<oneshot::Sender<State>>) {
+    let applied = voter.state.wait(|state| (state.head.applied >= index).then(|| state.clone()));
+    // A server that is far behind must not pile these up. Readers who are still there ask again.
+    let limit = voter.context.settings.request_timeout();
+    if let Some(state) = voter.context.host.timeout(limit, applied).await {
+        reads.into_iter().for_each(|read| drop(read.send(state.clone())));
+    }
+}

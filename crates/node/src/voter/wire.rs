@@ -1,0 +1,128 @@
+//! The Raft library's types in our own encodings. Its Protocol Buffers parser is never given bytes
+//! from the network, other than the configuration changes that a leader wrote.
+
+use bytes::Bytes;
+use protobuf::ProtobufEnum;
+use raft::eraftpb::{self, ConfState, EntryType, Message, MessageType};
+use serde::{Deserialize, Serialize};
+use shardwright_core::ids::ServerId;
+use shardwright_core::membership::{Membership, RaftId, server_of};
+use shardwright_store::{Base, Entry};
+
+/// One of Raft's messages.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct RaftMessage {
+    kind: u8,
+    from: RaftId,
+    to: RaftId,
+    term: u64,
+    index: u64,
+    log_term: u64,
+    commit: u64,
+    commit_term: u64,
+    /// The hint that goes with a rejection.
+    reject: Option<u64>,
+    context: Bytes,
+    /// The term, kind and data of the entries after `index`.
+    entries: Vec<(u64, u8, Bytes)>,
+}
+
+impl RaftMessage {
+    pub(super) fn new(mut message: Message) -> RaftMessage {
+        if message.msg_type == MessageType::MsgSnapshot {
+            let offered = message.get_snapshot().get_metadata();
+            (message.index, message.log_term) = (offered.index, offered.term);
+        }
+        let entries = message.take_entries().into_iter();
+        RaftMessage {
+            kind: message.msg_type as u8,
+            from: message.from,
+            to: message.to,
+            term: message.term,
+            index: message.index,
+            log_term: message.log_term,
+            commit: message.commit,
+            commit_term: message.commit_term,
+            reject: message.reject.then_some(message.reject_hint),
+            context: message.context,
+            entries: entries
+                .map(|entry| (entry.term, entry.entry_type as u8, entry.data))
+                .collect(),
+        }
+    }
+
+    /// The library's message, unless this is nothing that `sender` could have sent.
+    pub(super) fn into_raft(self, sender: ServerId) -> Option<Message> {
+        let kind = MessageType::from_i32(self.kind.into())?;
+        let between_servers = matches!(
+            kind,
+            MessageType::MsgAppend
+                | MessageType::MsgAppendResponse
+                | MessageType::MsgHeartbeat
+                | MessageType::MsgHeartbeatResponse
+                | MessageType::MsgRequestPreVote
+                | MessageType::MsgRequestPreVoteResponse
+                | MessageType::MsgRequestVote
+                | MessageType::MsgRequestVoteResponse
+                | MessageType::MsgSnapshot
+        );
+        let fits = self.index.checked_add(self.entries.len() as u64 + 1).is_some();
+        if !between_servers || !fits || self.term == 0 || server_of(self.from) != sender {
+            return None;
+        }
+        let entries = self.entries.into_iter().zip(self.index + 1..);
+        let entries = entries
+            .map(|((term, kind, data), index)| raft_entry(Entry { index, term, kind, data }));
+        Some(Message {
+            msg_type: kind,
+            from: self.from,
+            to: self.to,
+            term: self.term,
+            index: self.index,
+            log_term: self.log_term,
+            commit: self.commit,
+            commit_term: self.commit_term,
+            reject: self.reject.is_some(),
+            reject_hint: self.reject.unwrap_or(0),
+            context: self.context,
+            entries: entries.collect(),
+            ..Message::default()
+        })
+    }
+}
+
+pub(super) fn raft_entry(Entry { index, term, kind, data }: Entry) -> eraftpb::Entry {
+    let is_change = kind == EntryType::EntryConfChangeV2 as u8;
+    let entry_type = if is_change { EntryType::EntryConfChangeV2 } else { EntryType::EntryNormal };
+    eraftpb::Entry { entry_type, term, index, data, ..eraftpb::Entry::default() }
+}
+
+pub(super) fn stored_entry(entry: eraftpb::Entry) -> Entry {
+    Entry { index: entry.index, term: entry.term, kind: entry.entry_type as u8, data: entry.data }
+}
+
+pub(super) fn conf_state(membership: &Membership) -> ConfState {
+    let Membership { voters, outgoing, learners } = membership.clone();
+    ConfState { voters, voters_outgoing: outgoing, learners, ..ConfState::default() }
+}
+
+pub(super) fn membership(state: ConfState) -> Membership {
+    let sorted = |mut ids: Vec<RaftId>| {
+        ids.sort_unstable();
+        ids
+    };
+    Membership {
+        voters: sorted(state.voters),
+        outgoing: sorted(state.voters_outgoing),
+        learners: sorted(state.learners),
+    }
+}
+
+/// What Raft needs to know of a snapshot. The rows never pass through it.
+pub(super) fn snapshot(base: Base, membership: &Membership) -> eraftpb::Snapshot {
+    let mut snapshot = eraftpb::Snapshot::default();
+    let metadata = snapshot.mut_metadata();
+    (metadata.index, metadata.term) = (base.index, base.term);
+    metadata.set_conf_state(conf_state(membership));
+    snapshot
+}

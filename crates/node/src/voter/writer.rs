@@ -1,0 +1,89 @@
+//! The task that makes the Raft log durable: whatever has queued up goes into one write and one sync.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use shardwright_store::{LogWrite, RaftLog, StoreError};
+use tokio::sync::{mpsc, oneshot};
+
+use super::Voter;
+use super::driver::Event;
+use crate::context::Stop;
+
+const FULL_RETRY: Duration = Duration::from_millis(200);
+const SCRUB_INTERVAL: Duration = Duration::from_secs(1);
+/// Scrubbing holds up writes, so it reads only a little at a time.
+const SCRUB_BYTES: u64 = 128 << 10;
+
+#[derive(Default)]
+pub(super) struct Job {
+    /// A snapshot that must be in the index before the log that it replaces is given up.
+    pub(super) after: Option<oneshot::Receiver<()>>,
+    pub(super) writes: Vec<LogWrite>,
+}
+
+/// The queue needs no bound of its own: its entries are in the log in memory, which has one.
+pub(super) fn start(
+    voter: &Arc<Voter>,
+    log: RaftLog,
+    owed: Vec<LogWrite>,
+) -> mpsc::UnboundedSender<Job> {
+    let (jobs, queue) = mpsc::unbounded_channel();
+    let log = Arc::new(Mutex::new(log));
+    voter.context.spawn_vital(write(voter.clone(), log.clone(), owed, queue));
+    voter.context.spawn_vital(scrub(voter.clone(), log));
+    jobs
+}
+
+async fn write(
+    voter: Arc<Voter>,
+    log: Arc<Mutex<RaftLog>>,
+    mut writes: Vec<LogWrite>,
+    mut queue: mpsc::UnboundedReceiver<Job>,
+) -> Result<(), Stop> {
+    let (host, mut jobs) = (&voter.context.host, Vec::new());
+    while let count @ 1.. = queue.recv_many(&mut jobs, 1024).await {
+        for job in jobs.drain(..) {
+            if let Some(installed) = job.after
+                && installed.await.is_err()
+            {
+                return Ok(());
+            }
+            writes.extend(job.writes);
+        }
+        let writes = Arc::new(std::mem::take(&mut writes));
+        loop {
+            let (voter, log, writes) = (voter.clone(), log.clone(), writes.clone());
+            match host.blocking(move || commit(&voter, &mut log.lock(), &writes)).await {
+                // Raft goes on without this server, as it would for a slow disk.
+                Err(StoreError::Full) => host.sleep(FULL_RETRY).await,
+                result => break result?,
+            }
+        }
+        voter.tell(Event::Persisted(count)).await;
+    }
+    Ok(())
+}
+
+fn commit(voter: &Voter, log: &mut RaftLog, writes: &[LogWrite]) -> Result<(), StoreError> {
+    log.commit(writes)?;
+    voter.context.peers.set_progress(log.progress());
+    voter.log_disk_bytes.store(log.disk_bytes(), Ordering::Relaxed);
+    Ok(())
+}
+
+/// Rot in the log or the index would otherwise lie unseen until a restart, perhaps of many servers.
+async fn scrub(voter: Arc<Voter>, log: Arc<Mutex<RaftLog>>) -> Result<(), Stop> {
+    let (host, rate) = (&voter.context.host, voter.context.settings.scrub_bytes_per_s);
+    if rate == 0 {
+        return Ok(());
+    }
+    loop {
+        host.sleep(SCRUB_INTERVAL).await;
+        let (log, index) = (log.clone(), voter.index.clone());
+        host.blocking(move || log.lock().scrub(SCRUB_BYTES.min(rate))).await?;
+        host.blocking(move || index.scrub(rate.div_ceil(4))).await?;
+    }
+}

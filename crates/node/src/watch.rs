@@ -1,0 +1,36 @@
+//! A value that tasks can wait on. Tokio's own wakes them in a random order, which would keep a
+//! simulation from replaying.
+
+use parking_lot::RwLock;
+use tokio::sync::Notify;
+
+pub(crate) struct Watch<T> {
+    value: RwLock<T>,
+    changed: Notify,
+}
+
+impl<T: Clone> Watch<T> {
+    pub(crate) fn new(value: T) -> Watch<T> {
+        Watch { value: RwLock::new(value), changed: Notify::new() }
+    }
+
+    pub(crate) fn get(&self) -> T {
+        self.value.read().clone()
+    }
+
+    pub(crate) fn set(&self, value: T) {
+        let _dropped_outside_the_lock = std::mem::replace(&mut *self.value.write(), value);
+        self.changed.notify_waiters();
+    }
+
+    /// Waits until `find` finds something in the value.
+    pub(crate) async fn wait<R>(&self, mut find: impl FnMut(&T) -> Option<R>) -> R {
+        loop {
+            let changed = self.changed.notified();
+            if let Some(found) = find(&self.value.read()) {
+                return found;
+            }
+            changed.await;
+        }
+    }
+}
