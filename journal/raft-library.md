@@ -1,0 +1,46 @@
+# The Raft library
+
+## The problem
+
+Order should come from a library that others have run in earnest. It must have pre-vote, pipelining,
+learners and joint changes. It must replay exactly in a simulator. And with 25 voters, each round of
+Raft is 48 messages, on machines whose processors are needed for TLS and coding.
+
+## The options
+
+The figures are from a trial before this project began; we did not repeat them.
+
+| | `openraft` 0.10 | `raft` 0.7 (TiKV's) |
+|---|---|---|
+| shape | async, owns its tasks and timers | a state machine: messages and ticks in, a `Ready` out |
+| CPU for a round of 25 voters | 570 µs | about a sixteenth of that |
+| replay from a seed | needs Tokio built with an unstable flag | one call to ambient randomness |
+| upkeep | maintained | last released in 2023 |
+| build | plain | runs a `protoc` that ships inside a dependency |
+| advisories | none known | its `protobuf` 2 can overflow the stack on hostile input |
+
+## The choice
+
+`raft`, against that trial's advice. Reads need a round of heartbeats too, so a busy cluster runs
+rounds back to back, and their cost is the cost of latency. And a library without tasks of its own let
+the simulator be a plain event loop, with pauses and crashes at any step.
+
+What we did about its faults:
+
+- **The parser.** Raft's messages and entries cross the network and reach the disk in our own
+  encodings (`voter/wire.rs`). Protocol Buffers parses only the configuration changes that a leader of
+  this cluster wrote.
+- **The randomness.** We overwrite the election timeout before every tick. That turned out useful:
+  with 12 down a candidate needs all 13 votes, so any two candidates at once waste a term, and we have
+  the servers take turns instead of drawing lots (`voter/election.rs`).
+- **Its age.** The library is confined to `node/src/voter`. Nothing stored depends on it except the
+  bytes of a configuration change.
+
+## Things to know
+
+- It hands out committed entries only once they are on this server's disk, so a server with a slow
+  disk is slow to answer its own clients, but holds up nobody else.
+- It holds back *all* of a follower's messages until the writes before them are synced. We let
+  heartbeat answers go at once: they promise nothing about the disk, and reads wait for them.
+- It panics if a heartbeat commits beyond the end of the log. We check first, and treat it as a lost
+  disk.
