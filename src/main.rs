@@ -1,10 +1,14 @@
 //! The `shardwright` command: servers, clusters of them, and their clients.
 
 mod client;
+mod server;
 
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A replicated log and S3 store that keeps erasure-coded fragments instead of copies.
 #[derive(Parser)]
@@ -17,12 +21,24 @@ struct Cli {
 /// Each command builds the runtime that suits it.
 #[derive(Subcommand)]
 enum Command {
+    /// Run a cluster on this machine, or set one up for others.
+    #[command(subcommand)]
+    Cluster(server::cluster::Command),
+    /// Prepare a server's data directory, once, when its cluster is born.
+    Format(server::data_dir::Args),
+    /// Run one server. If its data directory is empty, it recovers from the others.
+    Node(server::node::Args),
+
     #[command(flatten)]
     Client(client::Command),
 }
 
 fn run(cli: Cli) -> anyhow::Result<()> {
     match cli.command {
+        Command::Cluster(command) => server::cluster::run(command),
+        Command::Format(args) => server::data_dir::run(args),
+        Command::Node(args) => server::node::run(args),
+
         Command::Client(command) => command.run(),
     }
 }

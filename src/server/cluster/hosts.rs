@@ -1,0 +1,116 @@
+//! Which ports each server gets.
+//!
+//! The servers of one host serve S3 on consecutive ports. In a cluster of N servers, each listens
+//! for its peers N above its S3 port. So 25 servers on one machine take 50 ports in a row.
+
+use std::collections::BTreeSet;
+use std::net::IpAddr;
+use std::num::NonZero;
+
+use anyhow::{Context, Result, ensure};
+use shardwright_code::Shape;
+
+/// Where one server is.
+pub struct Placement {
+    /// A name, or an address as it is written before a port.
+    host: String,
+    s3_port: u16,
+    peer_port: u16,
+}
+
+impl Placement {
+    pub fn s3_address(&self) -> String {
+        format!("{}:{}", self.host, self.s3_port)
+    }
+
+    pub fn peer_address(&self) -> String {
+        format!("{}:{}", self.host, self.peer_port)
+    }
+
+    pub fn s3_listen(&self) -> String {
+        format!("{}:{}", self.interface(), self.s3_port)
+    }
+
+    pub fn peer_listen(&self) -> String {
+        format!("{}:{}", self.interface(), self.peer_port)
+    }
+
+    /// The address that others use need not be one of the machine's own, so listen on all. A
+    /// cluster on loopback stays there.
+    fn interface(&self) -> &str {
+        match self.host.trim_matches(['[', ']']).parse::<IpAddr>() {
+            Ok(ip) if ip.is_loopback() => &self.host,
+            Ok(IpAddr::V6(_)) => "[::]",
+            _ if self.host == "localhost" => "127.0.0.1",
+            _ => "0.0.0.0",
+        }
+    }
+}
+
+/// Places one server on each of `hosts`, which are `host` or `host:s3_port`.
+pub fn place(hosts: &[String], first_port: NonZero<u16>) -> Result<Vec<Placement>> {
+    let servers = Shape::new(hosts.len())?.servers() as u16;
+    let (mut placements, mut taken) = (Vec::<Placement>::new(), BTreeSet::new());
+    for given in hosts {
+        let (host, port) = split(given)?;
+        let earlier = placements.iter().filter(|placed| placed.host == host).count() as u16;
+        let s3_port = port.unwrap_or(first_port.saturating_add(earlier)).get();
+        let peer_port = s3_port.checked_add(servers).context("the ports would go past 65535")?;
+        for port in [s3_port, peer_port] {
+            ensure!(
+                taken.insert((host, port)),
+                "two servers would use {host}:{port}; each needs its own port and the one \
+                 {servers} above it"
+            );
+        }
+        placements.push(Placement { host: host.to_owned(), s3_port, peer_port });
+    }
+    Ok(placements)
+}
+
+fn split(given: &str) -> Result<(&str, Option<NonZero<u16>>)> {
+    let complaint = || format!("{given:?} is not a host, host:port or [IPv6 address]:port");
+    let (host, port) = match given.rsplit_once(':') {
+        Some((host, port)) if !given.ends_with(']') => {
+            (host, Some(port.parse().ok().with_context(complaint)?))
+        }
+        _ => (given, None),
+    };
+    let is_name = !host.is_empty() && !host.contains([':', '/', ' ', '[', ']']);
+    let is_address = format!("{host}:1").parse::<std::net::SocketAddr>().is_ok();
+    ensure!(is_name || is_address, complaint());
+    Ok((host, port))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn placed(hosts: &str) -> Result<Vec<String>> {
+        let hosts: Vec<String> = hosts.split(',').map(String::from).collect();
+        let placements = place(&hosts, NonZero::new(9000).unwrap())?;
+        Ok(placements
+            .iter()
+            .map(|at| format!("{} {}", at.s3_address(), at.peer_listen()))
+            .collect())
+    }
+
+    #[test]
+    fn a_host_that_repeats_gets_the_next_ports() {
+        let expected = [
+            "a:9000 0.0.0.0:9005",
+            "[fd00::1]:9000 [::]:9005",
+            "a:9001 0.0.0.0:9006",
+            "127.0.0.2:80 127.0.0.2:85",
+            "[::1]:7000 [::1]:7005",
+        ];
+        assert_eq!(placed("a,[fd00::1],a,127.0.0.2:80,[::1]:7000").unwrap(), expected);
+    }
+
+    #[test]
+    fn impossible_placements_are_refused() {
+        for hosts in ["a,b", "a,,b", "a:0", "a:x", "a:65535", "::1", "http://a", "a,a:9003,b"] {
+            assert!(placed(hosts).is_err(), "{hosts}");
+        }
+    }
+}

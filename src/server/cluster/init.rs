@@ -1,0 +1,59 @@
+//! `shardwright cluster init`: the files of a cluster that will run on other machines.
+
+use std::num::NonZero;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+
+use super::directory::{Directory, new_configs};
+use super::hosts;
+use super::overrides::Overrides;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Each server's machine, as HOST or HOST:S3_PORT. A host may repeat.
+    #[arg(long, required = true, value_delimiter = ',', value_name = "A,B,...")]
+    hosts: Vec<String>,
+    /// Where to write the files.
+    #[arg(long)]
+    dir: PathBuf,
+    /// The S3 port of the first server on each host. With N servers, each listens for its peers N
+    /// above its S3 port.
+    #[arg(long, default_value = "9000")]
+    port: NonZero<u16>,
+    /// Server i keeps its data in BASE/node-i [default: beside its configuration]
+    #[arg(long, value_name = "BASE")]
+    data_dir: Option<PathBuf>,
+    #[command(flatten)]
+    overrides: Overrides,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let placements = hosts::place(&args.hosts, args.port).context("--hosts")?;
+    let mut configs = new_configs(&placements, &args.data_dir.unwrap_or_default());
+    configs.iter_mut().try_for_each(|config| args.overrides.apply(config))?;
+
+    let dir = Directory::lock(&args.dir)?;
+    dir.ensure_unused()?;
+    dir.populate(&configs)?;
+    dir.publish(&configs, |id| (placements[id].s3_address(), None))?;
+
+    println!("Wrote the files of {} servers to {}.\n", configs.len(), dir.path().display());
+    for (id, at) in placements.iter().enumerate() {
+        println!("  server {id:<2}  S3 on {}, peers on {}", at.s3_address(), at.peer_address());
+    }
+    println!(
+        "
+Server i needs node-i.toml, tls/ca.pem, tls/node-i.pem and tls/node-i.key, laid out as here.
+On its machine, run:
+
+  shardwright format --config node-i.toml    # only now; never again, even on a new disk
+  shardwright node --config node-i.toml
+
+Then, from anywhere:
+
+  shardwright status --cluster {}",
+        dir.cluster_file_path().display()
+    );
+    Ok(())
+}

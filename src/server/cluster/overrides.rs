@@ -1,0 +1,57 @@
+//! Options that are written into every server's configuration.
+
+use anyhow::{Context, Result};
+use toml::{Table, Value};
+
+use crate::server::config::Config;
+
+#[derive(clap::Args)]
+pub struct Overrides {
+    /// Add this round trip between servers, in milliseconds, to stand in for racks.
+    #[arg(long, value_name = "MS")]
+    delay: Option<f64>,
+    /// Set a key in every server's [tuning] table. May be repeated.
+    #[arg(long, value_name = "KEY=VALUE", value_parser = parse_tuning)]
+    tune: Vec<Table>,
+}
+
+impl Overrides {
+    /// Changes only what was asked for, and checks the result.
+    pub fn apply(&self, config: &mut Config) -> Result<()> {
+        config.delay_ms = self.delay.unwrap_or(config.delay_ms);
+        for tuning in &self.tune {
+            merge(&mut config.tuning, tuning);
+        }
+        config.check()
+    }
+}
+
+/// A line of TOML, except that a string needs no quotes.
+fn parse_tuning(text: &str) -> Result<Table> {
+    let (key, value) = text.split_once('=').context("expected KEY=VALUE")?;
+    Ok(text.parse().or_else(|_| format!("{key} = {}", Value::from(value)).parse())?)
+}
+
+fn merge(table: &mut Table, changes: &Table) {
+    for (key, change) in changes {
+        match (table.get_mut(key), change) {
+            (Some(Value::Table(inner)), Value::Table(changes)) => merge(inner, changes),
+            _ => drop(table.insert(key.clone(), change.clone())),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn tunings_add_up_and_the_last_wins() {
+        let mut table = Table::new();
+        for text in ["a=1", "b.c=leader", "b.d=true", "a=2"] {
+            merge(&mut table, &parse_tuning(text).unwrap());
+        }
+        assert_eq!(table, "a = 2\nb = { c = 'leader', d = true }".parse().unwrap());
+        assert!(parse_tuning("a").is_err());
+    }
+}

@@ -1,0 +1,201 @@
+//! A server's configuration file.
+//!
+//! Paths in it are relative to the file, so a cluster's directory can be copied to other machines.
+
+use std::fs;
+use std::num::NonZero;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use shardwright_code::Shape;
+use shardwright_core::ids::ServerId;
+use shardwright_net::Credentials;
+use shardwright_node::{Seat, Settings};
+
+const MAX_DELAY_MS: f64 = 1000.0;
+const MAX_THREADS: usize = 1024;
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// The cluster's random id, in hexadecimal, since TOML's integers stop at 63 bits.
+    pub cluster: String,
+    /// This server's place in `peers`.
+    pub id: ServerId,
+    pub data_dir: PathBuf,
+    pub s3_listen: String,
+    pub peer_listen: String,
+    /// Where to reach each server, this one included, by id.
+    pub peers: Vec<String>,
+    pub access_key: String,
+    pub secret_key: String,
+    #[serde(default = "default_region")]
+    pub region: String,
+    /// An artificial round trip between servers.
+    #[serde(default)]
+    pub delay_ms: f64,
+    /// Worker threads. One for each core if absent.
+    pub threads: Option<NonZero<usize>>,
+    pub tls: TlsFiles,
+    /// Only the [`Settings`] that differ from their defaults, so that the rest follow upgrades.
+    #[serde(default)]
+    pub tuning: toml::Table,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TlsFiles {
+    pub ca: PathBuf,
+    pub cert: PathBuf,
+    pub key: PathBuf,
+}
+
+pub fn default_region() -> String {
+    "us-east-1".into()
+}
+
+impl Config {
+    /// Reads and checks a file, and leaves its paths as they are written.
+    pub fn read(path: &Path) -> Result<Config> {
+        Config::parse(&read_text(path)?).with_context(|| format!("in {}", path.display()))
+    }
+
+    /// Reads and checks a file, and makes its paths usable from any directory.
+    pub fn load(path: &Path) -> Result<Config> {
+        let mut config = Config::read(path)?;
+        let path = std::path::absolute(path)?;
+        let TlsFiles { ca, cert, key } = &mut config.tls;
+        for relative in [&mut config.data_dir, ca, cert, key] {
+            *relative = path.parent().expect("a file is in a directory").join(&relative);
+        }
+        Ok(config)
+    }
+
+    fn parse(text: &str) -> Result<Config> {
+        let config: Config = toml::from_str(text)?;
+        config.check()?;
+        Ok(config)
+    }
+
+    pub fn check(&self) -> Result<()> {
+        self.seat()?;
+        self.settings()?;
+        check_address(&self.s3_listen).context("s3_listen")?;
+        check_address(&self.peer_listen).context("peer_listen")?;
+        for (id, address) in self.peers.iter().enumerate() {
+            check_address(address).context("peers")?;
+            ensure!(!self.peers[..id].contains(address), "peers: {address} is listed twice");
+        }
+        ensure!(!self.data_dir.as_os_str().is_empty(), "data_dir: must not be empty");
+        ensure!(!self.access_key.is_empty(), "access_key: must not be empty");
+        ensure!(!self.secret_key.is_empty(), "secret_key: must not be empty");
+        ensure!(!self.region.is_empty(), "region: must not be empty");
+        let (delay_ms, threads) = (self.delay_ms, self.threads.map_or(1, NonZero::get));
+        ensure!((0.0..=MAX_DELAY_MS).contains(&delay_ms), "delay_ms: must be 0 to {MAX_DELAY_MS}");
+        ensure!(threads <= MAX_THREADS, "threads: must be at most {MAX_THREADS}");
+        Ok(())
+    }
+
+    pub fn seat(&self) -> Result<Seat> {
+        let cluster = u64::from_str_radix(&self.cluster, 16)
+            .context("cluster: must be the hexadecimal id that `cluster init` made")?;
+        let shape = Shape::new(self.peers.len()).context("peers")?;
+        let (me, last) = (self.id, shape.servers() - 1);
+        ensure!(usize::from(me.0) <= last, "id: is {me}, but peers lists servers 0 to {last}");
+        Ok(Seat { cluster, me, shape })
+    }
+
+    pub fn settings(&self) -> Result<Settings> {
+        let settings: Settings = self.tuning.clone().try_into().context("tuning")?;
+        settings.check().map_err(anyhow::Error::msg).context("tuning")?;
+        Ok(settings)
+    }
+
+    /// Reads the TLS files, so the configuration must have come from [`Config::load`].
+    pub fn mesh_options(&self) -> Result<shardwright_net::Options> {
+        Ok(shardwright_net::Options {
+            me: self.id,
+            listen: self.peer_listen.clone(),
+            peers: (0..).map(ServerId).zip(self.peers.iter().cloned()).collect(),
+            credentials: Credentials {
+                ca_pem: read_text(&self.tls.ca)?,
+                cert_pem: read_text(&self.tls.cert)?,
+                key_pem: read_text(&self.tls.key)?,
+            },
+            delay: Duration::from_secs_f64(self.delay_ms / 1000.0),
+        })
+    }
+
+    pub fn s3_options(&self) -> shardwright_s3::Options {
+        shardwright_s3::Options {
+            access_key: self.access_key.clone(),
+            secret_key: self.secret_key.clone(),
+            region: self.region.clone(),
+        }
+    }
+}
+
+fn check_address(address: &str) -> Result<()> {
+    let (host, port) = address.rsplit_once(':').unwrap_or_default();
+    let is_valid = !host.is_empty() && port.parse::<NonZero<u16>>().is_ok();
+    ensure!(is_valid, "{address:?} is not of the form host:port");
+    Ok(())
+}
+
+fn read_text(path: &Path) -> Result<String> {
+    fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SHORTEST: &str = r#"
+        cluster = "ff00000000000001"
+        id = 2
+        data_dir = "data"
+        s3_listen = "0.0.0.0:9000"
+        peer_listen = "[::]:9003"
+        peers = ["a:9003", "b:9003", "c:9003"]
+        access_key = "access"
+        secret_key = "secret"
+        tls = { ca = "/etc/ca.pem", cert = "tls/me.pem", key = "tls/me.key" }
+    "#;
+
+    #[test]
+    fn paths_are_relative_to_the_file() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("server.toml");
+        fs::write(&path, SHORTEST).unwrap();
+        let config = Config::load(&path).unwrap();
+        assert_eq!(config.data_dir, dir.path().join("data"));
+        assert_eq!(config.tls.key, dir.path().join("tls/me.key"));
+        assert_eq!(config.tls.ca, Path::new("/etc/ca.pem"));
+        assert_eq!(config.seat().unwrap().cluster, 0xff00_0000_0000_0001);
+    }
+
+    #[test]
+    fn each_mistake_is_named() {
+        for (right, wrong, complaint) in [
+            ("id = 2", "id = 3", "servers 0 to 2"),
+            ("id = 2", "", "missing field `id`"),
+            ("id = 2", "id = 2\ncolour = 1", "unknown field `colour`"),
+            ("id = 2", "id = 2\nthreads = 0", "nonzero"),
+            ("id = 2", "id = 2\ndelay_ms = -1", "delay_ms: must"),
+            ("id = 2", "id = 2\ndelay_ms = nan", "delay_ms: must"),
+            ("id = 2", "id = 2\ntuning.colour = 1", "tuning: unknown field `colour`"),
+            ("id = 2", "id = 2\ntuning.pack_bytes = 1", "tuning: pack_bytes is 1"),
+            ("ff00", "xyz", "cluster: must"),
+            (r#""a:9003", "#, "", "odd number"),
+            ("a:9003", "b:9003", "listed twice"),
+            ("a:9003", "a", "host:port"),
+            ("0.0.0.0:9000", "0.0.0.0:90000", "s3_listen"),
+            (r#""secret""#, r#""""#, "secret_key: must"),
+        ] {
+            let error = Config::parse(&SHORTEST.replace(right, wrong)).err().expect(complaint);
+            assert!(format!("{error:#}").contains(complaint), "{error:#}");
+        }
+    }
+}

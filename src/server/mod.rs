@@ -1,0 +1,7 @@
+//! The commands that set up and run servers.
+
+pub mod cluster;
+mod config;
+pub mod data_dir;
+pub mod node;
+mod process;

@@ -1,0 +1,99 @@
+//! `shardwright node`: one server, wired to real sockets, files and clocks.
+
+use std::mem::ManuallyDrop;
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::process::Command;
+use std::time::{Duration, Instant};
+use std::{env, io};
+
+use anyhow::{Context, Result, bail};
+use shardwright_host::{Host, TokioRuntime};
+use shardwright_net::Mesh;
+use shardwright_node::{Node, Stop, Surroundings};
+use tokio::net::{TcpListener, TcpSocket, lookup_host};
+use tracing::{info, warn};
+
+use super::config::Config;
+use super::data_dir::DataDir;
+use super::process;
+
+/// A server that has just been killed holds its ports and its directory for a moment longer.
+const PATIENCE: Duration = Duration::from_secs(1);
+
+/// Clients connect in bursts, and one that finds the backlog full waits a second to try again.
+const S3_BACKLOG: u32 = 4096;
+
+/// The options of `node`.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The server's configuration, as `cluster init` or `cluster up` wrote it.
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+}
+
+/// Runs `node`.
+pub fn run(args: Args) -> Result<()> {
+    let config = Config::load(&args.config)?;
+    // Asked now, because the answer is useless once an upgrade has replaced the file.
+    let program = env::current_exe().context("cannot find this program")?;
+    process::prepare();
+
+    let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    if let Some(threads) = config.threads {
+        runtime.worker_threads(threads.get());
+    }
+    // Dropping it would wait for disk writes that may never end.
+    let runtime = ManuallyDrop::new(runtime.enable_all().build()?);
+    match runtime.block_on(serve(&config))? {
+        None => Ok(()),
+        Some(Stop::Fatal(why)) => bail!(why),
+        Some(Stop::Restart(why)) => {
+            warn!("restarting: {why}");
+            Err(Command::new(program).args(env::args_os().skip(1)).exec()).context("cannot restart")
+        }
+    }
+}
+
+/// Returns why the server stopped itself, or `None` if it was asked to.
+async fn serve(config: &Config) -> Result<Option<Stop>> {
+    let stop_requested = process::stop_requested()?;
+    // The ports come first, so that a server which cannot have them leaves the disk untouched.
+    let s3_listener = patiently(async || listen(&config.s3_listen).await)
+        .await
+        .with_context(|| format!("cannot listen for S3 on {}", config.s3_listen))?;
+    let mesh_options = config.mesh_options()?;
+    let mesh = patiently(async || Mesh::bind(mesh_options.clone()).await).await?;
+    let DataDir { disk, index } = patiently(async || DataDir::lock(&config.data_dir)).await?;
+
+    let host = Host::new(TokioRuntime::current());
+    let surroundings = Surroundings { host, disk, index, network: mesh.clone() };
+    let node = Node::start(config.seat()?, config.settings()?, surroundings);
+    mesh.start(node.clone());
+    let s3 = tokio::spawn(shardwright_s3::serve(s3_listener, node.clone(), config.s3_options()));
+    info!(id = %config.id, s3 = config.s3_listen, peers = config.peer_listen, "listening");
+
+    tokio::select! {
+        stop = node.stopped() => Ok(Some(stop)),
+        () = stop_requested => Ok(None),
+        ended = s3 => ended?.context("cannot serve S3").map(|()| None),
+    }
+}
+
+async fn listen(address: &str) -> io::Result<TcpListener> {
+    let address = lookup_host(address).await?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(S3_BACKLOG)
+}
+
+async fn patiently<T, E>(attempt: impl AsyncFn() -> Result<T, E>) -> Result<T, E> {
+    let started = Instant::now();
+    loop {
+        match attempt().await {
+            Err(_) if started.elapsed() < PATIENCE => tokio::time::sleep(PATIENCE / 50).await,
+            outcome => return outcome,
+        }
+    }
+}

@@ -1,0 +1,74 @@
+//! How a server's process lives and ends.
+//!
+//! There is no orderly shutdown. Whatever was acknowledged is already durable, so every stop is a
+//! crash, and recovery is exercised at every start.
+
+use std::io::{self, IsTerminal};
+use std::{panic, process};
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::signal::unix::{SignalKind, signal};
+use tracing_subscriber::EnvFilter;
+use tracing_subscriber::filter::LevelFilter;
+
+/// Names the `cluster up` process that a server must not outlive.
+pub const PARENT_VARIABLE: &str = "SHARDWRIGHT_PARENT_PID";
+
+/// Readies this process to be a server. Call it on the main thread.
+pub fn prepare() {
+    let filter = EnvFilter::builder().with_default_directive(LevelFilter::INFO.into());
+    tracing_subscriber::fmt()
+        .with_env_filter(filter.from_env_lossy())
+        .with_ansi(io::stderr().is_terminal())
+        .with_writer(io::stderr)
+        // Otherwise a log on a full disk would be a panic.
+        .log_internal_errors(false)
+        .init();
+    abort_on_panic();
+    raise_open_file_limit();
+    #[cfg(target_os = "linux")]
+    die_with_parent();
+}
+
+/// A panic is a broken invariant. Tokio would end one task and let the rest carry on without it.
+fn abort_on_panic() {
+    let report = panic::take_hook();
+    panic::set_hook(Box::new(move |info| {
+        report(info);
+        process::abort();
+    }));
+}
+
+/// The usual limit of 1,024 is less than a server's peers, clients and segments add up to.
+pub fn raise_open_file_limit() {
+    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
+    // An unlimited maximum is not a value that every system accepts as the current limit.
+    let current = maximum.or(Some(10_240));
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current, maximum }) {
+        tracing::warn!(%error, "cannot raise the limit on open files");
+    }
+}
+
+#[cfg(target_os = "linux")]
+fn die_with_parent() {
+    use rustix::process::{Signal, set_parent_process_death_signal};
+
+    let Ok(parent) = std::env::var(PARENT_VARIABLE) else { return };
+    set_parent_process_death_signal(Some(Signal::KILL)).expect("SIGKILL is a valid signal");
+    // It may have died before the kernel was asked to watch it.
+    if std::os::unix::process::parent_id().to_string() != parent {
+        process::exit(1);
+    }
+}
+
+/// Catches SIGINT and SIGTERM from now on, and returns a future that waits for either.
+pub fn stop_requested() -> io::Result<impl Future<Output = ()>> {
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    Ok(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+    })
+}
