@@ -10,6 +10,18 @@ use tokio::time::{Instant, sleep_until};
 use crate::options::Load;
 use crate::worker::Worker;
 
+/// Tokio's timers fire up to this late.
+const TIMER_SLACK: Duration = Duration::from_millis(2);
+
+/// Waits until a request is due, and returns the moment to time it from. To keep the timer's
+/// coarseness out of the latencies, it aims a little early, and an early request is due at once.
+pub async fn wait_for(due: Instant) -> Instant {
+    if due > Instant::now() + TIMER_SLACK {
+        sleep_until(due - TIMER_SLACK).await;
+    }
+    due.min(Instant::now())
+}
+
 /// The part of `total` that goes with this thread's part of `load`.
 pub fn portion(worker: &Worker, load: &Load, total: usize) -> usize {
     match load.rate {
@@ -55,9 +67,11 @@ async fn open_loop(
         if !worker.plan.includes(due) {
             return;
         }
-        sleep_until(due).await;
+        let due = wait_for(due).await;
         let request = request.clone();
         worker.spawn(async move |worker| request(worker, due).await);
+        // A thread that is behind has no waits, and must still let its requests run.
+        tokio::task::coop::consume_budget().await;
     }
 }
 

@@ -11,6 +11,7 @@ use tokio::time::{Instant, sleep_until};
 use super::lineup::{Rendition, SEGMENT_PERIOD, lineup};
 use crate::ledger::Object;
 use crate::options::{Common, Live};
+use crate::pace::wait_for;
 use crate::stage::{Bench, Plan};
 use crate::tally::{Class, Tally};
 use crate::worker::Worker;
@@ -85,7 +86,7 @@ async fn encode(worker: Rc<Worker>, rendition: Rendition) {
         let expired = (retained.len() > RETAINED_SEGMENTS).then(|| retained.pop_front()).flatten();
         let playlist = playlist.clone();
         worker.spawn(async move |worker| {
-            sleep_until(due).await;
+            let due = wait_for(due).await;
             publish(&worker, &segment, &playlist, due).await;
             if let Some(expired) = expired {
                 expire(&worker, &expired).await;
@@ -121,7 +122,7 @@ fn read_at(
 ) {
     let object = object.clone();
     worker.spawn(async move |worker| {
-        sleep_until(due).await;
+        let due = wait_for(due).await;
         worker.get(class, &object, due, avoid).await;
     });
 }
