@@ -136,6 +136,7 @@ fn a_crash_returns_to_exactly_one_checkpoint() {
                 .unwrap_or_else(|e| panic!("seed {seed}: {e}"));
             let mut model = rows(&*index.view()).unwrap();
             assert!(allowed.contains(&model), "seed {seed}");
+            assert_eq!(stored(&disk.durable_copy()).as_ref(), Ok(&model), "seed {seed}");
             allowed = vec![model.clone()];
             match rng.random_ratio(1, 5) {
                 true => disk.fail_sync_after(rng.random_range(0..100)),

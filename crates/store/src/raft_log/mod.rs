@@ -110,8 +110,7 @@ impl RaftLog {
         for number in segment::list(&*disk)? {
             segment::remove(&*disk, number)?;
         }
-        // No old segment may come back to stand beside a new one.
-        segment::sync_dir(&*disk, DIR)?;
+        // This makes the removals durable too, before there is a commit for old files to confuse.
         let mut tip = Tip::create(&*disk, 0)?;
         let state = State { base, last_index: base.index, ..State::default() };
         tip.append(COMMIT, &Commit::after(state).encode(), 0)?;
