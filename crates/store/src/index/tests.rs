@@ -98,7 +98,7 @@ fn assert_shows(view: &dyn View, model: &Model, rng: &mut SmallRng) {
 #[test]
 fn views_keep_their_moment_through_writes_compactions_and_installs() {
     let mut deepest = 0;
-    for seed in 0..12 {
+    for seed in 0..18 {
         let (disk, rng) = (MemoryDisk::new(seed), &mut SmallRng::seed_from_u64(seed));
         let (index, mut model) = (create(&disk), Model::new());
         let mut views = vec![(index.view(), model.clone()); 8];
@@ -117,10 +117,15 @@ fn views_keep_their_moment_through_writes_compactions_and_installs() {
             assert_shows(&*index.view(), &model, rng);
             let (old_view, old_model) = &views[rng.random_range(0..8)];
             assert_shows(&**old_view, old_model, rng);
+            // The first seeds race the compactor. The rest wait for it, so that the shapes of their
+            // trees do not depend on timing.
+            if seed >= 12 {
+                settle(&index);
+                let tree = index.shared.basis().unwrap().tree;
+                deepest = deepest.max(tree.levels.iter().filter(|run| !run.0.is_empty()).count());
+            }
         }
         settle(&index);
-        let tree = index.shared.basis().unwrap().tree;
-        deepest = deepest.max(tree.levels.iter().filter(|run| !run.0.is_empty()).count());
     }
     assert!(deepest >= 3);
 }

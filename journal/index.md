@@ -1,0 +1,74 @@
+# The index: a small LSM tree of our own
+
+## The problem
+
+Every voter keeps the whole index, and applies up to 100,000 mutations a second to it. The Raft log is
+its journal, so it needs none, but a crash must return it to exactly one checkpoint. Applying must never
+wait for an fsync, because every write's answer waits for applying. Rot must be reported, never served.
+
+## What we meant to use, and why we did not
+
+The plan was `lsm-tree` 3.1.10, the engine under `fjall`, with no journal. Reading its source showed four
+things that a wrapper cannot mend:
+
+- Each flush and compaction writes and syncs a version file and its directory under the lock that every
+  `get` and `insert` takes.
+- The version file's checksum is written but not compared on recovery, and a missing `current` file
+  makes a new, empty tree. A table's list of sections is allocated from a count not yet verified.
+- Old versions are released in order. A view kept for minutes, as a snapshot sender's is, would pin every
+  memtable and table made since.
+- It calls the file system itself, so no test of ours could cut its power or fill its disk.
+
+Its table format alone would have done, but that is a hidden, unstable interface. So `store::index` is
+about 1,650 lines over `lz4_flex`, `quick_cache`, `xxhash-rust` and `postcard`, on the same `Disk` as
+everything else.
+
+## Measurements
+
+`crates/store/examples/index_load.rs`, and the same program over the other two: 4 million keys of 50
+bytes with values of 80 (40 of them random), a lookup before each change, batches of 100, a checkpoint
+every 60,000; then three quarters are deleted. All with LZ4 and 88 MiB of cache; the others with filters
+and block indexes pinned. CPU is the whole process's, compaction and the making of keys included.
+One run each, side by side, on a shared 32-core machine with a load average near 13. At a load near 28
+our CPU figures were about 40% higher and our slowest batch 32 ms.
+
+| 1,000 streams / random order | ours | `lsm-tree` | `fjall` |
+|---|---|---|---|
+| CPU per put, µs | 7.3 / 7.5 | 11.7 / 12.8 | 11.7 / 11.4 |
+| CPU per delete, µs | 10.6 / 15.4 | 15.0 / 17.8 | 13.4 / 18.2 |
+| slowest batch, ms | 8 / 6 | 155 / 198 | 207 / 215 |
+| disk when full, MB | 234 / 276 | 242 / 288 | 257 / 303 |
+| disk once idle after the deletes, MB | 64 / 76 | 60 / 353 | 83 / 368 |
+| peak memory, MB | 125 / 132 | 228 / 256 | 265 / 288 |
+
+We did not trace the others' slow batches, so the lock is only their likely cause.
+
+With 20 million keys ours takes 1,174 MB of disk and at most 105 MB of memory, and opens in under 15 ms
+(files in the page cache). A put costs 3.9 µs in one stream and 11.8 µs in 1,000. After 15 million deletes
+of the oldest keys, 293 MB (one stream) or 326 MB (1,000) remain, and the first 1,000 keys list in 0.4 ms.
+
+## Choices inside it
+
+- **Checksums live in pointers**, from the manifest down, so nothing is parsed or allocated on the word
+  of an unverified byte.
+- **Filters and directories are cut into chapters** of 32 blocks and cached, so memory hardly grows
+  with the keys.
+- **A tombstone weighs as much as the row that it hides**, as estimated from the chapter whose filter
+  admits its key; if none does, it is dropped at once. Garbage therefore shrinks with no idle timer.
+
+## Wrong guesses
+
+- We expected about 2 µs a put. A profile was mostly cache misses in key comparisons. A filter on the
+  memtable took a put from 8.7 to 7.3 µs.
+- Only the compactor freed flushed memtables at first, so they piled up during its long jobs: 384 MB at
+  20 million keys in one stream. With the flusher freeing them too it was 105 MB.
+- Sinking tables of deletes first, and sixteen at a time, did nothing for the listing below (337 ms
+  against 314), and was taken out.
+
+## What is left
+
+- A listing must step over the tombstones of the last three or four checkpoints. With one prefix being
+  deleted at 190,000 keys a second, listing from its head took up to 314 ms; spread over 1,000 prefixes,
+  3 ms. Range tombstones would mend it.
+- Each table keeps its file open, one for about 16 MB of rows.
+- A full disk while a snapshot is staged is reported as a failure, as the interface has no other word.
