@@ -43,9 +43,11 @@ our CPU figures were about 40% higher and our slowest batch 32 ms.
 
 We did not trace the others' slow batches, so the lock is only their likely cause.
 
-With 20 million keys ours takes 1,174 MB of disk and at most 105 MB of memory, and opens in under 15 ms
+With 20 million keys ours takes 1,174 MB of disk and at most 122 MB of memory, and opens in under 15 ms
 (files in the page cache). A put costs 3.9 µs in one stream and 11.8 µs in 1,000. After 15 million deletes
-of the oldest keys, 293 MB (one stream) or 326 MB (1,000) remain, and the first 1,000 keys list in 0.4 ms.
+of the oldest keys, 293 MB (one stream) or 330 MB (1,000) remain, and the first 1,000 keys list in under 1 ms.
+
+The slowest batch in those runs, at a load average near 28, took 117 ms; we did not trace it.
 
 ## Choices inside it
 
@@ -69,6 +71,6 @@ of the oldest keys, 293 MB (one stream) or 326 MB (1,000) remain, and the first 
 
 - A listing must step over the tombstones of the last three or four checkpoints. With one prefix being
   deleted at 190,000 keys a second, listing from its head took up to 314 ms; spread over 1,000 prefixes,
-  3 ms. Range tombstones would mend it.
+  8 ms. Range tombstones would mend it.
 - Each table keeps its file open, one for about 16 MB of rows.
 - A full disk while a snapshot is staged is reported as a failure, as the interface has no other word.
