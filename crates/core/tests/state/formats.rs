@@ -1,0 +1,56 @@
+//! Stored bytes are promises. If one of these fails, raise the format's version.
+
+use bytes::Bytes;
+use shardwright_api::Command;
+use shardwright_core::ids::{BatchId, Incarnation, PackId, ServerId, SessionId};
+use shardwright_core::marks::Marks;
+use shardwright_core::record::{Caps, Record, Rejoin};
+use shardwright_core::seal::{BLOCK_BYTES, Label, Sealed, checksum};
+use shardwright_core::session::Release;
+
+use crate::story::{Story, append, delete, put};
+
+const PACK: PackId = PackId { batch: BatchId { session: SessionId(1), sequence: 2 }, part: 3 };
+const LABEL: Label = Label { pack: PACK, server: ServerId(4), layer: 5 };
+
+#[test]
+fn records_and_rows_are_encoded_as_they_always_were() {
+    let mut story = Story::new();
+    let writes = [put("k"), delete("j"), append(1, Some("x")), Command::Trim { before: 2 }];
+    let records = [
+        Record::Batch(story.batch(1, writes)),
+        Record::OpenSession { server: ServerId(1), nonce: 2, seen: 3 },
+        Record::CloseSession(SessionId(4)),
+        Record::Release(SessionId(1), Release { below: 3, except: vec![2] }),
+        Record::Rejoin(Rejoin { server: ServerId(1), nonce: 2, replaces: Incarnation(1) }),
+        Record::Marks(ServerId(2), Incarnation(1), Marks::summarize(9, &[(4, Some(1))])),
+        Record::Tidy(Caps { history_bytes: 500, idempotency_keys: 6 }),
+    ];
+    let log: Vec<u8> = records.iter().flat_map(Record::encode).collect();
+    records.into_iter().for_each(|record| story.apply(record));
+    let rows = story.state.snapshot_rows(b"", usize::MAX).unwrap();
+    let index: Vec<u8> = rows.into_iter().flat_map(|(key, value)| [key, value].concat()).collect();
+    assert_eq!(
+        [(log.len(), checksum(&log)), (index.len(), checksum(&index))],
+        [(114, 2509135541), (280, 949924017)]
+    );
+}
+
+#[test]
+fn a_record_of_a_later_version_is_not_guessed_at() {
+    let mut bytes = Record::CloseSession(SessionId(4)).encode();
+    bytes[0] += 1;
+    assert_eq!(Record::decode(&bytes), None);
+}
+
+#[test]
+fn a_seal_opens_only_in_its_own_place() {
+    let sealed = Sealed::new(LABEL, Bytes::from(vec![7; BLOCK_BYTES + 1]));
+    assert_eq!(sealed.sums[..], [5, 202, 168, 169, 23, 133, 153, 184]);
+    assert!(sealed.open(LABEL, 0).is_ok());
+    assert!(sealed.open(LABEL, BLOCK_BYTES).is_err());
+    assert!(sealed.open(Label { layer: 4, ..LABEL }, 0).is_err());
+    assert!(sealed.open(Label { server: ServerId(3), ..LABEL }, 0).is_err());
+    assert!(sealed.open(Label { pack: PackId { part: 2, ..PACK }, ..LABEL }, 0).is_err());
+    assert!(Sealed { bytes: sealed.bytes.slice(..BLOCK_BYTES), ..sealed }.open(LABEL, 0).is_err());
+}

@@ -1,0 +1,108 @@
+//! One server's pruning and repair, as the log unfolds.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use shardwright_code::Level;
+use shardwright_core::ids::{Incarnation, PackId, ServerId, SetId};
+use shardwright_core::ledger::{Ledger, Shelf};
+use shardwright_core::marks::Marks;
+use shardwright_core::record::{Batch, Record, Rejoin};
+
+use crate::story::{Story, delete, put};
+
+/// The level held of the one pack that these stories have.
+#[derive(Clone)]
+struct Held(Rc<Cell<Option<Level>>>);
+
+impl Shelf for Held {
+    fn level(&self, _: PackId) -> Option<Level> {
+        self.0.get()
+    }
+
+    fn keep(&self, _: PackId, level: Option<Level>) {
+        self.0.set(self.0.get().min(level));
+    }
+}
+
+struct Holder {
+    story: Story,
+    batch: Batch,
+    held: Held,
+    ledger: Ledger<Held>,
+}
+
+impl Holder {
+    /// A pack has been covered at level 2 and not yet ordered.
+    fn holding(level: Option<Level>) -> Holder {
+        let mut story = Story::new();
+        let (batch, held) = (story.batch(2, [put("k")]), Held(Rc::new(Cell::new(level))));
+        let packs = level.map(|_| PackId { batch: batch.id, part: 0 }).into_iter().collect();
+        let ledger =
+            Ledger::new(held.clone(), packs, SetId(0), story.state.head.clone(), Vec::new());
+        Holder { story, batch, held, ledger }
+    }
+
+    /// Applies a record, and returns the level held afterwards.
+    fn apply(&mut self, record: Record) -> Option<Level> {
+        self.story.apply(record);
+        let changes = self.story.changes.iter().map(|(&(_, id), &pack)| (id, pack));
+        self.ledger.follow(self.story.state.head.clone(), changes);
+        self.ledger.sweep(Duration::ZERO, Duration::ZERO);
+        self.held.0.get()
+    }
+
+    fn commit(&mut self) -> Option<Level> {
+        self.apply(Record::Batch(self.batch.clone()))
+    }
+
+    fn vouch(&mut self, server: u16) -> Option<Level> {
+        self.apply(Record::Marks(ServerId(server), Incarnation::FIRST, Marks::summarize(1, &[])))
+    }
+}
+
+#[test]
+fn layers_go_only_as_more_servers_vouch_and_the_share_goes_with_the_value() {
+    let mut holder = Holder::holding(Some(2));
+    assert_eq!(holder.commit(), Some(2));
+    assert_eq!([0, 1, 2, 3, 4].map(|server| holder.vouch(server)), [2, 2, 2, 1, 0].map(Some));
+    let batch = holder.story.batch(0, [delete("k")]);
+    assert_eq!(holder.apply(Record::Batch(batch)), None);
+}
+
+#[test]
+fn the_word_of_a_lost_disk_counts_for_nothing() {
+    let mut holder = Holder::holding(Some(2));
+    holder.commit();
+    holder.vouch(4);
+    holder.apply(Record::Rejoin(Rejoin {
+        server: ServerId(4),
+        nonce: 1,
+        replaces: Incarnation::FIRST,
+    }));
+    assert_eq!([4, 0, 1, 2, 3].map(|server| holder.vouch(server)), [2, 2, 2, 2, 1].map(Some));
+}
+
+#[test]
+fn an_orphan_stays_until_it_is_fenced() {
+    let mut holder = Holder::holding(Some(2));
+    assert_eq!(holder.vouch(0), Some(2));
+    assert_eq!(holder.apply(Record::CloseSession(holder.story.session)), None);
+}
+
+#[test]
+fn a_returning_server_fetches_only_what_will_be_kept_and_recovers_when_that_is_the_floor() {
+    let mut holder = Holder::holding(None);
+    holder.commit();
+    holder.ledger.caught_up();
+    let want = holder.ledger.wants(0).next().unwrap();
+    assert_eq!(want.level, 0);
+
+    holder.held.0.set(Some(0));
+    holder.ledger.review(want.id);
+    assert!(holder.ledger.wants(0).next().is_none() && holder.ledger.is_recovering());
+    holder.apply(Record::Marks(ServerId(0), Incarnation::FIRST, holder.ledger.marks()));
+    (1..5).for_each(|server| assert_eq!(holder.vouch(server), Some(0)));
+    assert!(!holder.ledger.is_recovering() && holder.ledger.is_balanced());
+}

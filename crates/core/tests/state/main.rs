@@ -1,0 +1,7 @@
+//! Stories of records, and the states that come of them.
+
+mod formats;
+mod ledger;
+mod queries;
+mod records;
+mod story;

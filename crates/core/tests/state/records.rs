@@ -1,0 +1,97 @@
+//! What records do, above all when they come twice or late.
+
+use shardwright_api::{Command, Condition, Etag, Refusal};
+use shardwright_core::ids::{BatchId, Incarnation, ServerId, SessionId};
+use shardwright_core::record::{Record, Rejoin};
+use shardwright_core::session::{Outcome, Release};
+
+use crate::story::{Story, VALUE_BYTES, append, delete, put, put_if};
+
+fn rejoin(server: u16, replaces: u32) -> Record {
+    Record::Rejoin(Rejoin { server: ServerId(server), nonce: 1, replaces: Incarnation(replaces) })
+}
+
+#[test]
+fn conditions_are_decided_in_order_and_refusals_take_no_position() {
+    let matches = |tag| Condition::Matches(vec![Etag([tag; 16])]);
+    let results = Story::new().write([
+        put_if("k", 1, matches(1)),
+        put_if("k", 1, Condition::Absent),
+        put_if("k", 2, Condition::Absent),
+        put_if("k", 3, matches(1)),
+        put_if("k", 4, matches(1)),
+        Command::DeleteBucket { bucket: "b".into() },
+    ]);
+    let failed = Err(Refusal::ConditionFailed);
+    assert_eq!(
+        results,
+        [Err(Refusal::NoSuchKey), Ok(2), failed, Ok(3), failed, Err(Refusal::BucketNotEmpty)]
+    );
+}
+
+#[test]
+fn a_retried_batch_gets_its_first_answer_and_then_none() {
+    let mut story = Story::new();
+    let batch = story.batch(1, [put_if("k", 1, Condition::Absent)]);
+    let first = story.outcome(&batch);
+    story.write([delete("k")]);
+    assert_eq!(story.outcome(&batch), first);
+
+    story.apply(Record::Release(story.session, Release { below: 99, except: Vec::new() }));
+    assert_eq!(story.outcome(&batch), None);
+    assert_eq!((story.state.head.position, story.live_packs()), (3, Vec::new()));
+}
+
+#[test]
+fn a_fenced_gateway_commits_nothing() {
+    let mut story = Story::new();
+    let batch = story.batch(1, [put("k")]);
+    assert!(!story.state.head.is_decided(batch.id));
+    story.apply(Record::CloseSession(story.session));
+    assert!(story.state.head.is_decided(batch.id));
+    assert_eq!(story.outcome(&batch), None);
+    assert_eq!(story.live_packs(), []);
+
+    let later = BatchId { session: SessionId(story.state.head.applied + 1), sequence: 0 };
+    assert!(!story.state.head.is_decided(later), "a lagging holder must keep that one");
+}
+
+#[test]
+fn a_late_record_closes_no_newer_session_and_unseats_no_newer_incarnation() {
+    let mut story = Story::new();
+    story.apply(Record::OpenSession { server: ServerId(0), nonce: 8, seen: 0 });
+    assert_eq!(story.state.head.session_of(ServerId(0)).unwrap().0, story.session);
+    story.apply(rejoin(3, 1));
+    story.apply(rejoin(3, 1));
+    assert_eq!(story.state.head.member(ServerId(3)).unwrap().incarnation, Incarnation(2));
+}
+
+#[test]
+fn a_cover_is_counted_again_without_the_disks_lost_since() {
+    let mut story = Story::new();
+    let (with_slack, without) = (story.batch(1, [put("a")]), story.batch(0, [put("b")]));
+    story.apply(rejoin(3, 1));
+    assert!(matches!(story.outcome(&with_slack), Some(Outcome::Applied(_))));
+    assert_eq!(story.outcome(&without), Some(Outcome::Uncovered));
+}
+
+#[test]
+fn a_pack_dies_with_its_last_value() {
+    let mut story = Story::new();
+    story.write([put("a"), put("b"), put_if("c", 0, Condition::Present)]);
+    assert_eq!(story.state.head.live_bytes, 2 * u64::from(VALUE_BYTES));
+    let first = story.live_packs()[0];
+    story.write([put("a")]);
+    assert!(story.live_packs().contains(&first));
+    story.write([delete("b")]);
+    assert!(!story.live_packs().contains(&first));
+    assert_eq!(story.state.head.live_bytes, u64::from(VALUE_BYTES));
+}
+
+#[test]
+fn an_idempotency_key_appends_one_value_once() {
+    let mut story = Story::new();
+    assert_eq!(story.write([append(1, Some("x")), append(1, Some("x"))]), [Ok(2), Ok(2)]);
+    assert_eq!(story.write([append(2, Some("x"))]), [Err(Refusal::IdempotencyMismatch)]);
+    assert_eq!(story.state.head.live_bytes, u64::from(VALUE_BYTES));
+}

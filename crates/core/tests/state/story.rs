@@ -1,0 +1,158 @@
+//! A state machine of five servers with one open session, and short ways to feed it.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+
+use bytes::Bytes;
+use shardwright_api::{Attributes, Command, Condition, Etag, Key, Position, Refusal};
+use shardwright_code::{Level, Shape};
+use shardwright_core::ids::{BatchId, PackId, ServerId, SessionId, SetId};
+use shardwright_core::index::{Change, Index, Result, Row, Staged, View};
+use shardwright_core::machine::{Machine, PackChanges, Payload};
+use shardwright_core::query::State;
+use shardwright_core::record::{Batch, Cover, NewPack, Record, Slice, Write};
+use shardwright_core::session::{Outcome, Release};
+
+pub const VALUE_BYTES: u32 = 100;
+
+#[derive(Clone, Default)]
+struct Rows(BTreeMap<Vec<u8>, Bytes>);
+
+impl View for Rows {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
+        Ok(self.0.get(key).cloned())
+    }
+
+    fn scan(&self, from: &[u8], to: &[u8]) -> Box<dyn Iterator<Item = Result<Row>> + '_> {
+        let rows = self.0.range(from.to_vec()..to.to_vec());
+        Box::new(rows.map(|(key, value)| Ok((key.clone().into(), value.clone()))))
+    }
+}
+
+#[derive(Default)]
+struct Map(Mutex<Arc<Rows>>);
+
+impl Index for Map {
+    fn view(&self) -> Arc<dyn View> {
+        self.0.lock().unwrap().clone()
+    }
+
+    fn write(&self, changes: Vec<Change>) {
+        let mut rows = self.0.lock().unwrap();
+        for (key, value) in changes {
+            match value {
+                Some(value) => Arc::make_mut(&mut rows).0.insert(key, value.into()),
+                None => Arc::make_mut(&mut rows).0.remove(&key),
+            };
+        }
+    }
+
+    fn seal(&self) {}
+
+    fn flush(&self) -> Result<bool> {
+        Ok(true)
+    }
+
+    fn stage(&self) -> Result<Box<dyn Staged>> {
+        unreachable!("the state machine never stages")
+    }
+
+    fn scrub(&self, _: u64) -> Result<()> {
+        Ok(())
+    }
+
+    fn disk_bytes(&self) -> u64 {
+        0
+    }
+}
+
+pub struct Story {
+    machine: Machine,
+    pub state: State,
+    pub changes: PackChanges,
+    pub session: SessionId,
+    sequence: u64,
+}
+
+impl Story {
+    /// Entry 1 opens a session, and entry 2 creates the bucket `b` at position 1.
+    pub fn new() -> Story {
+        let mut machine = Machine::open(Arc::new(Map::default()), Shape::new(5).unwrap()).unwrap();
+        let (state, changes) = machine.publish();
+        let mut story = Story { machine, state, changes, session: SessionId(1), sequence: 0 };
+        story.apply(Record::OpenSession { server: ServerId(0), nonce: 7, seen: 0 });
+        assert_eq!(story.write([Command::CreateBucket { bucket: "b".into() }]), [Ok(1)]);
+        story
+    }
+
+    pub fn apply(&mut self, record: Record) {
+        let record = Record::decode(&record.encode()).unwrap();
+        self.machine.apply(self.state.head.applied + 1, 1, Payload::Record(record)).unwrap();
+        (self.state, self.changes) = self.machine.publish();
+    }
+
+    /// The next batch, whose one pack all five servers have acknowledged at `level`.
+    pub fn batch(&mut self, level: Level, commands: impl IntoIterator<Item = Command>) -> Batch {
+        let mut len = 0;
+        let mut write = |command: Command| {
+            let has_value = matches!(command, Command::Put { .. } | Command::Append { .. });
+            let slice = Slice { part: 0, offset: len, len: VALUE_BYTES, checksum: 0 };
+            len += VALUE_BYTES * u32::from(has_value);
+            Write { command, slices: has_value.then_some(slice).into_iter().collect() }
+        };
+        let writes = commands.into_iter().map(&mut write).collect();
+        let cover = Cover { level, absent: Vec::new(), roster: self.state.head.applied };
+        let pack = (len > 0).then_some(NewPack { set: SetId(0), len, checksum: 0, cover });
+        self.sequence += 1;
+        let id = BatchId { session: self.session, sequence: self.sequence };
+        Batch {
+            id,
+            release: Release::default(),
+            time_ms: 9,
+            packs: pack.into_iter().collect(),
+            writes,
+        }
+    }
+
+    pub fn outcome(&mut self, batch: &Batch) -> Option<Outcome> {
+        self.apply(Record::Batch(batch.clone()));
+        self.state.head.sessions.get(&batch.id.session)?.outcome(batch.id.sequence).cloned()
+    }
+
+    pub fn write(
+        &mut self,
+        commands: impl IntoIterator<Item = Command>,
+    ) -> Vec<std::result::Result<Position, Refusal>> {
+        let batch = self.batch(1, commands);
+        let Some(Outcome::Applied(results)) = self.outcome(&batch) else { panic!("not applied") };
+        results.to_vec()
+    }
+
+    pub fn live_packs(&self) -> Vec<PackId> {
+        self.state.packs(SetId(0)).unwrap().into_iter().map(|(id, _)| id).collect()
+    }
+}
+
+pub fn key(key: &str) -> Key {
+    Key { bucket: "b".into(), key: key.into() }
+}
+
+fn tagged(tag: u8) -> Attributes {
+    Attributes { etag: Etag([tag; 16]), headers: Vec::new() }
+}
+
+pub fn put_if(name: &str, tag: u8, condition: Condition) -> Command {
+    Command::Put { key: key(name), attributes: tagged(tag), condition }
+}
+
+pub fn put(name: &str) -> Command {
+    put_if(name, 0, Condition::Always)
+}
+
+pub fn delete(name: &str) -> Command {
+    Command::Delete { key: key(name), condition: Condition::Always }
+}
+
+pub fn append(tag: u8, idempotency_key: Option<&str>) -> Command {
+    Command::Append { attributes: tagged(tag), idempotency_key: idempotency_key.map(Into::into) }
+}
