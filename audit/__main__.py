@@ -1,0 +1,127 @@
+"""Records what clients send to a Shardwright cluster and get back, and checks it against the promises."""
+
+import argparse
+import contextlib
+import json
+import os
+import signal
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+import faults
+import readback
+import workload
+from cluster import Cluster
+from recorder import Target, note
+from report import report
+
+WINDOW_NOTES = [f"{kind}-{edge}" for kind in ("no-majority", "minority-down") for edge in ("begin", "end")]
+
+
+def target_of(options):
+    if options.cluster:
+        cluster = json.loads(Path(options.cluster).read_text())
+        endpoints = [node["endpoint"] for node in cluster["nodes"]]
+        data_dirs = [node.get("data_dir", "") for node in cluster["nodes"]]
+        local = all(map(os.path.isdir, data_dirs)) and all(e.startswith("127.") for e in endpoints)
+        return Target(endpoints, cluster["access_key"], cluster["secret_key"], data_dirs if local else [])
+    endpoints = [endpoint.removeprefix("http://") for endpoint in options.endpoints.split(",")]
+    return Target(endpoints, os.environ["AWS_ACCESS_KEY_ID"], os.environ["AWS_SECRET_ACCESS_KEY"], [])
+
+
+def load_of(options):
+    return workload.Load(*(getattr(options, field) for field in workload.Load._fields))
+
+
+def record(options):
+    """Drive load, then read everything back. A file `stop` in the record, or Ctrl-C, ends the load early."""
+    target = target_of(options)
+    workload.begin_record(target, options.record)
+    with workload.Running(target, options.record, load_of(options)), contextlib.suppress(KeyboardInterrupt):
+        deadline = time.monotonic() + options.seconds
+        while time.monotonic() < deadline and not (options.record / "stop").exists():
+            time.sleep(0.2)
+    if not options.no_finish:
+        finish(options)
+
+
+def finish(options):
+    """The final phase alone: wait for the cluster to settle, then read the log and every live value."""
+    readback.finish(target_of(options), options.record, options.settle_seconds, options.read_seconds)
+
+
+def probe(options):
+    """While at most F servers are down, insist on reading a sample of what was acknowledged."""
+    target = target_of(options)
+    readback.probe(target, options.record, list(filter(target.healthy, target.endpoints)) or target.endpoints)
+
+
+def mark(options):
+    """Tell the record that a fault made from outside is now in force, or is about to be lifted."""
+    note(options.record, options.what)
+
+
+def check(options):
+    """Give a verdict per promise. Exits with 1 on a violation, or 2 if a promise was not exercised."""
+    return report(options.record)
+
+
+def run(options):
+    """Start a cluster on loopback, record it under faults, and check the record."""
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(143))
+    if options.record.exists():
+        raise SystemExit(f"{options.record} already exists")
+    with tempfile.TemporaryDirectory(prefix="shardwright-audit-", dir=options.data) as data:
+        logs = Path(f"{options.record}-logs")
+        cluster = Cluster(options.binary, Path(data) / "cluster", logs, options.nodes, options.port)
+        try:
+            cluster.start()
+            workload.begin_record(cluster.target, options.record)
+            with workload.Running(cluster.target, options.record, load_of(options)):
+                injector = faults.Faults(cluster, options.record, options.seed)
+                injector.inject(options.seconds, options.faults)
+                injector.heal()
+            readback.finish(cluster.target, options.record, options.settle_seconds, options.read_seconds)
+            injector.note_exits()
+        finally:
+            cluster.stop()
+    return report(options.record)
+
+
+def parser():
+    top = argparse.ArgumentParser(prog="python3 audit", description=__doc__)
+    commands = top.add_subparsers(required=True)
+    sub = {}
+    for command in (run, record, finish, probe, mark, check):
+        sub[command] = commands.add_parser(command.__name__, help=command.__doc__, description=command.__doc__)
+        sub[command].add_argument("record", type=Path, help="the record's directory")
+        sub[command].set_defaults(command=command)
+    for command in (record, finish, probe):
+        where = sub[command].add_mutually_exclusive_group(required=True)
+        where.add_argument("--cluster", help="a cluster.json")
+        where.add_argument("--endpoints", help="HOST:PORT,... with the keys in the AWS_* variables")
+    for command in (run, record):
+        sub[command].add_argument("--seconds", type=float, default=120, help="of load")
+        sub[command].add_argument("--seed", type=int, default=1)
+        sub[command].add_argument("--processes", type=int, default=4)
+        sub[command].add_argument("--threads", type=int, default=16, help="per process")
+        sub[command].add_argument("--mb-per-s", type=float, default=50, help="the most segment bytes to offer")
+        sub[command].add_argument("--live-mb", type=float, default=2100, help="segment bytes that are never deleted")
+    for command in (run, record, finish):
+        sub[command].add_argument("--settle-seconds", type=float, default=90, help="allowed for settling")
+        sub[command].add_argument("--read-seconds", type=float, default=120, help="after which refusals are final")
+    sub[record].add_argument("--no-finish", action="store_true", help="leave the final phase to `finish`")
+    sub[mark].add_argument("what", choices=WINDOW_NOTES)
+    sub[run].add_argument("--binary", default=Path(__file__).resolve().parents[1] / "target/release/shardwright")
+    sub[run].add_argument("--nodes", type=int, default=25)
+    sub[run].add_argument("--port", type=int, default=12000)
+    sub[run].add_argument("--data", help="where to put the servers' directories, which are removed afterwards")
+    sub[run].add_argument("--faults", nargs="+", choices=faults.NAMES, default=faults.NAMES)
+    return top
+
+
+if __name__ == "__main__":
+    arguments = parser().parse_args()
+    sys.exit(arguments.command(arguments))

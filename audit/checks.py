@@ -1,0 +1,230 @@
+"""One check per promise of PROMISES.md. Each counts its evidence, and passes only if it has some."""
+
+import collections
+import functools
+
+import linearize
+from history import refused
+from recorder import succeeded, undecided
+from values import digest, value
+
+DISK_LIMIT = 2.5
+DISK_MIN_LIVE_BYTES = 2e9
+PASSED, VIOLATED, NOT_EXERCISED = "passed", "VIOLATED", "not exercised"
+
+
+class Finding:
+    def __init__(self):
+        self.evidence = collections.Counter()
+        self.violations = []
+        self.needed = []
+
+    def needs(self, *kinds):
+        """Without evidence of each of these kinds the promise was not put to the test."""
+        self.needed += kinds
+        self.evidence.update(dict.fromkeys(kinds, 0))
+
+    def expect(self, kind, holds, reason, subject):
+        self.evidence[kind] += 1
+        if not holds:
+            self.violations.append({"reason": reason, "subject": subject})
+
+    @property
+    def verdict(self):
+        if self.violations:
+            return VIOLATED
+        return PASSED if self.needed and all(self.evidence[kind] for kind in self.needed) else NOT_EXERCISED
+
+
+def durable(history, finding):
+    finding.needs("acknowledged writes", "live values read at the end")
+    for write in history.writes:
+        if succeeded(write) and (write["op"] != "delete" or "position" in write):
+            position = write.get("position")
+            kept = position in history.log and _describes(history, position, write)
+            finding.expect("acknowledged writes", kept, f"the log holds {history.log.get(position)} there", write)
+    whole_reads = [r for r in history.requests if r["phase"] == "final" and "got_digest" in r]
+    read = {r.get("at") or r.get("position") for r in whole_reads}
+    for position in history.live():
+        finding.expect("live values read at the end", position in read, "not read back", history.log[position])
+
+
+def _describes(history, position, write):
+    entry = history.log[position]
+    if (entry["op"], entry.get("key")) != (write["op"], write.get("key")):
+        return False
+    if "key" in write and entry.get("bucket") != history.bucket:
+        return False
+    return write["op"] == "delete" or (history.digests.get(position), entry.get("size")) == (write["digest"], write["size"])
+
+
+def unaltered(history, finding):
+    finding.needs("whole values", "ranges", "heads")
+    for read in history.requests:
+        if "malformed" in read:
+            finding.expect("malformed answers", False, "the answer cannot be parsed", read)
+        if "got_size" not in read:
+            continue
+        write = history.authors.get(read.get("at") or read.get("position"), {})
+        if "digest" not in write:
+            finding.expect("whole values", False, "no value was written at that position", read)
+            continue
+        kind, wanted = "whole values", (200, write["digest"], write["size"])
+        if read["op"] == "head":
+            kind, wanted = "heads", (200, None, write["size"])
+        elif "range" in read:
+            part = value(write["value"], write["size"])[read["range"][0] : read["range"][1] + 1]
+            kind, wanted = "ranges", (206, digest(part), len(part))
+        same = (read["status"], read.get("got_digest"), read["got_size"]) == wanted
+        same_etag = read["op"] == "value_at" or read.get("etag") == write["digest"]
+        finding.expect(kind, same and same_etag, f"expected {wanted}", read)
+
+
+def survives(history, finding):
+    """Within the limit of failures a refusal may delay a probe, but not to its deadline."""
+    finding.needs("reads with servers down", "windows with writes acknowledged")
+    last_attempts = {}
+    for read in history.requests:
+        if read["phase"].startswith("probe"):
+            last_attempts[read["phase"], read["op"], read.get("key") or read.get("at") or read.get("from")] = read
+    for read in last_attempts.values():
+        finding.expect("reads with servers down", succeeded(read), "unreadable with a majority up", read)
+    for begin, end in history.windows("minority-down"):
+        served = any(begin < w["begin"] and w["end"] < end and succeeded(w) for w in history.writes)
+        window = {"begin": begin, "end": end}
+        finding.expect("windows with writes acknowledged", served, "a majority was up but took no write", window)
+
+
+@functools.lru_cache(maxsize=1)
+def _unplaced(history):
+    return {id(request): reason for request, reason in linearize.violations(history)}
+
+
+def _expect_placed(history, finding, kind, request):
+    reason = _unplaced(history).get(id(request))
+    finding.expect(kind, reason is None, reason, request)
+
+
+def linearizable(history, finding):
+    finding.needs("put", "delete", "append", "get", "head", "list", "log", "value_at")
+    authors = set(map(id, history.authors.values()))
+    for request in history.requests:
+        if linearize.observes(request) or id(request) in authors:
+            _expect_placed(history, finding, request["op"], request)
+
+
+def conditions(history, finding):
+    finding.needs("took effect", "refused")
+    for position, put in history.authors.items():
+        if "if_match" in put or "if_absent" in put:
+            before = history.version(put["key"], position - 1)
+            reason = f"took effect at {position} over the version at {before}"
+            finding.expect("took effect", history.condition_holds(put, before), reason, put)
+    for put in history.writes:
+        if put["status"] == 412:
+            _expect_placed(history, finding, "refused", put)
+
+
+def one_order(history, finding):
+    finding.needs("entries compared", "further servers that gave the whole log")
+    for position in range(history.first, history.last + 1):
+        finding.expect("positions", position in history.log, "a gap in the log", {"position": position})
+    seen_by = collections.defaultdict(set)
+    for read in history.log_reads:
+        for position, entry in enumerate(read["entries"], read["from"]):
+            same = entry["position"] == position and entry == history.log.get(position)
+            subject = {**read, "entries": [entry]}
+            finding.expect("entries compared", same, f"expected {history.log.get(position)}", subject)
+            if read["phase"] == "final":
+                seen_by[read["endpoint"]].add(position)
+    whole = sum(len(positions) == len(history.log) for positions in seen_by.values())
+    finding.evidence["further servers that gave the whole log"] = max(0, whole - 1)
+    holders = {}
+    for write in history.writes:
+        if "position" in write:
+            identity = write.get("digest", id(write))
+            alone = holders.setdefault(write["position"], identity) == identity
+            finding.expect("positions handed out", alone, "another write was given this position", write)
+
+
+def refusals(history, finding):
+    finding.needs("writes answered 4xx")
+    logged = {history.digests.get(position) for position in history.log}
+    for write in history.writes:
+        if "digest" in write and all(map(refused, history.attempts[write["digest"]])):
+            kind = "writes answered 4xx" if write["status"] else "writes never sent"
+            finding.expect(kind, write["digest"] not in logged, "it is in the log", write)
+        if write.get("wrong_md5"):
+            finding.expect("wrong Content-MD5", write["digest"] not in logged, "it is in the log", write)
+
+
+def at_most_once(history, finding):
+    finding.needs("writes in doubt", "appends retried")
+    counts = collections.Counter(history.digests.get(position) for position in history.log)
+    for value_digest, attempts in history.attempts.items():
+        doubtful = any(undecided(attempt) and not refused(attempt) for attempt in attempts)
+        kind = "appends retried" if len(attempts) > 1 else "writes in doubt" if doubtful else "other writes"
+        answers = {attempt["position"] for attempt in attempts if "position" in attempt}
+        reason = f"in the log {counts[value_digest]} times, answered with {sorted(answers)}"
+        finding.expect(kind, counts[value_digest] <= 1 and len(answers) <= 1, reason, attempts[-1])
+        finding.evidence["in doubt and took effect"] += doubtful and counts[value_digest] > 0
+    for position, entry in history.log.items():
+        asked = position in history.authors and _describes(history, position, history.authors[position])
+        finding.expect("entries traced to a request", asked, "no request accounts for this entry", entry)
+
+
+def no_false_404(history, finding):
+    finding.needs("404 and 410 answers", "reads refused with 5xx")
+    for request in history.requests:
+        if request["status"] in (404, 410) and linearize.observes(request):
+            _expect_placed(history, finding, "404 and 410 answers", request)
+        elif request["op"] in ("get", "head", "value_at") and (request["status"] or 0) >= 500:
+            finding.evidence["reads refused with 5xx"] += 1
+
+
+def needs_majority(history, finding):
+    finding.needs("reads that reached a server", "writes that reached a server")
+    for begin, end in history.windows("no-majority"):
+        for request in history.requests:
+            if begin < request["begin"] < end and request.get("sent", True):
+                kind = "writes" if request["op"] in ("put", "delete", "append") else "reads"
+                answered = linearize.observes(request) and request["end"] < end
+                finding.expect(f"{kind} that reached a server", not answered, "answered without a majority", request)
+
+
+def disk(history, finding):
+    finding.needs("measurements within the promise's terms")
+    sizes = [history.log[position].get("size", 0) for position in history.live()]
+    live_bytes, large_bytes = sum(sizes), sum(size for size in sizes if size >= 64_000)
+    for note in [note for note in history.notes if note["note"] == "disk"][-1:]:
+        ratio = round(note["disk_bytes"] / max(1, live_bytes), 3)
+        finding.evidence.update({"live MB": live_bytes // 10**6, "disk / live": ratio})
+        subject = {name: fact for name, fact in note.items() if name != "status"}
+        finding.expect("waits to settle", note["settled"], "the cluster did not settle in time", subject)
+        if note["settled"] and note["down"] < 5 and large_bytes >= max(DISK_MIN_LIVE_BYTES, 0.99 * live_bytes):
+            finding.expect("measurements within the promise's terms", ratio < DISK_LIMIT, f"{ratio}x", subject)
+
+
+def recovers(history, finding):
+    """Only `run` can tell: it knows which servers it stopped and which stopped by themselves."""
+    finding.needs("servers back in service")
+    for note in history.notes:
+        if note["note"] == "recovery":
+            finding.expect("servers back in service", note["recovered"], "not back in service in time", note)
+        elif note["note"] == "exit":
+            finding.expect("servers that stopped unasked", note["rotten"], "it stopped with a sound disk", note)
+
+
+CHECKS = [
+    durable, unaltered, survives, linearizable, conditions, one_order, refusals, at_most_once, no_false_404,
+    needs_majority, disk, recovers,
+]  # fmt: skip
+NEED_NO_LOG = (survives, needs_majority, recovers)
+
+
+def check(history):
+    findings = {promise.__name__: Finding() for promise in CHECKS}
+    for promise in CHECKS if history.complete else NEED_NO_LOG:
+        promise(history, findings[promise.__name__])
+    findings["durable"].expect("final logs", history.complete, "the log could not be read back to its end", {})
+    return findings

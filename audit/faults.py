@@ -1,0 +1,212 @@
+"""The faults of `run`, in a seeded order and within the promised limits.
+
+A wiped or rolled-back server counts among the F failures until the cluster calls it up again. A
+rotten one counts for the rest of the run, because nothing outside says when the last flip is mended.
+"""
+
+import contextlib
+import random
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import readback
+from recorder import Recorder, note, read_meta
+from workload import HOT_KEYS
+
+RECOVERY_S = 60
+
+
+class Faults:
+    def __init__(self, cluster, directory, seed):
+        self.cluster, self.target, self.directory = cluster, cluster.target, directory
+        self.random = random.Random(seed)
+        self.everyone = sorted(cluster.nodes)
+        self.tolerated = len(self.everyone) // 2
+        self.unrepaired, self.rotten = set(), set()
+        self.began = time.monotonic()
+
+    def inject(self, seconds, names):
+        """Deals the faults like a deck, so that each comes once before any comes twice."""
+        deck = []
+        time.sleep(3)
+        while time.monotonic() < self.began + seconds:
+            deck = deck or self.random.sample(names, len(names))
+            getattr(self, deck.pop())()
+            self.revive()
+            time.sleep(self.random.uniform(0.5, 2))
+
+    def heal(self):
+        self.revive()
+        self.await_recovery(self.everyone)
+
+    def kill_leader(self):
+        for _ in range(2):
+            victims = self.pick(1)
+            self.do("kill", victims)
+            time.sleep(self.random.uniform(0.5, 2.5))
+            self.do("restart", victims)
+
+    def pause_leader(self):
+        victims = self.pick(self.random.choice([1, self.tolerated]))
+        self.do("pause", victims)
+        time.sleep(7)
+        self.wake_to_questions(victims)
+
+    def kill_half_then_the_other(self):
+        """What was written while F were away must be readable from those F and one more."""
+        first = self.pick(self.tolerated)
+        self.do("kill", first)
+        self.serve_without(first)
+        second = self.pick(self.tolerated, sparing=first)
+        self.do("kill", second)
+        self.do("restart", first)
+        self.serve_without(second)
+        self.do("restart", second)
+
+    def lose_majority(self):
+        """Spares the leader half the time: it is the likeliest to go on answering."""
+        leader = self.leader()
+        pool = [s for s in self.everyone if s != leader] if self.random.random() < 0.5 else self.everyone
+        victims = self.random.sample(pool, self.tolerated + 1)
+        self.do("kill", victims)
+        with self.window("no-majority"):
+            time.sleep(7)
+        self.do("restart", victims)
+
+    def kill_all(self):
+        self.do("kill", self.everyone)
+        time.sleep(1)
+        self.do("restart", self.everyone)
+        time.sleep(3)
+
+    def wipe(self):
+        """Half the time some of the victims crash again partway through their recovery."""
+        victims = self.pick(self.random.choice([2, self.tolerated, self.tolerated]))
+        self.do("kill", victims)
+        self.damage("wipe", victims)
+        if self.random.random() < 0.5:
+            time.sleep(self.random.uniform(0.5, 3))
+            self.do("kill", victims[::2])
+            self.do("restart", victims[::2])
+        self.await_recovery(victims)
+
+    def roll_back(self):
+        victims = self.pick(self.random.randint(1, 4))
+        self.do("kill", victims)
+        for server in victims:
+            self.cluster.back_up(server)
+        self.do("restart", victims)
+        time.sleep(6)
+        self.do("kill", victims)
+        self.damage("restore", victims)
+        self.await_recovery(victims)
+
+    def corrupt(self):
+        victims = sorted(self.rotten) or self.pick(3)
+        self.do("kill", victims)
+        self.rotten.update(victims)
+        for server in victims:
+            places = self.cluster.corrupt(server, self.random, self.random.choice([2, 10, 100]))
+            note(self.directory, "corrupt", server=server, places=places)
+        self.do("restart", victims)
+        time.sleep(2)
+
+    def pick(self, count, sparing=()):
+        """Up to `count` victims, the leader favoured, that with the damaged make at most F."""
+        damaged = self.unrepaired | self.rotten
+        sound = [s for s in self.everyone if s not in damaged and s not in sparing]
+        self.random.shuffle(sound)
+        if self.random.random() < 0.8:
+            sound.sort(key=self.leader().__ne__)
+        return (sound[: self.tolerated - len(damaged)] + sorted(damaged - set(sparing)))[:count]
+
+    def leader(self):
+        for server in filter(self.cluster.running, self.everyone):
+            status = self.target.status(self.endpoint(server))
+            if status and status["leader"] is not None:
+                return status["leader"]
+        return -1
+
+    def endpoint(self, server):
+        return self.cluster.nodes[server]["endpoint"]
+
+    def do(self, action, servers):
+        print(f"{time.monotonic() - self.began:6.1f} s  {action} {sorted(servers)}", flush=True)
+        if action == "kill":
+            self.note_exits()
+        note(self.directory, action, servers=sorted(servers))
+        getattr(self.cluster, action)(servers)
+
+    def damage(self, action, servers):
+        print(f"{'':8}  {action} {sorted(servers)}", flush=True)
+        note(self.directory, action, servers=sorted(servers))
+        self.unrepaired.update(servers)
+        for server in servers:
+            getattr(self.cluster, action)(server)
+        self.do("restart", servers)
+
+    @contextlib.contextmanager
+    def window(self, kind):
+        note(self.directory, f"{kind}-begin")
+        yield
+        note(self.directory, f"{kind}-end")
+
+    def serve_without(self, victims):
+        with self.window("minority-down"):
+            time.sleep(7)
+            survivors = [self.endpoint(s) for s in self.everyone if s not in victims]
+            readback.probe(self.target, self.directory, survivors)
+
+    def wake_to_questions(self, servers):
+        """Queues reads at paused servers, to be answered before they learn what they have missed."""
+        bucket = read_meta(self.directory)["bucket"]
+
+        def ask(server, question, subject):
+            with Recorder(self.target, self.directory, bucket, "wake") as recorder:
+                getattr(recorder, question)(self.endpoint(server), subject)
+
+        questions = [("get", HOT_KEYS[0]), ("head", HOT_KEYS[-1]), ("list", "hot/")]
+        with ThreadPoolExecutor(len(self.everyone) * len(questions)) as pool:
+            asked = [pool.submit(ask, server, *question) for server in servers for question in questions]
+            time.sleep(0.3)
+            self.do("resume", servers)
+        for future in asked:
+            future.result()
+
+    def note_exits(self):
+        for server in [s for s in self.cluster.pids if not self.cluster.running(s)]:
+            print(f"{'':8}  server {server} stopped unasked", flush=True)
+            note(self.directory, "exit", server=server, rotten=server in self.rotten)
+            self.cluster.kill([server])
+
+    def revive(self):
+        self.note_exits()
+        dead = [server for server in self.everyone if server not in self.cluster.pids]
+        if dead:
+            self.do("restart", dead)
+
+    def await_recovery(self, servers):
+        """Believes a server only when it calls itself up, and serves, twice running."""
+        began, streaks = time.monotonic(), dict.fromkeys(servers, 0)
+        while streaks and time.monotonic() < began + RECOVERY_S:
+            time.sleep(1)
+            self.revive()
+            for server in list(streaks):
+                streaks[server] = streaks[server] + 1 if self.in_service(server) else 0
+                if streaks[server] == 2:
+                    del streaks[server]
+                    self.unrepaired.discard(server)
+                    note(self.directory, "recovery", server=server, recovered=True, took_s=time.monotonic() - began)
+        for server in streaks:
+            status = self.target.status(self.endpoint(server))
+            note(self.directory, "recovery", server=server, recovered=False, took_s=RECOVERY_S, status=status)
+
+    def in_service(self, server):
+        status = self.target.healthy(self.endpoint(server)) and self.target.status(self.endpoint(server))
+        return status and any(node["id"] == server and node["state"] == "up" for node in status["nodes"])
+
+
+NAMES = [
+    "kill_leader", "pause_leader", "kill_half_then_the_other", "lose_majority", "kill_all", "wipe", "roll_back",
+    "corrupt",
+]  # fmt: skip

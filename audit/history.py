@@ -1,0 +1,104 @@
+"""A record in memory, with the log that it revealed and the request behind each entry."""
+
+import bisect
+import collections
+import json
+from pathlib import Path
+
+from recorder import read_meta, succeeded
+
+WRITES = ("put", "delete", "append")
+
+
+def load(directory):
+    def lines(pattern):
+        paths = Path(directory).glob(pattern)
+        return [json.loads(line) for path in paths for line in path.read_text().splitlines()]
+
+    return History(read_meta(directory), lines("requests-*.jsonl"), lines("notes.jsonl"))
+
+
+def refused(request):
+    """The write certainly did not happen."""
+    return request.get("sent") is False or 400 <= (request["status"] or 0) < 500
+
+
+class History:
+    def __init__(self, meta, requests, notes):
+        self.first, self.bucket, self.notes = meta["first"], meta["bucket"], notes
+        self.requests = sorted(requests, key=lambda request: request["begin"])
+        self.writes = [r for r in self.requests if r["op"] in WRITES]
+        self.log_reads = [r for r in self.requests if r["op"] == "log" and succeeded(r)]
+        self.attempts = collections.defaultdict(list)
+        for write in self.writes:
+            if "digest" in write:
+                self.attempts[write["digest"]].append(write)
+        self._gather_log()
+        self._find_authors()
+
+    def _gather_log(self):
+        """The final phase's word is the reference; every other reading is compared with it."""
+        final = [read for read in self.log_reads if read["phase"] == "final"]
+        self.log = dict(sorted({e["position"]: e for read in final for e in read["entries"]}.items()))
+        self.last = max(self.log, default=self.first - 1)
+        reached_end = any(len(read["entries"]) < read["limit"] for read in final)
+        self.complete = reached_end and self.first in self.log
+        self.changes = collections.defaultdict(list)
+        for position, entry in self.log.items():
+            if entry.get("key"):
+                self.changes[entry["key"]].append(position)
+        self.keys = sorted(self.changes)
+
+    def _find_authors(self):
+        """`authors[p]`: the earliest request that could have made entry p, if there is one."""
+        self.digests = {p: e["etag"].strip('"') for p, e in self.log.items() if e.get("etag")}
+        for request in self.requests:
+            # An append's entry need not carry an ETag; then its value tells whose it is.
+            if request["op"] == "value_at" and "got_digest" in request:
+                self.digests.setdefault(request["at"], request["got_digest"])
+        for request in self.writes:
+            if request["op"] == "append" and "position" in request:
+                self.digests.setdefault(request["position"], request["digest"])
+        self.authors = {r["position"]: r for r in self.writes if r["op"] == "delete" and "position" in r}
+        doubtful_deletes = collections.defaultdict(collections.deque)
+        for write in self.writes:
+            if write["op"] == "delete" and not succeeded(write) and not refused(write):
+                doubtful_deletes[write["key"]].append(write)
+        for position, entry in self.log.items():
+            if entry["op"] != "delete":
+                attempts = [r for r in self.attempts.get(self.digests.get(position), []) if not refused(r)]
+                if attempts:
+                    self.authors[position] = attempts[0]
+            elif position not in self.authors and doubtful_deletes[entry.get("key")]:
+                # Deletes look alike. Pairing the earliest with the earliest fits if any pairing does.
+                self.authors[position] = doubtful_deletes[entry["key"]].popleft()
+
+    def version(self, key, position):
+        """The position of the value that `key` holds once `position` is applied, or None."""
+        changes = self.changes.get(key, [])
+        index = bisect.bisect_right(changes, position)
+        return changes[index - 1] if index and self.log[changes[index - 1]]["op"] == "put" else None
+
+    def next_change(self, key, position):
+        changes = self.changes.get(key, [])
+        index = bisect.bisect_right(changes, position)
+        return changes[index] if index < len(changes) else None
+
+    def live(self):
+        objects = (self.version(key, self.last) for key in self.keys)
+        return [p for p in objects if p] + [p for p, entry in self.log.items() if entry["op"] == "append"]
+
+    def condition_holds(self, put, version):
+        if put.get("if_absent"):
+            return version is None
+        return "if_match" not in put or self.digests.get(version) == put["if_match"]
+
+    def windows(self, kind):
+        """The spans between notes `KIND-begin` and `KIND-end`."""
+        began = None
+        for note in sorted(self.notes, key=lambda note: note["at"]):
+            if note["note"] == f"{kind}-begin":
+                began = note["at"]
+            elif note["note"] == f"{kind}-end" and began is not None:
+                yield began, note["at"]
+                began = None

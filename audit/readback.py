@@ -1,0 +1,116 @@
+"""Reading back what was acknowledged: a sample while servers are down, everything at the end.
+
+Here a refusal is retried through other servers, each attempt a line of its own, until a deadline.
+"""
+
+import os
+import random
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from recorder import Recorder, note, read_meta, succeeded, undecided
+
+PAGE = 1000
+THREADS = 16
+LOG_SERVERS = 5
+
+
+class Reader:
+    def __init__(self, target, directory, phase, endpoints, seconds):
+        self.meta = read_meta(directory)
+        self.open = lambda: Recorder(target, directory, self.meta["bucket"], phase, timeout_s=10)
+        self.endpoints = endpoints
+        self.deadline = time.monotonic() + seconds
+
+    def insist(self, method, *arguments, endpoint=None):
+        while True:
+            line = method(endpoint or random.choice(self.endpoints), *arguments)
+            if not undecided(line) or time.monotonic() > self.deadline:
+                return line
+            time.sleep(0.1)
+
+    def log(self, first, endpoint=None):
+        entries = []
+        with self.open() as recorder:
+            while True:
+                page = self.insist(recorder.read_log, first + len(entries), PAGE, endpoint=endpoint)
+                entries += page.get("entries", [])
+                if len(page.get("entries", [])) < PAGE:
+                    return entries
+
+    def listing(self):
+        with self.open() as recorder:
+            page = self.insist(recorder.list, "")
+            while succeeded(page) and page["truncated"] and page["objects"]:
+                page = self.insist(recorder.list, "", page["objects"][-1][0])
+
+    def values(self, entries):
+        def read(part):
+            with self.open() as recorder:
+                for entry in part:
+                    if entry["op"] == "append":
+                        line = self.insist(recorder.value_at, entry["position"])
+                    else:
+                        line = self.insist(recorder.get, entry["key"])
+                    if undecided(line):
+                        return
+
+        with ThreadPoolExecutor(THREADS) as pool:
+            list(pool.map(read, (entries[n::THREADS] for n in range(THREADS))))
+
+
+def live_entries(entries):
+    by_key = {entry["key"]: entry for entry in entries if entry.get("key")}
+    return [e for e in by_key.values() if e["op"] == "put"] + [e for e in entries if e["op"] == "append"]
+
+
+def probe(target, directory, endpoints, seconds=40):
+    """Reads the newest lasting values, and some old ones, through the servers that are left."""
+    reader = Reader(target, directory, f"probe-{time.monotonic_ns()}", endpoints, seconds)
+    live = live_entries(reader.log(reader.meta["first"]))
+    for lasting in ([e for e in live if e["op"] == "append"], [e for e in live if e.get("key", "").startswith("keep/")]):
+        reader.values(lasting[-150:] + random.sample(lasting, min(50, len(lasting))))
+
+
+def finish(target, directory, settle_s, read_s):
+    """The final phase. The log is read last too, in case a write that was in doubt lands late."""
+    _note_disk(target, directory, settle_s)
+    serving = [endpoint for endpoint in target.endpoints if target.healthy(endpoint)]
+    reader = Reader(target, directory, "final", serving or target.endpoints, read_s)
+    reader.values(live_entries(reader.log(reader.meta["first"])))
+    reader.listing()
+    for endpoint in random.sample(reader.endpoints, min(LOG_SERVERS, len(reader.endpoints))):
+        reader.log(reader.meta["first"], endpoint)
+
+
+def _note_disk(target, directory, settle_s):
+    began = time.monotonic()
+    status, calm_polls = None, 0
+    while calm_polls < 3 and time.monotonic() < began + settle_s:
+        time.sleep(1)
+        status = target.status(random.choice(target.endpoints)) or status
+        calm = status and status["settled"] and all(node["state"] != "recovering" for node in status["nodes"])
+        calm_polls = calm_polls + 1 if calm else 0
+    nodes = status["nodes"] if status else []
+    reported_bytes = sum(node.get("disk_bytes") or 0 for node in nodes)
+    note(
+        directory,
+        "disk",
+        settled=calm_polls == 3,
+        waited_s=round(time.monotonic() - began),
+        down=sum(node["state"] != "up" for node in nodes),
+        disk_bytes=sum(map(_allocated_bytes, target.data_dirs)) or reported_bytes,
+        measured=bool(target.data_dirs),
+        status=status,
+    )
+
+
+def _allocated_bytes(directory):
+    total = 0
+    for parent, directories, files in os.walk(directory):
+        for name in directories + files:
+            try:
+                total += os.lstat(os.path.join(parent, name)).st_blocks * 512
+            except FileNotFoundError:
+                continue  # The server removed it while we walked.
+    return total

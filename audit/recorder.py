@@ -1,0 +1,170 @@
+"""Sends requests and writes each one down with its answer. It judges nothing.
+
+A record is a directory: `meta.json`, one `requests-*.jsonl` per writer, and `notes.jsonl` for
+what was done to the cluster. All times are nanoseconds of this machine's monotonic clock.
+"""
+
+import base64
+import json
+import re
+import time
+import uuid
+from pathlib import Path
+from typing import NamedTuple
+from xml.etree import ElementTree
+
+from client import Client
+from values import digest, value
+
+LOG = "/shardwright/log"
+
+
+class Target(NamedTuple):
+    endpoints: list
+    access_key: str
+    secret_key: str
+    data_dirs: list
+    """Empty unless the servers' directories can be measured from this machine."""
+
+    def status(self, endpoint):
+        client = Client(self.access_key, self.secret_key, timeout_s=3)
+        answer = client.request(endpoint, "GET", "/shardwright/status")
+        client.close()
+        return json.loads(answer.body) if answer.status == 200 else None
+
+    def healthy(self, endpoint):
+        client = Client(self.access_key, self.secret_key, timeout_s=3)
+        answer = client.request(endpoint, "GET", "/shardwright/health")
+        client.close()
+        return answer.status == 200
+
+
+def read_meta(directory):
+    return json.loads((Path(directory) / "meta.json").read_text())
+
+
+def note(directory, kind, **facts):
+    with open(Path(directory) / "notes.jsonl", "a") as notes:
+        notes.write(json.dumps({"note": kind, "at": time.monotonic_ns(), **facts}) + "\n")
+
+
+def _parse_log(body):
+    return {"entries": [json.loads(line) for line in body.splitlines() if line.strip()]}
+
+
+def _parse_listing(body):
+    root = ElementTree.fromstring(body)
+    objects = [
+        [item.findtext("{*}Key"), item.findtext("{*}ETag").strip('"'), int(item.findtext("{*}Size"))]
+        for item in root.findall("{*}Contents")
+    ]
+    return {"objects": objects, "truncated": root.findtext("{*}IsTruncated") == "true"}
+
+
+def _parse_value(body):
+    return {"got_digest": digest(body), "got_size": len(body)}
+
+
+def _parse_append(body):
+    return {"position": json.loads(body)["position"]}
+
+
+class Recorder:
+    """One thread's connections and its file. Every method returns the line that it wrote."""
+
+    def __init__(self, target, directory, bucket, phase, timeout_s=5):
+        self.client = Client(target.access_key, target.secret_key, timeout_s)
+        self.bucket, self.phase = bucket, phase
+        self.name = uuid.uuid4().hex[:10]
+        self.file = open(Path(directory) / f"requests-{self.name}.jsonl", "x")
+        self.values_named = 0
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self.file.close()
+        self.client.close()
+
+    def new_value(self):
+        self.values_named += 1
+        return f"{self.name}-{self.values_named}"
+
+    def put(self, endpoint, key, size, if_match=None, if_absent=False, wrong_md5=False):
+        name = self.new_value()
+        body = value(name, size)
+        line = {"op": "put", "key": key, "value": name, "size": size, "digest": digest(body)}
+        headers = {}
+        if if_match:
+            line["if_match"], headers["if-match"] = if_match, f'"{if_match}"'
+        if if_absent:
+            line["if_absent"], headers["if-none-match"] = True, "*"
+        if wrong_md5:
+            line["wrong_md5"], headers["content-md5"] = True, base64.b64encode(bytes(16)).decode()
+        return self._send(line, endpoint, "PUT", f"/{self.bucket}/{key}", headers=headers, body=body)
+
+    def delete(self, endpoint, key):
+        return self._send({"op": "delete", "key": key}, endpoint, "DELETE", f"/{self.bucket}/{key}")
+
+    def get(self, endpoint, key, byte_range=None):
+        line, headers = {"op": "get", "key": key}, {}
+        if byte_range:
+            line["range"], headers["range"] = byte_range, "bytes={}-{}".format(*byte_range)
+        return self._send(line, endpoint, "GET", f"/{self.bucket}/{key}", _parse_value, headers=headers)
+
+    def head(self, endpoint, key):
+        return self._send({"op": "head", "key": key}, endpoint, "HEAD", f"/{self.bucket}/{key}")
+
+    def list(self, endpoint, prefix, after=""):
+        query = {"list-type": 2, "prefix": prefix, **({"start-after": after} if after else {})}
+        line = {"op": "list", "prefix": prefix, "after": after}
+        return self._send(line, endpoint, "GET", f"/{self.bucket}", _parse_listing, query=query)
+
+    def append(self, endpoint, name, size):
+        """The value's name is its Idempotency-Key, so to send a name again is to retry."""
+        body = value(name, size)
+        line = {"op": "append", "value": name, "size": size, "digest": digest(body)}
+        return self._send(line, endpoint, "POST", LOG, _parse_append, headers={"idempotency-key": name}, body=body)
+
+    def read_log(self, endpoint, first, limit):
+        line = {"op": "log", "from": first, "limit": limit}
+        return self._send(line, endpoint, "GET", LOG, _parse_log, query={"from": first, "limit": limit})
+
+    def value_at(self, endpoint, position):
+        return self._send({"op": "value_at", "at": position}, endpoint, "GET", f"{LOG}/{position}", _parse_value)
+
+    def _send(self, line, endpoint, method, path, parse=None, **request):
+        line.update(phase=self.phase, endpoint=endpoint, begin=time.monotonic_ns())
+        answer = self.client.request(endpoint, method, path, **request)
+        line.update(end=time.monotonic_ns(), status=answer.status)
+        if answer.status is None:
+            line.update(sent=answer.sent, error=answer.error)
+        elif answer.status >= 300:
+            code = re.search(rb"<Code>(.*?)</Code>", answer.body)
+            line.update(error=code[1].decode() if code else "", text=answer.body[:400].decode(errors="replace"))
+        else:
+            try:
+                line.update(_header_facts(method, answer.headers), **(parse(answer.body) if parse else {}))
+            except (ValueError, KeyError, TypeError, AttributeError, ElementTree.ParseError):
+                line["malformed"] = answer.body[-400:].decode(errors="replace")
+        self.file.write(json.dumps(line, separators=(",", ":")) + "\n")
+        return line
+
+
+def _header_facts(method, headers):
+    facts = {}
+    if "x-shardwright-position" in headers:
+        facts["position"] = int(headers["x-shardwright-position"])
+    if "etag" in headers:
+        facts["etag"] = headers["etag"].strip('"')
+    if method == "HEAD":
+        facts["got_size"] = int(headers["content-length"])
+    return facts
+
+
+def succeeded(line):
+    return line["status"] is not None and line["status"] < 300 and "malformed" not in line
+
+
+def undecided(line):
+    return line["status"] is None or line["status"] >= 500

@@ -1,0 +1,28 @@
+"""Every value written is unique, and follows from its name and size alone.
+
+So a digest names the one request that wrote it, and the checker can work out what any
+range of it should have held without the record storing a byte.
+"""
+
+import functools
+import hashlib
+import random
+
+MIN_BYTES = 32
+MAX_BYTES = 4 << 20
+
+
+@functools.cache
+def _noise():
+    return random.Random(0).randbytes(2 * MAX_BYTES)
+
+
+def value(name, size):
+    head = hashlib.sha256(name.encode()).digest()
+    start = int.from_bytes(head[:4], "big") % MAX_BYTES
+    return head + _noise()[start : start + size - len(head)]
+
+
+def digest(data):
+    """MD5, because that is the ETag that S3 gives a plain PUT."""
+    return hashlib.md5(data, usedforsecurity=False).hexdigest()
