@@ -39,7 +39,7 @@ class Finding:
 def durable(history, finding):
     finding.needs("acknowledged writes", "live values read at the end")
     for write in history.writes:
-        if succeeded(write) and (write["op"] != "delete" or "position" in write):
+        if succeeded(write):
             position = write.get("position")
             kept = position in history.log and _describes(history, position, write)
             finding.expect("acknowledged writes", kept, f"the log holds {history.log.get(position)} there", write)

@@ -84,8 +84,6 @@ def _demands(history, request):
         return None
     if op in ("get", "head"):
         return [(key, lambda version: version == request.get("position"))]
-    if op == "delete":
-        return [(key, lambda version: version is None)]
     if op == "put" and status == 412:
         return [(key, lambda version: not history.condition_holds(request, version))]
     if op == "put" and status == 404 and "if_match" in request:
