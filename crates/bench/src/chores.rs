@@ -16,6 +16,8 @@ use crate::tally::{Class, Tally};
 use crate::worker::Worker;
 
 const CONCURRENCY: usize = 128;
+/// Requests about the bucket are small, and a paused server must not delay a shard's start.
+const BUCKET_TIMEOUT: Duration = Duration::from_secs(3);
 const SETTLE_PATIENCE: Duration = Duration::from_secs(10);
 const SETTLE_POLL: Duration = Duration::from_millis(250);
 
@@ -115,6 +117,7 @@ fn all_done(what: &str, tally: &Tally) -> Result<()> {
 }
 
 fn with_client<T>(bench: &Bench, job: impl AsyncFnOnce(Client) -> Result<T>) -> Result<T> {
-    let client = Client::new(&bench.target.endpoints, &bench.target.config)?;
+    let config = bench.target.config.clone().with_timeout(BUCKET_TIMEOUT);
+    let client = Client::new(&bench.target.endpoints, &config)?;
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(job(client))
 }

@@ -3,7 +3,7 @@
 //! A value is a function of its key's seed and its version. It opens with the version, masked, so
 //! that a reader knows what to expect of the rest. Each block after that is the exclusive or of two
 //! windows onto two pools of noise, at offsets that depend on seed, version and block. That gives
-//! 2^36 different blocks, which no compressor or deduplicator will find anything in.
+//! 2^36 different blocks, and next to nothing for a compressor or deduplicator to find.
 
 use std::sync::LazyLock;
 

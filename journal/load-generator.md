@@ -1,0 +1,35 @@
+# A load generator that verifies everything and stays out of the way
+
+**Problem.** The targets are 100,000 reads/s and gigabytes a second of writes, often from the
+servers' own machine, with every byte verified. Whatever the generator spends, the servers lose.
+Figures are single short runs on a 32-core machine that was busy with other work.
+
+**Content.** Storing values, or hashing them, was ruled out on paper: a hash must be computed on both
+sides and remembered per version. A value is instead the exclusive or of two windows onto fixed
+noise, chosen per 4 KiB block by (run, key, version), and a reader recomputes it in place. In a
+tight loop on one core, with no `unsafe` and no special instructions, it makes 16 to 19 GB/s and
+checks 16 to 17. `xz -1` saved nothing on 16 MiB of it; `zstd -3 --long=28` saved 0.15% on 256 MiB,
+where a few blocks share a pair of overlapping windows.
+
+The tight loop flatters it. Under real load the noise and the buffers are out of cache: checking was
+18% of the generator's profile for 64 KiB reads (the kernel's copy was 21%), and generating was 26%
+for 1 MiB writes. Against the S3 front end over an in-memory store, eight threads verified 106,000
+reads/s of 64 KiB at about 68 µs of CPU each, half of it in the kernel. So that target costs the
+generator about seven cores of this machine; use `--threads` or shards beyond it.
+
+**Threads.** One single-threaded runtime per thread, each with its own connections, timers and
+tally. Only a key's ledger is shared. A work-stealing runtime was not tried.
+
+**A wrong guess.** Timing from the due time seemed enough. But in `live`, reads that waited on a
+timer had a median of 1.4 to 1.6 ms while playlist writes, which do not, had 0.2 ms: the timer's
+tick was being charged to the store. Requests now aim 2 ms early and are timed from the earlier of
+sending and being due. The median of a light open-loop read against the same server is 0.5 ms.
+
+**Unknown outcomes.** If a retry carried the same bytes, the first attempt could land at any later
+time, and that version would have to be excused for ever. Each such attempt therefore gets a new
+version, which is excused only until some read sees it.
+
+**The shape of `live`.** If all channels shared one boundary, a 250 ms limit would cap the figure at
+an eighth of the store's bandwidth, whatever its tail was like. Each channel's ladder bursts together
+instead, and a quarter of the channels crowd into a quarter of the period. That is a judgement, not
+a measurement of real encoders; a test pins it so that versions stay comparable.
