@@ -4,7 +4,7 @@
 use base64_simd::STANDARD as BASE64;
 use hyper::HeaderMap;
 use hyper::header::HeaderValue;
-use md5::{Digest, Md5};
+use md5_many::Md5State;
 use s3s::crypto::{Checksum, Crc32, Crc32c, Crc64Nvme, Sha1, Sha256};
 use s3s::{S3Result, s3_error};
 use shardwright_api::Etag;
@@ -60,7 +60,7 @@ pub struct Verified {
 }
 
 pub struct Checksums {
-    md5: Md5,
+    md5: Md5State,
     content_md5: Option<[u8; 16]>,
     expected: Vec<Expected>,
 }
@@ -79,16 +79,16 @@ impl Checksums {
             }
         }
         let content_md5 = header(headers, "content-md5")?.map(parse_md5).transpose()?;
-        Ok(Checksums { md5: Md5::new(), content_md5, expected })
+        Ok(Checksums { md5: Md5State::new(), content_md5, expected })
     }
 
     pub fn update(&mut self, bytes: &[u8]) {
-        Digest::update(&mut self.md5, bytes);
+        self.md5.update(bytes);
         self.expected.iter_mut().for_each(|checksum| checksum.hasher.update(bytes));
     }
 
     pub fn verify(self, trailers: &[(String, String)]) -> S3Result<Verified> {
-        let etag = Etag(self.md5.finalize().into());
+        let etag = Etag(self.md5.finalize());
         if self.content_md5.is_some_and(|md5| md5 != etag.0) {
             return Err(s3_error!(BadDigest, "Content-MD5 does not match the body"));
         }
@@ -120,4 +120,23 @@ impl Expected {
 fn parse_md5(base64: &str) -> S3Result<[u8; 16]> {
     let md5 = BASE64.decode_to_vec(base64).ok().and_then(|bytes| bytes.try_into().ok());
     md5.ok_or_else(|| s3_error!(InvalidDigest, "Content-MD5 must be 16 bytes in base64"))
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+
+    use super::*;
+
+    /// The MD5 in use is young, and picks its code by the processor that it finds.
+    #[test]
+    fn the_etag_agrees_with_another_md5_however_the_bytes_arrive() {
+        let rng = &mut StdRng::seed_from_u64(0);
+        for length in (0..1000).chain([65_535, 1 << 20]) {
+            let value: Vec<u8> = rng.random_iter().take(length).collect();
+            let mut checksums = Checksums::expected_by(&HeaderMap::new()).unwrap();
+            value.chunks(rng.random_range(1..=length + 1)).for_each(|part| checksums.update(part));
+            assert_eq!(checksums.verify(&[]).unwrap().etag.0, s3s::crypto::Md5::checksum(&value));
+        }
+    }
 }

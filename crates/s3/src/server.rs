@@ -21,6 +21,8 @@ use crate::router::Router;
 
 /// The largest single read, which also bounds a request's headers.
 const BUFFER_BYTES: usize = 256 << 10;
+/// Room for 2 KB of user metadata in short fields.
+const MAX_HEADERS: usize = 256;
 /// Accepting fails mostly for want of file descriptors, which takes a moment to pass.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
@@ -65,9 +67,6 @@ async fn converse(mut stream: TcpStream, router: Arc<Router>, limits: Limits) {
         _ => drop(timeout(limits.drain_timeout, linger(stream)).await),
     }
 }
-
-/// Room for 2 KB of user metadata in short fields.
-const MAX_HEADERS: usize = 256;
 
 /// Closing a socket with unread bytes resets it, and the reset can overtake the last answer.
 /// So say that we are done, and discard what arrives until the client agrees.

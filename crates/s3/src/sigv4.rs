@@ -89,7 +89,8 @@ impl Verifier {
                 true => Ok(Claim::Nothing),
                 false => Err(s3_error!(
                     SignatureDoesNotMatch,
-                    "the signature does not match the request, its body and the secret key"
+                    "the signature does not match the request, its body and the secret key \
+                     (with curl -T, add the header x-amz-content-sha256: UNSIGNED-PAYLOAD)"
                 )),
             },
             _ => Err(mismatch()),
@@ -182,12 +183,14 @@ impl<'a> Signature<'a> {
     }
 
     fn check_coverage(&self, head: &Parts) -> S3Result<()> {
-        // Ascending names also keep a stranger from having one long header hashed many times.
-        let signed: Vec<_> = self.signed_headers.split(';').collect();
-        if !signed.iter().is_sorted_by(|a, b| a < b)
+        // Any order will do, since older curl sorts `a-b` before `a`. A repeated name would let a
+        // stranger have one long header hashed many times.
+        let mut signed: Vec<_> = self.signed_headers.split(';').collect();
+        signed.sort_unstable();
+        if signed.windows(2).any(|pair| pair[0] == pair[1])
             || self.signed_headers.bytes().any(|byte| byte.is_ascii_uppercase())
         {
-            return Err(malformed("the signed headers must be in lower case and in order"));
+            return Err(malformed("the signed headers must be distinct and in lower case"));
         }
         // These two are covered by the signature even when they are not listed.
         let implied = |name: &str| {

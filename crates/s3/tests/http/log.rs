@@ -1,0 +1,119 @@
+//! The log, status and health.
+
+use serde_json::json;
+
+use crate::client::{Server, request};
+
+fn append(server: &Server, value: &str) -> serde_json::Value {
+    server.send(request("POST /shardwright/log").body(value)).expect(200).json()
+}
+
+fn positions(server: &Server, query: &str) -> Vec<u64> {
+    let text = server.send(request(&format!("GET /shardwright/log?{query}"))).expect(200).text();
+    text.lines().map(|line| position(line.as_bytes())).collect()
+}
+
+fn position(line: &[u8]) -> u64 {
+    serde_json::from_slice::<serde_json::Value>(line).unwrap()["position"].as_u64().unwrap()
+}
+
+#[test]
+fn every_kind_of_line_is_pinned() {
+    let server = Server::start();
+    for line in ["PUT /pail/a%22", "DELETE /pail/a%22", "DELETE /pail", "POST /shardwright/log"] {
+        assert!(server.send(request(line)).status < 300);
+    }
+    assert_eq!(
+        server.send(request("DELETE /shardwright/log?before=1")).json(),
+        json!({"position": 6})
+    );
+    assert_eq!(
+        server.send(request("GET /shardwright/log")).text(),
+        r#"{"position":1,"op":"create_bucket","bucket":"pail"}
+{"position":2,"op":"put","bucket":"pail","key":"a\"","size":0,"etag":"d41d8cd98f00b204e9800998ecf8427e"}
+{"position":3,"op":"delete","bucket":"pail","key":"a\""}
+{"position":4,"op":"delete_bucket","bucket":"pail"}
+{"position":5,"op":"append","size":0,"etag":"d41d8cd98f00b204e9800998ecf8427e"}
+{"position":6,"op":"trim","before":1}
+"#
+    );
+}
+
+#[test]
+fn a_retry_appends_once() {
+    let server = Server::start();
+    let keyed = |value| request("POST /shardwright/log").header("idempotency-key", "k").body(value);
+    for _ in 0..2 {
+        assert_eq!(server.send(keyed("one")).json(), json!({"position": 2}));
+    }
+    server.refuses(keyed("two"), 409, "IdempotencyMismatch");
+    server.refuses(keyed("two").header("idempotency-key", "k".repeat(257)), 400, "InvalidArgument");
+    assert_eq!(server.send(request("GET /shardwright/log/2")).text(), "one");
+}
+
+#[test]
+fn what_is_no_longer_there_is_gone() {
+    let server = Server::start();
+    for _ in 0..2 {
+        server.send(request("PUT /pail/a")).expect(200);
+    }
+    server.refuses(request("GET /shardwright/log/2"), 410, "Gone");
+    server.refuses(request("GET /shardwright/log/9"), 404, "NoSuchPosition");
+    server.refuses(request("DELETE /shardwright/log"), 400, "InvalidArgument");
+    server.send(request("DELETE /shardwright/log?before=3")).expect(200);
+    for query in ["from=2", "from=2&follow=true"] {
+        let behind = server.send(request(&format!("GET /shardwright/log?{query}"))).expect(410);
+        assert_eq!(behind.json()["oldest"], 3);
+    }
+}
+
+#[test]
+fn limits_hold_across_pages() {
+    let server = Server::start();
+    let mut connection = server.connect();
+    for _ in 0..2100 {
+        connection.write(&request("POST /shardwright/log").bytes());
+        connection.answer(false).expect(200);
+    }
+    assert_eq!(positions(&server, "from=0"), Vec::from_iter(1..=1000));
+    assert_eq!(positions(&server, "from=5&limit=1500"), Vec::from_iter(5..1505));
+    assert_eq!(positions(&server, "op=append&limit=9999"), Vec::from_iter(2..=2101));
+    assert_eq!(positions(&server, "from=2102"), [0; 0]);
+}
+
+#[test]
+fn a_follower_of_appends_waits_out_other_writes() {
+    let server = Server::start();
+    let mut follower = server.connect();
+    follower.write(&request("GET /shardwright/log?follow=true&op=append&limit=3").bytes());
+    follower.answer(true).expect(200);
+    for expected in [3, 5, 7] {
+        server.send(request("PUT /pail/a")).expect(200);
+        assert_eq!(append(&server, "x")["position"], expected);
+        assert_eq!(position(&follower.chunk()), expected);
+    }
+    assert_eq!(follower.chunk(), b"");
+    let log_reads = server.memory.state.lock().log_reads;
+    assert!(log_reads <= server.position(), "the follower spun");
+}
+
+#[test]
+fn a_follower_that_is_overtaken_by_a_trim_is_cut_off() {
+    let server = Server::start();
+    let mut follower = server.connect();
+    follower.write(&request("GET /shardwright/log?follow=true&from=2").bytes());
+    follower.answer(true).expect(200);
+    server.memory.state.lock().oldest = 3;
+    append(&server, "x");
+    assert_eq!(follower.rest(), b"", "neither a line nor a proper end");
+}
+
+#[test]
+fn only_health_is_unsigned() {
+    let server = Server::start();
+    server.send(request("GET /shardwright/health").anonymous()).expect(200);
+    assert_eq!(server.send(request("GET /shardwright/status")).json()["leader"], 3);
+    for line in ["GET /shardwright/status", "POST /shardwright/log", "GET /shardwright/log/1"] {
+        server.refuses(request(line).anonymous(), 403, "AccessDenied");
+    }
+}

@@ -1,0 +1,10 @@
+//! The front end, over real sockets and a service in memory.
+
+mod buckets;
+mod client;
+mod connections;
+mod fuzz;
+mod guards;
+mod log;
+mod memory;
+mod objects;

@@ -1,0 +1,221 @@
+//! A service in memory, which tests can inspect and make fail.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use shardwright_api::*;
+use tokio::sync::watch;
+
+/// Fri, 01 Jan 2021 00:00:00 GMT and a half second.
+const NOW_MS: u64 = 1_609_459_200_500;
+
+#[derive(Default)]
+pub struct State {
+    pub buckets: BTreeMap<String, BTreeMap<String, Position>>,
+    pub values: BTreeMap<Position, (Info, Bytes)>,
+    pub lines: Vec<Line>,
+    pub oldest: Position,
+    pub appended: BTreeMap<String, Position>,
+    /// The answer to every call, if set.
+    pub failure: Option<Error>,
+    /// Downloads fail after their first byte.
+    pub cut_downloads: bool,
+    pub uploads_begun: usize,
+    pub log_reads: usize,
+}
+
+#[derive(Clone, Default)]
+pub struct Memory {
+    pub state: Arc<Mutex<State>>,
+    position: watch::Sender<Position>,
+}
+
+impl Memory {
+    fn with<T>(&self, action: impl FnOnce(&mut State) -> Result<T, Refusal>) -> Result<T> {
+        let mut state = self.state.lock();
+        state.failure.clone().map_or(Ok(()), Err)?;
+        let outcome = action(&mut state);
+        self.position.send_replace(state.lines.len() as u64);
+        Ok(outcome?)
+    }
+}
+
+impl State {
+    fn apply(&mut self, command: Command, value: Bytes) -> Result<Position, Refusal> {
+        let (position, size) = (self.lines.len() as u64 + 1, value.len() as u64);
+        let stored = |attributes| (Info { position, size, modified_ms: NOW_MS, attributes }, value);
+        let op = match command {
+            Command::CreateBucket { bucket } if self.buckets.contains_key(&bucket) => {
+                return Err(Refusal::BucketExists);
+            }
+            Command::CreateBucket { bucket } => {
+                self.buckets.insert(bucket.clone(), BTreeMap::new());
+                Op::CreateBucket { bucket }
+            }
+            Command::DeleteBucket { bucket } if self.bucket(&bucket)?.is_empty() => {
+                self.buckets.remove(&bucket);
+                Op::DeleteBucket { bucket }
+            }
+            Command::DeleteBucket { .. } => return Err(Refusal::BucketNotEmpty),
+            Command::Put { key, attributes, condition } => {
+                self.remove(&key, condition)?;
+                self.bucket(&key.bucket)?.insert(key.key.clone(), position);
+                let etag = attributes.etag;
+                self.values.insert(position, stored(attributes));
+                Op::Put { key, size, etag }
+            }
+            Command::Delete { key, condition } => {
+                self.remove(&key, condition)?;
+                Op::Delete { key }
+            }
+            Command::Append { attributes, idempotency_key } => {
+                let etag = attributes.etag;
+                let first = idempotency_key
+                    .map_or(position, |k| *self.appended.entry(k).or_insert(position));
+                if first != position {
+                    let same = self.values[&first].0.attributes.etag == etag;
+                    return same.then_some(first).ok_or(Refusal::IdempotencyMismatch);
+                }
+                self.values.insert(position, stored(attributes));
+                Op::Append { size, etag }
+            }
+            Command::Trim { before } => {
+                self.oldest = self.oldest.max(before.min(position));
+                Op::Trim { before }
+            }
+        };
+        self.lines.push(Line { position, op });
+        Ok(position)
+    }
+
+    fn bucket(&mut self, name: &str) -> Result<&mut BTreeMap<String, Position>, Refusal> {
+        self.buckets.get_mut(name).ok_or(Refusal::NoSuchBucket)
+    }
+
+    fn remove(&mut self, key: &Key, condition: Condition) -> Result<(), Refusal> {
+        let held = self.bucket(&key.bucket)?.get(&key.key).copied();
+        match (condition, held.map(|position| self.values[&position].0.attributes.etag)) {
+            (Condition::Always, _) | (Condition::Absent, None) | (Condition::Present, Some(_)) => {}
+            (Condition::Matches(tags), Some(tag)) if tags.contains(&tag) => {}
+            _ => return Err(Refusal::ConditionFailed),
+        }
+        self.bucket(&key.bucket)?.remove(&key.key);
+        self.values.remove(&held.unwrap_or(0));
+        Ok(())
+    }
+
+    fn find(&mut self, name: &Name) -> Result<(Info, Bytes), Refusal> {
+        let position = match name {
+            Name::Key(key) => *self.bucket(&key.bucket)?.get(&key.key).ok_or(Refusal::NoSuchKey)?,
+            Name::Position(at) if *at > self.lines.len() as u64 => Err(Refusal::NoSuchPosition)?,
+            Name::Position(at) => *at,
+        };
+        self.values.get(&position).cloned().ok_or(Refusal::Gone)
+    }
+
+    fn list(&mut self, request: &ListRequest) -> Result<Listing, Refusal> {
+        let ListRequest { bucket, prefix, delimiter, after, limit } = request;
+        let mut entries = BTreeMap::new();
+        for (key, &position) in &*self.bucket(bucket)? {
+            let Some(rest) = key.strip_prefix(prefix) else { continue };
+            match rest.split_once(delimiter).filter(|_| !delimiter.is_empty()) {
+                Some((start, _)) => entries.insert(format!("{prefix}{start}{delimiter}"), None),
+                None => entries.insert(key.clone(), Some(position)),
+            };
+        }
+        entries.retain(|name, _| name > after);
+        let next = entries.keys().nth(limit - 1).filter(|_| entries.len() > *limit).cloned();
+        let mut listing = Listing { next, ..Default::default() };
+        for (name, position) in entries.into_iter().take(*limit) {
+            match position {
+                Some(position) => listing.objects.push((name, self.values[&position].0.clone())),
+                None => listing.prefixes.push(name),
+            }
+        }
+        Ok(listing)
+    }
+}
+
+#[async_trait]
+impl Service for Memory {
+    async fn upload(&self, _size: Option<u64>) -> Result<Box<dyn Upload>> {
+        self.with(|state| {
+            state.uploads_begun += 1;
+            Ok(Box::new(Pending(self.clone(), Vec::new())) as _)
+        })
+    }
+
+    async fn execute(&self, command: Command) -> Result<Position> {
+        self.with(|state| state.apply(command, Bytes::new()))
+    }
+
+    async fn head(&self, name: &Name) -> Result<Info> {
+        self.with(|state| Ok(state.find(name)?.0))
+    }
+
+    async fn get(&self, name: &Name, span: Option<Span>) -> Result<Download> {
+        self.with(|state| {
+            let (info, value) = state.find(name)?;
+            let range = span.map_or(Ok(0..info.size), |span| span.within(info.size))?;
+            let bytes = value.slice(range.start as usize..range.end as usize);
+            let pieces = match state.cut_downloads {
+                true => vec![Ok(bytes.slice(..1)), Err(Error::Unavailable("lost".into()))],
+                false => vec![Ok(bytes)],
+            };
+            Ok(Download { info, range, body: stream::iter(pieces).boxed() })
+        })
+    }
+
+    async fn buckets(&self) -> Result<Vec<Bucket>> {
+        let bucket = |name: &String| Bucket { name: name.clone(), created_ms: NOW_MS };
+        self.with(|state| Ok(state.buckets.keys().map(bucket).collect()))
+    }
+
+    async fn list(&self, request: &ListRequest) -> Result<Listing> {
+        self.with(|state| state.list(request))
+    }
+
+    async fn log(&self, request: LogRequest) -> Result<Vec<Line>> {
+        self.with(|state| {
+            state.log_reads += 1;
+            if request.from < state.oldest {
+                return Err(Refusal::Trimmed { oldest: state.oldest });
+            }
+            let lines = state.lines.iter().filter(|line| line.position >= request.from);
+            let lines =
+                lines.filter(|l| !request.appends_only || matches!(l.op, Op::Append { .. }));
+            Ok(lines.take(request.limit).cloned().collect())
+        })
+    }
+
+    async fn reached(&self, position: Position) {
+        self.position.subscribe().wait_for(|applied| *applied >= position).await.unwrap();
+    }
+
+    fn status(&self) -> Status {
+        Status { leader: Some(3), position: *self.position.borrow(), ..Default::default() }
+    }
+
+    async fn health(&self) -> Result<()> {
+        self.with(|_| Ok(()))
+    }
+}
+
+struct Pending(Memory, Vec<u8>);
+
+#[async_trait]
+impl Upload for Pending {
+    async fn push(&mut self, bytes: Bytes) -> Result<()> {
+        self.1.extend_from_slice(&bytes);
+        Ok(())
+    }
+
+    async fn finish(self: Box<Self>, command: Command) -> Result<Position> {
+        let Pending(memory, value) = *self;
+        memory.with(|state| state.apply(command, value.into()))
+    }
+}
