@@ -184,12 +184,17 @@ impl MemoryDisk {
         state.restart();
     }
 
+    /// Another disk, with all that is on this one.
+    pub fn copy(&self) -> MemoryDisk {
+        let copy = MemoryDisk::new(0);
+        copy.restore(&self.image());
+        copy
+    }
+
     /// Another disk, with only what has been synced on this one.
     pub fn durable_copy(&self) -> MemoryDisk {
-        let mut image = self.image();
-        image.0.drop_unsynced();
-        let copy = MemoryDisk::new(0);
-        copy.restore(&image);
+        let copy = self.copy();
+        copy.0.lock().tree.drop_unsynced();
         copy
     }
 
