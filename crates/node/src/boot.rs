@@ -14,7 +14,7 @@ use shardwright_core::ids::Incarnation;
 use shardwright_core::record::Rejoin;
 use shardwright_core::witness::{Stamp, Witness};
 use shardwright_host::{Disk, Lane};
-use shardwright_store::{Base, RaftLog, ShareOptions, ShareStore, StoreError, note};
+use shardwright_store::{Base, RaftLog, ShareStore, StoreError, note};
 
 use crate::context::{Context, Stop};
 use crate::message::{Reply, Report, Request};
@@ -107,9 +107,7 @@ fn load(context: &Context) -> Result<Loaded, Stop> {
         )));
     }
     let durable = Durable::load(context)?;
-    let options =
-        ShareOptions { segment_bytes: context.settings.segment_bytes, ..ShareOptions::default() };
-    let shares = ShareStore::open(context.disk.clone(), seat.me, options)?;
+    let shares = ShareStore::open(context.disk.clone(), seat.me, context.settings.share_options())?;
     Ok(Loaded { incarnation, durable, shares })
 }
 

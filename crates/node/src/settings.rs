@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shardwright_core::record::Caps;
+use shardwright_store::ShareOptions;
 
 const MIB: u64 = 1 << 20;
 
@@ -111,6 +112,17 @@ impl Settings {
 
     pub(crate) fn request_timeout(&self) -> Duration {
         Duration::from_millis(self.request_timeout_ms)
+    }
+
+    /// Smaller segments get smaller steps and less slack to match.
+    pub(crate) fn share_options(&self) -> ShareOptions {
+        let (usual, segment_bytes) = (ShareOptions::default(), self.segment_bytes);
+        ShareOptions {
+            segment_bytes,
+            step_bytes: usual.step_bytes.min(segment_bytes / 4),
+            slack_bytes: usual.slack_bytes.min(segment_bytes / 64),
+            ..usual
+        }
     }
 
     pub(crate) fn caps(&self) -> Caps {

@@ -128,9 +128,9 @@ impl RaftLog {
         RaftLog { disk, state, linked, tip, segment_bytes, scrubbed: (0, 0), fault: None }
     }
 
-    /// Sets the size of a short log's segments from now on. Tiny ones suit simulations.
-    pub fn set_segment_bytes(&mut self, bytes: u64) {
-        self.segment_bytes = bytes;
+    /// Makes a short log's segments no larger than this from now on.
+    pub fn limit_segment_bytes(&mut self, bytes: u64) {
+        self.segment_bytes = bytes.clamp(1, SEGMENT_BYTES);
     }
 
     /// Makes the writes durable, in order. A crash leaves all of them or none. After

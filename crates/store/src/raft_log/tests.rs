@@ -106,7 +106,7 @@ fn crashes_kills_failed_syncs_and_full_disks_leave_a_whole_commit() {
             assert!(allowed.contains(&model), "seed {seed}");
             assert_eq!(Model::of(&disk.durable_copy()).as_ref(), Ok(&model), "seed {seed}");
 
-            log.set_segment_bytes(rng.random_range(1..3000));
+            log.limit_segment_bytes(rng.random_range(1..3000));
             let sync_fails = rng.random_ratio(1, 5);
             match sync_fails {
                 true => disk.fail_sync_after(rng.random_range(0..30)),
@@ -124,7 +124,7 @@ fn crashes_kills_failed_syncs_and_full_disks_leave_a_whole_commit() {
 fn sample() -> (MemoryDisk, RaftLog) {
     let disk = MemoryDisk::new(0);
     let mut log = RaftLog::create(disk.shared(), Base::default()).unwrap();
-    log.set_segment_bytes(200);
+    log.limit_segment_bytes(200);
     (1..=22).for_each(|index| log.commit(&append(index, 20)).unwrap());
     assert!(disk.files().len() >= 4);
     (disk, log)
@@ -139,7 +139,7 @@ fn a_flipped_bit_before_the_last_commit_is_damage() {
     let (disk, mut log) = sample();
     let whole = Model::of(&disk.durable_copy()).unwrap();
     let last_start = log.tip.segment.end;
-    log.set_segment_bytes(1000);
+    log.limit_segment_bytes(1000);
     log.commit(&append(23, 20)).unwrap();
     for segment in log.segments().copied().collect::<Vec<_>>() {
         for offset in 0..segment.end {
@@ -246,7 +246,7 @@ fn a_newer_format_is_refused_and_left_alone() {
 fn the_format_is_pinned() {
     let disk = MemoryDisk::new(0);
     let mut log = RaftLog::create(disk.shared(), Base { index: 5, term: 1 }).unwrap();
-    log.set_segment_bytes(30);
+    log.limit_segment_bytes(30);
     let ballot = LogWrite::Ballot(Ballot { term: 2, vote: 3, commit: 4 });
     log.commit(&[ballot, LogWrite::Entries(vec![entry(6, 2)])]).unwrap();
     log.commit(&append(7, 1)).unwrap();
