@@ -252,6 +252,12 @@ impl Driver {
 
     fn persisted(&mut self, Unpersisted { ready, messages }: Unpersisted) {
         self.raft.on_persist_ready(ready);
+        // A snapshot counts as applied once it is durable, even if no entry ever follows it.
+        let log = &self.raft.raft.raft_log;
+        let base = log.store.base_index();
+        if log.applied < base && base <= log.persisted {
+            self.raft.advance_apply_to(base);
+        }
         self.send(messages);
     }
 

@@ -53,8 +53,13 @@ impl Election {
         self.courtesy = self.courtesy.saturating_sub(1);
         let due =
             raft.state != StateRole::Leader && raft.election_elapsed + 1 >= raft.election_timeout();
-        let wait =
-            if due && self.courtesy == 0 { self.turn(raft) * TURN_TICKS } else { usize::MAX / 2 };
+        // To stand, Raft reads its unapplied entries, and a snapshot on its way to disk has none.
+        let is_able = raft.raft_log.applied >= raft.raft_log.store.base_index();
+        let wait = if due && is_able && self.courtesy == 0 {
+            self.turn(raft) * TURN_TICKS
+        } else {
+            usize::MAX / 2
+        };
         raft.set_randomized_election_timeout(raft.election_timeout() + wait);
         node.tick();
     }

@@ -31,6 +31,10 @@ impl Log {
         log
     }
 
+    pub(super) fn base_index(&self) -> u64 {
+        self.base.index
+    }
+
     pub(super) fn bytes(&self) -> u64 {
         self.bytes
     }
