@@ -111,13 +111,30 @@ fn load(context: &Context) -> Result<Loaded, Stop> {
     Ok(Loaded { incarnation, durable, shares })
 }
 
-/// Asks one peer after another to propose a rejoin record, for as long as it takes.
+/// Gets a new incarnation, and meanwhile lets the others know that this server has no disk.
 async fn rejoin(context: &Context) -> Incarnation {
+    if Flaw::VoteAsFormerSelf.is_planted() {
+        return Incarnation::FIRST;
+    }
+    let keep_pinging = async {
+        loop {
+            context.peers.ping_all(starting(context, Incarnation::default()));
+            context.host.sleep(PING_INTERVAL).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        never = keep_pinging => never,
+        incarnation = ask_to_rejoin(context) => incarnation,
+    }
+}
+
+/// Asks one peer after another to propose a rejoin record, for as long as it takes.
+async fn ask_to_rejoin(context: &Context) -> Incarnation {
     let (host, peers) = (&context.host, &context.peers);
     let mut rejoin =
         Rejoin { server: context.seat.me, nonce: host.random(), replaces: Incarnation::FIRST };
     loop {
-        peers.ping_all(starting(context, Incarnation::default()));
         host.sleep(PING_INTERVAL).await;
         let serving: Vec<_> = context.seat.peers().filter(|&peer| peers.is_serving(peer)).collect();
         let Some(&peer) = serving.get(host.random() as usize % serving.len().max(1)) else {
