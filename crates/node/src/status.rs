@@ -18,8 +18,7 @@ pub(crate) async fn report(server: Arc<Server>) {
     loop {
         let mut report = server.holder.report();
         report.status.disk_bytes += server.voter.disk_bytes();
-        let head = server.voter.state().head;
-        if !head.membership.is_settled_voter(raft_id(context.seat.me, server.incarnation)) {
+        if !server.voter.is_seated(raft_id(context.seat.me, server.incarnation)) {
             (report.status.state, report.settled_at) = (NodeState::Recovering, None);
         }
         context.peers.ping_all(report);

@@ -74,12 +74,11 @@ impl Machine {
         (State { head: Arc::new(self.head.clone()), view }, std::mem::take(&mut self.packs))
     }
 
-    /// Marks a checkpoint at the last entry applied, and returns that entry's index.
-    pub fn checkpoint(&mut self) -> u64 {
+    /// Marks a checkpoint at the last entry applied.
+    pub fn checkpoint(&mut self) {
         self.draft.put_bytes(rows::HEAD.to_vec(), rows::encode_head(&self.head));
         self.draft.write_to(&*self.index);
         self.index.seal();
-        self.head.applied
     }
 
     fn apply_record(&mut self, record: Record) -> Result<()> {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use shardwright_core::head::Head;
 use shardwright_core::ids::Incarnation;
 use shardwright_core::index::Staged;
 use shardwright_core::machine::{Machine, Payload};
@@ -41,7 +42,7 @@ struct Applier {
     follower: Arc<dyn Follower>,
     /// What has been applied since the last checkpoint, and since when.
     dirty: Option<(u64, Moment)>,
-    checkpoints: mpsc::Sender<u64>,
+    checkpoints: mpsc::Sender<Arc<Head>>,
 }
 
 /// The queue needs no bound of its own: its entries are in the log in memory, which has one.
@@ -128,18 +129,21 @@ impl Applier {
 
     fn checkpoint_if_due(&mut self) {
         let (context, Some((bytes, since))) = (&self.voter.context, self.dirty) else { return };
+        let head = self.voter.state().head;
         let due = bytes >= context.settings.checkpoint_bytes
+            || head.membership != self.voter.checkpoint.get().membership
             || context.host.since(since) >= CHECKPOINT_INTERVAL;
         if due && let Ok(slot) = self.checkpoints.try_reserve() {
-            slot.send(self.machine.checkpoint());
+            self.machine.checkpoint();
+            slot.send(head);
             self.dirty = None;
         }
     }
 }
 
-async fn flush(voter: Arc<Voter>, mut sealed: mpsc::Receiver<u64>) -> Result<(), Stop> {
+async fn flush(voter: Arc<Voter>, mut sealed: mpsc::Receiver<Arc<Head>>) -> Result<(), Stop> {
     let host = &voter.context.host;
-    while let Some(applied) = sealed.recv().await {
+    while let Some(head) = sealed.recv().await {
         loop {
             let index = voter.index.clone();
             if host.blocking(move || index.flush()).await? {
@@ -147,7 +151,8 @@ async fn flush(voter: Arc<Voter>, mut sealed: mpsc::Receiver<u64>) -> Result<(),
             }
             host.sleep(FULL_RETRY).await;
         }
-        voter.tell(Event::Checkpointed(applied)).await;
+        voter.checkpoint.set(head.clone());
+        voter.tell(Event::Checkpointed(head.applied)).await;
     }
     Ok(())
 }

@@ -24,7 +24,7 @@ use shardwright_core::head::Head;
 use shardwright_core::ids::{Incarnation, ServerId};
 use shardwright_core::index::Index;
 use shardwright_core::machine::{Machine, PackChanges};
-use shardwright_core::membership::raft_id;
+use shardwright_core::membership::{RaftId, raft_id};
 use shardwright_core::query::State;
 use shardwright_core::record::Record;
 use shardwright_store::{Base, LogWrite, RaftLog, Recovered};
@@ -115,6 +115,8 @@ pub(crate) struct Voter {
     events: mpsc::Sender<Event>,
     index: Arc<dyn Index>,
     state: Watch<State>,
+    /// The state that a restart would begin from.
+    checkpoint: Watch<Arc<Head>>,
     leadership: Watch<Leadership>,
     reads: Reads,
     transfers: Transfers,
@@ -134,6 +136,7 @@ impl Voter {
             context: context.clone(),
             events,
             index,
+            checkpoint: Watch::new(state.head.clone()),
             state: Watch::new(state),
             leadership: Watch::new(Leadership::default()),
             reads: Reads::default(),
@@ -202,6 +205,12 @@ impl Voter {
 
     pub(crate) fn is_leader(&self) -> bool {
         self.leader() == Some(self.context.seat.me)
+    }
+
+    /// Whether an incarnation votes, and would know so after a restart. Until then the voters could
+    /// all forget that its swap is over, and go on needing the vote of the disk that it replaced.
+    pub(crate) fn is_seated(&self, id: RaftId) -> bool {
+        self.checkpoint.get().membership.is_settled_voter(id)
     }
 
     pub(crate) fn disk_bytes(&self) -> u64 {
