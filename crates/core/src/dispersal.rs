@@ -9,6 +9,8 @@ use std::time::Duration;
 
 use shardwright_code::{Level, Shape};
 
+use crate::flaws::Flaw;
+
 /// The progress of one pack. Servers are named by their place in the set.
 #[derive(Debug)]
 pub struct Dispersal {
@@ -60,6 +62,9 @@ impl Dispersal {
 
     /// The level at which the pack is covered, and the places that do not hold it.
     pub fn cover(&self) -> Option<(Level, Vec<u8>)> {
+        if Flaw::CommitOnMajority.is_planted() && self.silent() <= self.shape.faults() {
+            return Some((0, Vec::new()));
+        }
         let level = self.shape.cover(&self.held)?;
         let absent = self.held.iter().zip(0..).filter(|&(&held, _)| held < Some(level));
         Some((level, absent.map(|(_, place)| place).collect()))

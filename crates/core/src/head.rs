@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use shardwright_api::Position;
 use shardwright_code::Shape;
 
+use crate::flaws::Flaw;
 use crate::ids::{BatchId, Incarnation, Serial, ServerId, SessionId, SetId};
 use crate::marks::{Covers, Marks};
 use crate::membership::{Membership, RaftId, raft_id};
@@ -165,7 +166,8 @@ impl Head {
     pub fn is_covered(&self, set: SetId, cover: &Cover) -> bool {
         let Some(set) = self.sets.get(usize::from(set.0)) else { return false };
         let counts = |(member, place): (&Member, u8)| {
-            let counts = member.since <= cover.roster && !cover.absent.contains(&place);
+            let is_same = member.since <= cover.roster || Flaw::CountLostDisk.is_planted();
+            let counts = is_same && !cover.absent.contains(&place);
             counts.then_some(cover.level)
         };
         let held: Vec<_> = set.members.iter().zip(0..).map(counts).collect();

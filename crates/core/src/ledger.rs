@@ -16,6 +16,7 @@ use std::time::Duration;
 
 use shardwright_code::Level;
 
+use crate::flaws::{self, Flaw};
 use crate::head::{Head, Set};
 use crate::ids::{PackId, Serial, SetId};
 use crate::marks::Marks;
@@ -156,7 +157,8 @@ impl<S: Shelf> Ledger<S> {
     /// `grace` first, for the readers who looked a value up just before it died.
     pub fn sweep(&mut self, now: Duration, grace: Duration) {
         self.unclaimed.retain(|&id, decided| {
-            if decided.is_none() && self.head.is_decided(id.batch) {
+            let is_fenced = self.head.is_decided(id.batch) || Flaw::DropUnfenced.is_planted();
+            if decided.is_none() && is_fenced {
                 *decided = Some(now);
             }
             let expired = decided.is_some_and(|since| now >= since + grace);
@@ -170,7 +172,8 @@ impl<S: Shelf> Ledger<S> {
     /// What this server can vouch for.
     pub fn marks(&self) -> Marks {
         let short: Vec<_> = self.short.iter().map(|(&serial, &held)| (serial, held)).collect();
-        Marks::summarize(self.state().last_serial, &short)
+        let short = if Flaw::AnnounceBeforeSync.is_planted() { &[][..] } else { &short };
+        Marks::summarize(self.state().last_serial, short)
     }
 
     /// What needs repair, oldest first, while `absent` servers can hold nothing.
@@ -193,7 +196,8 @@ impl<S: Shelf> Ledger<S> {
 
     /// Whether this server still counts as one of the tolerated failures.
     pub fn is_recovering(&self) -> bool {
-        self.short.first_key_value().is_some_and(|(&serial, _)| serial <= self.owed_through)
+        let mut owed = self.short.range(..=self.owed_through);
+        owed.any(|(&serial, &held)| !flaws::excuses(&self.head, self.set, serial, held))
     }
 
     /// Whether it holds exactly the floor of every live pack, and nothing else.

@@ -10,6 +10,7 @@
 //! - [`membership`], [`witness`]: lost disks and old disks.
 
 pub mod dispersal;
+pub mod flaws;
 pub mod head;
 pub mod ids;
 pub mod index;

@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use crate::flaws::Flaw;
 use crate::ids::{Incarnation, ServerId};
 
 /// Who is speaking, and how far its disk has got.
@@ -41,7 +42,7 @@ impl Witness {
         } else if (stamp.incarnation, stamp.origin) >= (seen.incarnation, seen.progress) {
             *seen = stamp;
         } else {
-            return false;
+            return Flaw::VoteAsFormerSelf.is_planted();
         }
         true
     }

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shardwright_api::{NodeState, NodeStatus};
+use shardwright_core::flaws::Flaw;
 use shardwright_core::ids::Incarnation;
 use shardwright_core::record::Rejoin;
 use shardwright_core::witness::{Stamp, Witness};

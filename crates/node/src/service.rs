@@ -10,6 +10,7 @@ use shardwright_api::{
     Bucket, Command, Download, Error, Info, Line, ListRequest, Listing, LogRequest, Name, Position,
     Result, Service, Span, Status, Upload,
 };
+use shardwright_core::flaws::Flaw;
 use shardwright_core::query::{Answer, State};
 use shardwright_core::rows::{Extent, Value};
 
@@ -87,6 +88,9 @@ impl Service for Node {
 
 impl Server {
     async fn look_up(&self, name: &Name) -> Result<Value> {
+        if Flaw::SkipReadIndex.is_planted() {
+            return self.answer(self.voter.state().value(name));
+        }
         self.answer(self.voter.current().await.value(name))
     }
 

@@ -13,6 +13,7 @@ use std::sync::Arc;
 use shardwright_code::Shape;
 
 use self::draft::Draft;
+use crate::flaws::Flaw;
 use crate::head::{Head, Member};
 use crate::ids::{Incarnation, PackId, ServerId, SessionId, SetId};
 use crate::index::{Index, Result};
@@ -102,7 +103,7 @@ impl Machine {
         let id = batch.id;
         let Some(session) = self.session(id.session) else { return Ok(()) };
         session.release(&batch.release);
-        if session.is_decided(id.sequence) {
+        if session.is_decided(id.sequence) && !Flaw::ApplyTwice.is_planted() {
             return Ok(());
         }
         let outcome = if self.is_sound(&batch) {

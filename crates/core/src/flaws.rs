@@ -1,0 +1,75 @@
+//! Plausible mistakes, which the simulator plants one at a time to show that it would catch them.
+//!
+//! Only the simulator turns on the `flaws` feature. Without it nothing can be planted, and every
+//! hook is a constant that the compiler removes.
+
+use shardwright_code::Level;
+
+use crate::head::Head;
+use crate::ids::{Serial, SetId};
+
+/// A rule that is broken on purpose.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Flaw {
+    /// A pack is proposed once a majority holds anything of it.
+    CommitOnMajority,
+    /// A server vouches for shares that are not on its disk yet.
+    AnnounceBeforeSync,
+    /// A cover counts an acknowledgement from a disk that has since been lost.
+    CountLostDisk,
+    /// A server that lost its disk is whole again with one fragment of each pack.
+    RejoinWithOneFragment,
+    /// It is whole again wherever the servers' marks make a cover, though it holds nothing.
+    RejoinOnOthersWord,
+    /// A read uses whatever its server has applied.
+    SkipReadIndex,
+    /// A share that is not in the pack table is dropped after a wait, without a fence.
+    DropUnfenced,
+    /// A wiped server carries on as its first incarnation, and is believed.
+    VoteAsFormerSelf,
+    /// A batch that is proposed twice is applied twice.
+    ApplyTwice,
+}
+
+#[cfg(feature = "flaws")]
+thread_local!(static PLANTED: std::cell::Cell<Option<Flaw>> = const { std::cell::Cell::new(None) });
+
+/// Has the servers that run on this thread make a mistake, or none.
+#[cfg(feature = "flaws")]
+pub fn plant(flaw: Option<Flaw>) {
+    PLANTED.set(flaw);
+}
+
+impl Flaw {
+    /// Every flaw.
+    pub const ALL: [Flaw; 9] = [
+        Flaw::CommitOnMajority,
+        Flaw::AnnounceBeforeSync,
+        Flaw::CountLostDisk,
+        Flaw::RejoinWithOneFragment,
+        Flaw::RejoinOnOthersWord,
+        Flaw::SkipReadIndex,
+        Flaw::DropUnfenced,
+        Flaw::VoteAsFormerSelf,
+        Flaw::ApplyTwice,
+    ];
+
+    /// Whether to make this mistake.
+    #[inline]
+    pub fn is_planted(self) -> bool {
+        #[cfg(feature = "flaws")]
+        return PLANTED.get() == Some(self);
+        #[cfg(not(feature = "flaws"))]
+        false
+    }
+}
+
+/// Whether a planted flaw lets a recovering server off a pack of which it holds too little.
+pub(crate) fn excuses(head: &Head, set: SetId, serial: Serial, held: Option<Level>) -> bool {
+    let seems_covered = || {
+        let vouched = head.set(set).members.iter().map(|one| one.marks.at(head.shape, serial));
+        head.shape.cover(&vouched.collect::<Vec<_>>()).is_some()
+    };
+    Flaw::RejoinWithOneFragment.is_planted() && held.is_some()
+        || Flaw::RejoinOnOthersWord.is_planted() && seems_covered()
+}
