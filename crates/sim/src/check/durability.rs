@@ -1,0 +1,93 @@
+//! Promise 1: every live value can be rebuilt from what is durable on any F+1 servers.
+//!
+//! The audit opens the real share store on a copy of each disk without its unsynced writes. It
+//! leaves out the harmed servers, then the best stocked of the rest until F are gone, decodes each
+//! pack from those that remain, and compares each value with what its client wrote.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use shardwright_code::{Code, Level};
+use shardwright_core::ids::{PackId, ServerId};
+use shardwright_core::rows::Extent;
+use shardwright_host::MemoryDisk;
+use shardwright_store::{ShareOptions, ShareStore};
+
+use crate::cluster::Cluster;
+use crate::trace::count;
+
+/// The servers that a pack is rebuilt from, and the level that each holds.
+type Survivors = Vec<(Option<Level>, usize)>;
+
+/// The shares that a server would find on a copy of its disk.
+pub fn open_shares(copy: MemoryDisk, id: usize) -> ShareStore {
+    ShareStore::open(copy.shared(), ServerId(id as u16), ShareOptions::tiny())
+        .expect("damage never fails it")
+}
+
+pub struct Auditor {
+    code: Code,
+    /// Who each pack was last rebuilt from, so as not to do the same work again.
+    rebuilt: BTreeMap<PackId, Survivors>,
+}
+
+impl Auditor {
+    pub fn new(cluster: &Cluster) -> Auditor {
+        Auditor { code: Code::new(cluster.shape), rebuilt: BTreeMap::new() }
+    }
+
+    pub fn audit(&mut self, cluster: &Cluster) {
+        count("check: durability audits");
+        let sound = cluster.ids().filter(|&id| !cluster.is_harmed(id));
+        let stores: BTreeMap<_, _> =
+            sound.map(|id| (id, open_shares(cluster.disk(id).durable_copy(), id))).collect();
+        let oracle = cluster.oracle.lock();
+        let (mut packs, mut unchanged) = (BTreeMap::new(), BTreeSet::new());
+        for (_, (position, value)) in oracle.contents.live() {
+            let mut offset = 0;
+            for extent in &oracle.extents[&position] {
+                let within_value = offset..offset + extent.len as usize;
+                offset = within_value.end;
+                if !unchanged.contains(&extent.pack) && !packs.contains_key(&extent.pack) {
+                    match self.rebuild(&stores, extent) {
+                        Some(pack) => drop(packs.insert(extent.pack, pack)),
+                        None => drop(unchanged.insert(extent.pack)),
+                    }
+                }
+                if let Some(pack) = packs.get(&extent.pack) {
+                    let found = &pack[extent.offset as usize..][..extent.len as usize];
+                    let intact = *found == value.bytes()[within_value];
+                    assert!(intact, "altered: position {position} decodes to other bytes");
+                }
+            }
+            assert!(
+                offset as u64 == value.size,
+                "altered: position {position} has the wrong length"
+            );
+        }
+    }
+
+    /// Decodes an extent's pack from the worst survivors, unless they are the same as last time.
+    fn rebuild(&mut self, stores: &BTreeMap<usize, ShareStore>, extent: &Extent) -> Option<Bytes> {
+        let (shape, pack) = (self.code.shape(), extent.pack);
+        let held: Survivors = stores.iter().map(|(&id, store)| (store.level(pack), id)).collect();
+        let mut survivors = held.clone();
+        survivors.sort_by_key(|&(level, id)| (level, pack.row(shape, id).wrapping_neg()));
+        survivors.truncate(shape.threshold());
+        if self.rebuilt.get(&pack) == Some(&survivors) {
+            return None;
+        }
+        let share = |&(level, id): &(Option<Level>, usize)| {
+            let layers =
+                (0..=level?).map_while(|layer| stores[&id].read(pack, layer, 0..usize::MAX));
+            Some((pack.row(shape, id), layers.map(|sealed| sealed.bytes).collect()))
+        };
+        let shares: Vec<_> = survivors.iter().filter_map(share).collect();
+        let Ok(bytes) = self.code.decode(extent.pack_len as usize, &shares) else {
+            panic!("not durable: pack {pack} would not survive; the sound servers hold {held:?}");
+        };
+        count("check: packs rebuilt from the worst survivors");
+        self.rebuilt.insert(pack, survivors);
+        Some(bytes)
+    }
+}

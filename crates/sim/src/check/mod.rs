@@ -1,0 +1,25 @@
+//! What a run must satisfy. A check that fails panics, with the name of its kind before a colon.
+
+mod aftermath;
+mod durability;
+mod model;
+mod oracle;
+mod positions;
+mod registers;
+
+pub use self::aftermath::{recovers, refuses};
+pub use self::durability::Auditor;
+use self::model::Model;
+pub use self::oracle::Oracle;
+use crate::cluster::Cluster;
+
+/// Checks all that the clients were told.
+pub fn linearizable(cluster: &Cluster) {
+    let (oracle, history) = (cluster.oracle.lock(), cluster.history.lock());
+    let model = Model::replay(&oracle.order, cluster.settings.history_bytes < 1 << 20);
+    let verdict = positions::check(&model, &history)
+        .and_then(|effective| registers::check(&history, &effective));
+    if let Err(why) = verdict {
+        panic!("not linearizable: {why}");
+    }
+}

@@ -1,0 +1,62 @@
+//! What has been committed, learned by looking over every server's shoulder as it applies.
+//!
+//! Clients could not piece the order together themselves: lines are trimmed, and a server that is
+//! cut off answers nobody. This is also where servers that disagree are caught.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use shardwright_api::{Op, Position};
+use shardwright_core::rows::{self, Extent};
+
+use super::model::Contents;
+use crate::index::Rows;
+
+#[derive(Default)]
+pub struct Oracle {
+    pub order: Vec<Op>,
+    /// The store at the end of the order.
+    pub contents: Contents,
+    /// Where the value of each position was put.
+    pub extents: BTreeMap<Position, Vec<Extent>>,
+    /// The whole index, at each Raft entry where some server took a checkpoint.
+    checkpoints: BTreeMap<u64, Arc<Rows>>,
+}
+
+impl Oracle {
+    /// Sees a server change a row of its index. The keys are described in [`rows`].
+    pub fn observe(&mut self, key: &[u8], row: Option<&[u8]>) {
+        match (key, row) {
+            ([b'h', last @ ..], Some(row)) => {
+                let last = Position::from_be_bytes(last.try_into().expect("a position"));
+                let ops: Vec<Op> = postcard::from_bytes(row).expect("a row of history");
+                (last + 1 - ops.len() as Position..)
+                    .zip(ops)
+                    .for_each(|(at, op)| self.extend(at, op));
+            }
+            ([b'a' | b'o', ..], Some(row)) => {
+                let value: rows::Value = postcard::from_bytes(row).expect("a value's row");
+                self.extents.insert(value.info.position, value.extents);
+            }
+            _ => {}
+        }
+    }
+
+    fn extend(&mut self, position: Position, op: Op) {
+        if let Some(first) = self.order.get(position as usize - 1) {
+            assert!(*first == op, "two orders: position {position} is both {first:?} and {op:?}");
+        } else {
+            assert!(position as usize == self.order.len() + 1, "two orders: a gap at {position}");
+            self.contents.apply(position, &op);
+            self.order.push(op);
+        }
+    }
+
+    /// Sees a server take a checkpoint, or install a snapshot.
+    pub fn compare_checkpoint(&mut self, index: &Arc<Rows>) {
+        let Some(head) = index.0.get(rows::HEAD) else { return };
+        let applied = rows::decode_head(head).expect("a head").applied;
+        let first = self.checkpoints.entry(applied).or_insert_with(|| index.clone());
+        assert!(first == index, "two orders: the states after entry {applied} differ");
+    }
+}

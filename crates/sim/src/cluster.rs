@@ -1,0 +1,227 @@
+//! The machines of a run: their disks, their processes, and the supervisor that restarts them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::{Mutex, MutexGuard};
+use shardwright_api::{NodeState, NodeStatus, Service};
+use shardwright_code::Shape;
+use shardwright_core::ids::ServerId;
+use shardwright_host::{Host, MemoryDisk};
+use shardwright_node::{Node, Seat, Settings, Stop, Surroundings};
+
+use crate::check::Oracle;
+use crate::dice::Dice;
+use crate::history::Operation;
+use crate::index::Shelf;
+use crate::network::Wires;
+use crate::runtime::{ServerRuntime, Timing};
+use crate::trace::{count, say};
+use crate::world::{Pid, World};
+
+/// How a process ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum End {
+    /// Its writes stay in the page cache, and its connections close.
+    Kill,
+    /// What it had not synced is at risk, and its connections just go quiet.
+    PowerCut,
+}
+
+/// One machine.
+pub struct Server {
+    pub disk: MemoryDisk,
+    pub timing: Arc<Mutex<Timing>>,
+    pub process: Option<(Pid, Arc<Node>)>,
+    /// The highest incarnation that it has been seen to have.
+    incarnation: u32,
+    /// The incarnation whose disk was wiped or rolled back, until a later one says that it is up.
+    lost: Option<u32>,
+    /// Some of its files have been damaged. Nobody can tell when the last of it has been found, so
+    /// this lasts.
+    pub rotten: bool,
+    /// Its disk has been made to fail requests, so it may stop.
+    pub may_stop: bool,
+    /// The number of faults that keep it from starting.
+    pub holds: u32,
+}
+
+impl Server {
+    /// What it says of itself, if it runs.
+    fn own_status(&mut self, id: usize) -> Option<NodeStatus> {
+        let status = self.process.as_ref()?.1.status().nodes.into_iter().nth(id)?;
+        self.incarnation = self.incarnation.max(status.incarnation);
+        self.lost.take_if(|lost| status.incarnation > *lost && status.state == NodeState::Up);
+        Some(status)
+    }
+
+    /// Notes that its disk has been emptied or rolled back.
+    pub fn lose_disk(&mut self) {
+        self.lost = Some(self.incarnation);
+    }
+}
+
+pub struct Cluster {
+    pub world: World,
+    pub wires: Arc<Wires>,
+    pub shape: Shape,
+    pub settings: Settings,
+    pub oracle: Arc<Mutex<Oracle>>,
+    pub history: Mutex<Vec<Operation>>,
+    servers: Vec<Mutex<Server>>,
+}
+
+impl Cluster {
+    /// Formats the disks of a new cluster.
+    pub fn new(world: World, shape: Shape, settings: Settings) -> Arc<Cluster> {
+        let mut dice = world.roll(Dice::fork);
+        let wires = Wires::new(world.clone(), dice.fork(), shape.servers());
+        let server = |_| Server {
+            disk: MemoryDisk::new(dice.bits()),
+            timing: Arc::default(),
+            process: None,
+            incarnation: 1,
+            lost: None,
+            rotten: false,
+            may_stop: false,
+            holds: 0,
+        };
+        let servers = (0..shape.servers()).map(server).map(Mutex::new).collect();
+        let (oracle, history) = Default::default();
+        let cluster = Arc::new(Cluster { world, wires, shape, settings, oracle, history, servers });
+        for id in cluster.ids() {
+            let shelf = cluster.shelf(id);
+            shardwright_node::format(cluster.seat(id), &shelf.disk.shared(), &shelf)
+                .expect("a fresh disk");
+        }
+        cluster
+    }
+
+    pub fn size(&self) -> usize {
+        self.shape.servers()
+    }
+
+    pub fn ids(&self) -> std::ops::Range<usize> {
+        0..self.size()
+    }
+
+    pub fn server(&self, id: usize) -> MutexGuard<'_, Server> {
+        self.servers[id].lock()
+    }
+
+    pub fn disk(&self, id: usize) -> MemoryDisk {
+        self.server(id).disk.clone()
+    }
+
+    pub fn process(&self, id: usize) -> Option<(Pid, Arc<Node>)> {
+        self.server(id).process.clone()
+    }
+
+    pub fn own_status(&self, id: usize) -> Option<NodeStatus> {
+        self.server(id).own_status(id)
+    }
+
+    /// Whether a server counts among the F failures that the promises allow for.
+    pub fn is_harmed(&self, id: usize) -> bool {
+        let mut server = self.server(id);
+        if server.lost.is_some() {
+            server.own_status(id);
+        }
+        server.rotten || server.lost.is_some()
+    }
+
+    /// A server that believes that it leads.
+    pub fn leader(&self) -> Option<usize> {
+        let leads = |&id: &usize| {
+            self.process(id).is_some_and(|(_, node)| node.status().leader == Some(id as u16))
+        };
+        self.ids().find(leads)
+    }
+
+    pub fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + Send + use<> {
+        self.world.sleep(Pid::HARNESS, duration)
+    }
+
+    /// Starts a server's process, unless it has one or is being held down.
+    pub fn start(self: &Arc<Self>, id: usize) {
+        let (shelf, mut server) = (self.shelf(id), self.server(id));
+        if server.process.is_some() || server.holds > 0 {
+            return;
+        }
+        say(format_args!("s{id} starts"));
+        let (world, pid) = (self.world.clone(), self.world.start_process(id as u16));
+        let (timing, cluster) = (server.timing.clone(), Arc::downgrade(self));
+        let started = world.now() + timing.lock().jumped;
+        let surroundings = Surroundings {
+            host: Host::new(ServerRuntime { world, pid, server: id, cluster, timing, started }),
+            disk: shelf.disk.shared(),
+            index: Arc::new(shelf),
+            network: self.wires.port(id),
+        };
+        let node = Node::start(self.seat(id), self.settings.clone(), surroundings);
+        self.wires.listen(id, pid, node.clone());
+        server.process = Some((pid, node.clone()));
+        let cluster = self.clone();
+        self.world.spawn(pid, async move { cluster.stopped(id, node.stopped().await) });
+    }
+
+    /// Ends a server's process, if it has one.
+    pub fn stop(&self, id: usize, end: End) {
+        say(format_args!("s{id} ends: {end:?}"));
+        self.own_status(id);
+        let process = self.server(id).process.take();
+        if let Some((pid, _)) = process {
+            self.wires.hang_up(id, end == End::Kill);
+            self.world.kill(pid);
+        }
+        match end {
+            End::Kill => self.disk(id).kill(),
+            End::PowerCut => self.disk(id).crash(),
+        }
+    }
+
+    /// If a server's disk has died in the middle of some work, crashes the server there.
+    pub fn reap(self: &Arc<Self>, id: usize) {
+        if self.server(id).disk.is_dead() {
+            count("fault: crash between two disk operations");
+            let end = self.world.roll(|dice| dice.pick(&[End::Kill, End::PowerCut, End::PowerCut]));
+            self.restart(id, end, 1000);
+        }
+    }
+
+    /// A server has asked to stop. It must have a reason that was really given to it.
+    fn stopped(self: &Arc<Self>, id: usize, stop: Stop) {
+        say(format_args!("s{id} stops: {stop:?}"));
+        let (justified, what, max_delay_ms) = match stop {
+            Stop::Restart(_) => (self.is_harmed(id), "stop: to rejoin", 20),
+            Stop::Fatal(_) => (self.server(id).may_stop, "stop: fatal", 1000),
+        };
+        assert!(justified, "stopped: nothing was done to server {id} to cause {stop:?}");
+        count(what);
+        self.restart(id, End::Kill, max_delay_ms);
+    }
+
+    fn restart(self: &Arc<Self>, id: usize, end: End, max_delay_ms: u64) {
+        self.stop(id, end);
+        let (cluster, delay) =
+            (self.clone(), self.world.roll(|dice| dice.millis(1..=max_delay_ms)));
+        self.world.after(Pid::HARNESS, delay, move || cluster.start(id));
+    }
+
+    /// Ends everything, so that its memory is freed.
+    pub fn dismantle(&self) {
+        self.world.end();
+        for id in self.ids() {
+            self.wires.hang_up(id, false);
+            self.server(id).process = None;
+        }
+    }
+
+    fn seat(&self, id: usize) -> Seat {
+        Seat { cluster: 1, me: ServerId(id as u16), shape: self.shape }
+    }
+
+    fn shelf(&self, id: usize) -> Shelf {
+        Shelf { disk: self.disk(id), oracle: self.oracle.clone() }
+    }
+}

@@ -1,0 +1,108 @@
+//! A deterministic simulator: whole clusters of the production server, on one thread, from a seed.
+//!
+//! The servers are `shardwright_node` with its Raft, its Raft log and its share store, unchanged.
+//! Only what is behind `shardwright_host` is replaced: time and tasks (`world`, `runtime`), the
+//! `network`, the disks and the `index`. A seed picks a `scenario`, in which `client`s work among
+//! `faults`, while the `check`s hold the cluster to its promises. See `docs/simulator.md`.
+
+mod check;
+mod client;
+mod cluster;
+mod dice;
+mod faults;
+mod history;
+mod index;
+mod network;
+mod runtime;
+mod scenario;
+mod trace;
+mod world;
+
+use std::ops::Range;
+use std::panic::{self, AssertUnwindSafe};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
+
+use futures::FutureExt;
+use parking_lot::Mutex;
+use shardwright_code::Shape;
+pub use shardwright_core::flaws::Flaw;
+
+use crate::cluster::Cluster;
+use crate::dice::Dice;
+use crate::scenario::Scenario;
+pub use crate::trace::Counts;
+use crate::world::World;
+
+/// Far more than any honest run takes for each server, so only a busy loop gets here.
+const MAX_TURNS_PER_SERVER: u64 = 2_000_000;
+
+/// What is not left to the seed.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Options {
+    /// The size of the cluster.
+    pub shape: Option<Shape>,
+    /// A mistake for the servers to make.
+    pub flaw: Option<Flaw>,
+    /// Whether to print everything that happens.
+    pub verbose: bool,
+}
+
+/// How a run went. The same seed and options give the same report.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Report {
+    /// Its seed.
+    pub seed: u64,
+    /// What went wrong: a kind, a colon and the details.
+    pub failure: Option<String>,
+    /// A digest of every turn taken and every frame sent.
+    pub fingerprint: u64,
+    /// How long it took, in virtual time.
+    pub elapsed: Duration,
+    /// The faults injected, the answers given, and what the servers reached.
+    pub counts: Counts,
+}
+
+/// Runs one seed, on this thread.
+pub fn run(seed: u64, options: Options) -> Report {
+    trace::begin(options.verbose);
+    shardwright_core::flaws::plant(options.flaw);
+    let mut dice = Dice::new(seed);
+    let scenario = Scenario::random(&mut dice, options.shape);
+    let world = World::new(dice);
+    let cluster = Cluster::new(world.clone(), scenario.shape, scenario.settings.clone());
+    let max_turns = MAX_TURNS_PER_SERVER * cluster.size() as u64;
+    let mut played = Box::pin(world.launch(scenario.play(cluster.clone())));
+    let outcome = panic::catch_unwind(AssertUnwindSafe(|| {
+        while (&mut played).now_or_never().is_none() {
+            assert!(world.turns() < max_turns, "no progress: something is spinning");
+            (0..64).for_each(|_| _ = world.turn());
+        }
+    }));
+    let failure = outcome.err().map(|_| trace::last_panic());
+    let (fingerprint, elapsed) = (world.fingerprint(), world.now());
+    cluster.dismantle();
+    Report { seed, failure, fingerprint, elapsed, counts: trace::finish() }
+}
+
+/// Runs seeds on several threads, and hands over each report, until `take` returns `false`.
+pub fn sweep(
+    seeds: Range<u64>,
+    options: Options,
+    threads: usize,
+    take: impl FnMut(Report) -> bool + Send,
+) {
+    let (next, wanted, take) =
+        (AtomicU64::new(seeds.start), AtomicBool::new(true), Mutex::new(take));
+    let work = || {
+        while wanted.load(Ordering::Relaxed) {
+            let seed = next.fetch_add(1, Ordering::Relaxed);
+            if seed >= seeds.end {
+                return;
+            }
+            let report = run(seed, options);
+            wanted.fetch_and(take.lock()(report), Ordering::Relaxed);
+        }
+    };
+    std::thread::scope(|scope| (0..threads).for_each(|_| _ = scope.spawn(work)));
+}

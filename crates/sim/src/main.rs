@@ -1,0 +1,94 @@
+//! Runs many seeds and sums them up, or one seed with its log.
+
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+use clap::Parser;
+use shardwright_code::Shape;
+use shardwright_sim::{Counts, Flaw, Options, sweep};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Runs whole Shardwright clusters through faults, in virtual time, and checks every promise.
+#[derive(Parser)]
+struct Arguments {
+    /// How many seeds to run.
+    #[arg(long, default_value_t = 1000)]
+    seeds: u64,
+    /// The first of them.
+    #[arg(long, default_value_t = 0)]
+    from: u64,
+    /// Runs only this seed, and prints all that happens.
+    #[arg(long, conflicts_with_all = ["seeds", "from"])]
+    replay: Option<u64>,
+    /// The size of every cluster. By default each seed picks its own.
+    #[arg(long, value_parser = parse_shape)]
+    servers: Option<Shape>,
+    /// Plants a flaw in the servers, to see it caught.
+    #[arg(long, value_parser = parse_flaw)]
+    flaw: Option<Flaw>,
+    /// How many seeds run at once. By default, one for each core.
+    #[arg(long)]
+    threads: Option<usize>,
+    /// Gives up after this many seeds have failed.
+    #[arg(long, default_value_t = 10)]
+    max_failures: u64,
+}
+
+fn parse_shape(text: &str) -> Result<Shape, Box<dyn std::error::Error + Send + Sync>> {
+    Ok(Shape::new(text.parse()?)?)
+}
+
+fn parse_flaw(text: &str) -> Result<Flaw, String> {
+    let named = Flaw::ALL.into_iter().find(|flaw| format!("{flaw:?}") == text);
+    named.ok_or_else(|| format!("the flaws are {:?}", Flaw::ALL))
+}
+
+impl Arguments {
+    fn replay_command(&self, seed: u64) -> String {
+        let servers = self.servers.map(|shape| format!(" --servers {}", shape.servers()));
+        let flaw = self.flaw.map(|flaw| format!(" --flaw {flaw:?}"));
+        let options: String = servers.into_iter().chain(flaw).collect();
+        format!("cargo run --release -p shardwright-sim -- --replay {seed}{options}")
+    }
+}
+
+fn main() -> ExitCode {
+    let arguments = Arguments::parse();
+    let seeds = match arguments.replay {
+        Some(seed) => seed..seed.saturating_add(1),
+        None => arguments.from..arguments.from.saturating_add(arguments.seeds),
+    };
+    let options = Options {
+        shape: arguments.servers,
+        flaw: arguments.flaw,
+        verbose: arguments.replay.is_some(),
+    };
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let (started, mut simulated) = (Instant::now(), Duration::ZERO);
+    let (mut totals, mut ran, mut failed) = (Counts::new(), 0, 0);
+    sweep(seeds, options, arguments.threads.unwrap_or(cores).max(1), |report| {
+        (ran, simulated) = (ran + 1, simulated + report.elapsed);
+        report
+            .counts
+            .into_iter()
+            .for_each(|(what, count)| *totals.entry(what).or_default() += count);
+        if let Some(failure) = report.failure {
+            failed += 1;
+            println!(
+                "seed {} failed: {failure}\n  {}",
+                report.seed,
+                arguments.replay_command(report.seed)
+            );
+        }
+        if ran % 10_000 == 0 {
+            eprintln!("{ran} seeds in {:.0?}", started.elapsed());
+        }
+        failed < arguments.max_failures
+    });
+    totals.iter().for_each(|(what, count)| println!("{count:>12}  {what}"));
+    let (hours, took) = (simulated.as_secs_f64() / 3600.0, started.elapsed());
+    println!("{ran} seeds, {failed} failed; {hours:.1} hours simulated in {took:.1?}");
+    if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}

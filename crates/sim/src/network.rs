@@ -1,0 +1,177 @@
+//! A network that loses, delays, reorders and repeats frames, and whose links can be cut one
+//! direction at a time.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use shardwright_core::ids::ServerId;
+use shardwright_core::seal::checksum;
+use shardwright_host::{Frame, Inbox, Lane, MAX_FRAME_BYTES, Network};
+
+use crate::dice::Dice;
+use crate::trace::count;
+use crate::world::{Pid, World};
+
+pub const LANES: [Lane; 4] = [Lane::Order, Lane::Write, Lane::Read, Lane::Background];
+
+/// How badly frames fare on the links that are not cut.
+#[derive(Clone, Copy, Debug)]
+pub struct Weather {
+    pub latency_us: u64,
+    pub loss: f64,
+    pub duplication: f64,
+    /// The chance that a frame is held up for as much as seconds.
+    pub straggling: f64,
+}
+
+impl Weather {
+    pub const FAIR: Weather =
+        Weather { latency_us: 500, loss: 0.0, duplication: 0.0, straggling: 0.0 };
+
+    pub fn random(dice: &mut Dice) -> Weather {
+        Weather {
+            latency_us: dice.spread(100..=20_000),
+            loss: dice.pick(&[0.0, 0.0, 0.002, 0.02, 0.15]),
+            duplication: dice.pick(&[0.0, 0.0, 0.01, 0.1]),
+            straggling: dice.pick(&[0.0, 0.0, 0.005, 0.05]),
+        }
+    }
+}
+
+/// One direction of one lane between two servers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Link {
+    pub from: usize,
+    pub to: usize,
+    pub lane: Lane,
+}
+
+struct State {
+    dice: Dice,
+    weather: Weather,
+    /// For each link, the number of partitions that cut it.
+    cuts: Vec<u32>,
+    listeners: Vec<Option<(Pid, Arc<dyn Inbox>)>>,
+}
+
+impl State {
+    fn cuts(&mut self, link: Link) -> &mut u32 {
+        &mut self.cuts
+            [(link.from * self.listeners.len() + link.to) * LANES.len() + link.lane as usize]
+    }
+
+    fn delay(&mut self) -> Duration {
+        if self.dice.chance(self.weather.straggling) {
+            count("fault: frame held up");
+            return self.dice.millis(20..=4000);
+        }
+        let latency_us = self.weather.latency_us;
+        Duration::from_micros(self.dice.within(latency_us / 4..=latency_us))
+    }
+}
+
+/// All the links of a cluster.
+pub struct Wires {
+    world: World,
+    state: Mutex<State>,
+}
+
+impl Wires {
+    pub fn new(world: World, dice: Dice, servers: usize) -> Arc<Wires> {
+        let cuts = vec![0; servers * servers * LANES.len()];
+        let state = State { dice, weather: Weather::FAIR, cuts, listeners: vec![None; servers] };
+        Arc::new(Wires { world, state: Mutex::new(state) })
+    }
+
+    /// A server's way out.
+    pub fn port(self: &Arc<Self>, server: usize) -> Arc<dyn Network> {
+        Arc::new(Port { wires: self.clone(), server })
+    }
+
+    pub fn listen(&self, server: usize, pid: Pid, inbox: Arc<dyn Inbox>) {
+        self.state.lock().listeners[server] = Some((pid, inbox));
+    }
+
+    /// A server's process has ended. Its peers hear of it only if its kernel is there to say so.
+    pub fn hang_up(&self, server: usize, loudly: bool) {
+        let mut state = self.state.lock();
+        let listener = state.listeners[server].take();
+        for peer in (0..state.listeners.len()).filter(|_| loudly) {
+            for lane in LANES {
+                self.hint(&mut state, Link { from: peer, to: server, lane });
+            }
+        }
+        drop(state);
+        drop(listener);
+    }
+
+    pub fn set_weather(&self, weather: Weather) {
+        self.state.lock().weather = weather;
+    }
+
+    pub fn cut(&self, links: &[Link]) {
+        let mut state = self.state.lock();
+        links.iter().for_each(|&link| *state.cuts(link) += 1);
+    }
+
+    pub fn mend(&self, links: &[Link]) {
+        let mut state = self.state.lock();
+        links.iter().for_each(|&link| *state.cuts(link) -= 1);
+    }
+
+    /// Tells a link's sender that its connection broke.
+    fn hint(&self, state: &mut State, link: Link) {
+        if let Some((pid, inbox)) = state.listeners[link.from].clone() {
+            let peer = ServerId(link.to as u16);
+            self.world.after(pid, state.delay(), move || inbox.broken(peer, link.lane));
+        }
+    }
+
+    fn send(self: &Arc<Self>, link: Link, frame: Bytes) -> bool {
+        let state = &mut *self.state.lock();
+        let reachable = *state.cuts(link) == 0 && state.listeners[link.to].is_some();
+        if !reachable || state.dice.chance(state.weather.loss) {
+            if reachable {
+                count("fault: frame lost");
+            }
+            if state.dice.chance(0.1) {
+                self.hint(state, link);
+            }
+            // Whether the sender is told is a matter of luck.
+            return state.dice.chance(0.7);
+        }
+        if state.dice.chance(state.weather.duplication) {
+            count("fault: frame repeated");
+            self.launch(link, frame.clone(), state.delay() * 3);
+        }
+        self.launch(link, frame, state.delay());
+        true
+    }
+
+    /// A frame is addressed to a seat, not a process: it may reach a later one than was meant.
+    fn launch(self: &Arc<Self>, link: Link, frame: Bytes, delay: Duration) {
+        let wires = self.clone();
+        self.world.after(Pid::HARNESS, delay, move || {
+            let Some((pid, inbox)) = wires.state.lock().listeners[link.to].clone() else { return };
+            let from = ServerId(link.from as u16);
+            wires.world.after(pid, Duration::ZERO, move || inbox.receive(from, link.lane, frame));
+        });
+    }
+}
+
+struct Port {
+    wires: Arc<Wires>,
+    server: usize,
+}
+
+impl Network for Port {
+    fn send(&self, to: ServerId, lane: Lane, mut frame: Frame) -> bool {
+        let frame = if frame.len() == 1 { frame.remove(0) } else { frame.concat().into() };
+        assert!(frame.len() <= MAX_FRAME_BYTES, "a frame is too large");
+        assert_ne!(usize::from(to.0), self.server, "a server sent a frame to itself");
+        self.wires.world.witness(checksum(&frame).into());
+        self.wires.send(Link { from: self.server, to: to.0.into(), lane }, frame)
+    }
+}

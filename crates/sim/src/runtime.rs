@@ -1,0 +1,81 @@
+//! The world as one server process sees it: its own clocks, and a disk that takes time.
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use shardwright_host::{Moment, Runtime};
+
+use crate::cluster::Cluster;
+use crate::dice::Dice;
+use crate::trace::count;
+use crate::world::{Pid, World};
+
+/// What faults do to a machine's sense of time.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Timing {
+    /// How far the monotonic clock has jumped ahead.
+    pub jumped: Duration,
+    /// What the wall clock read when the run began.
+    pub wall_origin_ms: u64,
+    /// The number of faults that slow the disk.
+    pub disk_drags: u32,
+}
+
+pub struct ServerRuntime {
+    pub world: World,
+    pub pid: Pid,
+    pub server: usize,
+    pub cluster: Weak<Cluster>,
+    pub timing: Arc<Mutex<Timing>>,
+    /// The machine's monotonic clock when the process started.
+    pub started: Duration,
+}
+
+impl ServerRuntime {
+    fn disk_latency(&self, dice: &mut Dice) -> Duration {
+        if self.timing.lock().disk_drags > 0 {
+            dice.millis(10..=1000)
+        } else if dice.chance(0.002) {
+            count("fault: disk stall");
+            dice.millis(20..=500)
+        } else {
+            dice.micros(20..=4000)
+        }
+    }
+}
+
+impl Runtime for ServerRuntime {
+    fn now(&self) -> Moment {
+        self.world.now() + self.timing.lock().jumped - self.started
+    }
+
+    fn wall_ms(&self) -> u64 {
+        self.world.now().as_millis() as u64 + self.timing.lock().wall_origin_ms
+    }
+
+    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        self.world.sleep(self.pid, duration).boxed()
+    }
+
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        self.world.spawn_boxed(self.pid, task);
+    }
+
+    fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>) {
+        let latency = self.world.roll(|dice| self.disk_latency(dice));
+        let (cluster, server) = (self.cluster.clone(), self.server);
+        self.world.after(self.pid, latency, move || {
+            work();
+            // If the disk died partway through, that was the moment of a crash, and the process
+            // must not live to act on the error.
+            cluster.upgrade().expect("the cluster outlives its processes").reap(server);
+        });
+    }
+
+    fn random(&self) -> u64 {
+        self.world.roll(Dice::bits)
+    }
+}

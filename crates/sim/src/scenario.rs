@@ -1,0 +1,122 @@
+//! What a seed decides, and the course of a run: a new cluster, clients among faults, the aftermath.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use shardwright_api::Command;
+use shardwright_code::Shape;
+use shardwright_host::DiskImage;
+use shardwright_node::Settings;
+
+use crate::check::{self, Auditor};
+use crate::client::{Client, STEADY_BUCKET, Workload};
+use crate::cluster::{Cluster, End};
+use crate::dice::Dice;
+use crate::faults::{Menace, replace_disk};
+use crate::history::Request;
+use crate::trace::{count, say};
+
+/// The plan of one run.
+#[derive(Debug)]
+pub struct Scenario {
+    pub shape: Shape,
+    pub settings: Settings,
+    workload: Workload,
+    menace: Menace,
+    duration: Duration,
+    /// It ends with more than F disks lost.
+    doomed: bool,
+}
+
+impl Scenario {
+    pub fn random(dice: &mut Dice, shape: Option<Shape>) -> Scenario {
+        let servers = dice.weighted(&[(1, 2), (3, 110), (5, 80), (7, 6), (25, 2)]);
+        let shape = shape.unwrap_or(Shape::new(servers).expect("an odd size"));
+        let settings = settings(dice);
+        Scenario {
+            shape,
+            workload: Workload::random(dice, settings.pack_bytes),
+            settings,
+            menace: Menace::random(dice),
+            duration: Duration::from_secs(dice.within(5..=25)),
+            doomed: dice.chance(0.03),
+        }
+    }
+
+    pub async fn play(self, cluster: Arc<Cluster>) {
+        say(format_args!("{self:?}"));
+        count(&format!("run: {:2} servers", cluster.size()));
+        cluster.ids().for_each(|id| cluster.start(id));
+        let create = Request::Write(Command::CreateBucket { bucket: STEADY_BUCKET.into() });
+        Client::new(&cluster).insist(0, || create.clone()).await;
+
+        let until = cluster.world.now() + self.duration;
+        let client =
+            |_| cluster.world.launch(Client::new(&cluster).work(self.workload.clone(), until));
+        let clients: Vec<_> = (0..self.workload.clients).map(client).collect();
+        let ordeal = async {
+            self.menace.unleash(&cluster, until).await;
+            say(format_args!("the faults are over"));
+            if !self.doomed {
+                check::recovers(&cluster).await;
+            }
+        };
+        futures::future::select(Box::pin(ordeal), Box::pin(keep_auditing(&cluster))).await;
+        if self.doomed {
+            lose_too_many_disks(&cluster);
+            check::refuses(&cluster).await;
+        }
+        futures::future::join_all(clients).await;
+        check::linearizable(&cluster);
+    }
+}
+
+/// Sizes so small that a few seconds reach snapshots, checkpoints, reclaiming and every cap.
+fn settings(dice: &mut Dice) -> Settings {
+    let pack_bytes = dice.weighted(&[(64, 3), (500, 6), (3000, 3), (40_000, 1)]);
+    Settings {
+        request_timeout_ms: dice.pick(&[1000, 3000, 8000]),
+        election_timeout_ms: dice.pick(&[200, 600, 600]),
+        pack_bytes,
+        packs_in_flight: dice.pick(&[1, 2, 8]),
+        slack: dice.pick(&[0, 2, 2]),
+        straggler_wait_ms: dice.pick(&[1, 30]),
+        hedge_ms: dice.pick(&[1, 40]),
+        write_memory_bytes: dice.pick(&[pack_bytes * 2 + 5000, 1 << 20, 1 << 20]),
+        read_memory_bytes: dice.pick(&[pack_bytes * 2, 1 << 20, 1 << 20]),
+        segment_bytes: dice.pick(&[1024, 4096, 16_384]),
+        repairs_in_flight: dice.pick(&[1, 16]),
+        checkpoint_bytes: dice.pick(&[100, 1000, 1 << 20]),
+        log_keep_ms: dice.pick(&[0, 1000, 30_000]),
+        log_keep_bytes: dice.pick(&[1000, 8000, 32_000]),
+        snapshot_part_bytes: dice.pick(&[100, 1000, 1 << 20]),
+        history_bytes: dice.pick(&[300, 1 << 30, 1 << 30]),
+        ..Settings::default()
+    }
+}
+
+/// Audits now and then, and at once when a server that was harmed claims to have recovered.
+async fn keep_auditing(cluster: &Cluster) {
+    let (mut auditor, mut harmed_before) = (Auditor::new(cluster), 0);
+    loop {
+        cluster.sleep(Duration::from_millis(50)).await;
+        let harmed = cluster.ids().filter(|&id| cluster.is_harmed(id)).count();
+        if harmed < harmed_before || cluster.world.roll(|dice| dice.chance(0.15)) {
+            auditor.audit(cluster);
+        }
+        harmed_before = harmed;
+    }
+}
+
+fn lose_too_many_disks(cluster: &Arc<Cluster>) {
+    count("fault: more than F disks lost");
+    let victims = cluster.world.roll(|dice| {
+        let count = dice.within(cluster.shape.threshold() as u64..=cluster.size() as u64);
+        dice.sample(cluster.ids().collect(), count as usize)
+    });
+    for id in victims {
+        cluster.stop(id, End::PowerCut);
+        replace_disk(cluster, id, &DiskImage::default());
+        cluster.start(id);
+    }
+}
