@@ -98,6 +98,10 @@ impl Report {
 
     /// The ways in which the run fell short of the main job's limits.
     pub fn missed_limits(&self) -> Vec<String> {
+        if self.abandoned {
+            // The tally would mislead: it counts the requests that stopping cut off as failed.
+            return vec!["stopped early, after a failure or a write of over 2 s".to_owned()];
+        }
         let Tally { failed, shed, wrong, .. } = self.tally;
         let slowest = self.tally.slowest_write_ms();
         let p99s = self.tally.classes.iter().map(|(class, served)| {
@@ -108,7 +112,6 @@ impl Report {
             (slowest > WRITE_LIMIT_MS, format!("a write took {slowest:.0} ms")),
             (failed + shed > 0, format!("{} requests failed", failed + shed)),
             (wrong > 0, format!("{wrong} answers were wrong")),
-            (self.abandoned, "it was stopped early".to_owned()),
             (self.tally.requests(self.main_class()) == 0, "nothing was served".to_owned()),
         ];
         p99s.chain(others).filter(|(missed, _)| *missed).map(|(_, how)| how).collect()
