@@ -1,0 +1,90 @@
+//! Clients that other people wrote: boto3, the AWS CLI and curl. They must be installed.
+
+use std::fs;
+use std::process::Command;
+
+use crate::harness::{BUCKET, Cluster, KIB, MIB, Value, succeeds};
+
+fn require(what: &str, program: &str, arguments: &[&str]) {
+    let works =
+        Command::new(program).args(arguments).output().is_ok_and(|ran| ran.status.success());
+    assert!(works, "this test needs {what}; .ci/run shows how to install it");
+}
+
+/// A program that finds the cluster, and nothing of its user's own AWS settings.
+fn configured(cluster: &Cluster, program: &str) -> Command {
+    // Multipart uploads are not supported yet.
+    let (config, credentials) = (cluster.site.path("aws-config"), cluster.credentials());
+    fs::write(&config, "[default]\nregion = us-east-1\ns3 =\n  multipart_threshold = 1GB\n")
+        .unwrap();
+    let mut command = Command::new(program);
+    for (name, _) in std::env::vars().filter(|(name, _)| name.starts_with("AWS_")) {
+        command.env_remove(name);
+    }
+    command
+        .current_dir(cluster.site.dir())
+        .env("AWS_CONFIG_FILE", config)
+        .env("AWS_ACCESS_KEY_ID", credentials.access_key)
+        .env("AWS_SECRET_ACCESS_KEY", credentials.secret_key)
+        .env("NO_PROXY", "127.0.0.1")
+        .env("no_proxy", "127.0.0.1");
+    command
+}
+
+fn url(cluster: &Cluster, id: usize) -> String {
+    format!("http://{}", cluster.endpoint(id))
+}
+
+#[tokio::test]
+async fn boto3_works() {
+    require("boto3", "python3", &["-c", "import boto3"]);
+    let cluster = Cluster::new(5).await;
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/processes/boto3_client.py");
+    succeeds(configured(&cluster, "python3").args([script, &url(&cluster, 0), &url(&cluster, 1)]))
+        .await;
+}
+
+#[tokio::test]
+async fn the_aws_cli_uploads_and_then_downloads_with_twelve_servers_killed() {
+    require("the AWS CLI", "aws", &["--version"]);
+    let mut cluster = Cluster::new(25).await;
+    let aws = async |cluster: &Cluster, arguments: &str| {
+        let mut command = configured(cluster, "aws");
+        command.args(["--endpoint-url", &url(cluster, cluster.running()[0])]);
+        succeeds(command.args(arguments.split(' '))).await
+    };
+    let files = [("empty", 0), ("list.m3u8", 300), ("a segment.ts", 500 * KIB), ("film", 20 * MIB)];
+    let files = files.map(|(name, size)| (name, Value::fresh(size).bytes()));
+    let (up, down) = (cluster.site.path("up"), cluster.site.path("down"));
+    fs::create_dir(&up).unwrap();
+    files.iter().for_each(|(name, bytes)| fs::write(up.join(name), bytes).unwrap());
+
+    aws(&cluster, "s3 mb s3://video").await;
+    aws(&cluster, "s3 sync up s3://video/live").await;
+    assert_eq!(aws(&cluster, "s3 ls s3://video/live/").await.lines().count(), files.len());
+    let doomed = cluster.leader_and_others(12).await;
+    cluster.kill(&doomed);
+    aws(&cluster, "s3 cp --recursive s3://video/live down").await;
+    for (name, bytes) in files {
+        assert!(fs::read(down.join(name)).unwrap() == bytes, "{name} differs");
+    }
+    aws(&cluster, "s3 rb --force s3://video").await;
+    assert_eq!(cluster.client().buckets().await.unwrap(), [BUCKET]);
+}
+
+#[tokio::test]
+async fn curl_appends_to_the_log_and_reads_it() {
+    require("curl", "curl", &["--version"]);
+    let cluster = Cluster::new(3).await;
+    let curl = async |route: &str, arguments: &[&str]| {
+        let (mut command, keys) = (configured(&cluster, "curl"), cluster.credentials());
+        command.args(["--fail-with-body", "--silent", "--aws-sigv4", "aws:amz:us-east-1:s3"]);
+        command.args(["--user", &format!("{}:{}", keys.access_key, keys.secret_key)]);
+        succeeds(command.arg(format!("{}/shardwright/{route}", url(&cluster, 0))).args(arguments))
+            .await
+    };
+    assert_eq!(curl("log", &["--data-binary", "hello"]).await.trim(), r#"{"position":2}"#);
+    assert_eq!(curl("log/2", &[]).await, "hello");
+    assert!(curl("log?from=2", &[]).await.starts_with(r#"{"position":2,"op":"append","size":5"#));
+    assert!(curl("status", &[]).await.contains(r#""position":2"#));
+}

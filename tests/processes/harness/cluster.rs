@@ -1,0 +1,296 @@
+//! A cluster made with `cluster init`, `format` and `node`, whose servers are children of the test.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::{Command, ExitStatus};
+
+use anyhow::{Context, ensure};
+use rand::seq::SliceRandom;
+use rustix::process::Signal;
+use shardwright_client::{
+    Client, ClusterFile, Config, NodeState, NodeStatus, Retries, SingleClient, Status,
+};
+
+use super::{BUCKET, PATIENCE, Process, Site, eventually, files, shardwright, succeeds};
+
+/// Servers are named by their ids, from 0.
+pub struct Cluster {
+    servers: Vec<Server>,
+    file: ClusterFile,
+    /// Last, so that the servers are dead before their directories are removed.
+    pub site: Site,
+}
+
+enum Server {
+    Dead,
+    Running(Process),
+    Paused(Process),
+}
+
+impl Cluster {
+    /// Starts a cluster with the default settings, and creates [`BUCKET`] in it.
+    pub async fn new(servers: usize) -> Cluster {
+        Cluster::tuned(servers, &[]).await
+    }
+
+    /// The same, with these entries in every server's `[tuning]`.
+    pub async fn tuned(servers: usize, tuning: &[(&str, usize)]) -> Cluster {
+        let mut cluster = Cluster::formatted(servers).await;
+        cluster.tune(&cluster.all(), tuning);
+        cluster.open().await;
+        cluster
+    }
+
+    /// A cluster that has never run.
+    pub async fn formatted(servers: usize) -> Cluster {
+        let site = Site::new(servers).await;
+        let (hosts, port) = (vec!["127.0.0.1"; servers].join(","), site.port());
+        let init = format!("cluster init --hosts {hosts} --port {port}");
+        succeeds(shardwright(&init).arg("--dir").arg(site.dir())).await;
+        let file = ClusterFile::load(&site.path(ClusterFile::NAME)).unwrap();
+        let cluster = Cluster { servers: (0..servers).map(|_| Server::Dead).collect(), file, site };
+        let format = async |id| succeeds(&mut cluster.command("format", id)).await;
+        futures::future::join_all((0..servers).map(format)).await;
+        cluster
+    }
+
+    /// Starts the servers of a formatted cluster that are not running yet, and creates [`BUCKET`].
+    pub async fn open(&mut self) {
+        self.start(&self.all_but(&self.running()));
+        self.serving().await;
+        self.client().create_bucket(BUCKET).await.unwrap();
+    }
+
+    /// Changes settings, from these servers' next start.
+    pub fn tune(&self, ids: &[usize], tuning: &[(&str, usize)]) {
+        for path in ids.iter().map(|&id| self.config(id)) {
+            let mut config: toml::Table = fs::read_to_string(path).unwrap().parse().unwrap();
+            let table = config.entry("tuning").or_insert(toml::Table::new().into());
+            let entries = tuning.iter().map(|&(name, value)| (name.into(), (value as i64).into()));
+            table.as_table_mut().unwrap().extend(entries);
+            fs::write(path, config.to_string()).unwrap();
+        }
+    }
+}
+
+/// Finding things.
+impl Cluster {
+    pub fn all(&self) -> Vec<usize> {
+        (0..self.servers.len()).collect()
+    }
+
+    pub fn all_but(&self, ids: &[usize]) -> Vec<usize> {
+        self.all().into_iter().filter(|id| !ids.contains(id)).collect()
+    }
+
+    /// The servers that have been neither killed nor paused.
+    pub fn running(&self) -> Vec<usize> {
+        let is_running = |&id: &usize| matches!(self.servers[id], Server::Running(_));
+        self.all().into_iter().filter(is_running).collect()
+    }
+
+    /// The leader, and then other running servers at random: `count` in all.
+    pub async fn leader_and_others(&mut self, count: usize) -> Vec<usize> {
+        let (leader, mut ids) = (self.leader().await, self.running());
+        ids.shuffle(&mut rand::rng());
+        ids.sort_by_key(|&id| id != leader);
+        ids[..count].to_vec()
+    }
+
+    pub fn endpoint(&self, id: usize) -> &str {
+        &self.file.nodes[id].endpoint
+    }
+
+    pub fn config(&self, id: usize) -> &Path {
+        &self.file.nodes[id].config
+    }
+
+    pub fn data_dir(&self, id: usize) -> &Path {
+        &self.file.nodes[id].data_dir
+    }
+
+    /// All that a server has printed, in all its runs.
+    pub fn log(&self, id: usize) -> String {
+        fs::read_to_string(self.log_path(id)).unwrap()
+    }
+
+    fn log_path(&self, id: usize) -> PathBuf {
+        self.site.path(&format!("node-{id}.log"))
+    }
+
+    /// The bytes allocated to all data directories.
+    pub fn disk_bytes(&self) -> u64 {
+        self.all().into_iter().map(|id| files::allocated_bytes(self.data_dir(id))).sum()
+    }
+
+    /// The timeout is long, so that a server's own answer is heard even on a busy machine.
+    pub fn credentials(&self) -> Config {
+        Config::from(&self.file).with_timeout(PATIENCE / 4)
+    }
+
+    /// A client that fails over between the servers that are running now.
+    pub fn client(&self) -> Client {
+        let endpoints: Vec<_> = self.running().into_iter().map(|id| self.endpoint(id)).collect();
+        let retries = Retries { patience: PATIENCE / 2, repeat_overwrites: true };
+        Client::with_retries(&endpoints, &self.credentials(), retries).unwrap()
+    }
+
+    /// A client that makes one attempt at one server.
+    pub fn at(&self, id: usize) -> SingleClient {
+        SingleClient::single(self.endpoint(id), &self.credentials()).unwrap()
+    }
+
+    /// `shardwright VERB --config …` for one server.
+    pub fn command(&self, verb: &str, id: usize) -> Command {
+        let mut command = shardwright(verb);
+        // Each server would otherwise take the machine for its own.
+        command.arg("--config").arg(self.config(id)).env("TOKIO_WORKER_THREADS", "2");
+        command
+    }
+}
+
+/// Faults.
+impl Cluster {
+    /// Starts dead servers with the ordinary command, and does not wait for them.
+    pub fn start(&mut self, ids: &[usize]) {
+        ids.iter().for_each(|&id| self.start_with(id, &mut self.command("node", id)));
+    }
+
+    pub fn start_with(&mut self, id: usize, command: &mut Command) {
+        assert!(matches!(self.servers[id], Server::Dead), "server {id} is alive");
+        self.servers[id] = Server::Running(Process::logged(command, &self.log_path(id)));
+    }
+
+    /// SIGKILL, to all of them at once.
+    pub fn kill(&mut self, ids: &[usize]) {
+        self.assert_none_has_ended();
+        let doomed: Vec<_> = ids.iter().map(|&id| self.take(id)).collect();
+        doomed.iter().for_each(|process| process.signal(Signal::KILL));
+    }
+
+    pub fn pause(&mut self, ids: &[usize]) {
+        for &id in ids {
+            let process = self.take(id);
+            process.pause();
+            self.servers[id] = Server::Paused(process);
+        }
+    }
+
+    pub fn resume(&mut self, ids: &[usize]) {
+        for &id in ids {
+            let process = self.take(id);
+            process.signal(Signal::CONT);
+            self.servers[id] = Server::Running(process);
+        }
+    }
+
+    /// Leaves dead servers with empty directories.
+    #[expect(dead_code)]
+    pub fn wipe(&self, ids: &[usize]) {
+        for &id in ids {
+            assert!(matches!(self.servers[id], Server::Dead), "server {id} is alive");
+            fs::remove_dir_all(self.data_dir(id)).unwrap();
+            fs::create_dir(self.data_dir(id)).unwrap();
+        }
+    }
+
+    /// Waits for a server to end by itself. Any other server that does so fails the test.
+    #[expect(dead_code)]
+    pub async fn exit(&mut self, id: usize) -> ExitStatus {
+        self.take(id).exit().await
+    }
+
+    fn take(&mut self, id: usize) -> Process {
+        match std::mem::replace(&mut self.servers[id], Server::Dead) {
+            Server::Running(process) | Server::Paused(process) => process,
+            Server::Dead => panic!("server {id} is dead"),
+        }
+    }
+
+    fn assert_none_has_ended(&mut self) {
+        for (id, server) in self.servers.iter_mut().enumerate() {
+            if let Server::Running(process) = server {
+                assert_eq!(process.ended(), None, "server {id} has ended by itself");
+            }
+        }
+    }
+}
+
+/// Waiting.
+impl Cluster {
+    /// Waits until every running server says that it can serve.
+    pub async fn serving(&mut self) {
+        for id in self.running() {
+            eventually(&format!("server {id} to serve"), async || {
+                self.assert_none_has_ended();
+                Ok(self.at(id).health().await?)
+            })
+            .await;
+        }
+    }
+
+    /// Waits until a running server takes itself for the leader, and a majority confirms it.
+    pub async fn leader(&mut self) -> usize {
+        eventually("a leader", async || {
+            self.assert_none_has_ended();
+            let leader = self.client().status().await?.leader.context("there is none")?.into();
+            ensure!(self.running().contains(&leader), "it is still {leader}");
+            self.at(leader).health().await?;
+            ensure!(
+                self.at(leader).status().await?.leader == Some(leader as u16),
+                "it has changed"
+            );
+            Ok(leader)
+        })
+        .await
+    }
+
+    /// Waits until the status at server `id` satisfies `holds`.
+    pub async fn until(
+        &mut self,
+        id: usize,
+        what: &str,
+        holds: impl Fn(&Status) -> bool,
+    ) -> Status {
+        let client = self.at(id);
+        eventually(what, async || {
+            self.assert_none_has_ended();
+            let status = client.status().await?;
+            ensure!(holds(&status), "server {id} says {status:#?}");
+            Ok(status)
+        })
+        .await
+    }
+
+    /// Waits until no running server counts as a failure any more, by its own account.
+    pub async fn recovered(&mut self) {
+        self.serving().await;
+        for id in self.running() {
+            self.until(id, "recovery", |status| status.nodes[id].state == NodeState::Up).await;
+        }
+    }
+
+    /// Waits until the running servers have nothing left to repair, prune or reclaim.
+    pub async fn settled(&mut self) -> Status {
+        self.recovered().await;
+        let running = self.running();
+        let is_as_expected = |node: &NodeStatus| match running.contains(&node.id.into()) {
+            true => node.state == NodeState::Up,
+            false => node.state == NodeState::Down,
+        };
+        let is_settled =
+            |status: &Status| status.settled && status.nodes.iter().all(is_as_expected);
+        self.until(running[0], "the cluster to settle", is_settled).await
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        if !std::thread::panicking() {
+            self.assert_none_has_ended();
+            for id in self.all().into_iter().filter(|&id| self.log_path(id).exists()) {
+                assert!(!self.log(id).contains("panicked"), "server {id} has panicked");
+            }
+        }
+    }
+}

@@ -1,0 +1,52 @@
+//! What the tests share: clusters of real processes, values to check them with, and patience.
+//!
+//! A test takes a [`Cluster`], writes [`Values`] or starts a [`Load`], does its worst, and then has
+//! the values checked. However it ends, its processes are killed and its files removed; if it
+//! failed, the end of each server's log is printed first.
+
+mod cluster;
+pub mod files;
+mod load;
+mod process;
+mod site;
+mod values;
+
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+
+pub use cluster::Cluster;
+pub use load::Load;
+pub use process::{Process, fails, shardwright, succeeds};
+pub use site::Site;
+pub use values::{BUCKET, Value, Values};
+
+pub const KIB: usize = 1 << 10;
+pub const MIB: usize = 1 << 20;
+
+/// How long anything may take. It only turns a hang into a failure: these tests measure no times.
+pub const PATIENCE: Duration = Duration::from_secs(120);
+const POLL: Duration = Duration::from_millis(50);
+
+/// Repeats `attempt` until it succeeds. Its error should say what is still in the way.
+pub async fn eventually<T>(what: &str, mut attempt: impl AsyncFnMut() -> anyhow::Result<T>) -> T {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        match attempt().await {
+            Ok(found) => return found,
+            Err(error) if Instant::now() > deadline => {
+                panic!("gave up waiting for {what}: {error:#}")
+            }
+            Err(_) => sleep(POLL).await,
+        }
+    }
+}
+
+/// The HTTP status with which a request was refused.
+#[track_caller]
+pub fn refusal<T>(result: shardwright_client::Result<T>) -> u16 {
+    match result {
+        Ok(_) => panic!("the request succeeded"),
+        Err(error) => error.status().unwrap_or_else(|| panic!("not a refusal: {error}")),
+    }
+}

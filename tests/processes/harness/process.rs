@@ -1,0 +1,97 @@
+//! Running programs: to their end, or in the background without ever outliving the test.
+
+use std::fs::OpenOptions;
+use std::path::Path;
+use std::process::{Child, Command, ExitStatus, Stdio};
+
+use anyhow::Context;
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
+
+use super::{PATIENCE, eventually};
+
+/// The binary under test, with these space-separated arguments.
+pub fn shardwright(arguments: &str) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_shardwright"));
+    command.args(arguments.split_whitespace()).env_remove("SHARDWRIGHT_CLUSTER");
+    command
+}
+
+/// Runs a command that must succeed, and returns its standard output.
+pub async fn succeeds(command: &mut Command) -> String {
+    let (status, stdout, stderr) = run(command).await;
+    assert!(status.success(), "{command:?} ended with {status}:\n{stdout}{stderr}");
+    stdout
+}
+
+/// Runs a command that must fail in an orderly way, and returns its complaint.
+pub async fn fails(command: &mut Command) -> String {
+    let (status, stdout, stderr) = run(command).await;
+    let orderly = status.code().is_some_and(|code| code != 0) && !stderr.contains("panicked");
+    assert!(orderly, "{command:?} ended with {status}:\n{stdout}{stderr}");
+    stderr
+}
+
+async fn run(command: &mut Command) -> (ExitStatus, String, String) {
+    // Files, unlike pipes, need no one to drain them.
+    let [stdout, stderr] = [(); 2].map(|()| tempfile::NamedTempFile::new().unwrap());
+    command.stdout(stdout.reopen().unwrap()).stderr(stderr.reopen().unwrap());
+    let status = tokio::time::timeout(PATIENCE / 2, Process::spawn(command).exit()).await;
+    let text = |file| String::from_utf8_lossy(&std::fs::read(file).unwrap()).into_owned();
+    let (stdout, stderr) = (text(&stdout), text(&stderr));
+    (status.unwrap_or_else(|_| panic!("{command:?} hangs:\n{stdout}{stderr}")), stdout, stderr)
+}
+
+/// A child that is killed when this is dropped.
+pub struct Process(Child);
+
+impl Process {
+    /// Starts a command, with all that it prints appended to `log`.
+    pub fn logged(command: &mut Command, log: &Path) -> Process {
+        let log = OpenOptions::new().create(true).append(true).open(log).unwrap();
+        Process::spawn(command.stdin(Stdio::null()).stdout(log.try_clone().unwrap()).stderr(log))
+    }
+
+    fn spawn(command: &mut Command) -> Process {
+        #[cfg(target_os = "linux")]
+        die_with_this_thread(command);
+        Process(command.spawn().unwrap_or_else(|error| panic!("cannot run {command:?}: {error}")))
+    }
+
+    pub fn signal(&self, signal: Signal) {
+        kill_process(Pid::from_child(&self.0), signal).unwrap();
+    }
+
+    /// Returns only once every thread has stopped, which a signal alone does not promise.
+    pub fn pause(&self) {
+        self.signal(Signal::STOP);
+        let options = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+        waitid(WaitId::Pid(Pid::from_child(&self.0)), options).unwrap();
+    }
+
+    /// How it ended, if it has.
+    pub fn ended(&mut self) -> Option<ExitStatus> {
+        self.0.try_wait().unwrap()
+    }
+
+    /// Waits for it to end by itself.
+    pub async fn exit(&mut self) -> ExitStatus {
+        eventually("a process to end", async || self.ended().context("it still runs")).await
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}
+
+/// Covers the case in which the tests themselves are killed, and nothing is dropped.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code)]
+fn die_with_this_thread(command: &mut Command) {
+    use std::os::unix::process::CommandExt;
+    let ask = || Ok(rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?);
+    // SAFETY: between fork and exec this makes one system call, and neither allocates nor locks.
+    unsafe { command.pre_exec(ask) };
+}

@@ -1,0 +1,93 @@
+//! Room for one test's servers: a directory, ports, and a share of the machine.
+
+use std::net::{Ipv4Addr, TcpListener};
+use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
+use std::{fs, thread};
+
+use tempfile::TempDir;
+use tokio::sync::{Semaphore, SemaphorePermit};
+
+use super::files;
+
+const LARGEST_CLUSTER: usize = 25;
+const SERVERS_PER_CORE: usize = 3;
+const LOG_LINES_SHOWN: usize = 15;
+
+/// Ports come in blocks from below the range that the kernel gives to outgoing connections, so
+/// that a killed server finds its own still free.
+const FIRST_PORT: u16 = 12_000;
+const BLOCK_PORTS: u16 = 64;
+const BLOCKS: u16 = 120;
+
+static MACHINE: LazyLock<Semaphore> = LazyLock::new(|| {
+    let cores = thread::available_parallelism().map_or(1, usize::from);
+    Semaphore::new(LARGEST_CLUSTER.max(SERVERS_PER_CORE * cores))
+});
+
+pub struct Site {
+    dir: TempDir,
+    /// The last port of the block. Holding it keeps other tests, in any process, out of the rest.
+    claim: TcpListener,
+    _share: SemaphorePermit<'static>,
+}
+
+impl Site {
+    /// Waits until the machine has room for this many more servers.
+    pub async fn new(servers: usize) -> Site {
+        let _share = MACHINE.acquire_many(servers as u32).await.unwrap();
+        // Not the system's temporary directory, which is often in memory.
+        let dir = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+        let start = rand::random_range(0..BLOCKS);
+        let claim = (start..start + BLOCKS).find_map(|block| claim(block % BLOCKS));
+        Site { dir, claim: claim.expect("no block of ports is free"), _share }
+    }
+
+    pub fn dir(&self) -> &Path {
+        self.dir.path()
+    }
+
+    /// A path in the test's directory. Those that end in `.log` are shown if the test fails.
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.dir().join(name)
+    }
+
+    /// The first of its ports. A cluster of N serves S3 on N of them, and its peers on the next N.
+    pub fn port(&self) -> u16 {
+        self.claim.local_addr().unwrap().port() + 1 - BLOCK_PORTS
+    }
+}
+
+fn claim(block: u16) -> Option<TcpListener> {
+    let bind = |offset| {
+        TcpListener::bind((Ipv4Addr::LOCALHOST, FIRST_PORT + block * BLOCK_PORTS + offset)).ok()
+    };
+    // Listening on the others to try them would do harm: a child that is being forked meanwhile
+    // would hold them open for a moment longer.
+    let is_free = |offset| {
+        let port = FIRST_PORT + block * BLOCK_PORTS + offset;
+        std::net::TcpStream::connect((Ipv4Addr::LOCALHOST, port)).is_err()
+    };
+    bind(BLOCK_PORTS - 1).filter(|_| (0..BLOCK_PORTS - 1).all(is_free))
+}
+
+impl Drop for Site {
+    fn drop(&mut self) {
+        if !thread::panicking() {
+            return;
+        }
+        let is_log = |path: &PathBuf| {
+            path.parent() == Some(self.dir()) && path.extension() == Some("log".as_ref())
+        };
+        for log in files::under(self.dir()).into_iter().filter(is_log) {
+            let text = fs::read_to_string(&log).unwrap_or_default();
+            let lines: Vec<_> = text.lines().collect();
+            let end = &lines[lines.len().saturating_sub(LOG_LINES_SHOWN)..];
+            eprintln!("--- {}\n{}", log.file_name().unwrap().display(), end.join("\n"));
+        }
+        if std::env::var_os("SHARDWRIGHT_KEEP").is_some() {
+            self.dir.disable_cleanup(true);
+            eprintln!("kept {}", self.dir().display());
+        }
+    }
+}

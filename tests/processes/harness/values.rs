@@ -1,0 +1,115 @@
+//! What a test has written, and so what it must be able to read.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use rand::rngs::SmallRng;
+use rand::{RngCore, SeedableRng};
+use shardwright_client::{Client, Route};
+
+/// The bucket that every [`Cluster`](super::Cluster) starts with.
+pub const BUCKET: &str = "test";
+const IN_FLIGHT: usize = 8;
+
+/// Incompressible bytes that need not be kept, because they can be made again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Value {
+    seed: u64,
+    pub len: usize,
+}
+
+impl Value {
+    pub fn fresh(len: usize) -> Value {
+        Value { seed: rand::random(), len }
+    }
+
+    pub fn bytes(self) -> Bytes {
+        let mut bytes = vec![0; self.len];
+        SmallRng::seed_from_u64(self.seed).fill_bytes(&mut bytes);
+        bytes.into()
+    }
+}
+
+/// For each key, what a read may return; `None` is "no such key". There is more than one
+/// possibility only after a write whose outcome is unknown.
+#[derive(Clone, Debug, Default)]
+pub struct Values(BTreeMap<String, Vec<Option<Value>>>);
+
+impl Values {
+    /// Writes a new key of each size, several at a time. Every write must succeed.
+    pub async fn write(client: &Client, sizes: impl IntoIterator<Item = usize>) -> Values {
+        let mut values = Values::default();
+        values.write_more(client, sizes).await;
+        values
+    }
+
+    pub async fn write_more(&mut self, client: &Client, sizes: impl IntoIterator<Item = usize>) {
+        let put = async |size| {
+            let (key, value) = (format!("{:016x}", rand::random::<u64>()), Value::fresh(size));
+            let written = client.put(BUCKET, &key, value.bytes()).await;
+            written.unwrap_or_else(|error| panic!("cannot write {size} bytes: {error}"));
+            (key, vec![Some(value)])
+        };
+        let puts = stream::iter(sizes).map(put).buffer_unordered(IN_FLIGHT);
+        self.0.extend(puts.collect::<Vec<_>>().await);
+    }
+
+    /// Deletes every key. They stay here, as keys that must not be found.
+    pub async fn delete_all(&mut self, client: &Client) {
+        let delete = async |key| _ = client.delete(BUCKET, key).await.unwrap();
+        stream::iter(self.keys()).for_each_concurrent(IN_FLIGHT, delete).await;
+        self.0.values_mut().for_each(|possible| *possible = vec![None]);
+    }
+
+    /// Notes a write that was acknowledged.
+    pub fn acknowledged(&mut self, key: &str, value: Option<Value>) {
+        self.0.insert(key.into(), vec![value]);
+    }
+
+    /// Notes a write that may have happened, or may yet. The key must not be written again.
+    pub fn doubtful(&mut self, key: &str, value: Option<Value>) {
+        self.0.entry(key.into()).or_insert(vec![None]).push(value);
+    }
+
+    pub fn merge(&mut self, other: Values) {
+        self.0.extend(other.0);
+    }
+
+    pub fn keys(&self) -> impl Iterator<Item = &str> {
+        self.0.keys().map(String::as_str)
+    }
+
+    /// The bytes of all values that were acknowledged last.
+    pub fn live_bytes(&self) -> u64 {
+        self.0.values().filter_map(|possible| possible[0]).map(|value| value.len as u64).sum()
+    }
+
+    /// Reads every key, and panics unless each is answered, and rightly.
+    pub async fn check(&self, client: &Client<impl Route>) {
+        assert!(!self.0.is_empty(), "there is nothing to check");
+        let read = async |key| {
+            let answered = self.read(client, key).await;
+            answered.unwrap_or_else(|error| panic!("cannot read {key}: {error}"));
+        };
+        stream::iter(self.keys()).for_each_concurrent(IN_FLIGHT, read).await;
+    }
+
+    /// Reads one key. It panics at a wrong answer, and returns an error if there was no answer.
+    pub async fn read(
+        &self,
+        client: &Client<impl Route>,
+        key: &str,
+    ) -> shardwright_client::Result<()> {
+        let found = match client.get(BUCKET, key).await {
+            Ok(found) => found,
+            Err(error) if error.is_transient() => return Err(error),
+            Err(error) => panic!("reading {key} was refused: {error}"),
+        };
+        let (possible, bytes) = (&self.0[key], found.as_ref().map(|object| &object.bytes));
+        let is_right = possible.iter().any(|value| value.map(Value::bytes).as_ref() == bytes);
+        let info = found.map(|object| object.info);
+        assert!(is_right, "{key} should be one of {possible:?}, but is {info:?}");
+        Ok(())
+    }
+}

@@ -1,0 +1,15 @@
+//! Tests with real processes, sockets, files and clients, in one binary so that it links once.
+//!
+//! To run some: `cargo test --release --test processes outages`. With `SHARDWRIGHT_KEEP=1`, a test
+//! that fails leaves its logs and data directories behind.
+
+mod harness;
+
+mod aws;
+mod bad_input;
+mod commands;
+mod log;
+mod objects;
+mod order;
+mod outages;
+mod space;

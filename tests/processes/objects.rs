@@ -1,0 +1,83 @@
+//! Objects of every size, whole and in ranges.
+
+use bytes::Bytes;
+use shardwright_client::{Client, Condition, ListOptions, Span};
+
+use crate::harness::{BUCKET, Cluster, KIB, MIB, Value, refusal};
+
+const PACK: usize = 4 * MIB;
+
+#[tokio::test]
+async fn values_from_nothing_to_over_64_mib_read_back_in_any_range_with_or_without_decoding() {
+    let mut cluster = Cluster::new(25).await;
+    let sizes = [0, 1, 12, 13, 14, 4 * KIB, 64 * KIB + 1, PACK - 1, PACK, PACK + 1, 65 * MIB + 3];
+    let values = sizes.map(|size| Value::fresh(size).bytes());
+    for value in &values {
+        cluster.client().put(BUCKET, &value.len().to_string(), value.clone()).await.unwrap();
+    }
+    cluster.settled().await;
+    for failures in [0, 12] {
+        let doomed = cluster.leader_and_others(failures).await;
+        cluster.kill(&doomed);
+        for value in &values {
+            check_ranges(&cluster.client(), value).await;
+        }
+    }
+}
+
+async fn check_ranges(client: &Client, value: &Bytes) {
+    let (key, len) = (value.len().to_string(), value.len());
+    let whole = client.get(BUCKET, &key).await.unwrap().unwrap();
+    assert!(whole.bytes == value, "the value of {len} bytes differs");
+    assert_eq!(client.head(BUCKET, &key).await.unwrap().unwrap(), whole.info);
+    let from = |first: usize, last: Option<usize>| Span::From {
+        first: first as u64,
+        last: last.map(|last| last as u64),
+    };
+    assert_eq!(refusal(client.get_range(BUCKET, &key, from(len, None)).await), 416);
+
+    // The ends, and the borders of a fragment and of a pack.
+    let firsts = [0, 1, PACK / 13, PACK - 1, PACK, len / 2, len.saturating_sub(1)];
+    for first in firsts.into_iter().filter(|&first| first < len) {
+        let up_to =
+            |more: usize| (from(first, Some(first + more)), first..len.min(first + more + 1));
+        let tail = len.saturating_sub(first % PACK + 1);
+        let suffix = (Span::Suffix { length: (len - tail) as u64 }, tail..len);
+        for (span, range) in [up_to(0), up_to(1), up_to(MIB), suffix, (from(tail, None), tail..len)]
+        {
+            let part = client.get_range(BUCKET, &key, span).await.unwrap().unwrap();
+            assert!(part.bytes == value[range], "{span:?} of {len} bytes differs");
+            assert_eq!(part.info, whole.info);
+        }
+    }
+}
+
+#[tokio::test]
+async fn buckets_hold_keys_in_order_and_go_only_when_empty() {
+    let cluster = Cluster::new(3).await;
+    let [a, b, c] = [0, 1, 2].map(|id| cluster.at(id));
+    assert_eq!(refusal(a.put("video", "key", "value").await), 404);
+    a.create_bucket("video").await.unwrap();
+    // As in S3's us-east-1, creating it again succeeds and changes nothing.
+    assert_eq!(b.create_bucket("video").await, Ok(None));
+    assert_eq!(c.buckets().await.unwrap(), [BUCKET, "video"]);
+
+    let keys = ["a b+c%", "a/1", "a/2", "b/../1", "z", "é/𝄞"];
+    for key in keys.iter().rev() {
+        b.put("video", key, *key).await.unwrap();
+    }
+    let listed = c.list_all("video", "").await.unwrap();
+    assert!(listed.iter().map(|object| &object.key).eq(keys));
+    let top = ListOptions { delimiter: Some("/".into()), ..ListOptions::default() };
+    assert_eq!(a.list("video", &top).await.unwrap().prefixes, ["a/", "b/", "é/"]);
+
+    assert_eq!(refusal(a.delete_bucket("video").await), 409);
+    assert_eq!(refusal(a.delete_if("video", "z", Condition::Matches("0".repeat(32))).await), 412);
+    for key in keys {
+        assert_eq!(a.get("video", key).await.unwrap().unwrap().bytes, key);
+        b.delete("video", key).await.unwrap();
+        assert_eq!(c.get("video", key).await.unwrap(), None);
+    }
+    a.delete_bucket("video").await.unwrap();
+    assert!(!b.has_bucket("video").await.unwrap());
+}

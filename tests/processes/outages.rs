@@ -1,0 +1,138 @@
+//! Servers that are killed or paused, and come back with their disks.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use shardwright_client::{ListOptions, LogQuery};
+
+use crate::harness::{BUCKET, Cluster, KIB, Load, MIB, Values, eventually};
+
+const SIZES: [usize; 8] = [0, 1, 13, 4 * KIB, 64 * KIB, 100_003, 500_000, 4 * MIB + 1];
+
+#[tokio::test]
+async fn values_written_with_twelve_down_outlive_twelve_of_their_thirteen_holders() {
+    let mut cluster = Cluster::new(25).await;
+    let away = cluster.leader_and_others(12).await;
+    cluster.kill(&away);
+    let values = Values::write(&cluster.client(), SIZES.repeat(3)).await;
+
+    let holders = cluster.leader_and_others(12).await;
+    cluster.kill(&holders);
+    cluster.start(&away);
+    values.check(&cluster.client()).await;
+}
+
+#[tokio::test]
+async fn with_thirteen_down_nothing_is_answered_until_one_returns() {
+    let mut cluster = Cluster::new(25).await;
+    let values = Values::write(&cluster.client(), SIZES).await;
+    let key = values.keys().next().unwrap();
+    // The leader is spared, since it is the one most tempted to answer.
+    let spared = cluster.leader_and_others(12).await;
+    let doomed = cluster.all_but(&spared);
+    cluster.kill(&doomed);
+
+    let ask = async |id| {
+        let (server, everything) = (cluster.at(id), ListOptions::default());
+        let errors = tokio::join!(
+            async { server.get(BUCKET, key).await.unwrap_err() },
+            async { server.head(BUCKET, key).await.unwrap_err() },
+            async { server.get(BUCKET, "never-written").await.unwrap_err() },
+            async { server.list(BUCKET, &everything).await.unwrap_err() },
+            async { server.read_log(LogQuery::from(1)).await.unwrap_err() },
+            async { server.put(BUCKET, "new", "value").await.unwrap_err() },
+            async { server.delete(BUCKET, "new").await.unwrap_err() },
+            async { server.append("value").await.unwrap_err() },
+            async { server.health().await.unwrap_err() },
+        );
+        for error in <[_; 9]>::from(errors) {
+            assert!(error.to_string().contains("503"), "server {id} said: {error}");
+        }
+    };
+    join_all(spared.iter().copied().map(ask)).await;
+    let problem = cluster.until(spared[0], "a complaint", |status| status.problem.is_some()).await;
+    assert!(problem.problem.unwrap().contains("no majority: 12 of 25"));
+
+    cluster.start(&doomed[..1]);
+    values.check(&cluster.client()).await;
+}
+
+#[tokio::test]
+async fn a_paused_leader_that_has_been_deposed_serves_nothing_stale() {
+    let mut cluster = Cluster::new(25).await;
+    for round in 0..3 {
+        let (old, new) = (format!("old {round}"), format!("new {round}"));
+        let leader = cluster.leader().await;
+        let (server, others) = (cluster.at(leader), cluster.all_but(&[leader]));
+        cluster.client().put(BUCKET, "key", old.clone()).await.unwrap();
+        assert_eq!(server.get(BUCKET, "key").await.unwrap().unwrap().bytes, old);
+
+        cluster.pause(&[leader]);
+        let written = cluster.client().put(BUCKET, "key", new.clone()).await.unwrap();
+        // It wakes to requests that are waiting already, with nobody to ask. A HEAD needs no
+        // fragments, so nothing but the read index keeps it from answering that.
+        cluster.pause(&others);
+        let heads = join_all((0..16).map(|_| server.head(BUCKET, "key")));
+        let (heads, get, ()) = tokio::join!(heads, server.get(BUCKET, "key"), async {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            cluster.resume(&[leader]);
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            cluster.resume(&others);
+        });
+        for head in heads.into_iter().flatten() {
+            assert_eq!(head.unwrap().position, written.position);
+        }
+        if let Ok(object) = get {
+            assert_eq!(object.unwrap().bytes, new);
+        }
+        let read = eventually("an answer", async || Ok(server.get(BUCKET, "key").await?)).await;
+        assert_eq!(read.unwrap().bytes, new);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nothing_is_lost_when_all_twenty_five_are_killed_under_load() {
+    let mut cluster = Cluster::new(25).await;
+    let mut values = Values::write(&cluster.client(), SIZES).await;
+    let mut load = Load::start(&cluster).await;
+    for _ in 0..2 {
+        cluster.kill(&cluster.all());
+        cluster.start(&cluster.all());
+        load.advance(300).await;
+    }
+    values.merge(load.finish().await);
+    values.check(&cluster.client()).await;
+    let status = cluster.settled().await;
+    assert!(status.nodes.iter().all(|node| node.incarnation == 1), "a crash is not a lost disk");
+}
+
+async fn survives_a_minority_failing_and_then_a_restart(servers: usize) {
+    let mut cluster = Cluster::new(servers).await;
+    let mut values = Values::write(&cluster.client(), SIZES).await;
+    cluster.settled().await;
+    let doomed = cluster.leader_and_others(servers / 2).await;
+    cluster.kill(&doomed);
+    values.write_more(&cluster.client(), SIZES).await;
+    values.check(&cluster.client()).await;
+
+    cluster.kill(&cluster.running());
+    cluster.start(&cluster.all());
+    cluster.settled().await;
+    cluster.kill(&cluster.all_but(&doomed)[..servers / 2]);
+    values.check(&cluster.client()).await;
+}
+
+#[tokio::test]
+async fn one_server_is_a_cluster() {
+    survives_a_minority_failing_and_then_a_restart(1).await;
+}
+
+#[tokio::test]
+async fn three_servers_survive_one_failure() {
+    survives_a_minority_failing_and_then_a_restart(3).await;
+}
+
+#[tokio::test]
+async fn eleven_servers_survive_five_failures() {
+    survives_a_minority_failing_and_then_a_restart(11).await;
+}

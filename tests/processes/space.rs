@@ -1,0 +1,75 @@
+//! Disk use, as `du` sees it, and that what is left after pruning is enough.
+
+use std::iter::repeat_n;
+
+use crate::harness::{BUCKET, Cluster, KIB, MIB, Value, Values};
+
+fn assert_under_two_and_a_half(cluster: &Cluster, values: &Values) {
+    let ratio = cluster.disk_bytes() as f64 / values.live_bytes() as f64;
+    println!("{} live bytes take {ratio:.3} times as much disk", values.live_bytes());
+    assert!(ratio < 2.5, "the disks hold {ratio:.3} times the live bytes");
+    assert!(ratio > 25.0 / 13.0, "{ratio:.3} is too little to survive 12 failures");
+}
+
+/// From 64 KiB to over a pack, in lengths that divide by nothing in particular: about 240 MiB.
+fn mixed_sizes() -> impl Iterator<Item = usize> {
+    let round = [64 * KIB, 64 * KIB + 1, 100_003, 500_000, 64 * KIB, MIB - 1, 5 * MIB + 7, 300_001];
+    repeat_n(round, 34).flatten()
+}
+
+#[tokio::test]
+async fn pruned_values_take_under_two_and_a_half_times_their_size_and_survive_twelve_failures() {
+    let mut cluster = Cluster::new(25).await;
+    let values = Values::write(&cluster.client(), mixed_sizes()).await;
+    assert_eq!(cluster.settled().await.live_bytes, values.live_bytes());
+    assert_under_two_and_a_half(&cluster, &values);
+
+    let doomed = cluster.leader_and_others(12).await;
+    cluster.kill(&doomed);
+    values.check(&cluster.client()).await;
+}
+
+#[tokio::test]
+async fn servers_that_were_away_get_their_shares_and_then_the_others_prune() {
+    let mut cluster = Cluster::new(25).await;
+    let away = cluster.leader_and_others(3).await;
+    cluster.kill(&away);
+    let values = Values::write(&cluster.client(), mixed_sizes()).await;
+    cluster.start(&away);
+    let status = cluster.settled().await;
+    assert!(away.iter().all(|&id| status.nodes[id].repaired_bytes >= values.live_bytes() / 13));
+    assert_under_two_and_a_half(&cluster, &values);
+
+    // With exactly 13 left, every rebuilt share is needed.
+    cluster.kill(&cluster.all_but(&away)[..12]);
+    values.check(&cluster.client()).await;
+}
+
+#[tokio::test]
+async fn the_blocks_of_deleted_overwritten_and_trimmed_values_are_freed() {
+    let mut cluster = Cluster::new(5).await;
+    let client = cluster.client();
+    let kept = Values::write(&client, [MIB; 4]).await;
+    cluster.settled().await;
+    let before = cluster.disk_bytes();
+
+    let mut deleted = Values::write(&client, [MIB; 32]).await;
+    let mut last_append = 0;
+    for _ in 0..32 {
+        client.put(BUCKET, "overwritten", Value::fresh(MIB).bytes()).await.unwrap();
+        last_append = client.append(Value::fresh(MIB).bytes()).await.unwrap();
+    }
+    assert!(cluster.disk_bytes() > before + 64 * MIB as u64);
+    // One server misses the deaths, and must learn of them afterwards.
+    cluster.kill(&[4]);
+    deleted.delete_all(&client).await;
+    client.put(BUCKET, "overwritten", "").await.unwrap();
+    client.trim(last_append + 1).await.unwrap();
+    cluster.start(&[4]);
+
+    assert_eq!(cluster.settled().await.live_bytes, kept.live_bytes());
+    let after = cluster.disk_bytes();
+    assert!(after < before + 4 * MIB as u64, "{before} bytes have become {after}");
+    kept.check(&client).await;
+    deleted.check(&client).await;
+}
