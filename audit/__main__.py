@@ -84,7 +84,8 @@ def run(options):
                 injector.inject(options.seconds, options.faults)
                 injector.heal()
             readback.finish(cluster.target, options.record, options.settle_seconds, options.read_seconds)
-            injector.note_exits()
+            injector.read_all_from_a_bare_majority()
+            injector.lose_too_many_disks()
         finally:
             cluster.stop()
     return report(options.record)

@@ -14,6 +14,7 @@ from recorder import Recorder, note, read_meta
 from workload import HOT_KEYS
 
 RECOVERY_S = 60
+PATIENCE_S = 20
 
 
 class Faults:
@@ -31,6 +32,7 @@ class Faults:
         time.sleep(3)
         while time.monotonic() < self.began + seconds:
             deck = deck or self.random.sample(names, len(names))
+            print(deck[-1], flush=True)
             getattr(self, deck.pop())()
             self.revive()
             time.sleep(self.random.uniform(0.5, 2))
@@ -38,6 +40,26 @@ class Faults:
     def heal(self):
         self.revive()
         self.await_recovery(self.everyone)
+
+    def read_all_from_a_bare_majority(self):
+        """After pruning, and from a cold start, so that no cache can cover for a missing fragment."""
+        absent = self.pick(self.tolerated)
+        present = [s for s in self.everyone if s not in absent]
+        self.do("kill", self.everyone)
+        self.do("restart", present)
+        readback.probe(self.target, self.directory, list(map(self.endpoint, present)), seconds=120, everything=True)
+
+    def lose_too_many_disks(self):
+        """The last act: with F+1 disks gone the cluster must refuse, not start afresh."""
+        self.do("kill", self.everyone)
+        victims = self.random.sample(self.everyone, self.tolerated + 1)
+        with self.window("no-majority"):
+            self.do("restart", [s for s in self.everyone if s not in victims])
+            self.damage("wipe", victims)
+            time.sleep(8)
+            with self.asking(self.everyone):
+                note(self.directory, "status", status=self.target.status(self.endpoint(victims[0])))
+        self.note_exits()
 
     def kill_leader(self):
         for _ in range(2):
@@ -50,7 +72,10 @@ class Faults:
         victims = self.pick(self.random.choice([1, self.tolerated]))
         self.do("pause", victims)
         time.sleep(7)
-        self.wake_to_questions(victims)
+        # The questions wait in their sockets, to be answered before they learn what they missed.
+        with self.asking(victims):
+            time.sleep(0.3)
+            self.do("resume", victims)
 
     def kill_half_then_the_other(self):
         """What was written while F were away must be readable from those F and one more."""
@@ -68,10 +93,44 @@ class Faults:
         leader = self.leader()
         pool = [s for s in self.everyone if s != leader] if self.random.random() < 0.5 else self.everyone
         victims = self.random.sample(pool, self.tolerated + 1)
+        stop, go_on = self.random.choice([("kill", "restart"), ("pause", "resume")])
+        self.do(stop, victims)
+        with self.window("no-majority"), self.asking([s for s in self.everyone if s not in victims]):
+            time.sleep(3)
+        self.do(go_on, victims)
+
+    def leave_one_holder(self):
+        """Of the F+1 that took some writes, F lose their disks as the absent return."""
+        first = self.pick(self.tolerated)
+        self.do("kill", first)
+        time.sleep(5)
+        second = self.pick(self.tolerated, sparing=first)
+        self.do("kill", second)
+        self.do("restart", first)
+        self.damage("wipe", second)
+        self.await_recovery(second)
+
+    def wipe_then_rely_on_them(self):
+        """Servers that call themselves repaired must at once be able to stand in for the others."""
+        victims = self.pick(self.tolerated)
         self.do("kill", victims)
-        with self.window("no-majority"):
-            time.sleep(7)
-        self.do("restart", victims)
+        self.damage("wipe", victims)
+        self.await_recovery(victims)
+        others = self.pick(self.tolerated, sparing=victims)
+        self.do("kill", others)
+        self.serve_without(others)
+        self.do("restart", others)
+
+    def kill_all_and_damage(self):
+        """A cold start in which F servers come back with old disks or none."""
+        victims = self.pick(self.tolerated)
+        old = victims[: self.random.choice([0, 3, self.tolerated])]
+        self.back_up(old)
+        self.do("kill", self.everyone)
+        self.do("restart", [s for s in self.everyone if s not in victims])
+        self.damage("restore", old)
+        self.damage("wipe", victims[len(old) :])
+        self.await_recovery(victims)
 
     def kill_all(self):
         self.do("kill", self.everyone)
@@ -92,17 +151,22 @@ class Faults:
 
     def roll_back(self):
         victims = self.pick(self.random.randint(1, 4))
-        self.do("kill", victims)
-        for server in victims:
-            self.cluster.back_up(server)
-        self.do("restart", victims)
-        time.sleep(6)
+        self.back_up(victims)
         self.do("kill", victims)
         self.damage("restore", victims)
         self.await_recovery(victims)
 
+    def back_up(self, servers):
+        """Then lets them run on, since only a rollback that peers witnessed is promised to be noticed."""
+        self.do("kill", servers)
+        for server in servers:
+            self.cluster.back_up(server)
+        self.do("restart", servers)
+        self.await_recovery(servers)
+        time.sleep(4)
+
     def corrupt(self):
-        victims = sorted(self.rotten) or self.pick(3)
+        victims = sorted(self.rotten) or self.pick(self.random.choice([2, 5, self.tolerated]))
         self.do("kill", victims)
         self.rotten.update(victims)
         for server in victims:
@@ -131,6 +195,8 @@ class Faults:
         return self.cluster.nodes[server]["endpoint"]
 
     def do(self, action, servers):
+        if not servers:
+            return
         print(f"{time.monotonic() - self.began:6.1f} s  {action} {sorted(servers)}", flush=True)
         if action == "kill":
             self.note_exits()
@@ -157,19 +223,22 @@ class Faults:
             survivors = [self.endpoint(s) for s in self.everyone if s not in victims]
             readback.probe(self.target, self.directory, survivors)
 
-    def wake_to_questions(self, servers):
-        """Queues reads at paused servers, to be answered before they learn what they have missed."""
-        bucket = read_meta(self.directory)["bucket"]
+    @contextlib.contextmanager
+    def asking(self, servers):
+        """Puts a few requests to each server, and at the end of the block waits patiently for the answers."""
+        meta = read_meta(self.directory)
 
-        def ask(server, question, subject):
-            with Recorder(self.target, self.directory, bucket, "wake") as recorder:
-                getattr(recorder, question)(self.endpoint(server), subject)
+        def ask(server, question, *arguments):
+            with Recorder(self.target, self.directory, meta["bucket"], "asked", PATIENCE_S) as recorder:
+                getattr(recorder, question)(self.endpoint(server), *arguments)
 
-        questions = [("get", HOT_KEYS[0]), ("head", HOT_KEYS[-1]), ("list", "hot/")]
+        questions = [
+            ("get", HOT_KEYS[0]), ("head", HOT_KEYS[-1]), ("list", "hot/"), ("value_at", meta["first"]),
+            ("read_log", meta["first"], 1), ("put", HOT_KEYS[1], 100),
+        ]  # fmt: skip
         with ThreadPoolExecutor(len(self.everyone) * len(questions)) as pool:
             asked = [pool.submit(ask, server, *question) for server in servers for question in questions]
-            time.sleep(0.3)
-            self.do("resume", servers)
+            yield
         for future in asked:
             future.result()
 
@@ -208,5 +277,5 @@ class Faults:
 
 NAMES = [
     "kill_leader", "pause_leader", "kill_half_then_the_other", "lose_majority", "kill_all", "wipe", "roll_back",
-    "corrupt",
+    "corrupt", "leave_one_holder", "wipe_then_rely_on_them", "kill_all_and_damage",
 ]  # fmt: skip

@@ -64,10 +64,13 @@ def live_entries(entries):
     return [e for e in by_key.values() if e["op"] == "put"] + [e for e in entries if e["op"] == "append"]
 
 
-def probe(target, directory, endpoints, seconds=40):
+def probe(target, directory, endpoints, seconds=40, everything=False):
     """Reads the newest lasting values, and some old ones, through the servers that are left."""
     reader = Reader(target, directory, f"probe-{time.monotonic_ns()}", endpoints, seconds)
     live = live_entries(reader.log(reader.meta["first"]))
+    if everything:
+        reader.values(live)
+        return
     for lasting in ([e for e in live if e["op"] == "append"], [e for e in live if e.get("key", "").startswith("keep/")]):
         reader.values(lasting[-150:] + random.sample(lasting, min(50, len(lasting))))
 
