@@ -1,0 +1,20 @@
+# Journal
+
+One file for each decision: the problem and how we knew, the options with their numbers, the choice,
+and what went wrong on the way.
+
+## The design
+
+- [Shares first, order second](shares-first.md)
+- [The pruning rule](pruning-rule.md), and [why its watermarks go through Raft](marks-in-the-log.md)
+- [The Raft library](raft-library.md)
+- [Lost disks and old disks](old-disks.md)
+- [What really limits FlexRaft](flexraft.md)
+
+## The parts
+
+- [The share store](share-store.md), [the Raft log](raft-log.md) and [the index](index.md)
+- [The network](network.md)
+- [The S3 front end](s3-front-end.md)
+- [What the client retries](client-retries.md)
+- [The load generator](load-generator.md)
