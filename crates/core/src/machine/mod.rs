@@ -115,14 +115,17 @@ impl Machine {
         Ok(())
     }
 
-    /// Whether every byte of every value lies in a covered pack.
+    /// Whether every byte of every value lies in a covered pack, and belongs to that value alone.
     fn is_sound(&self, batch: &Batch) -> bool {
         let mut slices = batch.writes.iter().flat_map(|write| &write.slices);
+        let mut ends = vec![0; batch.packs.len()];
         batch.packs.iter().all(|pack| self.head.is_covered(pack.set, &pack.cover))
             && slices.all(|slice| {
-                let end = u64::from(slice.offset) + u64::from(slice.len);
-                let pack = batch.packs.get(slice.part as usize);
-                slice.len > 0 && pack.is_some_and(|pack| end <= pack.len.into())
+                let (part, start) = (slice.part as usize, u64::from(slice.offset));
+                let Some(pack) = batch.packs.get(part) else { return false };
+                let end = start + u64::from(slice.len);
+                let previous_end = std::mem::replace(&mut ends[part], end);
+                previous_end <= start && start < end && end <= pack.len.into()
             })
     }
 

@@ -76,6 +76,14 @@ fn a_cover_is_counted_again_without_the_disks_lost_since() {
 }
 
 #[test]
+fn a_batch_whose_values_overlap_does_nothing() {
+    let mut story = Story::new();
+    let mut batch = story.batch(1, [put("a"), put("b")]);
+    batch.writes[1].slices[0].offset -= 1;
+    assert_eq!(story.outcome(&batch), Some(Outcome::Uncovered));
+}
+
+#[test]
 fn a_pack_dies_with_its_last_value() {
     let mut story = Story::new();
     story.write([put("a"), put("b"), put_if("c", 0, Condition::Present)]);
