@@ -12,6 +12,8 @@ mod boot;
 mod budget;
 mod chores;
 mod context;
+#[cfg(test)]
+mod fuzz;
 mod gateway;
 mod holder;
 mod message;

@@ -51,6 +51,11 @@ impl RaftMessage {
         }
     }
 
+    #[cfg(test)]
+    pub(crate) fn sender(&self) -> RaftId {
+        self.from
+    }
+
     /// The library's message, unless this is nothing that `sender` could have sent.
     pub(super) fn into_raft(self, sender: ServerId) -> Option<Message> {
         let kind = MessageType::from_i32(self.kind.into())?;

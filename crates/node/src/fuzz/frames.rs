@@ -1,0 +1,198 @@
+//! A working cluster, in which mutated copies arrive ahead of every frame.
+//!
+//! Peers are authenticated, and are trusted not to lie about Raft or about anyone's disk. So a
+//! copy that is such a lie is made to come from [`STRANGER`], a seat that nobody relies on, or is
+//! dropped. Requests, replies and pings may say anything.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{FutureExt, TryStreamExt};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use shardwright_api::{Attributes, Command, Name, Result, Service};
+use shardwright_code::Shape;
+use shardwright_core::ids::ServerId;
+use shardwright_core::index::{self, Index};
+use shardwright_core::membership::server_of;
+use shardwright_core::record::Rejoin;
+use shardwright_core::rows::Pack;
+use shardwright_host::{Frame, Host, Inbox, Lane, MemoryDisk, Network, TokioRuntime};
+use shardwright_store::LsmIndex;
+use tempfile::TempDir;
+use tokio::sync::mpsc;
+
+use super::{assert_no_wild_allocation, mutate, scaled};
+use crate::message::{Body, Envelope, Notice, Request};
+use crate::{IndexDir, Node, Seat, Settings, Surroundings, format};
+
+const SERVERS: u16 = 5;
+const STRANGER: ServerId = ServerId(SERVERS - 1);
+const MUTANTS_PER_FRAME: usize = 8;
+const PATIENCE: Duration = Duration::from_secs(120);
+
+static PANICKED: AtomicBool = AtomicBool::new(false);
+
+struct Sent {
+    from: ServerId,
+    to: ServerId,
+    lane: Lane,
+    frame: Bytes,
+}
+
+struct Port(ServerId, mpsc::UnboundedSender<Sent>);
+
+impl Network for Port {
+    fn send(&self, to: ServerId, lane: Lane, frame: Frame) -> bool {
+        let frame = frame.concat().into();
+        to < STRANGER && self.1.send(Sent { from: self.0, to, lane, frame }).is_ok()
+    }
+}
+
+impl IndexDir for TempDir {
+    fn create(&self) -> index::Result<Arc<dyn Index>> {
+        Ok(Arc::new(LsmIndex::create(self.path())?))
+    }
+
+    fn open(&self) -> index::Result<Arc<dyn Index>> {
+        Ok(Arc::new(LsmIndex::open(self.path())?))
+    }
+}
+
+fn start(me: ServerId, wire: &mpsc::UnboundedSender<Sent>) -> Arc<Node> {
+    let seat = Seat { cluster: 1, me, shape: Shape::new(SERVERS.into()).unwrap() };
+    let (disk, index) = (MemoryDisk::new(1).shared(), Arc::new(TempDir::new().unwrap()));
+    format(seat, &disk, &*index).unwrap();
+    let (host, network) = (Host::new(TokioRuntime::current()), Arc::new(Port(me, wire.clone())));
+    let settings = Settings { segment_bytes: 1 << 20, ..Settings::default() };
+    Node::start(seat, settings, Surroundings { host, disk, index, network })
+}
+
+#[derive(Default)]
+struct Meddler {
+    resting: AtomicBool,
+    /// The mutated frames that were delivered, and decoded.
+    well_formed: AtomicU64,
+}
+
+impl Meddler {
+    async fn carry(
+        self: Arc<Self>,
+        nodes: Vec<Arc<Node>>,
+        mut wire: mpsc::UnboundedReceiver<Sent>,
+    ) {
+        let mut random = StdRng::seed_from_u64(1);
+        while let Some(sent) = wire.recv().await {
+            let node = &nodes[usize::from(sent.to.0)];
+            if !self.resting.load(Ordering::Relaxed) {
+                self.meddle(node, &sent, &mut random);
+            }
+            node.receive(sent.from, sent.lane, sent.frame);
+        }
+    }
+
+    fn meddle(&self, node: &Node, sent: &Sent, random: &mut StdRng) {
+        let Envelope { stamp, mut body } = Envelope::decode(&sent.frame).unwrap();
+        if let Body::Request(id, _) = &mut body {
+            // Or the refusal of a copy would be taken for the answer, and no write would succeed.
+            *id = 0;
+        }
+        // A ping names its receiver's run, and is one byte from a false accusation of it.
+        let cleared = if let Body::Ping { cleared, .. } = body { cleared } else { None };
+        // Answering the answers to mutants with more mutants would never end.
+        let count = if let Body::Reply(..) = body { 1 } else { MUTANTS_PER_FRAME };
+        let mut examples = vec![postcard::to_stdvec(&body).unwrap(); count];
+        examples.extend(rare_requests(&body).map(|body| postcard::to_stdvec(&body).unwrap()));
+        for example in examples {
+            let stamp_bytes = postcard::to_stdvec(&stamp).unwrap();
+            let frame = Bytes::from(match random.random_range(0..8) {
+                0 => mutate(random, &[stamp_bytes, example].concat()),
+                _ => [stamp_bytes, mutate(random, &example)].concat(),
+            });
+            let mutant = Envelope::decode(&frame);
+            let from = match &mutant {
+                Some(Envelope { body: Body::Notice(Notice::Propose(_)), .. }) => continue,
+                Some(Envelope { body: Body::Behind { run }, .. }) if Some(*run) == cleared => {
+                    continue;
+                }
+                Some(Envelope { body: Body::Notice(Notice::Raft(message)), .. }) => {
+                    if server_of(message.sender()) == STRANGER {
+                        continue;
+                    }
+                    STRANGER
+                }
+                Some(Envelope { body: Body::Request(_, Request::Rejoin(_)), .. }) => STRANGER,
+                Some(mutant) if mutant.stamp != stamp => STRANGER,
+                _ => sent.from,
+            };
+            self.well_formed.fetch_add(mutant.is_some().into(), Ordering::Relaxed);
+            node.receive(from, sent.lane, frame);
+        }
+    }
+}
+
+/// The requests that a healthy cluster never makes, about the pack that is being dispersed.
+fn rare_requests(body: &Body) -> impl Iterator<Item = Body> + use<> {
+    let mut requests = Vec::new();
+    if let Body::Request(_, Request::Disperse { pack: id, bytes }) = body {
+        let (len, checksum) = (bytes.len() as u32, shardwright_core::seal::checksum(bytes));
+        let pack = Pack { serial: 1, len, checksum, level: 1, live_bytes: len };
+        requests = vec![
+            Request::Share { pack: *id },
+            Request::Rebuild { id: *id, pack, first_layer: 0, level: 1 },
+            Request::Snapshot { transfer: 1, from: Bytes::new() },
+            Request::Rejoin(Rejoin { server: STRANGER, nonce: 1, replaces: Default::default() }),
+        ];
+    }
+    requests.into_iter().map(|request| Body::Request(0, request))
+}
+
+/// Appends a value at one server, and reads it at another.
+async fn round_trip(nodes: &[Arc<Node>], turn: usize) -> Result<bool> {
+    let value = Bytes::from(vec![turn as u8; 1 + turn * 131 % 10_000]);
+    let mut upload = nodes[turn % nodes.len()].upload(None).await?;
+    upload.push(value.clone()).await?;
+    let append = Command::Append { attributes: Attributes::default(), idempotency_key: None };
+    let name = Name::Position(upload.finish(append).await?);
+    let download = nodes[(turn + 1) % nodes.len()].get(&name, None).await?;
+    Ok(download.body.try_collect::<Vec<_>>().await?.concat() == value)
+}
+
+#[tokio::test]
+async fn mutated_frames_crash_nothing_and_allocate_nothing_wild() {
+    // Tokio would keep a task's panic to itself.
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        PANICKED.store(true, Ordering::Relaxed);
+        report(panic);
+    }));
+    let (wire, sent) = mpsc::unbounded_channel();
+    let nodes: Vec<_> = (0..STRANGER.0).map(|id| start(ServerId(id), &wire)).collect();
+    let meddler = Arc::new(Meddler::default());
+    tokio::spawn(meddler.clone().carry(nodes.clone(), sent));
+
+    let (mut turn, mut completed) = (0, 0);
+    while completed < scaled(300) || meddler.well_formed.load(Ordering::Relaxed) < scaled(50_000) {
+        // A lie can make a request fail or hang, but never make it return the wrong bytes.
+        let attempts = (turn..turn + 16)
+            .map(|turn| tokio::time::timeout(Duration::from_millis(200), round_trip(&nodes, turn)));
+        for is_right in futures::future::join_all(attempts).await.into_iter().flatten().flatten() {
+            assert!(is_right, "a value was altered");
+            completed += 1;
+        }
+        turn += 16;
+        assert!(!PANICKED.load(Ordering::Relaxed), "a task has panicked");
+        assert_eq!(nodes.iter().find_map(|node| node.stopped().now_or_never()), None);
+        assert!(turn as u64 <= 10_000 + 100 * completed, "the cluster has stalled");
+    }
+
+    meddler.resting.store(true, Ordering::Relaxed);
+    let recovery = async { while round_trip(&nodes, turn).await != Ok(true) {} };
+    tokio::time::timeout(PATIENCE, recovery).await.expect("the cluster does not recover");
+    let well_formed = meddler.well_formed.load(Ordering::Relaxed);
+    println!("{well_formed} mutated frames decoded; {completed} of {turn} round trips completed");
+    assert!(!PANICKED.load(Ordering::Relaxed), "a task has panicked");
+    assert_no_wild_allocation();
+}

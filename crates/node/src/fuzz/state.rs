@@ -1,0 +1,156 @@
+//! Every voter applies every record, so one that could not be applied would stop them all for good.
+
+use std::sync::Arc;
+
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use shardwright_api::{Attributes, Command, Condition, Key, ListRequest, LogRequest, Name};
+use shardwright_code::Shape;
+use shardwright_core::head::Head;
+use shardwright_core::ids::{BatchId, Incarnation, ServerId, SessionId, SetId};
+use shardwright_core::index::Index;
+use shardwright_core::machine::{Machine, Payload};
+use shardwright_core::marks::Marks;
+use shardwright_core::query::State;
+use shardwright_core::record::{Batch, Caps, Cover, NewPack, Record, Rejoin, Slice, Write};
+use shardwright_core::rows;
+use shardwright_core::session::Release;
+use shardwright_store::LsmIndex;
+use tempfile::TempDir;
+
+use super::{assert_no_wild_allocation, mutate, scaled};
+
+const BUCKET: &str = "b";
+const VALUE_BYTES: u32 = 100;
+
+fn key(number: u64) -> Key {
+    Key { bucket: BUCKET.into(), key: format!("k/{number}") }
+}
+
+fn any_command(random: &mut StdRng, head: &Head) -> Command {
+    let (key, attributes) = (key(random.random_range(0..4)), Attributes::default());
+    let condition =
+        [Condition::Always, Condition::Absent, Condition::Matches(vec![attributes.etag])];
+    let condition = condition[random.random_range(0..3)].clone();
+    match random.random_range(0..10) {
+        0 => Command::CreateBucket { bucket: BUCKET.into() },
+        1 => Command::DeleteBucket { bucket: BUCKET.into() },
+        2 => Command::Delete { key, condition },
+        3 => Command::Trim { before: head.position / 2 },
+        4 | 5 => Command::Append {
+            attributes,
+            idempotency_key: random.random_bool(0.5).then_some(key.key),
+        },
+        _ => Command::Put { key, attributes, condition },
+    }
+}
+
+fn any_batch(random: &mut StdRng, head: &Head, session: SessionId) -> Batch {
+    let mut write = |number| {
+        let slice = Slice { part: 0, offset: number * VALUE_BYTES, len: VALUE_BYTES, checksum: 0 };
+        Write { command: any_command(random, head), slices: vec![slice] }
+    };
+    let cover = Cover { level: 1, absent: vec![2], roster: head.applied };
+    Batch {
+        id: BatchId { session, sequence: head.applied },
+        release: Release { below: head.applied, except: vec![head.applied - 1] },
+        time_ms: 0,
+        packs: vec![NewPack { set: SetId(0), len: 3 * VALUE_BYTES, checksum: 0, cover }],
+        writes: vec![write(0), write(1), write(2)],
+    }
+}
+
+/// A record that makes sense in this state.
+fn any_record(random: &mut StdRng, head: &Head) -> Record {
+    let (server, nonce) = (ServerId(random.random_range(0..5)), random.random());
+    let Some((session, _)) = head.session_of(server) else {
+        return Record::OpenSession { server, nonce, seen: head.applied };
+    };
+    let incarnation: Incarnation = head.member(server).unwrap().incarnation;
+    let through = head.set(SetId(0)).last_serial;
+    match random.random_range(0..16) {
+        0 => Record::CloseSession(session),
+        1 => Record::Release(session, Release { below: head.applied, except: vec![1, 2] }),
+        2 => Record::Rejoin(Rejoin { server, nonce, replaces: incarnation }),
+        3 | 4 => Record::Tidy(Caps { history_bytes: 1000, idempotency_keys: 2 }),
+        5..8 => {
+            Record::Marks(server, incarnation, Marks::summarize(through, &[(through, Some(0))]))
+        }
+        _ => Record::Batch(any_batch(random, head, session)),
+    }
+}
+
+/// Applies records of which about half are mutated. Returns the state, and how many of those decoded.
+fn live_through(random: &mut StdRng, index: &Arc<dyn Index>) -> (State, u64) {
+    let mut machine = Machine::open(index.clone(), Shape::new(5).unwrap()).unwrap();
+    let ((mut state, _), mut mutants) = (machine.publish(), 0);
+    for _ in 0..400 {
+        let sound = any_record(random, &state.head).encode();
+        let bytes = if random.random() { mutate(random, &sound) } else { sound.clone() };
+        let Some(record) = Record::decode(&bytes) else { continue };
+        mutants += u64::from(bytes != sound);
+        let applied = machine.apply(state.head.applied + 1, 1, Payload::Record(record.clone()));
+        applied.unwrap_or_else(|error| panic!("{error}, after {record:?}"));
+        (state, _) = machine.publish();
+    }
+    machine.checkpoint();
+    (state, mutants)
+}
+
+/// Reads every table, and says whether all were sound.
+fn read_all(state: &State) -> bool {
+    let (bucket, delimiter) = (BUCKET.into(), "3".into());
+    let list = ListRequest { bucket, delimiter, limit: 10, ..ListRequest::default() };
+    let positions = (0..40).map(|back| Name::Position(state.head.position.saturating_sub(back)));
+    let names = (0..4).map(|number| Name::Key(key(number))).chain(positions);
+    let log =
+        |appends_only| LogRequest { from: state.head.retained.oldest(), limit: 1000, appends_only };
+    let mut sound = vec![state.list(&list).is_ok(), state.packs(SetId(0)).is_ok()];
+    sound.extend([true, false].map(|appends_only| state.log(log(appends_only)).is_ok()));
+    sound.extend(names.map(|name| state.value(&name).is_ok()));
+    !sound.contains(&false)
+}
+
+fn empty_index() -> (TempDir, Arc<dyn Index>) {
+    let dir = TempDir::new().unwrap();
+    let index = Arc::new(LsmIndex::create(dir.path()).unwrap());
+    (dir, index)
+}
+
+#[test]
+fn any_record_that_decodes_can_be_applied_and_leaves_a_sound_state() {
+    let mut mutants = 0;
+    for seed in 0..scaled(500) {
+        let (_dir, index) = empty_index();
+        let (state, decoded) = live_through(&mut StdRng::seed_from_u64(seed), &index);
+        mutants += decoded;
+        assert!(read_all(&state), "seed {seed}");
+        let packs = state.packs(SetId(0)).unwrap();
+        assert!(packs.iter().all(|(_, pack)| pack.live_bytes <= pack.len), "seed {seed}");
+        let live_bytes: u64 = packs.iter().map(|(_, pack)| u64::from(pack.live_bytes)).sum();
+        assert_eq!(live_bytes, state.head.live_bytes, "seed {seed}");
+        assert_eq!(rows::decode_head(&rows::encode_head(&state.head)).unwrap(), *state.head);
+    }
+    println!("{mutants} mutated records were applied");
+    assert!(mutants > 10_000, "only {mutants} mutated records decoded");
+    assert_no_wild_allocation();
+}
+
+#[test]
+fn a_mutated_row_is_read_or_called_damaged() {
+    let mut damaged = 0;
+    for seed in 0..scaled(50) {
+        let ((_dir, index), mut random) = (empty_index(), StdRng::seed_from_u64(seed));
+        let (state, _) = live_through(&mut random, &index);
+        let rows = state.snapshot_rows(b"", usize::MAX).unwrap();
+        for _ in 0..200 {
+            let (key, sound) = &rows[random.random_range(0..rows.len())];
+            index.write(vec![(key.to_vec(), Some(mutate(&mut random, sound)))]);
+            let machine = Machine::open(index.clone(), state.head.shape);
+            damaged += u64::from(!machine.is_ok_and(|mut machine| read_all(&machine.publish().0)));
+            index.write(vec![(key.to_vec(), Some(sound.to_vec()))]);
+        }
+    }
+    assert!(damaged > 1000, "only {damaged} mutated rows were noticed");
+    assert_no_wild_allocation();
+}
