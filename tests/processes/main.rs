@@ -4,10 +4,13 @@
 //! that fails leaves its logs and data directories behind.
 
 mod harness;
+mod history;
 
 mod aws;
 mod bad_input;
 mod commands;
+#[cfg(target_os = "linux")]
+mod faults;
 mod log;
 mod objects;
 mod order;

@@ -1,0 +1,55 @@
+//! Twenty-five servers fail under load, while every request and answer is recorded and checked.
+//!
+//! The short forms run by default, and depend on no machine's speed. `SHARDWRIGHT_LONG=1` selects
+//! the long forms, which also judge times and so want a quiet machine. To see the figures:
+//!
+//! ```text
+//! SHARDWRIGHT_LONG=1 cargo test --release --test processes faults -- --nocapture --test-threads 1
+//! ```
+
+mod churn;
+mod failover;
+mod proxy;
+mod pruning;
+mod raft_log;
+mod stall;
+
+use std::time::Duration;
+
+use rand::seq::IndexedRandom;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+use crate::harness::Cluster;
+use crate::history::{Recorder, Tally};
+
+const SERVERS: usize = 25;
+const FAULTS: usize = 12;
+
+fn is_long() -> bool {
+    std::env::var_os("SHARDWRIGHT_LONG").is_some()
+}
+
+fn some_of(ids: &[usize], count: usize) -> Vec<usize> {
+    ids.choose_multiple(&mut rand::rng(), count).copied().collect()
+}
+
+async fn wait_ms(range: std::ops::Range<u64>) {
+    tokio::time::sleep(Duration::from_millis(rand::random_range(range))).await;
+}
+
+fn allow_open_files(needed: usize) {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    assert!(maximum.is_none_or(|hard| hard >= needed as u64), "`ulimit -Hn` must be {needed}");
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
+}
+
+/// With every server running again: the cluster settles, every live value is read, all servers
+/// have one log, and that log explains the history.
+async fn conclude(cluster: &mut Cluster, recorder: &Recorder) -> Tally {
+    let status = cluster.settled().await;
+    for node in status.nodes {
+        assert_eq!(node.incarnation, 1, "server {} took its sound disk for a lost one", node.id);
+    }
+    recorder.read_everything(&cluster.all()).await;
+    recorder.check(&cluster.all()).await
+}

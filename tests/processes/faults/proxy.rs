@@ -1,0 +1,85 @@
+//! A network that can be cut in any pattern: each server reaches each other through a port of its own.
+//!
+//! A cut link carries nothing and says nothing, as a dead cable would. When it is mended, the bytes
+//! that were held up arrive late, unless the servers have given the connection up meanwhile.
+
+use std::collections::BTreeSet;
+use std::{fs, io};
+
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+
+use crate::harness::{Cluster, KIB};
+
+/// From one server to another.
+pub type Link = (usize, usize);
+
+type Cuts = watch::Receiver<BTreeSet<Link>>;
+
+pub struct Proxy {
+    cuts: watch::Sender<BTreeSet<Link>>,
+    _listeners: JoinSet<()>,
+}
+
+impl Proxy {
+    /// Puts itself into the configurations of servers that have not started yet.
+    pub async fn new(cluster: &Cluster) -> Proxy {
+        let (cuts, mut listeners) = (watch::Sender::default(), JoinSet::new());
+        for from in cluster.all() {
+            let path = cluster.config(from);
+            let mut config: toml::Table = fs::read_to_string(path).unwrap().parse().unwrap();
+            for (to, peer) in config["peers"].as_array_mut().unwrap().iter_mut().enumerate() {
+                let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+                let real = peer.as_str().unwrap().to_owned();
+                *peer = listener.local_addr().unwrap().to_string().into();
+                listeners.spawn(listen(listener, real, (from, to), cuts.subscribe()));
+            }
+            fs::write(path, config.to_string()).unwrap();
+        }
+        Proxy { cuts, _listeners: listeners }
+    }
+
+    /// Cuts these links, and mends all others.
+    pub fn cut(&self, links: impl IntoIterator<Item = Link>) {
+        self.cuts.send_replace(links.into_iter().collect());
+    }
+}
+
+async fn listen(listener: TcpListener, real: String, link: Link, cuts: Cuts) {
+    let mut connections = JoinSet::new();
+    loop {
+        let (caller, _) = listener.accept().await.unwrap();
+        connections.spawn(relay(caller, real.clone(), link, cuts.clone()));
+        while connections.try_join_next().is_some() {}
+    }
+}
+
+async fn relay(caller: TcpStream, real: String, (from, to): Link, cuts: Cuts) -> io::Result<()> {
+    let called = TcpStream::connect(real).await?;
+    caller.set_nodelay(true)?;
+    called.set_nodelay(true)?;
+    let ((from_caller, to_caller), (from_called, to_called)) =
+        (caller.into_split(), called.into_split());
+    let forth = pump(from_caller, to_called, (from, to), cuts.clone());
+    tokio::try_join!(forth, pump(from_called, to_caller, (to, from), cuts)).map(drop)
+}
+
+async fn pump(
+    mut source: OwnedReadHalf,
+    mut sink: OwnedWriteHalf,
+    link: Link,
+    mut cuts: Cuts,
+) -> io::Result<()> {
+    let mut buffer = vec![0; 32 * KIB];
+    loop {
+        let read = source.read(&mut buffer).await;
+        cuts.wait_for(|cuts| !cuts.contains(&link)).await.map(drop).map_err(io::Error::other)?;
+        match read? {
+            0 => return Ok(()),
+            len => sink.write_all(&buffer[..len]).await?,
+        }
+    }
+}

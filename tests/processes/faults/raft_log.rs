@@ -1,0 +1,33 @@
+//! Reading a running server's Raft log from its disk, to see that a test has set the scene it meant to.
+
+use std::fs;
+use std::sync::Arc;
+
+use anyhow::Result;
+use shardwright_core::record::{Batch, Record};
+use shardwright_store::{OsDisk, RaftLog};
+
+use super::stall::RAFT_LOG;
+use crate::harness::{Cluster, files};
+
+pub struct Logged {
+    /// The last index that the server knew to be committed when it last wrote.
+    pub commit: u64,
+    /// By Raft index. A batch that was proposed again is here twice.
+    pub batches: Vec<(u64, Batch)>,
+}
+
+/// Opens a copy, since opening tidies up. A copy of a changing log may be refused: try again.
+pub fn read(cluster: &Cluster, id: usize) -> Result<Logged> {
+    let copy = tempfile::tempdir_in(cluster.site.dir())?;
+    fs::create_dir(copy.path().join(RAFT_LOG))?;
+    for file in files::under(&cluster.data_dir(id).join(RAFT_LOG)) {
+        fs::copy(&file, copy.path().join(file.strip_prefix(cluster.data_dir(id))?))?;
+    }
+    let (_, recovered) = RaftLog::open(Arc::new(OsDisk::open(copy.path())?))?;
+    let batches = recovered.entries.iter().filter_map(|entry| match Record::decode(&entry.data)? {
+        Record::Batch(batch) => Some((entry.index, batch)),
+        _ => None,
+    });
+    Ok(Logged { commit: recovered.ballot.commit, batches: batches.collect() })
+}
