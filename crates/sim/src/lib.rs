@@ -15,11 +15,14 @@ mod index;
 mod network;
 mod runtime;
 mod scenario;
+#[cfg(test)]
+mod stories;
 mod trace;
 mod world;
 
 use std::ops::Range;
 use std::panic::{self, AssertUnwindSafe};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
@@ -65,6 +68,18 @@ pub struct Report {
 
 /// Runs one seed, on this thread.
 pub fn run(seed: u64, options: Options) -> Report {
+    simulate(seed, options, Scenario::play)
+}
+
+/// Makes the cluster that a seed calls for, and turns the world until `story` has been told.
+fn simulate<F>(
+    seed: u64,
+    options: Options,
+    story: impl FnOnce(Scenario, Arc<Cluster>) -> F,
+) -> Report
+where
+    F: Future<Output = ()> + Send + 'static,
+{
     trace::begin(options.verbose);
     shardwright_core::flaws::plant(options.flaw);
     let mut dice = Dice::new(seed);
@@ -72,7 +87,7 @@ pub fn run(seed: u64, options: Options) -> Report {
     let world = World::new(dice);
     let cluster = Cluster::new(world.clone(), scenario.shape, scenario.settings.clone());
     let max_turns = MAX_TURNS_PER_SERVER * cluster.size() as u64;
-    let mut played = Box::pin(world.launch(scenario.play(cluster.clone())));
+    let mut played = Box::pin(world.launch(story(scenario, cluster.clone())));
     let outcome = panic::catch_unwind(AssertUnwindSafe(|| {
         while (&mut played).now_or_never().is_none() {
             assert!(world.turns() < max_turns, "no progress: something is spinning");

@@ -3,16 +3,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::{join_all, maybe_done, select};
 use shardwright_api::Command;
 use shardwright_code::Shape;
-use shardwright_host::DiskImage;
 use shardwright_node::Settings;
 
 use crate::check::{self, Auditor};
 use crate::client::{Client, STEADY_BUCKET, Workload};
-use crate::cluster::{Cluster, End};
+use crate::cluster::Cluster;
 use crate::dice::Dice;
-use crate::faults::{Menace, replace_disk};
+use crate::faults::{Disabled, Menace, lose_too_many_disks};
 use crate::history::Request;
 use crate::trace::{count, say};
 
@@ -24,8 +24,18 @@ pub struct Scenario {
     workload: Workload,
     menace: Menace,
     duration: Duration,
-    /// It ends with more than F disks lost.
-    doomed: bool,
+    ending: Ending,
+}
+
+/// What follows the faults.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Ending {
+    /// All is well at once.
+    Healed,
+    /// F servers stay out of action until the rest have shown that they can do without them.
+    Maimed,
+    /// More than F disks are lost.
+    Doomed,
 }
 
 impl Scenario {
@@ -39,16 +49,21 @@ impl Scenario {
             settings,
             menace: Menace::random(dice),
             duration: Duration::from_secs(dice.within(5..=25)),
-            doomed: dice.chance(0.03),
+            ending: dice.weighted(&[
+                (Ending::Healed, 12),
+                (Ending::Maimed, 20),
+                (Ending::Doomed, 1),
+            ]),
         }
     }
 
     pub async fn play(self, cluster: Arc<Cluster>) {
         say(format_args!("{self:?}"));
         count(&format!("run: {:2} servers", cluster.size()));
-        cluster.ids().for_each(|id| cluster.start(id));
-        let create = Request::Write(Command::CreateBucket { bucket: STEADY_BUCKET.into() });
-        Client::new(&cluster).insist(0, || create.clone()).await;
+        let mut founded = Box::pin(maybe_done(cluster.world.launch(found(cluster.clone()))));
+        if cluster.world.roll(|dice| dice.chance(0.9)) {
+            (&mut founded).await;
+        }
 
         let until = cluster.world.now() + self.duration;
         let client =
@@ -57,18 +72,35 @@ impl Scenario {
         let ordeal = async {
             self.menace.unleash(&cluster, until).await;
             say(format_args!("the faults are over"));
-            if !self.doomed {
-                check::recovers(&cluster).await;
+            founded.await;
+            match self.ending {
+                Ending::Healed => {}
+                Ending::Maimed => outlast_a_minority(&cluster).await,
+                Ending::Doomed => return,
             }
+            check::recovers(&cluster).await;
         };
-        futures::future::select(Box::pin(ordeal), Box::pin(keep_auditing(&cluster))).await;
-        if self.doomed {
+        select(Box::pin(ordeal), Box::pin(keep_auditing(&cluster))).await;
+        if self.ending == Ending::Doomed {
             lose_too_many_disks(&cluster);
             check::refuses(&cluster).await;
         }
-        futures::future::join_all(clients).await;
+        join_all(clients).await;
         check::linearizable(&cluster);
     }
+}
+
+/// Starts a new cluster, and creates the bucket that the clients use.
+pub async fn found(cluster: Arc<Cluster>) {
+    cluster.ids().for_each(|id| cluster.start(id));
+    let create = Request::Write(Command::CreateBucket { bucket: STEADY_BUCKET.into() });
+    Client::new(&cluster).insist(0, || create.clone()).await;
+}
+
+async fn outlast_a_minority(cluster: &Arc<Cluster>) {
+    let (disabled, sound) = Disabled::minority(cluster);
+    check::serves(cluster, &sound).await;
+    disabled.restore(cluster);
 }
 
 /// Sizes so small that a few seconds reach snapshots, checkpoints, reclaiming and every cap.
@@ -105,18 +137,5 @@ async fn keep_auditing(cluster: &Cluster) {
             auditor.audit(cluster);
         }
         harmed_before = harmed;
-    }
-}
-
-fn lose_too_many_disks(cluster: &Arc<Cluster>) {
-    count("fault: more than F disks lost");
-    let victims = cluster.world.roll(|dice| {
-        let count = dice.within(cluster.shape.threshold() as u64..=cluster.size() as u64);
-        dice.sample(cluster.ids().collect(), count as usize)
-    });
-    for id in victims {
-        cluster.stop(id, End::PowerCut);
-        replace_disk(cluster, id, &DiskImage::default());
-        cluster.start(id);
     }
 }

@@ -75,6 +75,12 @@ pub fn count(what: &str) {
     });
 }
 
+/// How often something has happened so far.
+#[cfg(test)]
+pub fn counted(what: &str) -> u64 {
+    COUNTS.with_borrow(|counts| counts.get(what).copied().unwrap_or(0))
+}
+
 /// Adds a line to the log, if one is wanted.
 pub fn say(line: fmt::Arguments) {
     if VERBOSE.get() {

@@ -19,22 +19,26 @@ use crate::index;
 const LIMIT: Duration = Duration::from_secs(60);
 const POLL: Duration = Duration::from_millis(250);
 
-/// Every server takes writes, the cluster settles with nothing missing and nothing to spare, and
-/// every live value can be read.
-pub async fn recovers(cluster: &Arc<Cluster>) {
+/// These servers take writes, and can read every live value.
+pub async fn serves(cluster: &Arc<Cluster>, servers: &[usize]) {
     let mut client = Client::new(cluster);
-    for id in cluster.ids().take(5) {
+    for &id in servers.iter().take(5) {
         client.insist(id, || put(cluster)).await;
     }
+    let live: Vec<Name> = cluster.oracle.lock().contents.live().map(|(name, _)| name).collect();
+    for (name, &id) in live.into_iter().zip(servers.iter().cycle()) {
+        client.insist(id, || Request::Get(name.clone(), None)).await;
+    }
+}
+
+/// The cluster settles with nothing missing and nothing to spare, and every server serves.
+pub async fn recovers(cluster: &Arc<Cluster>) {
     let deadline = cluster.world.now() + LIMIT;
     while let Err(why) = is_settled(cluster).and_then(|()| is_at_floor(cluster)) {
         assert!(cluster.world.now() < deadline, "not settled: {why}");
         cluster.sleep(POLL).await;
     }
-    let live: Vec<Name> = cluster.oracle.lock().contents.live().map(|(name, _)| name).collect();
-    for (name, id) in live.into_iter().zip(cluster.ids().cycle()) {
-        client.insist(id, || Request::Get(name.clone(), None)).await;
-    }
+    serves(cluster, &Vec::from_iter(cluster.ids())).await;
 }
 
 /// With more than F disks lost, no server answers anything, and each says why.
@@ -54,7 +58,8 @@ pub async fn refuses(cluster: &Arc<Cluster>) {
     }
 }
 
-fn put(cluster: &Cluster) -> Request {
+/// A write of a fresh value.
+pub fn put(cluster: &Cluster) -> Request {
     let value = Value { seed: cluster.world.roll(|dice| dice.bits()), size: 100 };
     let key = Key { bucket: STEADY_BUCKET.into(), key: "last".into() };
     Request::Write(Command::Put {

@@ -7,7 +7,9 @@ mod oracle;
 mod positions;
 mod registers;
 
-pub use self::aftermath::{recovers, refuses};
+#[cfg(test)]
+pub use self::aftermath::put;
+pub use self::aftermath::{recovers, refuses, serves};
 pub use self::durability::Auditor;
 use self::model::Model;
 pub use self::oracle::Oracle;
@@ -17,8 +19,8 @@ use crate::cluster::Cluster;
 pub fn linearizable(cluster: &Cluster) {
     let (oracle, history) = (cluster.oracle.lock(), cluster.history.lock());
     let model = Model::replay(&oracle.order, cluster.settings.history_bytes < 1 << 20);
-    let verdict = positions::check(&model, &history)
-        .and_then(|effective| registers::check(&history, &effective));
+    let verdict =
+        positions::check(&model, &history).and_then(|effects| registers::check(&history, &effects));
     if let Err(why) = verdict {
         panic!("not linearizable: {why}");
     }

@@ -10,63 +10,68 @@ use shardwright_api::{Command, Condition, Position};
 use super::model::{Model, Verdict};
 use crate::history::{Answer, Operation, Request};
 
-/// Returns, for each operation, whether it is a write that took effect.
-pub fn check(model: &Model, history: &[Operation]) -> Result<Vec<bool>, String> {
-    let floors = place_answers(model, history)?;
-    let mut effective = vec![false; history.len()];
+/// The furthest position that any client had been shown, as time went on.
+struct Frontier(Vec<(u64, Position)>);
+
+impl Frontier {
+    fn at(&self, turn: u64) -> Position {
+        self.0[self.0.partition_point(|&(since, _)| since <= turn) - 1].1
+    }
+
+    fn reached(&self, position: Position) -> u64 {
+        self.0.iter().find(|step| step.1 >= position).map_or(u64::MAX, |step| step.0)
+    }
+}
+
+/// Returns, for each write that took effect, the turn by which it is known to have.
+pub fn check(model: &Model, history: &[Operation]) -> Result<Vec<Option<u64>>, String> {
+    let frontier = place_answers(model, history)?;
+    let mut effects = vec![None; history.len()];
     for position in 1..=model.end() {
-        let could_write = |number: usize| {
-            let operation = &history[number];
+        let could_write = |(number, operation): (usize, &Operation)| {
             let Request::Write(command) = &operation.request else { return None };
             let acknowledged = operation.answer == Answer::Written(position);
             let possible = (acknowledged || operation.answer == Answer::Unknown)
-                && !effective[number]
-                && floors[number] < position
+                && effects[number].is_none()
+                && frontier.at(operation.called) < position
                 && model.wrote(position, command);
             // A choosy request is of no use for other lines, so it goes before an undemanding one.
-            possible.then(|| (!acknowledged, generality(command), number))
+            possible.then(|| (!acknowledged, generality(command), operation.called, number))
         };
-        let Some((_, _, writer)) = (0..history.len()).filter_map(could_write).min() else {
+        let Some((.., writer)) = history.iter().enumerate().filter_map(could_write).min() else {
             let op = model.op(position);
             return Err(format!("no request accounts for position {position}: {op:?}"));
         };
-        effective[writer] = true;
+        effects[writer] = Some(frontier.reached(position));
     }
-    for (operation, _) in history.iter().zip(&effective).filter(|(_, effective)| !**effective) {
+    for (operation, _) in history.iter().zip(&effects).filter(|(_, effect)| effect.is_none()) {
         if matches!(operation.answer, Answer::Written(_)) && !is_repeatable(&operation.request) {
             return Err(format!("the order has no place for {operation:?}"));
         }
     }
-    Ok(effective)
+    Ok(effects)
 }
 
-/// Returns each operation's floor: the furthest position known to a client when it was called.
-fn place_answers(model: &Model, history: &[Operation]) -> Result<Vec<Position>, String> {
-    // The history is in order of return, so these ascend.
-    let mut reached: Vec<(u64, Position)> = vec![(0, 0)];
-    let mut floors = Vec::new();
-    for operation in history {
-        let floor = reached[reached.partition_point(|&(turn, _)| turn <= operation.called) - 1].1;
-        floors.push(floor);
+/// Finds a position for each answer. The history is in order of return.
+fn place_answers(model: &Model, history: &[Operation]) -> Result<Frontier, String> {
+    let mut frontier = Frontier(vec![(0, 0)]);
+    for operation in history.iter().filter(|operation| operation.answer.is_definite()) {
+        let earliest = frontier.at(operation.called);
         let place = match (&operation.request, &operation.answer) {
-            (_, Answer::Declined | Answer::Unknown) => continue,
             (Request::Write(command), &Answer::Written(position)) => {
-                let repeats =
-                    |at: &Position| model.decide(*at, command) == Verdict::Repeats(position);
-                (position > floor)
-                    .then_some(position)
-                    .or_else(|| Some(floor).filter(repeats))
-                    .filter(|_| model.wrote(position, command))
+                let in_time = position > earliest
+                    || model.decide(earliest, command) == Verdict::Repeats(position);
+                (in_time && model.wrote(position, command)).then_some(position)
             }
             (request, answer) => {
-                (floor..=model.end()).find(|&at| model.allows(at, request, answer))
+                (earliest..=model.end()).find(|&at| model.allows(at, request, answer))
             }
         };
-        let place =
-            place.ok_or_else(|| format!("no position from {floor} on explains {operation:?}"))?;
-        reached.push((operation.returned, place.max(reached[reached.len() - 1].1)));
+        let place = place
+            .ok_or_else(|| format!("no position from {earliest} on explains {operation:?}"))?;
+        frontier.0.push((operation.returned, place.max(frontier.at(operation.returned))));
     }
-    Ok(floors)
+    Ok(frontier)
 }
 
 fn generality(command: &Command) -> u8 {
@@ -79,4 +84,65 @@ fn generality(command: &Command) -> u8 {
 
 fn is_repeatable(request: &Request) -> bool {
     matches!(request, Request::Write(Command::Append { idempotency_key: Some(_), .. }))
+}
+
+#[cfg(test)]
+mod tests {
+    use shardwright_api::{Key, Name, Op, Refusal};
+
+    use super::*;
+    use crate::check::registers;
+    use crate::client::STEADY_BUCKET;
+    use crate::history::Value;
+
+    const VALUE: Value = Value { seed: 1, size: 1 };
+
+    /// Both checkers' verdicts on a put that is called at turn 10, and on reads of its key.
+    fn verdicts(put: Answer, reads: &[(u64, bool)]) -> (bool, bool) {
+        let (bucket, key) = (STEADY_BUCKET.to_string(), "k".to_string());
+        let key = Key { bucket: bucket.clone(), key };
+        let order = [
+            Op::CreateBucket { bucket: bucket.clone() },
+            Op::Put { key: key.clone(), size: 1, etag: VALUE.etag() },
+        ];
+        let command = Command::Put {
+            key: key.clone(),
+            attributes: VALUE.attributes(),
+            condition: Condition::Always,
+        };
+        let at =
+            |called, request, answer| Operation { request, called, answer, returned: called + 1 };
+        let mut history = vec![
+            at(1, Request::Write(Command::CreateBucket { bucket }), Answer::Written(1)),
+            at(10, Request::Write(command), put),
+        ];
+        for &(called, found) in reads {
+            let answer = if found {
+                Answer::Described((2, VALUE))
+            } else {
+                Answer::Refused(Refusal::NoSuchKey)
+            };
+            history.push(at(called, Request::Head(Name::Key(key.clone())), answer));
+        }
+        history.sort_by_key(|operation| operation.returned);
+        let effects = vec![Some(u64::MAX); history.len()];
+        (
+            check(&Model::replay(&order, false), &history).is_ok(),
+            registers::check(&history, &effects).is_ok(),
+        )
+    }
+
+    #[test]
+    fn both_checkers_tell_good_histories_from_bad() {
+        assert_eq!(verdicts(Answer::Written(2), &[(5, false), (20, true)]), (true, true));
+        assert_eq!(verdicts(Answer::Unknown, &[(20, false), (30, true)]), (true, true));
+        assert_eq!(verdicts(Answer::Written(2), &[(20, false)]), (false, false), "a stale read");
+        assert_eq!(verdicts(Answer::Unknown, &[(5, true)]), (false, false), "a read of the future");
+        assert_eq!(
+            verdicts(Answer::Unknown, &[(20, true), (30, false)]),
+            (false, false),
+            "a write undone"
+        );
+        assert!(!verdicts(Answer::Declined, &[]).0, "a declined write took effect");
+    }
 }

@@ -12,7 +12,7 @@ use crate::client::STEADY_BUCKET;
 use crate::history::{Answer, Operation, Request};
 
 /// Running out of time is a failure, not a pass.
-const PATIENCE: Duration = Duration::from_secs(120);
+const PATIENCE: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug)]
 enum Step {
@@ -42,16 +42,18 @@ impl porcupine_rs::Model for Register {
     }
 }
 
-/// Unanswered writes that had no effect are left out: each would double the search.
-pub fn check(history: &[Operation], effective: &[bool]) -> Result<(), String> {
+/// Each unanswered write would double the search. So it is left out if it had no effect, and
+/// otherwise must have had it by the turn given in `effects`. Both only narrow what may pass.
+pub fn check(history: &[Operation], effects: &[Option<u64>]) -> Result<(), String> {
     let mut registers = BTreeMap::<&Key, Vec<porcupine_rs::Operation<Register>>>::new();
-    for (operation, &effective) in history.iter().zip(effective) {
-        let Some((key, op)) = step(operation, effective) else { continue };
-        let answered = operation.answer.is_definite();
+    for (operation, effect) in history.iter().zip(effects) {
+        let Some((key, op)) = step(operation, effect.is_some()) else { continue };
+        let returned =
+            effect.filter(|_| !operation.answer.is_definite()).unwrap_or(operation.returned);
         registers.entry(key).or_default().push(porcupine_rs::Operation {
             client_id: None,
             call_time: operation.called as i64,
-            return_time: if answered { operation.returned as i64 } else { i64::MAX },
+            return_time: returned.try_into().unwrap_or(i64::MAX),
             op,
             metadata: None,
         });

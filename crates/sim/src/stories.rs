@@ -1,0 +1,91 @@
+//! The bugs that seeds have found, each told as a script. A seed stops meaning the same run as soon
+//! as the servers change; a story does not.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use shardwright_api::Service;
+use shardwright_code::Shape;
+use shardwright_host::DiskImage;
+
+use crate::client::Client;
+use crate::cluster::{Cluster, End};
+use crate::faults::replace_disk;
+use crate::scenario::found;
+use crate::trace::counted;
+use crate::{Options, check, simulate};
+
+/// Tells a story of three servers, under many settings and schedules.
+fn tell<F: Future<Output = ()> + Send + 'static>(
+    story: impl Fn(Arc<Cluster>) -> F + Copy + Send + 'static,
+) {
+    let options = Options { shape: Shape::new(3).ok(), ..Options::default() };
+    for seed in 0..40 {
+        let report = simulate(seed, options, async move |_, cluster| {
+            found(cluster.clone()).await;
+            story(cluster.clone()).await;
+            check::linearizable(&cluster);
+        });
+        assert_eq!(report.failure, None, "seed {seed}");
+    }
+}
+
+async fn until(cluster: &Cluster, condition: impl Fn() -> bool) {
+    let deadline = cluster.world.now() + Duration::from_secs(60);
+    while !condition() {
+        assert!(cluster.world.now() < deadline, "the story does not go as told");
+        cluster.sleep(Duration::from_micros(500)).await;
+    }
+}
+
+fn wipe(cluster: &Arc<Cluster>, id: usize) {
+    cluster.stop(id, End::PowerCut);
+    replace_disk(cluster, id, &DiskImage::default());
+    cluster.start(id);
+}
+
+#[test]
+fn a_server_stands_for_election_with_nothing_after_its_snapshot() {
+    tell(async |cluster| {
+        cluster.stop(2, End::Kill);
+        let mut client = Client::new(&cluster);
+        for _ in 0..10 {
+            client.insist(0, || check::put(&cluster)).await;
+        }
+        // Long enough for any settings to let go of the log.
+        cluster.sleep(Duration::from_secs(40)).await;
+        cluster.start(2);
+        until(&cluster, || counted("server: installed a snapshot") > 0).await;
+        [0, 1].into_iter().for_each(|id| cluster.stop(id, End::Kill));
+        cluster.sleep(Duration::from_secs(3)).await;
+        cluster.start(0);
+        check::serves(&cluster, &[0, 2]).await;
+    });
+}
+
+#[test]
+fn a_rejoined_server_that_says_it_is_up_makes_a_majority_after_a_power_cut() {
+    tell(async |cluster| {
+        wipe(&cluster, 2);
+        until(&cluster, || !cluster.is_harmed(2)).await;
+        cluster.ids().for_each(|id| cluster.stop(id, End::PowerCut));
+        [0, 2].into_iter().for_each(|id| cluster.start(id));
+        check::serves(&cluster, &[0, 2]).await;
+    });
+}
+
+#[test]
+fn a_learner_that_is_left_alone_keeps_saying_that_the_other_disks_are_lost() {
+    tell(async |cluster| {
+        wipe(&cluster, 2);
+        let node = || cluster.process(2).expect("it runs").1;
+        until(&cluster, || node().status().leader.is_some()).await;
+        [0, 1].into_iter().for_each(|id| wipe(&cluster, id));
+        check::refuses(&cluster).await;
+        for _ in 0..100 {
+            cluster.sleep(Duration::from_millis(30)).await;
+            let problem = node().status().problem.unwrap_or_default();
+            assert!(problem.contains("lost their disks"), "it says `{problem}`");
+        }
+    });
+}
