@@ -83,7 +83,10 @@ impl Verifier {
         let declared = header(&head.headers, "x-amz-content-sha256")?;
         match (declared, signature.lifetime) {
             (Some(declared), None) if check(declared) => signature.claim(declared, key),
-            (_, Some(_)) if check(UNSIGNED) => signature.claim(declared.unwrap_or(UNSIGNED), key),
+            (_, Some(_)) if check(UNSIGNED) => {
+                let declared = declared.or(query.get("X-Amz-Content-Sha256"));
+                signature.claim(declared.unwrap_or(UNSIGNED), key)
+            }
             // Generic signers, older curl among them, sign the body's hash without declaring it.
             (None, None) => match check(&hex(&wire.hold(&self.held_budget_bytes).await?)) {
                 true => Ok(Claim::Nothing),

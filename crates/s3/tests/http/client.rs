@@ -218,11 +218,16 @@ impl Request {
         self.header("authorization", value).anonymous()
     }
 
-    pub fn presigned(mut self, seconds: u32) -> Request {
+    pub fn presigned(self, seconds: u32) -> Request {
+        self.presigned_with_hash(seconds, None)
+    }
+
+    pub fn presigned_with_hash(mut self, seconds: u32, hash: Option<&str>) -> Request {
         let (scope, time) = (self.scope().replace('/', "%2F"), &self.headers["x-amz-date"]);
+        let hash = hash.map(|hash| format!("&X-Amz-Content-Sha256={hash}")).unwrap_or_default();
         self.line += &format!(
-            "?X-Amz-Algorithm=AWS4-HMAC-SHA256&X-Amz-Credential=key%2F{scope}&X-Amz-Date={time}\
-             &X-Amz-Expires={seconds}&X-Amz-SignedHeaders=host"
+            "?X-Amz-Algorithm=AWS4-HMAC-SHA256{hash}&X-Amz-Credential=key%2F{scope}\
+             &X-Amz-Date={time}&X-Amz-Expires={seconds}&X-Amz-SignedHeaders=host"
         );
         let signature = self.sign_head("host:test\n", "host", "UNSIGNED-PAYLOAD");
         self.line += &format!("&X-Amz-Signature={signature}");

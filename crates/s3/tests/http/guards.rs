@@ -79,6 +79,15 @@ fn presigned_urls_work_until_they_expire() {
 }
 
 #[test]
+fn a_presigned_url_binds_the_body_whose_hash_it_names() {
+    let server = Server::start();
+    let hash = &put().headers["x-amz-content-sha256"];
+    let url = put().presigned_with_hash(60, Some(hash));
+    server.refuses(url.clone().swap_body("123456780"), 400, "XAmzContentSHA256Mismatch");
+    server.send(url.swap_body(DIGITS)).expect(200);
+}
+
+#[test]
 fn a_body_must_have_its_signed_hash() {
     let server = Server::start();
     for line in ["PUT /pail/a", "POST /shardwright/log", "PUT /tub", "DELETE /pail/a"] {
