@@ -30,6 +30,8 @@ const EVENTS_PER_ROUND: usize = 1024;
 const HOUSEKEEPING_TICKS: u64 = 10;
 /// The log may grow to this many times its limit for a snapshot's sake, or a slow applier's.
 const LOG_OVERDRAFT: u64 = 4;
+/// A leader resigns when its disk has held it up for this many ticks on end: ten seconds.
+const STALL_TICKS: u64 = 500;
 
 pub(super) enum Event {
     Tick,
@@ -61,6 +63,10 @@ pub(super) struct Driver {
     unpersisted: VecDeque<Unpersisted>,
     checkpointed: u64,
     ticks: u64,
+    /// The last tick at which the writer was idle or finished something.
+    wrote_at: u64,
+    /// The last tick at which the log was not overdrawn.
+    fitted_at: u64,
     is_fetching: bool,
 }
 
@@ -91,6 +97,8 @@ impl Driver {
             unpersisted: VecDeque::new(),
             checkpointed: head.applied,
             ticks: 0,
+            wrote_at: 0,
+            fitted_at: 0,
             is_fetching: false,
             voter,
         }
@@ -122,6 +130,7 @@ impl Driver {
             Event::ReadIndex(responder) => self.leading.read(responder),
             Event::Lost(peer) => self.election.lost(&mut self.raft.raft, peer),
             Event::Persisted(jobs) => {
+                self.wrote_at = self.ticks;
                 for _ in 0..jobs {
                     let done = self.unpersisted.pop_front().expect("a job was outstanding");
                     self.persisted(done);
@@ -145,9 +154,29 @@ impl Driver {
         self.ticks += 1;
         self.election.tick(&mut self.raft);
         self.leading.tick();
+        self.resign_if_stalled();
         if self.ticks.is_multiple_of(HOUSEKEEPING_TICKS) {
             self.leading.keep_house(&mut self.raft, &self.voter.state().head);
             self.compact_log();
+        }
+    }
+
+    /// The followers can commit without the leader's disk, so Raft would keep it in office. But it
+    /// would apply nothing, and so seat no new incarnation, and its log would fill its memory.
+    fn resign_if_stalled(&mut self) {
+        if self.unpersisted.is_empty() {
+            self.wrote_at = self.ticks;
+        }
+        if !self.is_overdrawn() {
+            self.fitted_at = self.ticks;
+        }
+        let raft = &mut self.raft.raft;
+        let stalled_ticks = self.ticks - self.wrote_at.min(self.fitted_at);
+        if raft.state == StateRole::Leader && stalled_ticks >= STALL_TICKS {
+            tracing::warn!("this server's disk is not keeping up, so it resigns as leader");
+            raft.become_follower(raft.term, raft::INVALID_ID);
+            // If nobody does better, it may be elected again, and must then be given time.
+            self.fitted_at = self.ticks;
         }
     }
 

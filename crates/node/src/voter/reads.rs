@@ -14,7 +14,8 @@ use tokio::sync::{Notify, oneshot};
 use super::Voter;
 use crate::message::{Reply, Request};
 
-/// How long to wait for an answer before supposing that a message was lost.
+/// The least time to wait for an answer before supposing that a message was lost. The wait follows
+/// the time that answers take, or over slow links every one would come too late.
 const ANSWER_WAIT: Duration = Duration::from_millis(500);
 const REFUSAL_WAIT: Duration = Duration::from_millis(20);
 
@@ -52,14 +53,24 @@ impl Voter {
 
 pub(super) async fn run(voter: Arc<Voter>) {
     let (host, mut batch) = (&voter.context.host, Vec::<oneshot::Sender<State>>::new());
+    let longest = ANSWER_WAIT.max(voter.context.settings.request_timeout() / 2);
+    let mut wait = ANSWER_WAIT;
     loop {
         batch.append(&mut voter.reads.waiting.lock());
         batch.retain(|read| !read.is_closed());
         if batch.is_empty() {
             voter.reads.arrived.notified().await;
-        } else if let Some(Some(index)) = host.timeout(ANSWER_WAIT, voter.read_index()).await {
-            host.spawn(answer(voter.clone(), index, std::mem::take(&mut batch)));
+            continue;
         }
+        let (asked_at, had_leader) = (host.now(), voter.leader().is_some());
+        wait = match host.timeout(wait, voter.read_index()).await {
+            Some(Some(index)) => {
+                host.spawn(answer(voter.clone(), index, std::mem::take(&mut batch)));
+                (host.since(asked_at) * 2).clamp(ANSWER_WAIT, longest)
+            }
+            None if had_leader => longest.min(wait * 2),
+            _ => ANSWER_WAIT,
+        };
     }
 }
 
