@@ -218,6 +218,8 @@ class Faults:
         note(self.directory, f"{kind}-end")
 
     def serve_without(self, victims):
+        if not victims:
+            return
         with self.window("minority-down"):
             time.sleep(7)
             survivors = [self.endpoint(s) for s in self.everyone if s not in victims]
