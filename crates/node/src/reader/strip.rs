@@ -33,7 +33,7 @@ pub(super) struct Strip<'a> {
     wanted: Vec<(Piece, Option<Bytes>)>,
     /// The rows whose whole `columns` have come.
     rows: Vec<(usize, Bytes)>,
-    /// By row: whether it has been asked for the whole `columns`, or has failed.
+    /// By row: whether it has been asked for the whole `columns`, has failed, or is away.
     asked: Vec<bool>,
     /// How many rows may yet come with the whole `columns`, not counting those given up as late.
     expected: usize,
@@ -108,14 +108,16 @@ impl<'a> Strip<'a> {
         self.wanted.iter().all(|(_, bytes)| bytes.is_some()) || self.rows.len() >= self.threshold()
     }
 
-    /// Asks more rows, until K have come or are expected. Servers that seem to be away come last.
+    /// Asks more rows, until K have come or are expected. Servers that seem to be away are not
+    /// waited for: if the others are too few, it is whole shares that are needed.
     fn ask_enough(&mut self) {
-        let missing = self.threshold().saturating_sub(self.rows.len() + self.expected);
-        if missing > 0 {
-            let mut rows: Vec<usize> =
-                (0..self.asked.len()).filter(|&row| !self.asked[row]).collect();
-            rows.sort_by_cached_key(|&row| !self.reader.context.peers.is_serving(self.server(row)));
-            rows.into_iter().take(missing).for_each(|row| self.ask((row, self.columns.clone())));
+        for row in 0..self.asked.len() {
+            if !self.asked[row] && self.rows.len() + self.expected < self.threshold() {
+                self.asked[row] = true;
+                if self.reader.context.peers.is_serving(self.server(row)) {
+                    self.ask((row, self.columns.clone()));
+                }
+            }
         }
     }
 
