@@ -60,8 +60,7 @@ pub(crate) fn timed_out(context: &Context, voter: Option<&Voter>) -> Error {
 
 /// Why this server cannot serve, as far as it can tell without asking anyone.
 fn problem(context: &Context, voter: Option<&Voter>) -> Option<String> {
-    // A learner never stands for election, so it believes in a dead leader until there is another.
-    if voter.and_then(Voter::leader).is_some_and(|leader| context.peers.is_serving(leader)) {
+    if voter.is_some_and(|voter| voter.leader().is_some()) {
         return None;
     }
     let shape = context.seat.shape;

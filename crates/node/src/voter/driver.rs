@@ -227,7 +227,10 @@ impl Driver {
             self.commit(committed)?;
         }
         let raft = &self.raft.raft;
-        let leader = (raft.leader_id != raft::INVALID_ID).then(|| server_of(raft.leader_id));
+        // A learner never stands for election, so Raft has it believe in a silent leader for ever.
+        let is_silent = raft.election_elapsed > 2 * raft.election_timeout() && !raft.promotable();
+        let leader =
+            (raft.leader_id != raft::INVALID_ID && !is_silent).then(|| server_of(raft.leader_id));
         let leadership = Leadership { leader, term: raft.term };
         if leadership != self.voter.leadership.get() {
             if raft.state == StateRole::Leader {

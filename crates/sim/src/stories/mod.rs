@@ -6,13 +6,15 @@ mod lasting;
 use std::sync::Arc;
 use std::time::Duration;
 
-use shardwright_api::Service;
+use shardwright_api::{Command, Name, Service};
 use shardwright_code::Shape;
-use shardwright_host::DiskImage;
+use shardwright_host::{DiskImage, Lane};
 
 use crate::client::Client;
 use crate::cluster::{Cluster, End};
 use crate::faults::replace_disk;
+use crate::history::{Answer, Request};
+use crate::network::Link;
 use crate::scenario::found;
 use crate::trace::counted;
 use crate::{Options, check, simulate};
@@ -89,5 +91,37 @@ fn a_learner_that_is_left_alone_keeps_saying_that_the_other_disks_are_lost() {
             let problem = node().status().problem.unwrap_or_default();
             assert!(problem.contains("lost their disks"), "it says `{problem}`");
         }
+    });
+}
+
+#[test]
+fn a_read_of_whole_shares_does_not_wait_for_a_server_known_to_be_away() {
+    tell(async |cluster| {
+        cluster.stop(2, End::Kill);
+        let (mut client, put) = (Client::new(&cluster), check::put(&cluster));
+        client.insist(0, || put.clone()).await;
+        let Request::Write(Command::Put { key, .. }) = put else { unreachable!() };
+        // Server 1 goes silent. Server 2 returns and catches up with the log, but is not repaired.
+        cluster.world.pause(cluster.process(1).expect("it runs").0);
+        cluster.start(2);
+        let position = |id| cluster.process(id).expect("it runs").1.status().position;
+        until(&cluster, || position(2) == position(0)).await;
+        cluster.wires.cut(&[Link { from: 2, to: 0, lane: Lane::Background }]);
+        cluster.sleep(Duration::from_secs(2)).await;
+        let get = Request::Get(Name::Key(key), None);
+        let answer = client.ask(0, get, Duration::from_millis(900)).await;
+        assert!(matches!(answer, Answer::Fetched(..)), "the read got {answer:?}");
+    });
+}
+
+#[test]
+fn a_learner_stops_believing_in_a_leader_that_has_stepped_down() {
+    tell(async |cluster| {
+        wipe(&cluster, 2);
+        let leader = || cluster.process(2).expect("it runs").1.status().leader;
+        until(&cluster, || leader().is_some()).await;
+        cluster.stop(1 - usize::from(leader().expect("as above")), End::Kill);
+        cluster.sleep(Duration::from_secs(5)).await;
+        assert_eq!(leader(), None);
     });
 }
