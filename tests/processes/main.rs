@@ -9,9 +9,13 @@ mod history;
 mod aws;
 mod bad_input;
 mod commands;
+mod damage;
+#[cfg(target_os = "linux")]
+mod failing_disks;
 #[cfg(target_os = "linux")]
 mod faults;
 mod log;
+mod lost_disks;
 mod objects;
 mod order;
 mod outages;

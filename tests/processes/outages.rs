@@ -118,7 +118,7 @@ async fn survives_a_minority_failing_and_then_a_restart(servers: usize) {
     cluster.kill(&cluster.running());
     cluster.start(&cluster.all());
     cluster.settled().await;
-    cluster.kill(&cluster.all_but(&doomed)[..servers / 2]);
+    cluster.depend_on(&doomed);
     values.check(&cluster.client()).await;
 }
 
@@ -135,4 +135,42 @@ async fn three_servers_survive_one_failure() {
 #[tokio::test]
 async fn eleven_servers_survive_five_failures() {
     survives_a_minority_failing_and_then_a_restart(11).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn servers_far_behind_catch_up_by_snapshot_while_writes_go_on() {
+    let short_log = [
+        ("log_keep_bytes", 32 * KIB),
+        ("log_keep_ms", 0),
+        ("checkpoint_bytes", 8 * KIB),
+        ("snapshot_part_bytes", KIB),
+    ];
+    let mut cluster = Cluster::tuned(5, &short_log).await;
+    let mut deleted = Values::write(&cluster.client(), SIZES).await;
+    let mut load = Load::start(&cluster).await;
+    // One is killed, and one only sleeps, with its old state in memory.
+    let behind = cluster.leader_and_others(2).await;
+    cluster.kill(&behind[..1]);
+    cluster.pause(&behind[1..]);
+    deleted.delete_all(&cluster.client()).await;
+    let mut values = Values::write(&cluster.client(), [KIB; 3000]).await;
+
+    cluster.start(&behind[..1]);
+    cluster.resume(&behind[1..]);
+    cluster.recovered().await;
+    load.advance(200).await;
+    values.merge(load.finish().await);
+    values.merge(deleted);
+    let status = cluster.settled().await;
+    let everything = LogQuery { limit: Some(usize::MAX), ..LogQuery::from(1) };
+    let log = cluster.at(cluster.all_but(&behind)[0]).read_log(everything).await.unwrap();
+
+    cluster.depend_on(&behind);
+    cluster.serving().await;
+    for id in behind {
+        assert!(cluster.log(id).contains("installed a snapshot"), "server {id} needed none");
+        assert_eq!(status.nodes[id].incarnation, 1);
+        assert!(cluster.at(id).read_log(everything).await.unwrap()[..log.len()] == log);
+        values.check(&cluster.at(id)).await;
+    }
 }

@@ -40,8 +40,7 @@ async fn servers_that_were_away_get_their_shares_and_then_the_others_prune() {
     assert!(away.iter().all(|&id| status.nodes[id].repaired_bytes >= values.live_bytes() / 13));
     assert_under_two_and_a_half(&cluster, &values);
 
-    // With exactly 13 left, every rebuilt share is needed.
-    cluster.kill(&cluster.all_but(&away)[..12]);
+    cluster.depend_on(&away);
     values.check(&cluster.client()).await;
 }
 
@@ -72,4 +71,35 @@ async fn the_blocks_of_deleted_overwritten_and_trimmed_values_are_freed() {
     assert!(after < before + 4 * MIB as u64, "{before} bytes have become {after}");
     kept.check(&client).await;
     deleted.check(&client).await;
+}
+
+#[tokio::test]
+async fn a_full_cluster_refuses_values_serves_reads_and_deletes_and_recovers() {
+    let mut cluster = Cluster::tuned(25, &[("capacity_bytes", 8 * MIB)]).await;
+    let client = cluster.client();
+    for round in 0..2 {
+        let mut values = Values::default();
+        let error = loop {
+            assert!(values.live_bytes() < 2 * 13 * 8 * MIB as u64, "it never fills up");
+            let (key, value) = (format!("{round}/{}", values.live_bytes()), Value::fresh(MIB));
+            match client.put(BUCKET, &key, value.bytes()).await {
+                Ok(_) => values.acknowledged(&key, Some(value)),
+                Err(error) => {
+                    values.acknowledged(&key, None);
+                    break error;
+                }
+            }
+        };
+        assert!(error.status() == Some(507) && error.to_string().contains("full"), "{error}");
+        // With one slow moment after another, every server may have been sent the whole of each.
+        assert!(values.live_bytes() >= 7 * MIB as u64, "full at {} bytes", values.live_bytes());
+        values.check(&client).await;
+
+        values.delete_all(&client).await;
+        values.check(&client).await;
+        let status = cluster
+            .until(0, "room", |status| status.settled && status.nodes.iter().all(|node| !node.full))
+            .await;
+        assert_eq!(status.live_bytes, 0);
+    }
 }

@@ -184,8 +184,12 @@ impl Cluster {
         }
     }
 
+    /// Kills as many other servers as the cluster can bear, so that it needs all of these.
+    pub fn depend_on(&mut self, ids: &[usize]) {
+        self.kill(&self.all_but(ids)[..self.servers.len() / 2]);
+    }
+
     /// Leaves dead servers with empty directories.
-    #[expect(dead_code)]
     pub fn wipe(&self, ids: &[usize]) {
         for &id in ids {
             assert!(matches!(self.servers[id], Server::Dead), "server {id} is alive");
@@ -195,7 +199,6 @@ impl Cluster {
     }
 
     /// Waits for a server to end by itself. Any other server that does so fails the test.
-    #[expect(dead_code)]
     pub async fn exit(&mut self, id: usize) -> ExitStatus {
         self.take(id).exit().await
     }
@@ -268,6 +271,12 @@ impl Cluster {
         for id in self.running() {
             self.until(id, "recovery", |status| status.nodes[id].state == NodeState::Up).await;
         }
+    }
+
+    /// Waits until a server has been given at least this incarnation.
+    pub async fn rejoined(&mut self, id: usize, incarnation: u32) {
+        let what = format!("incarnation {incarnation} of server {id}");
+        self.until(id, &what, |status| status.nodes[id].incarnation >= incarnation).await;
     }
 
     /// Waits until the running servers have nothing left to repair, prune or reclaim.

@@ -1,7 +1,7 @@
 //! Looking at data directories from outside, and harming them.
 
 use std::fs;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 /// Every file below `dir`, in order. A running server may remove some meanwhile.
@@ -13,6 +13,35 @@ pub fn under(dir: &Path) -> Vec<PathBuf> {
 pub fn allocated_bytes(dir: &Path) -> u64 {
     let blocks = |path: &PathBuf| fs::metadata(path).map_or(0, |metadata| metadata.blocks());
     entries(dir).iter().map(blocks).sum::<u64>() * 512
+}
+
+/// Copies a directory that nothing is writing to.
+pub fn copy(from: &Path, to: &Path) {
+    for path in entries(from) {
+        let target = to.join(path.strip_prefix(from).unwrap());
+        match path.is_dir() {
+            true => fs::create_dir_all(target).unwrap(),
+            false => drop(fs::copy(path, target).unwrap()),
+        }
+    }
+}
+
+pub fn len(file: &Path) -> u64 {
+    fs::metadata(file).unwrap().len()
+}
+
+/// Flips one bit at each offset, in place, so that a server which has the file open sees it.
+pub fn flip(file: &Path, offsets: impl IntoIterator<Item = u64>) {
+    let file = edit(file);
+    for offset in offsets {
+        let mut byte = [0];
+        file.read_exact_at(&mut byte, offset).unwrap();
+        file.write_all_at(&[byte[0] ^ 0x10], offset).unwrap();
+    }
+}
+
+pub fn edit(file: &Path) -> fs::File {
+    fs::File::options().read(true).write(true).open(file).unwrap()
 }
 
 /// `path` itself, and then whatever is below it.

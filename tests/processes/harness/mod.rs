@@ -8,6 +8,8 @@ mod cluster;
 pub mod files;
 mod load;
 mod process;
+#[cfg(target_os = "linux")]
+mod shim;
 mod site;
 mod values;
 
@@ -18,6 +20,8 @@ use tokio::time::{Instant, sleep};
 pub use cluster::Cluster;
 pub use load::Load;
 pub use process::{Process, fails, shardwright, succeeds};
+#[cfg(target_os = "linux")]
+pub use shim::Shim;
 pub use site::Site;
 pub use values::{BUCKET, Value, Values};
 

@@ -10,7 +10,7 @@ use shardwright_client::{Client, Route};
 
 /// The bucket that every [`Cluster`](super::Cluster) starts with.
 pub const BUCKET: &str = "test";
-const IN_FLIGHT: usize = 8;
+const IN_FLIGHT: usize = 32;
 
 /// Incompressible bytes that need not be kept, because they can be made again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

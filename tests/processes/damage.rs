@@ -1,0 +1,204 @@
+//! Flipped bits, torn tails and missing files cost time, and never a right answer.
+
+use std::fs;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::ensure;
+
+use crate::harness::{Cluster, KIB, Load, MIB, Value, Values, eventually, files};
+
+const PACKS: u64 = 40;
+
+/// Values that are a pack each, pruned until there is no share to spare.
+async fn pruned_packs(cluster: &mut Cluster) -> Values {
+    let mut values = Values::default();
+    for _ in 0..PACKS {
+        values.write_more(&cluster.client(), [300 * KIB]).await;
+    }
+    cluster.settled().await;
+    values
+}
+
+fn rot_every_share(data_dir: &Path) {
+    for segment in files::under(&data_dir.join("shares")) {
+        files::flip(&segment, (1000..files::len(&segment)).step_by(4001));
+    }
+}
+
+#[tokio::test]
+async fn the_scrub_mends_rot_in_every_share_of_twelve_servers_without_any_read() {
+    let mut cluster = Cluster::new(25).await;
+    let values = pruned_packs(&mut cluster).await;
+    let rotten = cluster.leader_and_others(12).await;
+    cluster.pause(&rotten);
+    rotten.iter().for_each(|&id| rot_every_share(cluster.data_dir(id)));
+    cluster.resume(&rotten);
+    for &id in &rotten {
+        cluster.until(id, "the scrub", |status| status.nodes[id].damaged_shares >= PACKS).await;
+    }
+    cluster.settled().await;
+
+    // The mended shares must be on disk, and be preferred to the rotten ones.
+    cluster.kill(&rotten);
+    cluster.depend_on(&rotten);
+    cluster.start(&rotten);
+    values.check(&cluster.client()).await;
+}
+
+#[tokio::test]
+async fn the_scrub_finds_a_single_flipped_bit() {
+    let mut cluster = Cluster::new(3).await;
+    let values = Values::write(&cluster.client(), [MIB]).await;
+    cluster.settled().await;
+    let segment = largest(&cluster.data_dir(0).join("shares"));
+    files::flip(&segment, [files::len(&segment) / 2]);
+    cluster.until(0, "the scrub", |status| status.nodes[0].damaged_shares == 1).await;
+    cluster.settled().await;
+    cluster.depend_on(&[0]);
+    values.check(&cluster.client()).await;
+}
+
+#[tokio::test]
+async fn reads_go_around_rot_that_no_scrub_has_found() {
+    let mut cluster = Cluster::tuned(25, &[("scrub_bytes_per_s", 0)]).await;
+    let values = pruned_packs(&mut cluster).await;
+    (0..12).for_each(|id| rot_every_share(cluster.data_dir(id)));
+    values.check(&cluster.at(0)).await;
+    cluster.until(0, "the rot to be counted", |status| status.nodes[0].damaged_shares > 0).await;
+}
+
+#[derive(PartialEq)]
+enum When {
+    /// The server is killed, harmed and started again.
+    Stopped,
+    /// The server must notice by itself.
+    Running,
+}
+
+/// Harms the leader's directory under load. It must end up as this incarnation, and whole.
+async fn survives(when: When, incarnation: u32, harm: impl Fn(&Path)) {
+    // Index tables come soon, and no part of the Raft log goes before its damage is found.
+    let tuning =
+        [("checkpoint_bytes", 4 * KIB), ("log_keep_ms", 3_600_000), ("segment_bytes", 4 * MIB)];
+    let mut cluster = Cluster::tuned(3, &tuning).await;
+    let mut values = pruned_packs(&mut cluster).await;
+    let mut load = Load::start(&cluster).await;
+    let victim = cluster.leader().await;
+    let dir = cluster.data_dir(victim).to_owned();
+    eventually("a table in the index", async || {
+        ensure!(!tables(&dir).is_empty());
+        Ok(())
+    })
+    .await;
+
+    if when == When::Stopped {
+        cluster.kill(&[victim]);
+        harm(&dir);
+        cluster.start(&[victim]);
+    } else {
+        cluster.pause(&[victim]);
+        harm(&dir);
+        cluster.resume(&[victim]);
+    }
+    cluster.rejoined(victim, incarnation).await;
+    load.advance(100).await;
+    values.merge(load.finish().await);
+    assert_eq!(cluster.settled().await.nodes[victim].incarnation, incarnation);
+    cluster.depend_on(&[victim]);
+    cluster.serving().await;
+    values.check(&cluster.at(victim)).await;
+}
+
+fn largest(dir: &Path) -> PathBuf {
+    files::under(dir).into_iter().max_by_key(|file| files::len(file)).unwrap()
+}
+
+fn tables(dir: &Path) -> Vec<PathBuf> {
+    let is_table = |file: &PathBuf| file.extension() == Some("table".as_ref());
+    files::under(&dir.join("index")).into_iter().filter(is_table).collect()
+}
+
+/// The newest file of the Raft log with anything in it, and where the zeros at its end begin.
+fn raft_tail(dir: &Path) -> (PathBuf, u64) {
+    let end = |file: PathBuf| {
+        let last = fs::read(&file).unwrap().iter().rposition(|&byte| byte != 0)?;
+        Some((file, last as u64 + 1))
+    };
+    files::under(&dir.join("raft")).into_iter().rev().find_map(end).unwrap()
+}
+
+fn rot_the_raft_log(dir: &Path) {
+    files::flip(&files::under(&dir.join("raft"))[0], [1000]);
+}
+
+fn rot_the_index(dir: &Path) {
+    let is_written = |table: &PathBuf| files::len(table) > 0;
+    for table in tables(dir).into_iter().filter(is_written) {
+        files::flip(&table, [files::len(&table) / 3]);
+    }
+}
+
+fn remove(path: PathBuf) {
+    fs::remove_file(&path).or_else(|_| fs::remove_dir_all(&path)).unwrap();
+}
+
+/// One test for each row: when the harm is done, the incarnation that results, and the harm.
+macro_rules! harms {
+    ($($name:ident: $when:ident, $incarnation:literal, $harm:expr;)*) => {$(
+        #[tokio::test]
+        async fn $name() {
+            survives(When::$when, $incarnation, $harm).await;
+        }
+    )*};
+}
+
+// Shares can be had again from the others. A server that cannot trust its Raft log or its index
+// may have forgotten a promise, so it must become a new incarnation.
+harms! {
+    rot_in_the_raft_log_is_found_at_the_start: Stopped, 2, rot_the_raft_log;
+    rot_in_the_raft_log_is_found_while_running: Running, 2, rot_the_raft_log;
+    rot_in_the_index_is_found_after_a_start: Stopped, 2, rot_the_index;
+    rot_in_the_index_is_found_while_running: Running, 2, rot_the_index;
+    rot_in_the_manifest: Stopped, 2, |dir| files::flip(&dir.join("index/manifest"), [15]);
+    rot_in_the_identity: Stopped, 2, |dir| files::flip(&dir.join("identity"), [15]);
+    rot_in_the_witness: Stopped, 1, |dir| files::flip(&dir.join("witness"), [15]);
+
+    a_torn_write_at_the_end_of_the_raft_log: Stopped, 1, |dir| {
+        let (file, end) = raft_tail(dir);
+        // The last commit may itself end in a few zeros.
+        files::edit(&file).write_all_at(&Value::fresh(700).bytes(), end + 64).unwrap();
+    };
+    a_raft_log_that_has_lost_synced_commits: Stopped, 2, |dir| {
+        let (file, end) = raft_tail(dir);
+        files::edit(&file).set_len(end / 2).unwrap();
+    };
+    files_of_shares_that_are_cut_short: Stopped, 1, |dir| {
+        for segment in files::under(&dir.join("shares")) {
+            files::edit(&segment).set_len(files::len(&segment) * 2 / 3).unwrap();
+        }
+    };
+
+    a_missing_file_of_shares: Stopped, 1, |dir| remove(largest(&dir.join("shares")));
+    a_missing_directory_of_shares: Stopped, 1, |dir| remove(dir.join("shares"));
+    a_missing_file_of_the_raft_log: Stopped, 2, |dir| remove(raft_tail(dir).0);
+    a_missing_raft_log: Stopped, 2, |dir| remove(dir.join("raft"));
+    a_raft_log_that_goes_missing_while_running: Running, 2, |dir| remove(raft_tail(dir).0);
+    missing_tables_of_the_index: Stopped, 2, |dir| tables(dir).into_iter().for_each(remove);
+    a_missing_index: Stopped, 2, |dir| remove(dir.join("index"));
+    a_missing_identity: Stopped, 2, |dir| remove(dir.join("identity"));
+    a_missing_witness: Stopped, 1, |dir| remove(dir.join("witness"));
+}
+
+#[tokio::test]
+async fn files_of_shares_that_go_missing_while_running_are_noticed_and_replaced() {
+    let mut cluster = Cluster::new(3).await;
+    let values = pruned_packs(&mut cluster).await;
+    files::under(&cluster.data_dir(0).join("shares")).into_iter().for_each(remove);
+    cluster.until(0, "the scrub", |status| status.nodes[0].damaged_shares >= PACKS).await;
+    cluster.settled().await;
+    cluster.kill(&[0]);
+    cluster.depend_on(&[0]);
+    cluster.start(&[0]);
+    values.check(&cluster.client()).await;
+}

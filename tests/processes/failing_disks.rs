@@ -1,0 +1,91 @@
+//! Disks that return errors: a sync that fails, and no space where the server expected some.
+
+use shardwright_client::Status;
+
+use crate::harness::{BUCKET, KIB, Load, MIB, Shim, Value, Values, eventually, refusal};
+
+const SIZES: [usize; 4] = [1, 4 * KIB, 500_000, 4 * MIB + 1];
+const FREQUENT_CHECKPOINTS: [(&str, usize); 1] = [("checkpoint_bytes", 4 * KIB)];
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn one_failed_sync_stops_a_server_and_the_others_go_on() {
+    for part in ["shares", "raft", "index", "witness"] {
+        let (mut cluster, shim) = Shim::cluster(3, &FREQUENT_CHECKPOINTS).await;
+        let mut load = Load::start(&cluster).await;
+        let victim = cluster.leader().await;
+        shim.fail_one_sync(victim, part);
+        assert_eq!(cluster.exit(victim).await.code(), Some(1), "after a sync of {part}");
+        let log = cluster.log(victim);
+        assert!(log.lines().last().unwrap().contains("Input/output error"), "{log}");
+        load.advance(100).await;
+
+        cluster.start(&[victim]);
+        cluster.recovered().await;
+        cluster.depend_on(&[victim]);
+        load.advance(100).await;
+        load.finish().await.check(&cluster.client()).await;
+    }
+}
+
+#[tokio::test]
+async fn a_write_whose_sync_fails_is_not_acknowledged() {
+    for part in ["shares", "raft"] {
+        let (mut cluster, shim) = Shim::cluster(1, &[]).await;
+        let values = Values::write(&cluster.client(), SIZES).await;
+        cluster.settled().await;
+        shim.fail_one_sync(0, part);
+        let outcome = cluster.at(0).put(BUCKET, "key", "value").await;
+        assert!(outcome.unwrap_err().is_transient());
+        assert_eq!(cluster.exit(0).await.code(), Some(1));
+        cluster.start(&[0]);
+        values.check(&cluster.client()).await;
+    }
+}
+
+#[tokio::test]
+async fn with_no_space_for_shares_values_are_refused_while_reads_and_deletes_go_on() {
+    let (mut cluster, shim) = Shim::cluster(5, &[]).await;
+    let client = cluster.client();
+    let mut kept = Values::write(&client, SIZES).await;
+    let mut deleted = Values::write(&client, SIZES).await;
+    (0..5).for_each(|id| shim.fill(id, "shares"));
+    for id in cluster.all() {
+        let (server, value) = (cluster.at(id), Value::fresh(100 * KIB).bytes());
+        assert_eq!(refusal(server.put(BUCKET, "refused", value.clone()).await), 507);
+        assert_eq!(refusal(server.append(value).await), 507);
+    }
+    kept.acknowledged("refused", None);
+    deleted.delete_all(&client).await;
+    kept.merge(deleted);
+    kept.check(&client).await;
+
+    (0..5).for_each(|id| shim.make_room(id));
+    eventually("room", async || Ok(client.put(BUCKET, "accepted", "value").await?)).await;
+    cluster.until(0, "room", |status| status.nodes.iter().all(|node| !node.full)).await;
+    kept.write_more(&client, SIZES).await;
+    cluster.kill(&cluster.all());
+    cluster.start(&[0, 1, 2]);
+    kept.check(&cluster.client()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_minority_with_no_space_at_all_holds_nobody_up_and_catches_up_later() {
+    let (mut cluster, shim) = Shim::cluster(5, &FREQUENT_CHECKPOINTS).await;
+    let mut load = Load::start(&cluster).await;
+    let full = cluster.leader_and_others(2).await;
+    full.iter().for_each(|&id| shim.fill(id, ""));
+    // Enough to use up the zeros at the end of their Raft logs.
+    let mut values = Values::write(&cluster.client(), [KIB; 4000]).await;
+    load.advance(200).await;
+    // A leader that cannot write its log applies nothing, so it would never seat a new server.
+    let is_replaced = |status: &Status| status.leader.is_some_and(|id| !full.contains(&id.into()));
+    cluster.until(cluster.all_but(&full)[0], "a leader with room", is_replaced).await;
+
+    full.iter().for_each(|&id| shim.make_room(id));
+    load.advance(200).await;
+    values.merge(load.finish().await);
+    let status = cluster.settled().await;
+    assert!(full.iter().all(|&id| status.nodes[id].repaired_bytes > 0), "they were never full");
+    cluster.depend_on(&full);
+    values.check(&cluster.client()).await;
+}

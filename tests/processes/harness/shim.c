@@ -1,0 +1,89 @@
+// Preloaded into a server, this makes its disk fail on demand, with no need for privileges.
+//
+// A fault is armed by a symbolic link, which can be made and read in one step. It applies to the
+// files whose paths start with the link's target.
+//
+//   $SHIM_FAIL_SYNC   the next sync fails with EIO. Later ones succeed, as they do on Linux
+//                     although the data is gone.
+//   $SHIM_NO_SPACE    writes that would lengthen a file fail with ENOSPC.
+
+#define _GNU_SOURCE
+#include <errno.h>
+#include <limits.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <signal.h>
+#include <stddef.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/prctl.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+#include <ucontext.h>
+#include <unistd.h>
+
+static const char *fail_sync, *no_space;
+
+static int is_armed(const char *link, int fd) {
+    char prefix[PATH_MAX], path[PATH_MAX], name[32];
+    ssize_t length = readlink(link, prefix, sizeof prefix);
+    if (length < 0) return 0;
+    snprintf(name, sizeof name, "/proc/self/fd/%d", fd);
+    return readlink(name, path, sizeof path) >= length && memcmp(path, prefix, length) == 0;
+}
+
+static int sync_or_fail(long call, int fd) {
+    if (is_armed(fail_sync, fd) && unlink(fail_sync) == 0) {
+        errno = EIO;
+        return -1;
+    }
+    return syscall(call, fd);
+}
+
+int fsync(int fd) { return sync_or_fail(SYS_fsync, fd); }
+int fdatasync(int fd) { return sync_or_fail(SYS_fdatasync, fd); }
+
+// Returns what the system call would: a count, or a negated error.
+static long write_or_fail(int fd, const struct iovec *parts, long count, off_t offset) {
+    struct stat file;
+    off_t end = offset;
+    for (long part = 0; part < count; part++) end += parts[part].iov_len;
+    if (is_armed(no_space, fd) && fstat(fd, &file) == 0 && end > file.st_size) return -ENOSPC;
+    long written = syscall(SYS_pwritev2, fd, parts, count, offset, 0L, 0L);
+    return written < 0 ? -errno : written;
+}
+
+// The server calls pwritev without going through the C library, so the kernel has to divert it.
+static void on_pwritev(int signal, siginfo_t *info, void *context) {
+    mcontext_t *cpu = &((ucontext_t *)context)->uc_mcontext;
+    int saved = errno;
+#if defined(__x86_64__)
+    greg_t *r = cpu->gregs;
+    r[REG_RAX] = write_or_fail(r[REG_RDI], (void *)r[REG_RSI], r[REG_RDX], r[REG_R10]);
+#elif defined(__aarch64__)
+    cpu->regs[0] = write_or_fail(cpu->regs[0], (void *)cpu->regs[1], cpu->regs[2], cpu->regs[3]);
+#else
+#error "say where this processor keeps a system call's arguments"
+#endif
+    errno = saved;
+}
+
+__attribute__((constructor)) static void install(void) {
+    fail_sync = getenv("SHIM_FAIL_SYNC");
+    no_space = getenv("SHIM_NO_SPACE");
+    struct sigaction action = {.sa_sigaction = on_pwritev, .sa_flags = SA_SIGINFO};
+    struct sock_filter rules[] = {
+        BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(struct seccomp_data, nr)),
+        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_pwritev, 0, 1),
+        BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_TRAP),
+        BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
+    };
+    struct sock_fprog filter = {sizeof rules / sizeof *rules, rules};
+    if (sigaction(SIGSYS, &action, NULL) || prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) ||
+        prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter)) {
+        perror("the shim cannot divert pwritev");
+        abort();
+    }
+}
