@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -18,6 +19,8 @@ use crate::server::Server;
 use crate::{Node, status};
 
 const HEALTH_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(1);
+const TOO_FEW_FRAGMENTS: &str = "the value exists, but too few of its fragments could be read: \
+    the servers that hold the rest are away, or have lost them";
 
 impl Node {
     /// Does `work` on the running server, or says why it was not done in time.
@@ -50,7 +53,13 @@ impl Service for Node {
     }
 
     async fn get(&self, name: &Name, span: Option<Span>) -> Result<Download> {
-        self.serve(async |server| server.download(name, span).await).await
+        let fell_short = &AtomicBool::new(false);
+        match self.serve(async |server| server.download(name, span, fell_short).await).await {
+            Err(Error::Unavailable(_)) if fell_short.load(Ordering::Relaxed) => {
+                Err(Error::Unavailable(TOO_FEW_FRAGMENTS.into()))
+            }
+            result => result,
+        }
     }
 
     async fn buckets(&self) -> Result<Vec<Bucket>> {
@@ -111,8 +120,14 @@ impl Server {
     }
 
     /// Fetches a value's first extent before anything is promised to the client. If that fails,
-    /// the value may have died since it was looked up, so it is looked up again.
-    async fn download(self: Arc<Self>, name: &Name, span: Option<Span>) -> Result<Download> {
+    /// the value may have died since it was looked up, so it is looked up again; `fell_short`
+    /// is set so that a caller who gives up can say why.
+    async fn download(
+        self: Arc<Self>,
+        name: &Name,
+        span: Option<Span>,
+        fell_short: &AtomicBool,
+    ) -> Result<Download> {
         loop {
             let Value { info, extents } = self.look_up(name).await?;
             let range = span.map_or(Ok(0..info.size), |span| span.within(info.size))?;
@@ -122,6 +137,7 @@ impl Server {
                 None => Some(Vec::new()),
             };
             let Some(first) = first else {
+                fell_short.store(true, Ordering::Relaxed);
                 self.reader.back_off().await;
                 continue;
             };

@@ -13,6 +13,8 @@ use super::files;
 const LARGEST_CLUSTER: usize = 25;
 const SERVERS_PER_CORE: usize = 3;
 const LOG_LINES_SHOWN: usize = 15;
+/// Lines about peers coming and going would crowd out the rest.
+const CHATTER: &str = "INFO shardwright_net";
 
 /// Ports come in blocks from below the range that the kernel gives to outgoing connections, so
 /// that a killed server finds its own still free.
@@ -81,7 +83,7 @@ impl Drop for Site {
         };
         for log in files::under(self.dir()).into_iter().filter(is_log) {
             let text = fs::read_to_string(&log).unwrap_or_default();
-            let lines: Vec<_> = text.lines().collect();
+            let lines: Vec<_> = text.lines().filter(|line| !line.contains(CHATTER)).collect();
             let end = &lines[lines.len().saturating_sub(LOG_LINES_SHOWN)..];
             eprintln!("--- {}\n{}", log.file_name().unwrap().display(), end.join("\n"));
         }
