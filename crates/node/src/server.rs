@@ -56,6 +56,12 @@ impl Server {
                 let (incarnation, yours) = (member.incarnation, member.nonce == rejoin.nonce);
                 (incarnation > rejoin.replaces).then_some(Reply::Rejoin { incarnation, yours })
             });
+            // Without a majority the record would lie in a log until a lost disk is found, and
+            // then depose the very server whose disk had brought the majority back.
+            let outcome = async {
+                voter.current().await;
+                outcome.await
+            };
             let reply = context.host.timeout(context.settings.request_timeout(), outcome).await;
             responder.reply(reply.unwrap_or(Reply::Refused));
         });
