@@ -89,3 +89,31 @@ async fn a_minority_with_no_space_at_all_holds_nobody_up_and_catches_up_later() 
     cluster.depend_on(&full);
     values.check(&cluster.client()).await;
 }
+
+#[tokio::test]
+async fn disks_that_fill_up_recover_though_no_file_of_shares_dies_whole() {
+    let mut cluster = Shim::small_disks(3, 64 * MIB).await;
+    let (client, mut values) = (cluster.client(), Values::default());
+    let mut written = 0;
+    let error = loop {
+        let (key, value) = (written.to_string(), Value::fresh(MIB));
+        match client.put(BUCKET, &key, value.bytes()).await {
+            Ok(_) => values.acknowledged(&key, Some(value)),
+            Err(error) => break error,
+        }
+        written += 1;
+        assert!(written < 2 * 64, "they never fill up");
+    };
+    assert_eq!(error.status(), Some(507));
+    assert!(written >= 48, "full after {written} MiB");
+    values.check(&client).await;
+
+    for key in (0..written).step_by(2).map(|number| number.to_string()) {
+        client.delete(BUCKET, &key).await.unwrap();
+        values.acknowledged(&key, None);
+    }
+    cluster.settled().await;
+    eventually("room", async || Ok(client.put(BUCKET, "accepted", "value").await?)).await;
+    values.write_more(&client, [MIB; 8]).await;
+    values.check(&client).await;
+}

@@ -108,7 +108,8 @@ fn load(context: &Context) -> Result<Loaded, Stop> {
         )));
     }
     let durable = Durable::load(context)?;
-    let shares = ShareStore::open(context.disk.clone(), seat.me, context.settings.share_options())?;
+    let options = context.settings.share_options(context.disk.space()?.total_bytes);
+    let shares = ShareStore::open(context.disk.clone(), seat.me, options)?;
     Ok(Loaded { incarnation, durable, shares })
 }
 

@@ -7,6 +7,9 @@ use shardwright_core::record::Caps;
 use shardwright_store::ShareOptions;
 
 const MIB: u64 = 1 << 20;
+/// On a small file system the reserve shrinks to this fraction of it, and segments with it.
+const RESERVE_DIVISOR: u64 = 8;
+const SEGMENTS_IN_RESERVE: u64 = 4;
 
 /// The `[tuning]` table of a server's configuration.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,7 +40,8 @@ pub struct Settings {
     /// The free space at which new shares are refused, so that deletes and Raft can go on. It is
     /// never taken to be more than an eighth of the file system.
     pub reserve_bytes: u64,
-    /// The size of a file of shares.
+    /// The size of a file of shares. Several must fit in the reserve, so it is never taken to be
+    /// more than a thirty-second of the file system.
     pub segment_bytes: u64,
     /// How many bytes a second are read back to look for rot.
     pub scrub_bytes_per_s: u64,
@@ -114,9 +118,17 @@ impl Settings {
         Duration::from_millis(self.request_timeout_ms)
     }
 
+    /// The free space to keep on a file system of this size.
+    pub(crate) fn reserve(&self, total_bytes: u64) -> u64 {
+        self.reserve_bytes.min(total_bytes / RESERVE_DIVISOR)
+    }
+
     /// Smaller segments get smaller steps and less slack to match.
-    pub(crate) fn share_options(&self) -> ShareOptions {
-        let (usual, segment_bytes) = (ShareOptions::default(), self.segment_bytes);
+    pub(crate) fn share_options(&self, total_bytes: u64) -> ShareOptions {
+        // Freeing a segment takes room to copy what is still held in it. A full disk has only its
+        // reserve for that, and would stay full for ever if the copy did not fit.
+        let most_bytes = (total_bytes / RESERVE_DIVISOR / SEGMENTS_IN_RESERVE).max(1024);
+        let (usual, segment_bytes) = (ShareOptions::default(), self.segment_bytes.min(most_bytes));
         ShareOptions {
             segment_bytes,
             step_bytes: usual.step_bytes.min(segment_bytes / 4),

@@ -6,9 +6,12 @@
 //   $SHIM_FAIL_SYNC   the next sync fails with EIO. Later ones succeed, as they do on Linux
 //                     although the data is gone.
 //   $SHIM_NO_SPACE    writes that would lengthen a file fail with ENOSPC.
+//
+// And from the start, $SHIM_DISK, a directory, can be made a file system of $SHIM_DISK_BYTES.
 
 #define _GNU_SOURCE
 #include <errno.h>
+#include <ftw.h>
 #include <limits.h>
 #include <linux/filter.h>
 #include <linux/seccomp.h>
@@ -19,12 +22,33 @@
 #include <string.h>
 #include <sys/prctl.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 #include <ucontext.h>
 #include <unistd.h>
 
-static const char *fail_sync, *no_space;
+static const char *fail_sync, *no_space, *disk;
+static off_t disk_bytes;
+static _Thread_local off_t used_bytes;
+
+static int count_file(const char *path, const struct stat *file, int kind) {
+    if (kind == FTW_F) used_bytes += file->st_size;
+    return 0;
+}
+
+static off_t free_bytes(void) {
+    // The walk fails if a file goes while it is under way.
+    do used_bytes = 0;
+    while (ftw(disk, count_file, 4) != 0 && errno == ENOENT);
+    return used_bytes < disk_bytes ? disk_bytes - used_bytes : 0;
+}
+
+static long describe_disk(struct statfs *answer) {
+    *answer = (struct statfs){.f_bsize = 1, .f_frsize = 1, .f_blocks = disk_bytes};
+    answer->f_bfree = answer->f_bavail = free_bytes();
+    return 0;
+}
 
 static int is_armed(const char *link, int fd) {
     char prefix[PATH_MAX], path[PATH_MAX], name[32];
@@ -50,20 +74,25 @@ static long write_or_fail(int fd, const struct iovec *parts, long count, off_t o
     struct stat file;
     off_t end = offset;
     for (long part = 0; part < count; part++) end += parts[part].iov_len;
-    if (is_armed(no_space, fd) && fstat(fd, &file) == 0 && end > file.st_size) return -ENOSPC;
+    off_t growth = fstat(fd, &file) == 0 ? end - file.st_size : 0;
+    if (growth > 0 && (is_armed(no_space, fd) || (disk && growth > free_bytes()))) return -ENOSPC;
     long written = syscall(SYS_pwritev2, fd, parts, count, offset, 0L, 0L);
     return written < 0 ? -errno : written;
 }
 
-// The server calls pwritev without going through the C library, so the kernel has to divert it.
-static void on_pwritev(int signal, siginfo_t *info, void *context) {
+static long answer(int call, long a, long b, long c, long d) {
+    return call == SYS_pwritev ? write_or_fail(a, (void *)b, c, d) : describe_disk((void *)b);
+}
+
+// The server makes these calls without going through the C library, so the kernel diverts them.
+static void on_call(int signal, siginfo_t *info, void *context) {
     mcontext_t *cpu = &((ucontext_t *)context)->uc_mcontext;
     int saved = errno;
 #if defined(__x86_64__)
     greg_t *r = cpu->gregs;
-    r[REG_RAX] = write_or_fail(r[REG_RDI], (void *)r[REG_RSI], r[REG_RDX], r[REG_R10]);
+    r[REG_RAX] = answer(info->si_syscall, r[REG_RDI], r[REG_RSI], r[REG_RDX], r[REG_R10]);
 #elif defined(__aarch64__)
-    cpu->regs[0] = write_or_fail(cpu->regs[0], (void *)cpu->regs[1], cpu->regs[2], cpu->regs[3]);
+    cpu->regs[0] = answer(info->si_syscall, cpu->regs[0], cpu->regs[1], cpu->regs[2], cpu->regs[3]);
 #else
 #error "say where this processor keeps a system call's arguments"
 #endif
@@ -73,17 +102,20 @@ static void on_pwritev(int signal, siginfo_t *info, void *context) {
 __attribute__((constructor)) static void install(void) {
     fail_sync = getenv("SHIM_FAIL_SYNC");
     no_space = getenv("SHIM_NO_SPACE");
-    struct sigaction action = {.sa_sigaction = on_pwritev, .sa_flags = SA_SIGINFO};
+    disk = getenv("SHIM_DISK");
+    if (disk) disk_bytes = atoll(getenv("SHIM_DISK_BYTES"));
+    struct sigaction action = {.sa_sigaction = on_call, .sa_flags = SA_SIGINFO};
     struct sock_filter rules[] = {
         BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(struct seccomp_data, nr)),
-        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_pwritev, 0, 1),
+        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_pwritev, 1, 0),
+        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, disk ? SYS_fstatfs : SYS_pwritev, 0, 1),
         BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_TRAP),
         BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
     };
     struct sock_fprog filter = {sizeof rules / sizeof *rules, rules};
     if (sigaction(SIGSYS, &action, NULL) || prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) ||
         prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter)) {
-        perror("the shim cannot divert pwritev");
+        perror("the shim cannot divert system calls");
         abort();
     }
 }

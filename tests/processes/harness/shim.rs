@@ -15,6 +15,19 @@ pub struct Shim {
 impl Shim {
     /// Like [`Cluster::tuned`], with the shim in every server.
     pub async fn cluster(servers: usize, tuning: &[(&str, usize)]) -> (Cluster, Shim) {
+        Shim::start(servers, tuning, None).await
+    }
+
+    /// A cluster whose servers each have a file system of this size to themselves.
+    pub async fn small_disks(servers: usize, bytes: usize) -> Cluster {
+        Shim::start(servers, &[], Some(bytes)).await.0
+    }
+
+    async fn start(
+        servers: usize,
+        tuning: &[(&str, usize)],
+        disk_bytes: Option<usize>,
+    ) -> (Cluster, Shim) {
         let mut cluster = Cluster::formatted(servers).await;
         cluster.tune(&cluster.all(), tuning);
         let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/processes/harness/shim.c");
@@ -25,6 +38,10 @@ impl Shim {
         for id in cluster.all() {
             let mut command = cluster.command("node", id);
             command.env("LD_PRELOAD", &library).env("SHIM_FAIL_SYNC", shim.link(id, "fail-sync"));
+            if let Some(bytes) = disk_bytes {
+                command.env("SHIM_DISK", cluster.data_dir(id));
+                command.env("SHIM_DISK_BYTES", bytes.to_string());
+            }
             cluster.start_with(id, command.env("SHIM_NO_SPACE", shim.link(id, "no-space")));
         }
         cluster.open().await;

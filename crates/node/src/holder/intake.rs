@@ -110,7 +110,7 @@ impl Holder {
         let (settings, space) = (&self.context.settings, self.context.disk.space()?);
         let in_quota = settings.capacity_bytes == 0
             || self.shares.usage().disk_bytes < settings.capacity_bytes;
-        Ok(in_quota && space.free_bytes > settings.reserve_bytes.min(space.total_bytes / 8))
+        Ok(in_quota && space.free_bytes > settings.reserve(space.total_bytes))
     }
 }
 
