@@ -18,3 +18,4 @@ and what went wrong on the way.
 - [The S3 front end](s3-front-end.md)
 - [What the client retries](client-retries.md)
 - [The load generator](load-generator.md)
+- [Failing disks under real processes](failing-disks-in-tests.md)

@@ -11,3 +11,16 @@ What was wrong, how it was found, and the test that now guards against it.
   `reads_are_answered_over_slow_links`.
 - **A presigned URL's `X-Amz-Content-Sha256` was accepted and ignored** (review), so the URL stored
   any body. Test: `a_presigned_url_binds_the_body_whose_hash_it_names`.
+- **A lost disk that was found again could not bring the cluster back** (real processes). With 13
+  disks emptied, the leader led for another second, and put their rejoin records in its log. When one
+  of the disks was put back, the new majority committed the record that deposed that very server,
+  which left 12 voters for good. A rejoin is now proposed only after a majority has confirmed a read
+  index. Test: `an_empty_directory_without_a_majority_does_not_cost_a_server_its_seat`.
+- **A small disk that filled up stayed full** (five servers on 128 MiB of tmpfs each). After every
+  other value was deleted, freeing a 64 MiB segment meant copying 32 MiB into a reserve of 16. The
+  copy took the last free block and never ended. A segment is now at most a thirty-second of the
+  file system. A quota had hidden this, since copying ignores it. Test:
+  `disks_that_fill_up_recover_though_no_file_of_shares_dies_whole`.
+- **A value with too few fragments left was blamed on slow servers** (real processes). The 503 now
+  says that the value exists and what is missing. Test:
+  `a_value_with_too_few_fragments_left_is_unavailable_and_not_absent`.

@@ -210,6 +210,29 @@ async fn with_thirteen_disks_lost_the_cluster_refuses_until_one_is_found() {
     values.check(&cluster.client()).await;
 }
 
+/// As when a machine boots without its volume mounted, while others are down.
+#[tokio::test]
+async fn an_empty_directory_without_a_majority_does_not_cost_a_server_its_seat() {
+    // The leader goes on leading for a while, long enough to be asked for a new incarnation.
+    let mut cluster = Cluster::tuned(3, &[("election_timeout_ms", 4000)]).await;
+    let values = Values::write(&cluster.client(), SIZES).await;
+    cluster.settled().await;
+    let leader = cluster.leader().await;
+    let followers = cluster.all_but(&[leader]);
+    let unmounted = &followers[..1];
+    cluster.kill(&followers);
+    files::copy(cluster.data_dir(unmounted[0]), &backup_dir(&cluster, unmounted[0]));
+    cluster.wipe(unmounted);
+    cluster.start(unmounted);
+    cluster.until(leader, "the leader to give up", |status| status.leader.is_none()).await;
+
+    cluster.kill(&[leader, unmounted[0]]);
+    restore(&cluster, unmounted);
+    cluster.start(&[leader, unmounted[0]]);
+    assert!(reborn(&cluster.settled().await).is_empty());
+    values.check(&cluster.client()).await;
+}
+
 #[tokio::test]
 async fn with_every_disk_lost_the_cluster_does_not_start_afresh() {
     for servers in [1, 3] {
