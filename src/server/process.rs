@@ -17,8 +17,10 @@ pub const PARENT_VARIABLE: &str = "SHARDWRIGHT_PARENT_PID";
 /// Readies this process to be a server. Call it on the main thread.
 pub fn prepare() {
     let filter = EnvFilter::builder().with_default_directive(LevelFilter::INFO.into());
+    // That library logs every 5xx answer in full, which under overload is every request.
+    let quiet = "s3s::service=off".parse().expect("the directive is valid");
     tracing_subscriber::fmt()
-        .with_env_filter(filter.from_env_lossy())
+        .with_env_filter(filter.from_env_lossy().add_directive(quiet))
         .with_ansi(io::stderr().is_terminal())
         .with_writer(io::stderr)
         // Otherwise a log on a full disk would be a panic.
