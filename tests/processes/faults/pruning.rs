@@ -2,8 +2,9 @@
 //!
 //! Each round has two groups of stragglers, whose disks hang and so force higher levels. The first
 //! group catches up, which lets everyone prune. The second is still behind at the kill, and is
-//! always among the survivors, since it holds the least. The dead return as the next round begins,
-//! so their repair, and the pruning that it allows, race the next kill too.
+//! always among the survivors, since it holds the least; in every other round it restarts too, and
+//! so loses the shares that it had queued. The dead return as the next round begins, so their
+//! repair, and the pruning that it allows, race the next kill.
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -54,7 +55,10 @@ async fn twelve_die_while_the_others_prune() {
         wait_ms(0..700).await;
         let victims = some_of(&cluster.all_but(&stragglers), FAULTS);
         cluster.kill(&victims);
+        let restarted = if round % 2 == 1 { &stragglers[..] } else { &[] };
+        cluster.kill(restarted);
         drop(stall);
+        disks.start(&mut cluster, restarted);
         traffic.finish().await;
 
         let survivors = cluster.running();
