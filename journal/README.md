@@ -19,3 +19,4 @@ and what went wrong on the way.
 - [What the client retries](client-retries.md)
 - [The load generator](load-generator.md)
 - [Failing disks under real processes](failing-disks-in-tests.md)
+- [Failing real servers under load](fault-tests.md)

@@ -24,3 +24,6 @@ What was wrong, how it was found, and the test that now guards against it.
 - **A value with too few fragments left was blamed on slow servers** (real processes). The 503 now
   says that the value exists and what is missing. Test:
   `a_value_with_too_few_fragments_left_is_unavailable_and_not_absent`.
+- **A batch whose values overlapped was applied** (fuzzing records). Its pack then counted more live
+  bytes than it had, and a count that overflowed would have stopped every voter. No gateway makes
+  such a batch; it now does nothing. Test: `a_batch_whose_values_overlap_does_nothing`.

@@ -1,0 +1,86 @@
+# Failing real servers under load
+
+Three tests in `tests/processes/faults` run 25 processes, record every request and answer, and check
+the record. The short forms are part of `cargo test`. The long forms are:
+
+    SHARDWRIGHT_LONG=1 cargo test --release --test processes faults -- --nocapture --test-threads 1
+
+All figures are from loopback on one 32-core machine with one disk, which was busy with other work
+throughout (a load average of 80 to 330). So the times are pessimistic, and "the full rate" was low.
+
+## Checking a history
+
+Each request is made once, at one server, so that it is known which writes are in doubt. A value is
+named by the MD5 of the bytes that the client sent or received, never by what a header claims.
+
+- **By positions.** The log claims an order, so no search is needed: each answer must be right at a
+  position no earlier than any that a client had been shown when it was asked, and each line must
+  come from a request of its own. This covers all keys at once.
+- **By `porcupine-rs`,** key by key, without positions. Running out of time is a failure. Unanswered
+  writes that took no effect are left out, and the contended keys change every 400 uses, since each
+  write in doubt can double its search.
+
+The simulator has the same two checks, but they are not shared: it keeps a copy of the store for each
+position, which suits hundreds of writes and not a hundred thousand.
+
+Fifteen doctored histories are caught. So were three flaws planted in a copy of the real server, one
+run each: vouching for shares not yet held (pruning races: a value was unreadable in the second
+round), skipping the read index (churn: a stale read), and applying a batch twice (failover: no new
+write succeeded).
+
+## Failover with a long tail
+
+A proxy that holds back Raft's acknowledgements would hold back pings and proposals too, since they
+share a connection, and the leader would resign. Instead a small preloaded library makes `fdatasync`
+hang in the Raft log's directory on 13 servers. The leader goes on appending, one acknowledgement
+short. Before it and 11 others are killed, the test reads the logs of 12 survivors from their disks,
+and finds every write of the tail above their commit indexes. Afterwards each must be in the log once,
+beyond any position applied before the kill, and is read back from the 13 and compared. About half
+came through servers that died, so they can only have been inherited.
+
+| writes of 4 KiB in the tail | uncommitted batches | from the kill to a new write's acknowledgement |
+|---|---|---|
+| 100 | 85; 78 | 104 ms; 26 ms |
+| 1,000 | 203; 199 | 139 ms; 75 ms |
+| 10,000 | 646; 373 | 237 ms; 105 ms |
+
+These are two runs, at load averages of about 190 and 80. The limit is 2 s. Two things favour them: a
+killed process closes its connections, so nobody waits out the election timeout as they would after a
+power cut; and the survivors already have the tail, so it need not be sent again.
+
+The short form has a tail of 5,000 and an election timeout of 5 s, so that a slow machine keeps its
+leader. Five runs took 216 to 663 ms. One, at a load average above 200, took 6 s. That looks like a
+first election that failed and was repeated after a whole timeout, but its logs were not kept.
+
+## Pruning races
+
+128 clients write without rest. Three to eight disks hang, until the Raft log shows packs at a level
+that high. They catch up, a file of shares is seen to go, other disks hang, and 12 of the sound servers
+are killed. Every live value is then read from the 13. The dead return during the next round.
+
+In 20 rounds, 98,219 writes of up to 64 KiB were acknowledged, packs reached levels 3 to 8, and 2,721
+to 5,762 values were read after each kill. None was lost or altered. An earlier 20 rounds, in which
+the stragglers were never restarted, passed too.
+
+## Churn
+
+Servers reach each other through a proxy that can cut any link in either direction. The faults are
+crashes, pauses, clean, one-way and partial partitions, and a crash followed by a pause of the next
+leader, each of 1 to 12 servers. A fault does not end until writes have been acknowledged during it.
+
+In 10.2 minutes there were 133 faults, 100 of them at the leader. 47,617 writes were acknowledged,
+7,938 were refused on a condition, and 2,006 got no answer, of which 777 took effect; 50,414 reads were
+answered. Both checkers passed, all 25 logs agreed, and no server mistook its disk for an old one. The
+longest time with no write acknowledged was 4.3 s. That includes the clients' own timeout of 3 s at
+servers that were paused or cut off, so it is no measure of failover.
+
+## Fuzzing
+
+`crates/node/src/fuzz` mutates sound examples: every frame of a working cluster, and records and rows.
+With `SHARDWRIGHT_FUZZ=20`, 1,023,831 mutated frames and 950,993 mutated records decoded and were acted
+on. Nothing panicked, and no allocation exceeded the largest frame. It found one [bug](bugs.md).
+
+Its first version was wrong twice. Deleting one byte of a ping makes a well-formed accusation of an
+old disk, which a server rightly believes of a peer; such lies are now left out, like lies in Raft's
+messages. And a mutated request kept its id, so its refusal was taken for the real answer, and no
+write could succeed.
