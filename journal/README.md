@@ -3,6 +3,8 @@
 One file for each decision: the problem and how we knew, the options with their numbers, the choice,
 and what went wrong on the way.
 
+The baseline is commit `d21590e`. Later versions are compared with [its figures](baseline.md).
+
 ## The design
 
 - [Shares first, order second](shares-first.md)
