@@ -27,3 +27,21 @@ What was wrong, how it was found, and the test that now guards against it.
 - **A batch whose values overlapped was applied** (fuzzing records). Its pack then counted more live
   bytes than it had, and a count that overflowed would have stopped every voter. No gateway makes
   such a batch; it now does nothing. Test: `a_batch_whose_values_overlap_does_nothing`.
+- **Two sound servers of three could never elect a leader again** (simulator, one seed in 1,900).
+  Raft's commit index is not written by itself, so after a power cut the voters forgot that a swap of
+  incarnations had ended. They then needed a majority of the old voters too, and a second disk had
+  been lost since, on the rejoined server's word that it was up. A change of membership now forces a
+  checkpoint, and a server is up only once that is durable. Test:
+  `a_rejoined_server_that_says_it_is_up_makes_a_majority_after_a_power_cut`.
+- **A follower panicked if it stood for election just after a snapshot** (simulator, within 20
+  seeds). Raft was told that the snapshot was applied only when an entry followed it. Test:
+  `a_server_stands_for_election_with_nothing_after_its_snapshot`.
+- **Reads and repairs that needed whole shares each took a second** (simulator, one seed in 40,000).
+  They first waited for a fragment from a server that was known to be away, if it had gone quiet
+  instead of refusing. Test: `a_read_of_whole_shares_does_not_wait_for_a_server_known_to_be_away`.
+- **With too many disks lost, the status often blamed the network** (simulator). A wiped server did
+  not ping while it waited for an answer to its request to rejoin, so it seemed to be down. Test:
+  `a_learner_that_is_left_alone_keeps_saying_that_the_other_disks_are_lost`.
+- **A learner believed in its leader for ever, and so reported no problem** (simulator). Our first fix
+  asked whether that server was alive; a later seed had it alive and deposed. A learner now forgets a
+  leader that is silent. Test: `a_learner_stops_believing_in_a_leader_that_has_stepped_down`.

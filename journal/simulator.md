@@ -1,0 +1,83 @@
+# The simulator
+
+[docs/simulator.md](../docs/simulator.md) says what it does. This is why, and what came of it.
+
+## Choices
+
+**An executor of our own, not `turmoil`.** The server already takes everything from four small traits,
+so the executor is 300 lines. It gives what we most wanted to vary: a seeded choice among ready tasks,
+pauses, and crashes between two disk operations. `turmoil` replays exactly only with an unstable Tokio
+flag. We did not build both, so there are no figures to compare.
+
+**The index keeps its checkpoint on the simulated disk.** The first plan was an index with faults of
+its own. As a file it is wiped, rolled back, filled and rotted with everything else, in step, by no
+further code.
+
+**The order is read from the servers' indexes.** Clients cannot gather it, since lines are trimmed and
+cut-off servers answer nobody. It is treated as a claim: a model that shares no code with the state
+machine must explain every answer by it, and `porcupine-rs` checks each key again.
+
+**Durability is audited, not inferred from reads.** A pack that is one failure short of safe reads
+perfectly well, and repair soon hides it. So the audit opens what is durable and plays the adversary
+itself. It is what catches six of the nine planted flaws.
+
+**One round of faults to a seed.** Nobody can tell when the last rot has been found, so a server with
+rot counts as failed to the end. Many short runs make that cheap.
+
+## 100,000 seeds
+
+Seeds 0 to 99,999 at commit `e22d970`: none failed. They simulated 590 hours in 6,280 CPU-seconds, or
+63 ms a seed, which took 9.4 minutes on 16 threads of a machine that was busy with other work. On 32
+idle cores that projects to a little over 3 minutes. 55,078 seeds had 3 servers, 39,923 had 5, 3,007
+had 7, 1,005 had 25 and 987 had one.
+
+| injected | times | reached | times |
+|---|--:|---|--:|
+| killed processes | 244,386 | writes acknowledged | 8,358,621 |
+| power cuts of one server | 244,243 | reads answered | 6,017,949 |
+| power cuts of all | 68,899 | refusals | 5,043,595 |
+| crashes between two disk operations | 209,488 | requests left in doubt | 4,018,259 |
+| pauses | 256,458 | audits | 6,213,601 |
+| partitions | 369,865 | packs decoded from the worst survivors | 9,418,514 |
+| frames lost, held up or repeated | 2,943,698 | elections won | 422,836 |
+| clock jumps | 90,000 | snapshots installed | 203,499 |
+| slow disks | 175,713 | changes of membership proposed | 550,527 |
+| full disks | 177,648 | damaged shares found | 47,988 |
+| syncs set to fail | 69,264 | stops for a damaged or old disk | 51,001 |
+| wiped disks | 207,461 | stops for a failing or full disk | 69,082 |
+| disks rolled back | 36,129 | endings with F servers out of action | 60,239 |
+| flipped bits and lost files | 177,988 | endings with more than F disks lost | 3,188 |
+
+Before that run the simulator found five [bugs](bugs.md): a deadlock, a panic, a stall of one second,
+and two wrong explanations. None lost data or gave a wrong answer.
+
+## How hard the flaws are to find
+
+Three servers, the same commit, counting only the failure that the flaw threatens:
+
+| flaw | seeds that catch it |
+|---|--:|
+| `SkipReadIndex` | 128 of 200 |
+| `CommitOnMajority` | 112 of 200 |
+| `RejoinOnOthersWord` | 49 of 200 |
+| `AnnounceBeforeSync` | 40 of 200 |
+| `DropUnfenced` | 39 of 200 |
+| `ApplyTwice` | 16 of 200 (45 more fail otherwise) |
+| `VoteAsFormerSelf` | 4 of 200 (143 more fail otherwise) |
+| `RejoinWithOneFragment` | 6 of 1,000 |
+| `CountLostDisk` | 9 of 5,000 |
+
+The last needs a covered pack to wait for its record while a server is wiped and recovers. So the 500
+seeds of the test command could miss a real bug of that kind: run 100,000 after changing a rule.
+
+## What we got wrong
+
+- Demanding progress only after everything had healed. The read that waited for an absent server
+  passed 33,000 such seeds, and showed only once F servers stayed away.
+- Leaving unanswered writes open for ever in `porcupine-rs`. One seed in 5,000 was still undecided
+  after two minutes. Such a write must now take effect before any client is shown a later position,
+  which admits fewer histories, and no seed has timed out since.
+- Measuring disk use on the durable copy. Removed files need not be synced, so it showed surplus
+  that was already gone.
+- A client that kept every piece of a download. Pieces count against the server's memory for reads,
+  so it starved itself.
