@@ -23,3 +23,4 @@ The baseline is commit `d21590e`. Later versions are compared with [its figures]
 - [The simulator](simulator.md)
 - [Failing disks under real processes](failing-disks-in-tests.md)
 - [Failing real servers under load](fault-tests.md)
+- [Bugs](bugs.md)

@@ -5,7 +5,7 @@ the record. The short forms are part of `cargo test`. The long forms are:
 
     SHARDWRIGHT_LONG=1 cargo test --release --test processes faults -- --nocapture --test-threads 1
 
-All figures are from loopback on one 32-core machine with one disk, which was busy with other work
+Their figures are from loopback on one 32-core machine with one disk, which was busy with other work
 throughout (a load average of 80 to 330). So the times are pessimistic, and "the full rate" was low.
 
 ## Checking a history
@@ -84,3 +84,40 @@ Its first version was wrong twice. Deleting one byte of a ping makes a well-form
 old disk, which a server rightly believes of a peer; such lies are now left out, like lies in Raft's
 messages. And a mutated request kept its id, so its refusal was taken for the real answer, and no
 write could succeed.
+
+## The audit, on one machine
+
+[The audit](../audit/PROMISES.md) is a client and checker written from the documents alone. Ten runs
+made about 1.5 million requests, and found no violation of safety. Two other results stand out:
+
+- With 2 of 25 servers down, the disks held 3.57 times the live bytes, under the whole-fragment code.
+- Twelve wiped servers took 77 s to recover, at a load average of 180. The audit's own limit is 60 s.
+  This is unresolved.
+
+## The audit, on 25 machines
+
+At the baseline commit d21590e, 25 separate machines of 2 cores each ran for about 6 minutes under the
+audit's load of 15 MB/s. The faults were:
+
+- power cuts that dropped unsynced writes: 12 machines, the other 12, all 25, and 12 again during 5% loss;
+- two-way, one-way and three-way partitions;
+- round trips of 2, 5 and 20 ms, and packet loss of 1% and 5%;
+- one disk capped at 20 operations a second for a minute;
+- two machines replaced by empty ones. Both rejoined as incarnation 2.
+
+There were 235,836 requests, and 79,967 entries in the log.
+
+| check | verdict | evidence |
+|---|---|---|
+| `durable` | passed | 84,097 acknowledged writes; 15,021 live values read at the end |
+| `unaltered` | passed | 44,828 whole values, 20,508 ranges, 28,428 heads |
+| `survives` | passed | 397 reads with servers down; one window with writes acknowledged |
+| `linearizable` | passed | 70,024 puts, 10,094 deletes, 14,318 appends, 54,903 gets, and other reads |
+| `conditions` | passed | 12,554 took effect, 9,883 were refused |
+| `one_order` | passed | 694,635 entries compared; 4 further servers gave the whole log |
+| `refusals` | passed | 12,776 writes answered 4xx |
+| `at_most_once` | passed | 1,010 writes in doubt, of which 156 took effect; 3,456 appends retried |
+| `needs_majority` | passed | 41 reads and 56 writes reached a server without a majority |
+| `disk` | passed | 2.01 times 2,257 MB, measured once |
+| `no_false_404` | not exercised | no read got a 5xx, because the clients gave up first |
+| `recovers` | not exercised | only the one-machine runner judges it |
