@@ -38,7 +38,7 @@ async fn twelve_empty_disks_are_refilled_under_load_though_they_crash_again_half
     // A thousand packs, repaired one at a time, leave time to strike in the middle.
     let mut cluster =
         Cluster::tuned(25, &[("pack_bytes", 32 * KIB), ("repairs_in_flight", 1)]).await;
-    let mut values = Values::write(&cluster.client(), [32 * KIB; 1024]).await;
+    let mut values = Values::write(&cluster.client(), [512 * KIB; 64]).await;
     cluster.settled().await;
     let mut load = Load::start(&cluster).await;
     let emptied = cluster.leader_and_others(12).await;
