@@ -85,6 +85,25 @@ old disk, which a server rightly believes of a peer; such lies are now left out,
 messages. And a mutated request kept its id, so its refusal was taken for the real answer, and no
 write could succeed.
 
+## Large uploads that all time out together (open)
+
+`twelve_empty_disks_are_refilled_under_load_though_they_crash_again_halfway` once timed out while writing
+its first values, at a load average near 290. Making them smaller was a mistake, and was undone: it
+hid a weakness of the gateway. Uploads take turns, pack by pack, at `packs_in_flight` slots, however
+small the packs. So they all finish late together, the client gives up on them all, and its retries
+start from nothing.
+
+With 5 servers, `delay_ms = 70`, packs of 32 KiB, 32 uploads at once and a client timeout of 30 s
+(one run each):
+
+| values | `packs_in_flight` | acknowledged |
+|---|---|---|
+| 64 of 512 KiB | 2 | none in 50 s |
+| 1,024 of 32 KiB | 2 | 694 in 50 s |
+| 64 of 512 KiB | 32 | all in 4.9 s |
+
+More slots only move the cliff. Serving the oldest upload first should remove it, but is not yet tried.
+
 ## The audit, on one machine
 
 [The audit](../audit/PROMISES.md) is a client and checker written from the documents alone. Ten runs
