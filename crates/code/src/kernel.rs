@@ -32,11 +32,18 @@ impl Weights {
         Weights { inputs, tables: (KERNELS.init)(matrix) }
     }
 
-    /// Overwrites `outputs` with the sums that the rows from `first_row` on describe.
-    pub(crate) fn apply(&self, first_row: usize, inputs: &[&[u8]], outputs: &mut [&mut [u8]]) {
+    /// Overwrites each output with the sum that its entry in `rows` describes.
+    pub(crate) fn apply(
+        &self,
+        rows: impl Iterator<Item = usize>,
+        inputs: &[&[u8]],
+        outputs: &mut [&mut [u8]],
+    ) {
         assert_eq!(inputs.len(), self.inputs);
         let row_bytes = self.inputs * KERNELS.table_bytes;
-        let tables = &self.tables[first_row * row_bytes..][..outputs.len() * row_bytes];
+        let rows: Vec<_> = rows.map(|row| &self.tables[row * row_bytes..][..row_bytes]).collect();
+        assert_eq!(rows.len(), outputs.len());
+        let tables = &rows.concat();
         let len = outputs.first().map_or(0, |output| output.len());
         if len == 0 {
             return;
@@ -95,7 +102,7 @@ mod tests {
             let inputs: Vec<_> = (0..5).map(|_| random(len)).collect();
             let mut outputs: Vec<_> = (0..9).map(|_| random(len)).collect();
             Weights::new(5, &matrix).apply(
-                2,
+                2..11,
                 &inputs.iter().map(Vec::as_slice).collect::<Vec<_>>(),
                 &mut outputs.iter_mut().map(Vec::as_mut_slice).collect::<Vec<_>>(),
             );

@@ -27,11 +27,11 @@
 
 mod check;
 mod kernel;
+mod layered;
 mod range;
 mod reed_solomon;
 mod shape;
-mod whole;
 
 pub use check::DecodeError;
+pub use layered::Code;
 pub use shape::{BadShape, Level, Shape};
-pub use whole::Code;

@@ -5,7 +5,6 @@
 //! i xor j, in GF(2^8) modulo 0x11D. That is a Cauchy matrix, the same as ISA-L's. Stored shares
 //! depend on it, so it can never change.
 
-use std::ops::Range;
 use std::sync::OnceLock;
 
 use bytes::Bytes;
@@ -32,6 +31,11 @@ impl ReedSolomon {
         ReedSolomon { threshold, pieces, parity: OnceLock::new() }
     }
 
+    /// k: the pieces that give a message back.
+    pub(crate) fn threshold(&self) -> usize {
+        self.threshold
+    }
+
     /// The plain pieces: slices of `message`, but for those that its end leaves short, which are
     /// copied and filled up with zeros.
     pub(crate) fn split(&self, message: &Bytes) -> Vec<Bytes> {
@@ -50,14 +54,15 @@ impl ReedSolomon {
         piece.into()
     }
 
-    /// These parity pieces, end to end.
-    pub(crate) fn parity(&self, plain: &[Bytes], indexes: Range<usize>) -> Bytes {
-        let piece_len = plain[0].len();
-        let mut parity = vec![0; indexes.len() * piece_len];
+    /// Writes the parity pieces with these indexes.
+    pub(crate) fn parity(
+        &self,
+        plain: &[Bytes],
+        indexes: impl Iterator<Item = usize>,
+        outputs: &mut [&mut [u8]],
+    ) {
         let inputs: Vec<_> = plain.iter().map(Bytes::as_ref).collect();
-        let mut outputs: Vec<_> = parity.chunks_exact_mut(piece_len).collect();
-        self.parity_weights().apply(indexes.start - self.threshold, &inputs, &mut outputs);
-        parity.into()
+        self.parity_weights().apply(indexes.map(|index| index - self.threshold), &inputs, outputs);
     }
 
     fn parity_weights(&self) -> &Weights {
@@ -93,7 +98,7 @@ pub(crate) fn decode(known: &[Piece]) -> Bytes {
 pub(crate) fn recover(known: &[Piece], wanted: &[usize], outputs: &mut [&mut [u8]]) {
     if !wanted.is_empty() {
         let (indexes, inputs): (Vec<_>, Vec<_>) = known.iter().copied().unzip();
-        weights(&indexes, wanted).apply(0, &inputs, outputs);
+        weights(&indexes, wanted).apply(0..wanted.len(), &inputs, outputs);
     }
 }
 
@@ -143,6 +148,13 @@ mod tests {
 
     use super::*;
 
+    fn all_parity(code: &ReedSolomon, plain: &[Bytes]) -> Vec<u8> {
+        let mut parity = vec![0; (code.pieces - code.threshold) * plain[0].len()];
+        let mut outputs: Vec<_> = parity.chunks_mut(plain[0].len()).collect();
+        code.parity(plain, code.threshold..code.pieces, &mut outputs);
+        parity
+    }
+
     #[test]
     fn parity_is_that_of_the_librarys_scalar_cauchy_coder() {
         let message: Bytes = StdRng::seed_from_u64(1).random_iter().take(1000).collect();
@@ -154,7 +166,7 @@ mod tests {
             let inputs: Vec<_> = plain.iter().map(Bytes::as_ref).collect();
             let mut outputs: Vec<_> = expected.chunks_mut(plain[0].len()).collect();
             coder.encode(&inputs, &mut outputs).unwrap();
-            assert_eq!(code.parity(&plain, threshold..255), expected);
+            assert_eq!(all_parity(&code, &plain), expected);
         }
     }
 
@@ -164,7 +176,7 @@ mod tests {
         for threshold in 1..=MAX_PIECES {
             let message: Bytes = (0..threshold * 3).map(|_| rng.random()).collect();
             let code = ReedSolomon::new(threshold, MAX_PIECES);
-            let parity = code.parity(&code.split(&message), threshold..MAX_PIECES);
+            let parity = all_parity(&code, &code.split(&message));
             let mut pieces: Vec<_> =
                 message.chunks(3).chain(parity.chunks(3)).enumerate().collect();
             pieces.shuffle(&mut rng);

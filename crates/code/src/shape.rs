@@ -36,8 +36,9 @@ impl TryFrom<Unchecked> for Shape {
 pub struct BadShape(pub usize);
 
 impl Shape {
-    /// The largest set that the code has rows for.
-    pub const MAX_SERVERS: usize = 25;
+    /// The largest set that the code has rows for: N servers and F stand-ins each need an element
+    /// of GF(2^8), and 171 + 85 = 256.
+    pub const MAX_SERVERS: usize = 171;
 
     /// A set of `servers` servers.
     pub fn new(servers: usize) -> Result<Shape, BadShape> {

@@ -135,9 +135,13 @@ fn a_majority_of_single_fragments_is_not_a_cover() {
 #[test]
 fn only_odd_sizes_within_the_limit_are_shapes() {
     for servers in (0..600).chain([usize::MAX]) {
-        let allowed = servers % 2 == 1 && servers <= Shape::MAX_SERVERS;
+        let allowed = servers % 2 == 1 && servers <= 171;
         assert_eq!(Shape::new(servers).err(), (!allowed).then_some(BadShape(servers)));
     }
+    assert_eq!(
+        BadShape(173).to_string(),
+        "a set needs an odd number of servers from 1 to 171, not 173"
+    );
     assert_eq!(postcard::to_stdvec(&Shape::new(25).unwrap()).unwrap(), [25]);
     for stored in 0..=u8::MAX {
         assert_eq!(postcard::from_bytes(&[stored]).ok(), Shape::new(stored.into()).ok());

@@ -10,11 +10,11 @@ use crate::common::{code, pack};
 #[test]
 fn five_shares_byte_for_byte() {
     let expected = [
-        "73686172 daa81c47 c1e9dd02",
-        "64777269 10ec0e6b c1e9dd02",
-        "67687400 9fe43de4 c1e9dd02",
-        "8f0e9994 a65f8496 c1e9dd02",
-        "f3e6538f 0fbf067c c1e9dd02",
+        "73686172 daa8 10ec0e6bd467",
+        "64777269 1c47 10ec0e6bd467",
+        "67687400 9269 087607bb6abd",
+        "8f0e9994 b33e fbaff1d24cd6",
+        "f3e6538f edca 043b8dd335d0",
     ];
     let shares = code(5).encode(&Bytes::from_static(b"shardwright"), 2);
     let hex = |share: &Vec<Bytes>| {
@@ -27,10 +27,13 @@ fn five_shares_byte_for_byte() {
 fn checksums_of_all_shares_at_the_highest_level() {
     let cases = [
         (1, 100, 0x18bb_747a),
-        (3, 1, 0x571f_698f),
-        (7, 1000, 0x2bd6_3f19),
-        (25, 5, 0x1226_3ea6),
-        (25, 65536, 0xfcc7_1e0e),
+        (3, 1, 0x65c7_056c),
+        (7, 1000, 0x101e_ce96),
+        (25, 5, 0x57d5_cb5a),
+        (25, 65536, 0xa90a_2b5d),
+        (51, 10007, 0xca54_3741),
+        (101, 10007, 0x1d3e_824d),
+        (171, 10007, 0xaad8_4021),
     ];
     for (servers, pack_len, expected) in cases {
         let code = code(servers);

@@ -34,7 +34,7 @@ fn padding_cannot_be_located() {
 #[test]
 fn any_columns_of_any_plain_rows_are_rebuilt_from_any_others() {
     let mut rng = StdRng::seed_from_u64(1);
-    for servers in (1..=25).step_by(2) {
+    for servers in (1..=25).step_by(2).chain([51, 101, 171]) {
         let code = code(servers);
         let k = code.shape().threshold();
         let shares = code.encode(&pack(100 * k - 1), 0);

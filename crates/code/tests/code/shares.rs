@@ -2,12 +2,12 @@
 
 use bytes::Bytes;
 use rand::prelude::*;
-use shardwright_code::{Code, DecodeError, Level};
+use shardwright_code::{Code, DecodeError, Level, Shape};
 
 use crate::common::{code, pack};
 
 fn codes() -> impl Iterator<Item = Code> {
-    (1..=25).step_by(2).map(code)
+    (1..=25).step_by(2).chain([51, 101, Shape::MAX_SERVERS]).map(code)
 }
 
 /// Lengths that leave fragments empty, short, exactly full, and shorter or longer than a vector.
@@ -134,6 +134,34 @@ fn lengths_are_as_announced() {
                 }
             }
         }
+    }
+}
+
+/// K−L shares must hold the whole pack, so no code can do with less than `pack_len` between them.
+#[test]
+fn just_enough_shares_hold_the_pack_and_little_padding() {
+    for code in codes() {
+        let k = code.shape().threshold();
+        for pack_len in (1..300).chain([64_000, 64 << 10, 1 << 20, 64 << 20]) {
+            let mut most_padding = 0;
+            for level in 0..=code.shape().faults() {
+                let needed = k - usize::from(level);
+                most_padding += needed - 1;
+                let held = needed * code.share_len(pack_len, level);
+                assert!(
+                    (pack_len..=pack_len + most_padding).contains(&held),
+                    "{pack_len} at {level}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn a_lone_small_pack_costs_within_a_thousandth_of_the_bound() {
+    for pack_len in [64_000, 64 << 10] {
+        let stored = code(25).encode(&pack(pack_len), 0).concat().concat().len();
+        assert!(stored * 13 * 1000 < pack_len * 25 * 1001, "{stored} bytes for {pack_len}");
     }
 }
 

@@ -1,0 +1,175 @@
+//! The layered code: a share of level L is 1/(K−L) of the pack, which is the least it could be.
+//!
+//! Layer 0 is an ordinary Reed-Solomon fragment, so K servers can rebuild the pack. To manage with
+//! one server fewer, invent one. *Stand-in* 1 has a row of the code like any server, but no disk:
+//! its fragment is itself coded, with threshold K−1, and the pieces are the servers' layer 1. Now
+//! K−1 servers can work out what the stand-in holds, and with it they are K.
+//!
+//! The step repeats. Stand-in j holds layers 0 to j−1, and layer j is that whole share coded with
+//! threshold K−j. With five servers, K = 3, and a pack of 6 bytes:
+//!
+//! ```text
+//!           codes                  threshold   bytes   held by
+//! layer 0   the pack      6 bytes      3         2     the servers, stand-ins 1 and 2
+//! layer 1   stand-in 1    2 bytes      2         1     the servers, stand-in 2
+//! layer 2   stand-in 2    3 bytes      1         3     the servers
+//! ```
+//!
+//! Decoding runs from the top. K−L shares of layer L yield stand-in L. That makes K−L+1 shares of
+//! layer L−1, which yield stand-in L−1, and so on down to the pack. No layer depends on those above
+//! it, so a lower level is a prefix of a higher one.
+//!
+//! Stand-in j has row N+j−1. Each layer pads its message with fewer zeros than its threshold.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+
+use crate::reed_solomon::{self, MAX_PIECES, Piece, ReedSolomon};
+use crate::{DecodeError, Level, Shape};
+
+const _: () = assert!(Shape::MAX_SERVERS + Shape::MAX_SERVERS / 2 <= MAX_PIECES);
+
+/// The erasure code for one size of set. Cheap to make, and meant to be shared between threads.
+pub struct Code {
+    shape: Shape,
+    /// By layer, with thresholds from K down to 1.
+    layers: Vec<ReedSolomon>,
+}
+
+impl Code {
+    /// The code for sets of this shape.
+    pub fn new(shape: Shape) -> Code {
+        let rows = shape.servers() + usize::from(shape.faults());
+        let thresholds = (1..=shape.threshold()).rev();
+        Code { shape, layers: thresholds.map(|k| ReedSolomon::new(k, rows)).collect() }
+    }
+
+    /// The shape that this code was made for.
+    pub fn shape(&self) -> Shape {
+        self.shape
+    }
+
+    /// The bytes in this layer of any share. Layer 0 has ⌈`pack_len`/K⌉, and those beyond F have none.
+    pub fn layer_len(&self, pack_len: usize, layer: Level) -> usize {
+        self.spans(pack_len).nth(layer.into()).map_or(0, |span| span.len())
+    }
+
+    /// The bytes in a share of this level.
+    pub fn share_len(&self, pack_len: usize, level: Level) -> usize {
+        self.spans(pack_len).take(usize::from(level) + 1).last().map_or(0, |span| span.end)
+    }
+
+    /// Every row's share, as layers 0 through `level`. Plain fragments are slices of `pack`, unless
+    /// they need padding.
+    ///
+    /// # Panics
+    /// If `pack` is empty or `level` is beyond F.
+    pub fn encode(&self, pack: &Bytes, level: Level) -> Vec<Vec<Bytes>> {
+        self.encode_rows(pack, 0..self.shape.servers(), level)
+    }
+
+    /// One row of [`encode`](Self::encode), at a fraction of the cost.
+    ///
+    /// # Panics
+    /// If `pack` is empty, `level` is beyond F, or there is no such row.
+    pub fn encode_row(&self, pack: &Bytes, row: usize, level: Level) -> Vec<Bytes> {
+        assert!(row < self.shape.servers(), "{:?} has no row {row}", self.shape);
+        self.encode_rows(pack, row..row + 1, level).remove(0)
+    }
+
+    /// The pack, from rows and their shares. The levels may differ, and the lowest that is enough
+    /// is used. Fails with [`DecodeError::TooFew`], before any arithmetic, exactly when
+    /// [`Shape::can_rebuild`] says no.
+    pub fn decode(
+        &self,
+        pack_len: usize,
+        shares: &[(usize, Vec<Bytes>)],
+    ) -> Result<Bytes, DecodeError> {
+        let level = usize::from(self.check_shares(pack_len, shares)?);
+        let spans: Vec<_> = self.spans(pack_len).take(level + 1).collect();
+        let mut stand_ins = Vec::with_capacity(level);
+        for layer in (1..=level).rev() {
+            let share = self.decode_layer(layer, &spans[layer], shares, &stand_ins);
+            stand_ins.push((self.stand_in_row(layer), share));
+        }
+        Ok(self.decode_layer(0, &spans[0], shares, &stand_ins).slice(..pack_len))
+    }
+
+    /// The message that `layer` codes, from the servers that hold it and the stand-ins above it.
+    fn decode_layer(
+        &self,
+        layer: usize,
+        span: &Range<usize>,
+        shares: &[(usize, Vec<Bytes>)],
+        stand_ins: &[(usize, Bytes)],
+    ) -> Bytes {
+        let held = shares.iter().filter_map(|(row, layers)| Some((*row, &layers.get(layer)?[..])));
+        let worked_out = stand_ins.iter().map(|(row, share)| (*row, &share[span.clone()]));
+        let mut known: Vec<Piece> = held.chain(worked_out).collect();
+        // Plain pieces sort first, and each of them is one fewer to compute.
+        known.sort_unstable_by_key(|piece| piece.0);
+        reed_solomon::decode(&known[..self.layers[layer].threshold()])
+    }
+
+    fn encode_rows(&self, pack: &Bytes, rows: Range<usize>, level: Level) -> Vec<Vec<Bytes>> {
+        assert!(!pack.is_empty(), "a pack is never empty");
+        assert!(level <= self.shape.faults(), "{:?} has no level {level}", self.shape);
+        let level = usize::from(level);
+        let spans: Vec<_> = self.spans(pack.len()).take(level + 1).collect();
+        // A stand-in's share is made with its padding, so that plain pieces can be slices of it.
+        let mut stand_ins: Vec<_> = (1..=level)
+            .map(|layer| vec![0; self.layers[layer].threshold() * spans[layer].len()])
+            .collect();
+        let mut shares: Vec<_> = rows.clone().map(|_| Vec::with_capacity(level + 1)).collect();
+        for (layer, span) in spans.iter().enumerate() {
+            let message = if layer == 0 { pack.clone() } else { stand_ins.remove(0).into() };
+            let above = stand_ins.iter_mut().map(|share| &mut share[span.clone()]).collect();
+            let pieces = self.encode_layer(layer, &message, rows.clone(), above);
+            for (share, piece) in shares.iter_mut().zip(pieces) {
+                share.push(piece);
+            }
+        }
+        shares
+    }
+
+    /// Codes `message` as `layer`. Returns the pieces of `rows`, and writes those of the stand-ins
+    /// `above` it in place.
+    fn encode_layer(
+        &self,
+        layer: usize,
+        message: &Bytes,
+        rows: Range<usize>,
+        above: Vec<&mut [u8]>,
+    ) -> Vec<Bytes> {
+        let code = &self.layers[layer];
+        let plain = code.split(message);
+        let piece_len = plain[0].len();
+        let parity_rows = rows.start.max(plain.len())..rows.end;
+        let stand_in_rows = (self.stand_in_row(layer + 1)..).take(above.len());
+
+        let mut parity = vec![0; parity_rows.len() * piece_len];
+        let mut outputs: Vec<_> = parity.chunks_exact_mut(piece_len).chain(above).collect();
+        code.parity(&plain, parity_rows.chain(stand_in_rows), &mut outputs);
+
+        let parity = Bytes::from(parity);
+        let parity = parity.chunks_exact(piece_len).map(|piece| parity.slice_ref(piece));
+        plain.into_iter().take(rows.end).skip(rows.start).chain(parity).collect()
+    }
+
+    /// Where each layer lies in a share whose layers are put end to end.
+    fn spans(&self, pack_len: usize) -> impl Iterator<Item = Range<usize>> {
+        let (mut message_len, mut end) = (pack_len, 0);
+        self.layers.iter().map(move |code| {
+            let start = end;
+            end += message_len.div_ceil(code.threshold());
+            message_len = end;
+            start..end
+        })
+    }
+
+    /// The row of the stand-in that `layer` codes.
+    fn stand_in_row(&self, layer: usize) -> usize {
+        self.shape.servers() + layer - 1
+    }
+}
