@@ -63,7 +63,8 @@ Disk used, over the pack's length, by the servers that hold it once pruning has 
 Never pruning would leave a pack written with any slack at 3.85x for good. We took pruning with
 whole fragments as the baseline, because it is the published design. Its weakness is in the table:
 one absent server breaks the disk promise. That is why the rule is stated in levels and not in
-fragments. A better code can replace this one without touching the argument above.
+fragments. The [layered code](layered-code.md) has since replaced this one and reaches the last
+line of the table, with the argument above untouched.
 
 ## What is known of Rafture
 
@@ -82,7 +83,7 @@ figures are from its notes, and were not measured again for this entry.
 | In the prototype | What follows for us |
 |---|---|
 | It commits with one server fewer than a majority. | Order comes from an unmodified Raft library, and the cover rule has a brute-force twin. |
-| It asks GF(2^8) for 13 × 25 = 325 distinct rows. About 0.2% of 13-server subsets cannot decode. | The top layer is the same for every server, which needs 181 rows. `Shape` refuses sizes that do not fit, and a test decodes 3,000 subsets at each level. |
+| It asks GF(2^8) for 13 × 25 = 325 distinct rows. About 0.2% of 13-server subsets cannot decode. | Our whole fragments needed 181 rows, and the layered code needs 37. `Shape` refuses sizes that do not fit, and a test decodes 3,000 subsets at each level. |
 | It prunes on acknowledgements that were not synced. | The first premise above. |
 | It prunes the values but not the log that also holds them, and its files come to 56x. | Shares never enter the Raft log, and disk use is judged by allocated blocks. |
 | The leader keeps a full copy, which alone makes 2.85x. | Whoever codes a pack stores one share of it, like everyone else. |

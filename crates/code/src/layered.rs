@@ -20,6 +20,8 @@
 //! it, so a lower level is a prefix of a higher one.
 //!
 //! Stand-in j has row N+j−1. Each layer pads its message with fewer zeros than its threshold.
+//! Layer F has threshold 1 and needs no coding: it is stand-in F's share as it stands, the same for
+//! every server.
 
 use std::ops::Range;
 
@@ -109,7 +111,10 @@ impl Code {
         let mut known: Vec<Piece> = held.chain(worked_out).collect();
         // Plain pieces sort first, and each of them is one fewer to compute.
         known.sort_unstable_by_key(|piece| piece.0);
-        reed_solomon::decode(&known[..self.layers[layer].threshold()])
+        match self.layers[layer].threshold() {
+            1 => Bytes::copy_from_slice(known[0].1),
+            threshold => reed_solomon::decode(&known[..threshold]),
+        }
     }
 
     fn encode_rows(&self, pack: &Bytes, rows: Range<usize>, level: Level) -> Vec<Vec<Bytes>> {
@@ -143,6 +148,9 @@ impl Code {
         above: Vec<&mut [u8]>,
     ) -> Vec<Bytes> {
         let code = &self.layers[layer];
+        if code.threshold() == 1 {
+            return vec![message.clone(); rows.len()];
+        }
         let plain = code.split(message);
         let piece_len = plain[0].len();
         let parity_rows = rows.start.max(plain.len())..rows.end;

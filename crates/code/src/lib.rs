@@ -26,6 +26,7 @@
 //! The crate does no I/O and checks no checksums: callers verify layers before they decode them.
 
 mod check;
+mod field;
 mod kernel;
 mod layered;
 mod range;

@@ -8,8 +8,8 @@
 use std::sync::OnceLock;
 
 use bytes::Bytes;
-use rusty_erasure::gf;
 
+use crate::field::Nonzero;
 use crate::kernel::Weights;
 
 /// A piece's index must be an element of the field.
@@ -113,32 +113,26 @@ fn weights(known: &[usize], wanted: &[usize]) -> Weights {
     let missing: Vec<_> = (0..threshold).filter(|index| !known.contains(index)).collect();
     let parity: Vec<_> = known.iter().copied().filter(|&index| index >= threshold).collect();
     assert_eq!(missing.len(), parity.len(), "the known pieces are distinct");
-    let scale = |index| divide(distances(index, &missing), distances(index, &parity));
+    let scale = |index| distances(index, &missing) / distances(index, &parity);
 
     let known_scales: Vec<_> = known.iter().map(|&index| scale(index)).collect();
     let mut matrix = Vec::with_capacity(wanted.len() * threshold);
     for &target in wanted {
         let target_scale = scale(target);
         matrix.extend(known.iter().zip(&known_scales).map(|(&source, &source_scale)| {
-            divide(source_scale, gf::mul(target_scale, distance(target, source)))
+            (source_scale / target_scale / Nonzero::new(target ^ source)).byte()
         }));
     }
     Weights::new(threshold, &matrix)
 }
 
-/// The product of the distances from `index` to each of `others` but itself.
-fn distances(index: usize, others: &[usize]) -> u8 {
-    let others = others.iter().filter(|&&other| other != index);
-    others.fold(1, |product, &other| gf::mul(product, distance(index, other)))
-}
-
-fn distance(a: usize, b: usize) -> u8 {
-    u8::try_from(a ^ b).expect("indexes are below MAX_PIECES")
-}
-
-fn divide(dividend: u8, divisor: u8) -> u8 {
-    assert_ne!(divisor, 0, "a wanted piece is not among the known");
-    gf::mul(dividend, gf::inv(divisor))
+/// The product of `index` xor each of `others` but itself.
+fn distances(index: usize, others: &[usize]) -> Nonzero {
+    others
+        .iter()
+        .filter(|&&other| other != index)
+        .map(|&other| Nonzero::new(index ^ other))
+        .product()
 }
 
 #[cfg(test)]

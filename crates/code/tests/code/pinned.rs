@@ -12,9 +12,9 @@ fn five_shares_byte_for_byte() {
     let expected = [
         "73686172 daa8 10ec0e6bd467",
         "64777269 1c47 10ec0e6bd467",
-        "67687400 9269 087607bb6abd",
-        "8f0e9994 b33e fbaff1d24cd6",
-        "f3e6538f edca 043b8dd335d0",
+        "67687400 9269 10ec0e6bd467",
+        "8f0e9994 b33e 10ec0e6bd467",
+        "f3e6538f edca 10ec0e6bd467",
     ];
     let shares = code(5).encode(&Bytes::from_static(b"shardwright"), 2);
     let hex = |share: &Vec<Bytes>| {
@@ -27,13 +27,13 @@ fn five_shares_byte_for_byte() {
 fn checksums_of_all_shares_at_the_highest_level() {
     let cases = [
         (1, 100, 0x18bb_747a),
-        (3, 1, 0x65c7_056c),
-        (7, 1000, 0x101e_ce96),
-        (25, 5, 0x57d5_cb5a),
-        (25, 65536, 0xa90a_2b5d),
-        (51, 10007, 0xca54_3741),
-        (101, 10007, 0x1d3e_824d),
-        (171, 10007, 0xaad8_4021),
+        (3, 1, 0x571f_698f),
+        (7, 1000, 0xd3dd_3d4f),
+        (25, 5, 0xee00_e2b7),
+        (25, 65536, 0x8e8a_cc3f),
+        (51, 10007, 0x35b2_7da9),
+        (101, 10007, 0x925f_0d12),
+        (171, 10007, 0x58e1_bf6c),
     ];
     for (servers, pack_len, expected) in cases {
         let code = code(servers);
