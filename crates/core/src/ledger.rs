@@ -189,6 +189,11 @@ impl<S: Shelf> Ledger<S> {
         })
     }
 
+    /// Every live pack.
+    pub fn packs(&self) -> impl Iterator<Item = (PackId, Pack)> {
+        self.packs.values().copied()
+    }
+
     /// Whether a pack is live, and held below its floor.
     pub fn is_short(&self, id: PackId) -> bool {
         self.serials.get(&id).is_some_and(|serial| self.short.contains_key(serial))

@@ -7,8 +7,10 @@
 //!   [`index`]; [`query`] reads the result;
 //! - [`session`]: exactly-once application, and the fences that make an orphan safe to drop;
 //! - [`marks`], [`ledger`]: how floors fall, and what one server prunes and repairs;
+//! - [`compaction`]: which sparse packs are worth rewriting;
 //! - [`membership`], [`witness`]: lost disks and old disks.
 
+pub mod compaction;
 pub mod dispersal;
 pub mod flaws;
 pub mod head;

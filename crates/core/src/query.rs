@@ -1,5 +1,6 @@
 //! Reading the replicated state as it was after one entry.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use shardwright_api::{
@@ -9,10 +10,13 @@ use shardwright_api::{
 use crate::head::Head;
 use crate::ids::{PackId, SetId};
 use crate::index::{Result, Row, View};
-use crate::rows::{self, ByPosition, Pack, Value};
+use crate::rows::{self, ByPosition, Extent, Pack, Value};
 
 /// An answer or a refusal, unless the index itself fails.
 pub type Answer<T> = Result<std::result::Result<T, Refusal>>;
+
+/// An extent, and the name of the value that it is part of.
+pub type Owned = (Name, Extent);
 
 /// The whole replicated state after one entry. It never changes.
 #[derive(Clone)]
@@ -126,6 +130,30 @@ impl State {
         let first = rows::packs_of(set);
         let decode = |(key, row): Row| Ok((rows::pack_in(&key)?, rows::decode(&row)?));
         self.view.scan(&first, &rows::after_all(&first)).map(|row| decode(row?)).collect()
+    }
+
+    /// About `limit` of the extents that lie in these packs, with their values' names, looking from
+    /// the row `from` on. Also returns the row to go on from, unless that was all.
+    pub fn extents_in(
+        &self,
+        packs: &BTreeSet<PackId>,
+        from: &[u8],
+        limit: usize,
+    ) -> Result<(Vec<Owned>, Option<Vec<u8>>)> {
+        let mut found = Vec::new();
+        for (start, end) in rows::VALUES.into_iter().filter(|&(_, end)| from < end) {
+            for row in self.view.scan(start.max(from), end) {
+                let (key, row) = row?;
+                if found.len() >= limit {
+                    return Ok((found, Some(key.into())));
+                }
+                let extents = rows::decode::<Value>(&row)?.extents;
+                for extent in extents.into_iter().filter(|extent| packs.contains(&extent.pack)) {
+                    found.push((rows::name_in(&key)?, extent));
+                }
+            }
+        }
+        Ok((found, None))
     }
 
     /// The next part of a snapshot: about `bytes` of rows from the key `from` on. The last part

@@ -4,14 +4,14 @@
 //! sent. Each kind is harmless then. This is a stored format: add variants at the end.
 
 use serde::{Deserialize, Serialize};
-use shardwright_api::Command;
+use shardwright_api::{Command, Name};
 use shardwright_code::Level;
 
-use crate::ids::{BatchId, Incarnation, ServerId, SessionId, SetId};
+use crate::ids::{BatchId, Incarnation, PackId, ServerId, SessionId, SetId};
 use crate::marks::Marks;
 use crate::session::Release;
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 
 /// One entry of the Raft log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -78,13 +78,30 @@ pub struct Cover {
     pub roster: u64,
 }
 
-/// One client's write.
+/// One write.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Write {
     /// What it asks for.
-    pub command: Command,
+    pub action: Action,
     /// Its value, end to end. An empty value has no slices.
     pub slices: Vec<Slice>,
+}
+
+/// What a write does with its value.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Action {
+    /// What a client asked for.
+    Client(Command),
+    /// Points one extent of a value at a copy of its bytes, if it has not changed since they were
+    /// read. Clients see nothing of this, and it takes no position.
+    Move {
+        /// An object, or an appended value.
+        name: Name,
+        /// The pack that the bytes were read from.
+        pack: PackId,
+        /// Where in that pack.
+        offset: u32,
+    },
 }
 
 /// A run of bytes in one of a batch's packs.

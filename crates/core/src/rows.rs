@@ -14,7 +14,7 @@
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use shardwright_api::{Info, Position};
+use shardwright_api::{Info, Key, Name, Position};
 use shardwright_code::Level;
 
 use crate::head::Head;
@@ -24,7 +24,7 @@ use crate::index::{IndexError, Result};
 /// The key of the head. It sorts after every other.
 pub const HEAD: &[u8] = b"z";
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 
 /// An object or an appended value.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,6 +68,11 @@ pub struct Pack {
 }
 
 impl Pack {
+    /// How many of its bytes belong to no live value.
+    pub fn dead_bytes(&self) -> u64 {
+        (self.len - self.live_bytes).into()
+    }
+
     /// The extent of the whole pack.
     pub fn extent(&self, set: SetId, pack: PackId) -> Extent {
         Extent { set, pack, pack_len: self.len, offset: 0, len: self.len, checksum: self.checksum }
@@ -103,6 +108,25 @@ pub(crate) fn idempotency(key: &str) -> Vec<u8> {
 
 pub(crate) fn object(bucket: &str, key: &str) -> Vec<u8> {
     [b"o", bucket.as_bytes(), b"\0", key.as_bytes()].concat()
+}
+
+/// The row of an object, or of an appended value.
+pub(crate) fn value(name: &Name) -> Vec<u8> {
+    match name {
+        Name::Key(key) => object(&key.bucket, &key.key),
+        Name::Position(position) => ByPosition::Appends.key(*position),
+    }
+}
+
+/// The runs of keys whose rows are values.
+pub(crate) const VALUES: [(&[u8], &[u8]); 2] = [(b"a", b"b"), (b"o", b"p")];
+
+/// The reverse of [`value`].
+pub(crate) fn name_in(row: &[u8]) -> Result<Name> {
+    let Some(name) = row.strip_prefix(b"o") else { return Ok(Name::Position(position_in(row)?)) };
+    let name = String::from_utf8_lossy(name);
+    let (bucket, key) = name.split_once('\0').unwrap_or((&name, ""));
+    Ok(Name::Key(Key { bucket: bucket.into(), key: key.into() }))
 }
 
 pub(crate) fn packs_of(set: SetId) -> Vec<u8> {

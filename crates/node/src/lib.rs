@@ -11,6 +11,7 @@
 mod boot;
 mod budget;
 mod chores;
+mod compactor;
 mod context;
 #[cfg(test)]
 mod fuzz;

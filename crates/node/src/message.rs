@@ -44,8 +44,24 @@ pub(crate) struct Report {
     pub(crate) status: NodeStatus,
     /// It has loaded its disk, and takes shares.
     pub(crate) serving: bool,
+    pub(crate) room: Room,
     /// The Raft index at which it has nothing to repair, prune or reclaim, if there is one.
     pub(crate) settled_at: Option<u64>,
+}
+
+/// How much space a server has left, from most to least.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Room {
+    #[default]
+    Plenty,
+    Reserve,
+    None,
+}
+
+impl Room {
+    pub(crate) fn admits(self, purpose: Purpose) -> bool {
+        matches!((self, purpose), (Room::Plenty, _) | (Room::Reserve, Purpose::Upkeep))
+    }
 }
 
 /// A message that gets no reply.
@@ -62,7 +78,13 @@ pub(crate) enum Request {
     /// To the leader: code this pack, and get it covered.
     Disperse { pack: PackId, bytes: Bytes },
     /// Put these layers on disk.
-    Store { to: Incarnation, pack: PackId, first_layer: Level, layers: Vec<Sealed> },
+    Store {
+        to: Incarnation,
+        purpose: Purpose,
+        pack: PackId,
+        first_layer: Level,
+        layers: Vec<Sealed>,
+    },
     /// The blocks of layer 0 that hold these bytes.
     Fragment { pack: PackId, start: u32, end: u32 },
     /// All the layers held.
@@ -75,6 +97,15 @@ pub(crate) enum Request {
     Snapshot { transfer: u64, from: Bytes },
     /// Propose this for a server that has no Raft state.
     Rejoin(Rejoin),
+}
+
+/// Why a share is being stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Purpose {
+    /// For a client's write.
+    Write,
+    /// For repair or compaction, which go on when the disk is too full for clients.
+    Upkeep,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

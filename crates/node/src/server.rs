@@ -6,6 +6,8 @@ use shardwright_core::ids::{Incarnation, ServerId};
 use shardwright_core::record::{Record, Rejoin};
 use shardwright_host::Lane;
 
+use shardwright_store::Delivery;
+
 use crate::boot::Loaded;
 use crate::context::{Context, Stop};
 use crate::gateway::Gateway;
@@ -14,7 +16,7 @@ use crate::message::{Notice, Reply, Request};
 use crate::peers::{Handler, Responder};
 use crate::reader::Reader;
 use crate::voter::Voter;
-use crate::{chores, status};
+use crate::{chores, compactor, status};
 
 pub(crate) struct Server {
     pub(crate) context: Arc<Context>,
@@ -43,6 +45,7 @@ impl Server {
         });
         context.peers.serve(Arc::downgrade(&server) as Weak<dyn Handler>);
         context.host.spawn(status::report(server.clone()));
+        context.spawn_vital(compactor::run(server.clone()));
         context.host.spawn(chores::run(context.clone(), server.voter.clone()));
         Ok(server)
     }
@@ -79,8 +82,10 @@ impl Handler for Server {
     fn request(&self, request: Request, responder: Responder) {
         match request {
             Request::Disperse { pack, bytes } => self.gateway.disperse_for(pack, bytes, responder),
-            Request::Store { to, pack, first_layer, layers } if to == self.incarnation => {
-                self.holder.store(pack, first_layer, layers, responder);
+            Request::Store { to, purpose, pack, first_layer, layers } if to == self.incarnation => {
+                self.holder.take_in(Delivery { pack, first_layer, layers }, purpose, |reply| {
+                    responder.reply(reply)
+                });
             }
             Request::Fragment { pack, start, end } => {
                 self.holder.serve_fragment(pack, start as usize..end as usize, responder);

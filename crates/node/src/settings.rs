@@ -37,8 +37,8 @@ pub struct Settings {
 
     /// The most that this server's shares may take. 0 means the whole file system.
     pub capacity_bytes: u64,
-    /// The free space at which new shares are refused, so that deletes and Raft can go on. It is
-    /// never taken to be more than an eighth of the file system.
+    /// The free space at which new values are refused. Repair and compaction may use half of it,
+    /// and the rest is for Raft. It is never taken to be more than an eighth of the whole.
     pub reserve_bytes: u64,
     /// The size of a file of shares. Several must fit in the reserve, so it is never taken to be
     /// more than a thirty-second of the file system.
@@ -47,6 +47,9 @@ pub struct Settings {
     pub scrub_bytes_per_s: u64,
     /// How many packs a server has rebuilt for it at once.
     pub repairs_in_flight: usize,
+
+    /// The dead bytes that each server leaves in its part of the packs, beyond the allowance.
+    pub compaction_slack_bytes: u64,
 
     /// How much of the Raft log is applied between checkpoints of the index.
     pub checkpoint_bytes: u64,
@@ -79,6 +82,7 @@ impl Default for Settings {
             segment_bytes: 64 * MIB,
             scrub_bytes_per_s: 4 * MIB,
             repairs_in_flight: 16,
+            compaction_slack_bytes: MIB / 4,
             checkpoint_bytes: 8 * MIB,
             log_keep_ms: 30_000,
             log_keep_bytes: 64 * MIB,

@@ -2,20 +2,22 @@
 
 use std::sync::Arc;
 
-use shardwright_api::{Attributes, Command, Condition, Etag, Info, Key, Op, Position, Refusal};
+use shardwright_api::{
+    Attributes, Command, Condition, Etag, Info, Key, Name, Op, Position, Refusal,
+};
 
 use super::Machine;
 use crate::ids::{PackId, SetId};
 use crate::index::{IndexError, Result};
-use crate::record::{Batch, Slice};
+use crate::record::{Action, Batch, Slice};
 use crate::rows::{self, ByPosition, Extent, Pack, Value};
 
 /// What a write comes to.
 enum Effect {
     /// It takes the next position.
     New(Op),
-    /// It is a retry of the append at this position.
-    Repeat(Position),
+    /// It concerns the write at this position: it retries that append, or moves that value.
+    Earlier(Position),
     Refused(Refusal),
 }
 
@@ -43,13 +45,19 @@ impl Machine {
         for write in batch.writes {
             let extents = write.slices.iter().map(extent).collect();
             let mut incoming = Incoming { extents, time_ms: batch.time_ms };
-            results.push(match self.apply_write(write.command, &mut incoming)? {
+            let effect = match write.action {
+                Action::Client(command) => self.apply_command(command, &mut incoming)?,
+                Action::Move { name, pack, offset } => {
+                    self.relocate(&name, (pack, offset), &mut incoming)?
+                }
+            };
+            results.push(match effect {
                 Effect::New(op) => {
                     ops.push(op);
                     self.head.position += 1;
                     Ok(self.head.position)
                 }
-                Effect::Repeat(position) => Ok(position),
+                Effect::Earlier(position) => Ok(position),
                 Effect::Refused(refusal) => Err(refusal),
             });
             self.free(&incoming.extents)?;
@@ -62,8 +70,8 @@ impl Machine {
         Ok(results)
     }
 
-    /// Applies one write. If it keeps its value, it takes the extents out of `incoming`.
-    fn apply_write(&mut self, command: Command, incoming: &mut Incoming) -> Result<Effect> {
+    /// Applies a client's write. If it keeps its value, it takes the extents out of `incoming`.
+    fn apply_command(&mut self, command: Command, incoming: &mut Incoming) -> Result<Effect> {
         match command {
             Command::CreateBucket { bucket } => Ok(self.create_bucket(bucket, incoming.time_ms)),
             Command::DeleteBucket { bucket } => self.delete_bucket(bucket),
@@ -146,7 +154,9 @@ impl Machine {
         if let Some(key) = idempotency_key {
             let row = rows::idempotency(&key);
             match self.draft.get::<(Position, Etag)>(&row)? {
-                Some((first, etag)) if etag == attributes.etag => return Ok(Effect::Repeat(first)),
+                Some((first, etag)) if etag == attributes.etag => {
+                    return Ok(Effect::Earlier(first));
+                }
                 Some(_) => return Ok(Effect::Refused(Refusal::IdempotencyMismatch)),
                 None => self.draft.put(row, &(position, attributes.etag)),
             }
@@ -155,6 +165,26 @@ impl Machine {
         }
         let (size, etag) = self.keep(ByPosition::Appends.key(position), attributes, incoming);
         Ok(Effect::New(Op::Append { size, etag }))
+    }
+
+    /// Swaps an extent for its copy, so that the old one is what `incoming` is left to free.
+    fn relocate(
+        &mut self,
+        name: &Name,
+        from: (PackId, u32),
+        incoming: &mut Incoming,
+    ) -> Result<Effect> {
+        let row = rows::value(name);
+        if let (Some(mut value), [copy]) =
+            (self.draft.get::<Value>(&row)?, &mut incoming.extents[..])
+            && let Some(old) = value.extents.iter_mut().find(|old| (old.pack, old.offset) == from)
+            && (old.len, old.checksum) == (copy.len, copy.checksum)
+        {
+            std::mem::swap(old, copy);
+            self.draft.put(row, &value);
+            return Ok(Effect::Earlier(value.info.position));
+        }
+        Ok(Effect::Refused(Refusal::Gone))
     }
 
     /// Stores the value of the write that is about to get the next position.

@@ -32,7 +32,7 @@ fn records_and_rows_are_encoded_as_they_always_were() {
     let index: Vec<u8> = rows.into_iter().flat_map(|(key, value)| [key, value].concat()).collect();
     assert_eq!(
         [(log.len(), checksum(&log)), (index.len(), checksum(&index))],
-        [(114, 2509135541), (280, 949924017)]
+        [(118, 2612383184), (280, 4262000010)]
     );
 }
 

@@ -1,11 +1,11 @@
 //! What records do, above all when they come twice or late.
 
-use shardwright_api::{Command, Condition, Etag, Refusal};
+use shardwright_api::{Command, Condition, Etag, Name, Refusal};
 use shardwright_core::ids::{BatchId, Incarnation, ServerId, SessionId};
-use shardwright_core::record::{Record, Rejoin};
+use shardwright_core::record::{Action, Record, Rejoin};
 use shardwright_core::session::{Outcome, Release};
 
-use crate::story::{Story, VALUE_BYTES, append, delete, put, put_if};
+use crate::story::{Story, VALUE_BYTES, append, delete, key, put, put_if};
 
 fn rejoin(server: u16, replaces: u32) -> Record {
     Record::Rejoin(Rejoin { server: ServerId(server), nonce: 1, replaces: Incarnation(replaces) })
@@ -94,6 +94,34 @@ fn a_pack_dies_with_its_last_value() {
     story.write([delete("b")]);
     assert!(!story.live_packs().contains(&first));
     assert_eq!(story.state.head.live_bytes, u64::from(VALUE_BYTES));
+}
+
+#[test]
+fn a_move_frees_the_old_pack_and_never_undoes_an_overwrite() {
+    let mut story = Story::new();
+    story.write([put("kept"), put("overwritten"), put("deleted"), append(1, None)]);
+    let (found, _) =
+        story.state.extents_in(&story.live_packs().into_iter().collect(), b"", 9).unwrap();
+    let sparse = found[0].1.pack;
+    let mut moves = story.batch(1, found.iter().map(|_| put("")));
+    for (write, (name, from)) in moves.writes.iter_mut().zip(found) {
+        write.action = Action::Move { name, pack: from.pack, offset: from.offset };
+    }
+    story.write([put("overwritten"), delete("deleted")]);
+    story.outcome(&moves);
+
+    let place = |name| {
+        let value = story.state.value(&name).unwrap().ok()?;
+        Some((value.info.position, value.extents[0].pack.batch == moves.id))
+    };
+    let names = ["kept", "overwritten", "deleted"].map(|name| Name::Key(key(name)));
+    assert_eq!(names.map(place), [Some((2, true)), Some((6, false)), None]);
+    assert_eq!(place(Name::Position(5)), Some((5, true)));
+    assert!(!story.live_packs().contains(&sparse));
+    assert_eq!(
+        (story.state.head.position, story.state.head.live_bytes),
+        (7, 3 * u64::from(VALUE_BYTES))
+    );
 }
 
 #[test]

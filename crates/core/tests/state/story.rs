@@ -10,7 +10,7 @@ use shardwright_core::ids::{BatchId, PackId, ServerId, SessionId, SetId};
 use shardwright_core::index::{Change, Index, Result, Row, Staged, View};
 use shardwright_core::machine::{Machine, PackChanges, Payload};
 use shardwright_core::query::State;
-use shardwright_core::record::{Batch, Cover, NewPack, Record, Slice, Write};
+use shardwright_core::record::{Action, Batch, Cover, NewPack, Record, Slice, Write};
 use shardwright_core::session::{Outcome, Release};
 
 pub const VALUE_BYTES: u32 = 100;
@@ -98,7 +98,10 @@ impl Story {
             let has_value = matches!(command, Command::Put { .. } | Command::Append { .. });
             let slice = Slice { part: 0, offset: len, len: VALUE_BYTES, checksum: 0 };
             len += VALUE_BYTES * u32::from(has_value);
-            Write { command, slices: has_value.then_some(slice).into_iter().collect() }
+            Write {
+                action: Action::Client(command),
+                slices: has_value.then_some(slice).into_iter().collect(),
+            }
         };
         let writes = commands.into_iter().map(&mut write).collect();
         let cover = Cover { level, absent: Vec::new(), roster: self.state.head.applied };

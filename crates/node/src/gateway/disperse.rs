@@ -15,7 +15,7 @@ use shardwright_core::seal::{Label, Sealed};
 use shardwright_host::Lane;
 
 use super::Gateway;
-use crate::message::{Reply, Request};
+use crate::message::{Purpose, Reply, Request};
 use crate::peers::Responder;
 
 /// An attempt that has taken this long has probably lost a message. The next gets twice as long.
@@ -24,7 +24,7 @@ const RETRY_WAIT: Duration = Duration::from_millis(50);
 
 impl Gateway {
     /// Has the leader disperse a pack. Repeating that is harmless, since the id fixes the bytes.
-    pub(super) async fn disperse(&self, pack: PackId, bytes: &Bytes) -> Result<Cover> {
+    pub(super) async fn forward(&self, pack: PackId, bytes: &Bytes) -> Result<Cover> {
         let (host, mut limit) = (&self.context.host, FIRST_ATTEMPT * 2);
         loop {
             let (leader, deposed) = self.voter.await_leader().await;
@@ -50,21 +50,28 @@ impl Gateway {
         };
         let gateway = self.clone();
         self.context.host.spawn(async move {
-            responder.reply(match gateway.in_time(gateway.disperse_here(pack, &bytes)).await {
-                Ok(cover) => Reply::Disperse(cover),
-                Err(Error::Full) => Reply::Full,
-                Err(_) => Reply::Refused,
-            });
+            responder.reply(
+                match gateway.in_time(gateway.disperse(pack, &bytes, Purpose::Write)).await {
+                    Ok(cover) => Reply::Disperse(cover),
+                    Err(Error::Full) => Reply::Full,
+                    Err(_) => Reply::Refused,
+                },
+            );
             drop(permit);
         });
     }
 
-    async fn disperse_here(&self, pack: PackId, bytes: &Bytes) -> Result<Cover> {
+    pub(super) async fn disperse(
+        &self,
+        pack: PackId,
+        bytes: &Bytes,
+        purpose: Purpose,
+    ) -> Result<Cover> {
         let (context, mut limit) = (&self.context, FIRST_ATTEMPT);
         let (shape, peers) = (context.seat.shape, &context.peers);
         loop {
             let servers = context.seat.set().servers(shape);
-            let away = servers.clone().map(|server| !peers.takes_shares(server)).collect();
+            let away = servers.clone().map(|server| !peers.takes_shares(server, purpose)).collect();
             let dispersal = Dispersal::new(shape, away, context.settings.slack);
             if dispersal.is_hopeless()
                 && servers.filter(|&server| peers.is_serving(server)).count() >= shape.threshold()
@@ -72,7 +79,11 @@ impl Gateway {
                 return Err(Error::Full);
             }
             let head = self.voter.state().head;
-            match context.host.timeout(limit, self.attempt(pack, bytes, &head, dispersal)).await {
+            match context
+                .host
+                .timeout(limit, self.attempt(pack, bytes, purpose, &head, dispersal))
+                .await
+            {
                 Some(Some(cover)) => return Ok(cover),
                 Some(None) => context.host.sleep(RETRY_WAIT).await,
                 None => limit *= 2,
@@ -86,6 +97,7 @@ impl Gateway {
         &self,
         pack: PackId,
         bytes: &Bytes,
+        purpose: Purpose,
         head: &Head,
         mut dispersal: Dispersal,
     ) -> Option<Cover> {
@@ -109,6 +121,7 @@ impl Gateway {
                     let to = head.set(set).members[place].incarnation;
                     let request = Request::Store {
                         to,
+                        purpose,
                         pack,
                         first_layer,
                         layers: layers.map(seal).collect(),

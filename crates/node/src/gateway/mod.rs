@@ -9,24 +9,28 @@
 
 mod batcher;
 mod disperse;
+mod pack;
 mod session;
 mod upload;
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-use shardwright_api::{Command, Error, Position, Result};
+use shardwright_api::{Command, Error, Name, Position, Refusal, Result};
 use shardwright_core::ids::PackId;
-use shardwright_core::record::{Batch, NewPack, Record, Write};
+use shardwright_core::record::{Action, Batch, NewPack, Record, Write};
+use shardwright_core::rows::Extent;
 use shardwright_core::seal::checksum;
 use shardwright_core::session::Outcome;
 use tokio::sync::Semaphore;
 
-use self::batcher::Batcher;
+use self::batcher::{Batcher, Slot};
+use self::pack::Packed;
 use self::session::{Sessions, Ticket};
 use self::upload::Incoming;
 use crate::budget::Budget;
 use crate::context::Context;
+use crate::message::Purpose;
 use crate::status;
 use crate::voter::Voter;
 
@@ -80,10 +84,56 @@ impl Gateway {
         self.bare.write(command, Vec::new(), memory).await
     }
 
+    /// How many values of these lengths go into the next pack: at least one.
+    pub(crate) fn fitting(&self, lens: impl Iterator<Item = usize>) -> usize {
+        pack::fitting(lens, self.context.settings.pack_bytes as usize)
+    }
+
+    /// Writes extents again, in one pack, and points their values at the copies.
+    pub(crate) async fn relocate(&self, extents: Vec<(Name, Extent, Vec<Bytes>)>) -> Result<()> {
+        let as_move = |(name, Extent { pack, offset, .. }, pieces)| {
+            (Action::Move { name, pack, offset }, pieces)
+        };
+        let packed = Packed::new(extents.into_iter().map(as_move).collect());
+        self.commit(packed, Purpose::Upkeep, None).await.map(drop)
+    }
+
+    /// Takes a batch of at most one pack from its bytes to its results.
+    async fn commit(
+        &self,
+        Packed { bytes, writes }: Packed,
+        purpose: Purpose,
+        mut slot: Option<Slot>,
+    ) -> Result<Arc<[Result<Position, Refusal>]>> {
+        let commit = async {
+            loop {
+                let ticket = self.sessions.ticket().await;
+                let mut packs = Vec::new();
+                if !bytes.is_empty() {
+                    packs.push(
+                        self.cover(PackId { batch: ticket.id, part: 0 }, &bytes, purpose).await?,
+                    );
+                    // The next pack need not wait for Raft.
+                    drop(slot.take());
+                }
+                if let Outcome::Applied(results) =
+                    self.order(&ticket, packs, writes.clone()).await?
+                {
+                    return Ok(results);
+                }
+            }
+        };
+        self.in_time(commit).await
+    }
+
     /// Gets one pack of a batch covered.
-    async fn cover(&self, id: PackId, bytes: &Bytes) -> Result<NewPack> {
+    async fn cover(&self, id: PackId, bytes: &Bytes, purpose: Purpose) -> Result<NewPack> {
         let (set, len, checksum) = (self.context.seat.set(), bytes.len() as u32, checksum(bytes));
-        Ok(NewPack { set, len, checksum, cover: self.disperse(id, bytes).await? })
+        let cover = match purpose {
+            Purpose::Write => self.forward(id, bytes).await?,
+            Purpose::Upkeep => self.disperse(id, bytes, purpose).await?,
+        };
+        Ok(NewPack { set, len, checksum, cover })
     }
 
     /// Proposes a batch whose packs are covered, until its outcome is known.

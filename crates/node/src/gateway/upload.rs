@@ -8,13 +8,14 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use shardwright_api::{Command, Error, Position, Result, Upload};
 use shardwright_core::ids::PackId;
-use shardwright_core::record::{NewPack, Slice, Write};
+use shardwright_core::record::{Action, NewPack, Slice, Write};
 use shardwright_core::session::Outcome;
 use tokio::sync::oneshot;
 
 use super::Gateway;
 use super::session::Ticket;
 use crate::budget::Reservation;
+use crate::message::Purpose;
 
 /// How many of a large value's packs may be on their way while the next one fills.
 const PARTS_IN_FLIGHT: usize = 2;
@@ -57,7 +58,7 @@ impl Incoming {
         let (done, covered) = oneshot::channel();
         large.dispersing.push_back(covered);
         self.gateway.context.host.spawn(async move {
-            let _ = done.send(gateway.in_time(gateway.cover(id, &pack)).await);
+            let _ = done.send(gateway.in_time(gateway.cover(id, &pack, Purpose::Write)).await);
             drop(slot);
         });
         Ok(())
@@ -78,7 +79,10 @@ impl Incoming {
             len: pack.len,
             checksum: pack.checksum,
         };
-        let write = Write { command, slices: large.covered.iter().zip(0..).map(whole).collect() };
+        let write = Write {
+            action: Action::Client(command),
+            slices: large.covered.iter().zip(0..).map(whole).collect(),
+        };
         match gateway.order(&large.ticket, large.covered, vec![write]).await? {
             Outcome::Applied(results) => Ok(results[0]?),
             // The bytes are gone from memory, so only the client can try again.

@@ -2,12 +2,12 @@
 //! vouched for before that sync has returned.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use shardwright_code::Level;
-use shardwright_core::ids::PackId;
+
 use shardwright_core::seal::{Label, Sealed};
 use shardwright_store::{Delivery, StoreError};
 use tokio::sync::Notify;
@@ -15,8 +15,7 @@ use tokio::sync::Notify;
 use super::Holder;
 use crate::budget::{Budget, Reservation};
 use crate::context::{Context, Stop};
-use crate::message::Reply;
-use crate::peers::Responder;
+use crate::message::{Purpose, Reply, Room};
 
 /// A disk that is this far behind is treated as absent.
 const QUEUE_BYTES: u64 = 128 << 20;
@@ -28,7 +27,7 @@ pub(super) struct Intake {
     queue: Mutex<Vec<Arrival>>,
     arrived: Notify,
     memory: Budget,
-    full: AtomicBool,
+    room: Mutex<Room>,
 }
 
 struct Arrival {
@@ -40,31 +39,24 @@ struct Arrival {
 impl Intake {
     pub(super) fn new(context: &Context) -> Intake {
         let memory = Budget::new(context.host.clone(), QUEUE_BYTES);
-        Intake {
-            queue: Mutex::default(),
-            arrived: Notify::new(),
-            memory,
-            full: AtomicBool::new(false),
-        }
+        Intake { queue: Mutex::default(), arrived: Notify::new(), memory, room: Mutex::default() }
     }
 
-    pub(super) fn is_full(&self) -> bool {
-        self.full.load(Ordering::Relaxed)
+    pub(super) fn room(&self) -> Room {
+        *self.room.lock()
     }
 }
 
 impl Holder {
-    pub(crate) fn store(
+    pub(crate) fn take_in(
         &self,
-        pack: PackId,
-        first_layer: Level,
-        layers: Vec<Sealed>,
-        responder: Responder,
+        delivery: Delivery,
+        purpose: Purpose,
+        reply: impl FnOnce(Reply) + Send + 'static,
     ) {
-        self.take_in(Delivery { pack, first_layer, layers }, |reply| responder.reply(reply));
-    }
-
-    pub(super) fn take_in(&self, delivery: Delivery, reply: impl FnOnce(Reply) + Send + 'static) {
+        if !self.intake.room().admits(purpose) {
+            return reply(Reply::Full);
+        }
         let bytes: usize = delivery.layers.iter().map(|layer| layer.bytes.len()).sum();
         let memory = self.intake.memory.try_reserve(bytes as u64 + SHARE_OVERHEAD_BYTES);
         let Some(memory) = memory.filter(|_| self.is_intact(&delivery)) else {
@@ -88,29 +80,33 @@ impl Holder {
             .into_iter()
             .map(|arrival| (arrival.delivery, (arrival.reply, arrival.memory)))
             .unzip();
-        let stored = match self.has_room()? {
-            true if deliveries.is_empty() => true,
-            true => match self.shares.append(&deliveries) {
-                Ok(()) => true,
-                Err(StoreError::Full) => false,
-                Err(error) => return Err(Stop::Fatal(error.to_string())),
-            },
-            false => false,
+        let stored = match self.shares.append(&deliveries) {
+            Ok(()) => true,
+            Err(StoreError::Full) => false,
+            Err(error) => return Err(Stop::Fatal(error.to_string())),
         };
-        self.intake.full.store(!stored, Ordering::Relaxed);
         for (Delivery { pack, .. }, (reply, _memory)) in deliveries.iter().zip(waiting) {
             reply(if stored { Reply::Store(self.shares.level(*pack)) } else { Reply::Full });
         }
         let mut ledger = self.ledger.lock();
         deliveries.iter().for_each(|delivery| ledger.review(delivery.pack));
+        drop(ledger);
+        *self.intake.room.lock() = if stored { self.measure_room()? } else { Room::None };
         Ok(())
     }
 
-    fn has_room(&self) -> Result<bool, Stop> {
+    fn measure_room(&self) -> Result<Room, Stop> {
         let (settings, space) = (&self.context.settings, self.context.disk.space()?);
-        let in_quota = settings.capacity_bytes == 0
-            || self.shares.usage().disk_bytes < settings.capacity_bytes;
-        Ok(in_quota && space.free_bytes > settings.reserve(space.total_bytes))
+        let room = |total_bytes: u64, free_bytes: u64| match settings.reserve(total_bytes) {
+            reserve if free_bytes > reserve => Room::Plenty,
+            reserve if free_bytes > reserve / 2 => Room::Reserve,
+            _ => Room::None,
+        };
+        let quota = match settings.capacity_bytes {
+            0 => Room::Plenty,
+            capacity => room(capacity, capacity.saturating_sub(self.shares.usage().disk_bytes)),
+        };
+        Ok(quota.max(room(space.total_bytes, space.free_bytes)))
     }
 }
 

@@ -3,8 +3,10 @@
 
 mod intake;
 mod repair;
+mod survey;
 mod upkeep;
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -17,13 +19,13 @@ use shardwright_core::ids::{Incarnation, PackId};
 use shardwright_core::ledger::{Ledger, Shelf};
 use shardwright_core::machine::PackChanges;
 use shardwright_core::query::State;
-use shardwright_host::Host;
+use shardwright_host::{Host, Moment};
 use shardwright_store::ShareStore;
 use tokio::sync::Semaphore;
 
 use self::intake::Intake;
 use crate::context::{Context, Stop};
-use crate::message::{Reply, Report};
+use crate::message::{Purpose, Reply, Report, Room};
 use crate::peers::Responder;
 use crate::voter::{Follower, Voter};
 
@@ -39,6 +41,10 @@ pub(crate) struct Holder {
     reads: Arc<Semaphore>,
     /// Whether the ledger has been current at least once since the start.
     caught_up: AtomicBool,
+    /// When each pack that has lost a value lately did so.
+    shrunk: Mutex<BTreeMap<PackId, Moment>>,
+    /// The Raft index of the last survey, and the dead bytes that it found worth compacting.
+    compaction_due: Mutex<(u64, u64)>,
     repaired_bytes: AtomicU64,
     damaged_shares: AtomicU64,
 }
@@ -76,6 +82,8 @@ impl Holder {
             intake: Intake::new(context),
             reads: Arc::new(Semaphore::new(READS_IN_FLIGHT)),
             caught_up: AtomicBool::new(false),
+            shrunk: Mutex::default(),
+            compaction_due: Mutex::default(),
             repaired_bytes: AtomicU64::new(0),
             damaged_shares: AtomicU64::new(0),
         }))
@@ -126,7 +134,8 @@ impl Holder {
     }
 
     pub(crate) fn report(&self) -> Report {
-        let (usage, absent) = (self.shares.usage(), self.absent());
+        let (usage, absent, room) = (self.shares.usage(), self.absent(), self.intake.room());
+        let (surveyed_at, sparse_bytes) = *self.compaction_due.lock();
         let ledger = self.ledger.lock();
         let recovering = !self.caught_up.load(Ordering::Relaxed) || ledger.is_recovering();
         let mut status = NodeStatus {
@@ -134,9 +143,9 @@ impl Holder {
             state: if recovering { NodeState::Recovering } else { NodeState::Up },
             incarnation: self.incarnation.0,
             disk_bytes: usage.disk_bytes,
-            full: self.intake.is_full(),
+            full: room != Room::Plenty,
             repaired_bytes: self.repaired_bytes.load(Ordering::Relaxed),
-            reclaim_bytes: usage.reclaim_bytes,
+            reclaim_bytes: usage.reclaim_bytes + 2 * sparse_bytes,
             damaged_shares: self.damaged_shares.load(Ordering::Relaxed),
             ..NodeStatus::default()
         };
@@ -145,16 +154,18 @@ impl Holder {
             status.repair_bytes += repair::bytes_wanted(&self.context.code, &want);
         }
         let settled = !recovering
-            && usage.reclaim_bytes == 0
+            && status.reclaim_bytes == 0
+            && surveyed_at == ledger.head().applied
             && ledger.is_balanced()
             && self.unannounced(&ledger).is_none();
-        Report { status, serving: true, settled_at: settled.then(|| ledger.head().applied) }
+        Report { status, serving: true, room, settled_at: settled.then(|| ledger.head().applied) }
     }
 
     /// How many of the set's servers seem unable to hold anything.
     fn absent(&self) -> Level {
         let peers = &self.context.peers;
-        self.context.seat.peers().filter(|&peer| !peers.takes_shares(peer)).count() as Level
+        self.context.seat.peers().filter(|&peer| !peers.takes_shares(peer, Purpose::Upkeep)).count()
+            as Level
     }
 
     fn host(&self) -> &Host {
@@ -164,6 +175,7 @@ impl Holder {
 
 impl Follower for Holder {
     fn follow(&self, head: Arc<Head>, changes: PackChanges) {
+        self.note_shrunk(&changes);
         let ours = changes.into_iter().filter(|&((set, _), _)| set == self.context.seat.set());
         self.ledger.lock().follow(head, ours.map(|((_, id), pack)| (id, pack)));
     }

@@ -17,7 +17,7 @@ use shardwright_store::Delivery;
 use tokio::sync::oneshot;
 
 use super::Holder;
-use crate::message::{Reply, Request};
+use crate::message::{Purpose, Reply, Request};
 
 /// The time between looks at the ledger. A pack is repaired only if it was committed by the last
 /// look, since a straggler's share is usually just about to arrive.
@@ -42,7 +42,7 @@ pub(super) async fn run(holder: Arc<Holder>) {
             let due = |want: &Want| want.pack.serial <= known && !failed.contains(&want.id);
             let wants: Vec<_> =
                 holder.ledger.lock().wants(absent).filter(due).take(PACKS_PER_ROUND).collect();
-            if wants.is_empty() || holder.intake.is_full() {
+            if wants.is_empty() || !holder.intake.room().admits(Purpose::Upkeep) {
                 break;
             }
             let repairs =
@@ -77,7 +77,9 @@ impl Holder {
         };
 
         let (done, stored) = oneshot::channel();
-        self.take_in(Delivery { pack: id, first_layer, layers }, |reply| drop(done.send(reply)));
+        self.take_in(Delivery { pack: id, first_layer, layers }, Purpose::Upkeep, |reply| {
+            drop(done.send(reply))
+        });
         let Ok(Reply::Store(now)) = stored.await else { return None };
         self.repaired_bytes.fetch_add(bytes_wanted(&context.code, &want), Ordering::Relaxed);
         (now > held).then_some(())

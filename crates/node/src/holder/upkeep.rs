@@ -11,6 +11,7 @@ use shardwright_store::StoreError;
 
 use super::{Holder, Shares};
 use crate::context::Stop;
+use crate::message::Room;
 use crate::voter::Voter;
 
 const ANNOUNCE_INTERVAL: Duration = Duration::from_millis(500);
@@ -41,7 +42,7 @@ pub(super) async fn announce(holder: Arc<Holder>, voter: Arc<Voter>) {
 
 pub(super) async fn reclaim(holder: Arc<Holder>) -> Result<(), Stop> {
     let host = holder.host();
-    let (mut position, mut last_write) = (0, host.now());
+    let (mut written, mut last_write) = ((0, 0), host.now());
     loop {
         let damaged = holder.shares.take_damaged();
         {
@@ -52,11 +53,13 @@ pub(super) async fn reclaim(holder: Arc<Holder>) -> Result<(), Stop> {
                 ledger.damaged(pack);
             }
             ledger.sweep(host.now(), GRACE);
-            if std::mem::replace(&mut position, ledger.head().position) != position {
+            let head = ledger.head();
+            let now = (head.position, head.set(holder.context.seat.set()).last_serial);
+            if std::mem::replace(&mut written, now) != now {
                 last_write = host.now();
             }
         }
-        let thorough = host.since(last_write) >= QUIET || holder.intake.is_full();
+        let thorough = host.since(last_write) >= QUIET || holder.intake.room() != Room::Plenty;
         let shares = holder.shares.clone();
         match host.blocking(move || shares.reclaim(thorough)).await {
             Ok(true) => {}

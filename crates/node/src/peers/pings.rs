@@ -7,7 +7,7 @@ use shardwright_core::witness::Stamp;
 use shardwright_host::{Lane, Moment};
 
 use super::Peers;
-use crate::message::{Body, Report};
+use crate::message::{Body, Purpose, Report};
 
 /// A server that has not pinged for this long is taken to be down.
 const SILENCE: Duration = Duration::from_millis(1000);
@@ -40,9 +40,9 @@ impl Peers {
     }
 
     /// Whether a server is likely to store a share.
-    pub(crate) fn takes_shares(&self, server: ServerId) -> bool {
-        self.look(server, |report, alive| alive && report.serving && !report.status.full)
-            == Some(true)
+    pub(crate) fn takes_shares(&self, server: ServerId, purpose: Purpose) -> bool {
+        let takes = |report: &Report, alive| alive && report.serving && report.room.admits(purpose);
+        self.look(server, takes) == Some(true)
     }
 
     /// How many peers have compared this run with what they remember, and found nothing wrong.

@@ -78,6 +78,11 @@ impl Reader {
         Ok(pieces)
     }
 
+    /// A whole extent, for repair or compaction.
+    pub(crate) async fn read_in_background(&self, extent: &Extent) -> Option<Vec<Bytes>> {
+        self.fetch(extent, 0..extent.len as usize, Lane::Background).await
+    }
+
     /// Waits a little before a read is tried again.
     pub(crate) async fn back_off(&self) {
         self.context.host.sleep(RETRY_WAIT).await;
@@ -99,8 +104,7 @@ impl Reader {
                 let _memory =
                     reader.rebuilds.reserve(sane.then_some(pack.len.into())?).await.ok()?;
                 let extent = pack.extent(server.set(shape), id);
-                let bytes =
-                    reader.fetch(&extent, 0..pack.len as usize, Lane::Background).await?.concat();
+                let bytes = reader.read_in_background(&extent).await?.concat();
                 let row = id.row(shape, server.place(shape));
                 let share = reader.context.code.encode_row(&bytes.into(), row, *layers.end());
                 let seal = |layer| {
