@@ -88,9 +88,11 @@ impl Overview<'_> {
         let running = || self.0.nodes.iter().filter(|node| node.state != NodeState::Down);
         let repair = bytes(running().map(|node| node.repair_bytes).sum());
         let prune = bytes(running().map(|node| node.reclaim_bytes).sum());
+        let seconds = running().filter_map(|node| node.repair_seconds).max();
+        let left = seconds.map(|seconds| format!(" (about {seconds} s)")).unwrap_or_default();
         match self.0.settled {
             true => "settled: nothing to repair or prune".to_owned(),
-            false => format!("settling: {repair} to repair, {prune} to prune"),
+            false => format!("settling: {repair} to repair{left}, {prune} to prune"),
         }
     }
 
@@ -138,6 +140,7 @@ mod tests {
             id,
             state,
             repair_bytes,
+            repair_seconds: (repair_bytes > 0).then_some(u64::from(id) * 4),
             disk_bytes: 500_000_000,
             ..NodeStatus::default()
         };
@@ -158,7 +161,7 @@ servers   1 of 3 up, 1 recovering, 1 down
 leader    server 0
 position  0
 disk      1.5 GB for 1.0 GB live: 1.50x (full copies would be 3x)
-upkeep    settling: 2.0 MB to repair, 0 B to prune
+upkeep    settling: 2.0 MB to repair (about 4 s), 0 B to prune
 ";
         assert_eq!(Overview(&status).to_string(), expected);
     }

@@ -38,6 +38,8 @@ pub struct NodeStatus {
     pub repair_packs: u64,
     /// The bytes that it must still be sent for those.
     pub repair_bytes: u64,
+    /// How long that will take at the recent rate, if there is one.
+    pub repair_seconds: Option<u64>,
     /// The bytes of shares that it has been sent by repair since it started.
     pub repaired_bytes: u64,
     /// The bytes that it expects to free by pruning and reclaiming.

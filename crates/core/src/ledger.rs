@@ -181,12 +181,42 @@ impl<S: Shelf> Ledger<S> {
     /// It is enough to reach level `absent`: once all the others have, that is a cover, and the
     /// floor falls to meet it. Servers that return together thus never fetch layers only to prune
     /// them.
-    pub fn wants(&self, absent: Level) -> impl DoubleEndedIterator<Item = Want> {
+    pub fn wants(&self, absent: Level) -> impl Iterator<Item = Want> {
         self.short.iter().filter_map(move |(serial, &held)| {
             let (id, pack) = self.packs[serial];
             let level = self.floor(&pack).min(absent);
             (held < Some(level)).then_some(Want { id, pack, held, level })
         })
+    }
+
+    /// Up to `limit` of the [`Ledger::wants`] that are `due`, first those whose packs would survive
+    /// the fewest further failures. `serving` says, by place, which servers seem alive.
+    pub fn most_urgent(
+        &self,
+        absent: Level,
+        serving: &[bool],
+        due: impl Fn(&Want) -> bool,
+        limit: usize,
+    ) -> Vec<Want> {
+        let members = self.state().members.iter().zip(serving);
+        let marks: Vec<&Marks> =
+            members.filter_map(|(member, &up)| up.then_some(&member.marks)).collect();
+        let mut edges: Vec<Serial> = marks.iter().flat_map(|marks| marks.edges()).collect();
+        edges.sort_unstable();
+        // Between two edges all packs with the same floor are equally safe.
+        let mut margins = BTreeMap::new();
+        let mut margin = |pack: &Pack| {
+            let (run, floor) =
+                (edges.partition_point(|&edge| edge < pack.serial), self.floor(pack));
+            *margins.entry((run, floor)).or_insert_with(|| {
+                let holds = |marks: &&&Marks| marks.at(self.head.shape, pack.serial) >= Some(floor);
+                marks.iter().filter(holds).count() + usize::from(floor)
+            })
+        };
+        let mut wants: Vec<_> =
+            self.wants(absent).filter(due).map(|want| (margin(&want.pack), want)).collect();
+        wants.sort_by_key(|&(margin, _)| margin);
+        wants.into_iter().take(limit).map(|(_, want)| want).collect()
     }
 
     /// Every live pack.

@@ -65,7 +65,7 @@ impl Marks {
     }
 
     /// The serials after which the claim changes.
-    fn edges(&self) -> impl Iterator<Item = Serial> {
+    pub(crate) fn edges(&self) -> impl Iterator<Item = Serial> {
         let gaps = self.gaps.iter().map(|gap| &gap.serials);
         gaps.flat_map(|gap| [gap.start().saturating_sub(1), *gap.end()]).chain([self.through])
     }

@@ -23,6 +23,8 @@ use crate::voter::Durable;
 use crate::{IndexDir, Seat};
 
 const IDENTITY: &str = "identity";
+/// What a directory's contents mean. In version 1, upper layers were whole fragments.
+const VERSION: u8 = 2;
 const WITNESS: &str = "witness";
 
 /// How long a starting server waits for the peers beyond the F that it must hear from.
@@ -34,6 +36,8 @@ const WITNESS_INTERVAL: Duration = Duration::from_millis(1000);
 
 #[derive(Serialize, Deserialize)]
 struct Identity {
+    /// First, so that it can be read whatever follows.
+    version: u8,
     seat: Seat,
     incarnation: Incarnation,
 }
@@ -51,7 +55,7 @@ pub fn format(seat: Seat, disk: &Arc<dyn Disk>, index: &dyn IndexDir) -> Result<
         let advice = "only an empty directory can be formatted";
         return Err(Stop::Fatal(format!("the data directory already holds `{name}`; {advice}")));
     }
-    begin(Identity { seat, incarnation: Incarnation::FIRST }, disk, index)
+    begin(Identity { version: VERSION, seat, incarnation: Incarnation::FIRST }, disk, index)
 }
 
 /// Gives up the Raft state. Its files stay until the cluster has admitted a successor, since with
@@ -74,7 +78,11 @@ pub(crate) async fn boot(context: &Arc<Context>) -> Result<Loaded, Stop> {
         Err(Stop::Restart(reason)) => {
             tracing::warn!("{reason}: asking to rejoin as a new incarnation");
             on_disk(context, |context| disown(&*context.disk)).await?;
-            let identity = Identity { seat: context.seat, incarnation: rejoin(context).await };
+            let identity = Identity {
+                version: VERSION,
+                seat: context.seat,
+                incarnation: rejoin(context).await,
+            };
             on_disk(context, |context| begin(identity, &context.disk, &*context.index_dir)).await?;
             on_disk(context, load).await?
         }
@@ -97,7 +105,10 @@ fn begin(identity: Identity, disk: &Arc<dyn Disk>, index: &dyn IndexDir) -> Resu
 }
 
 fn load(context: &Context) -> Result<Loaded, Stop> {
-    let Some(Identity { seat, incarnation }) = note::load(&*context.disk, IDENTITY)? else {
+    if note::load::<u8>(&*context.disk, IDENTITY)?.is_some_and(|version| version != VERSION) {
+        return Err(Stop::Fatal("the data directory was written by another version".into()));
+    }
+    let Some(Identity { seat, incarnation, .. }) = note::load(&*context.disk, IDENTITY)? else {
         return Err(Stop::Restart("the data directory has no identity".into()));
     };
     if seat != context.seat {

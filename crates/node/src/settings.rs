@@ -45,8 +45,8 @@ pub struct Settings {
     pub segment_bytes: u64,
     /// How many bytes a second are read back to look for rot.
     pub scrub_bytes_per_s: u64,
-    /// How many packs a server has rebuilt for it at once.
-    pub repairs_in_flight: usize,
+    /// The bytes of packs that a server has decoded for it at once; a quarter while clients write.
+    pub repair_window_bytes: u64,
 
     /// The dead bytes that each server leaves in its part of the packs, beyond the allowance.
     pub compaction_slack_bytes: u64,
@@ -81,7 +81,7 @@ impl Default for Settings {
             reserve_bytes: 1024 * MIB,
             segment_bytes: 64 * MIB,
             scrub_bytes_per_s: 4 * MIB,
-            repairs_in_flight: 16,
+            repair_window_bytes: 32 * MIB,
             compaction_slack_bytes: MIB / 4,
             checkpoint_bytes: 8 * MIB,
             log_keep_ms: 30_000,
@@ -106,7 +106,7 @@ impl Settings {
             ("write_memory_bytes", self.write_memory_bytes, self.pack_bytes, u32::MAX.into()),
             ("read_memory_bytes", self.read_memory_bytes, self.pack_bytes, u32::MAX.into()),
             ("segment_bytes", self.segment_bytes, 1024, 1024 * MIB),
-            ("repairs_in_flight", self.repairs_in_flight as u64, 1, 1024),
+            ("repair_window_bytes", self.repair_window_bytes, 1, 1024 * MIB),
             ("log_keep_bytes", self.log_keep_bytes, 1, 4096 * MIB),
             ("snapshot_part_bytes", self.snapshot_part_bytes, 1, 8 * MIB),
         ];

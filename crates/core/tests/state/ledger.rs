@@ -85,6 +85,25 @@ fn the_word_of_a_lost_disk_counts_for_nothing() {
 }
 
 #[test]
+fn the_pack_that_the_fewest_hold_is_repaired_first() {
+    let mut holder = Holder::holding(None);
+    holder.commit();
+    let second = holder.story.batch(1, [put("other")]);
+    holder.apply(Record::Batch(second));
+    for server in 1..5 {
+        let short = if server == 1 { &[(1, None)][..] } else { &[] };
+        holder.apply(Record::Marks(
+            ServerId(server),
+            Incarnation::FIRST,
+            Marks::summarize(2, short),
+        ));
+    }
+    // The first has floor 2 on servers 2 to 4, and the second floor 1 on servers 1 to 4.
+    let wants = holder.ledger.most_urgent(2, &[true, false, true, true, true], |_| true, 9);
+    assert_eq!(wants.iter().map(|want| want.pack.serial).collect::<Vec<_>>(), [2, 1]);
+}
+
+#[test]
 fn an_orphan_stays_until_it_is_fenced() {
     let mut holder = Holder::holding(Some(2));
     assert_eq!(holder.vouch(0), Some(2));

@@ -11,6 +11,8 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
+use std::time::Duration;
+
 use parking_lot::Mutex;
 use shardwright_api::{NodeState, NodeStatus};
 use shardwright_code::Level;
@@ -32,6 +34,8 @@ use crate::voter::{Follower, Voter};
 /// Reads for other servers that may wait for the disk at once. Further ones are refused.
 const READS_IN_FLIGHT: usize = 4096;
 
+const QUIET: Duration = Duration::from_secs(2);
+
 pub(crate) struct Holder {
     context: Arc<Context>,
     incarnation: Incarnation,
@@ -45,6 +49,9 @@ pub(crate) struct Holder {
     shrunk: Mutex<BTreeMap<PackId, Moment>>,
     /// The Raft index of the last survey, and the dead bytes that it found worth compacting.
     compaction_due: Mutex<(u64, u64)>,
+    /// When the log last grew by a write or a pack.
+    last_write: Mutex<Moment>,
+    pace: Mutex<repair::Pace>,
     repaired_bytes: AtomicU64,
     damaged_shares: AtomicU64,
 }
@@ -83,6 +90,8 @@ impl Holder {
             reads: Arc::new(Semaphore::new(READS_IN_FLIGHT)),
             caught_up: AtomicBool::new(false),
             shrunk: Mutex::default(),
+            last_write: Mutex::new(context.host.now()),
+            pace: Mutex::default(),
             compaction_due: Mutex::default(),
             repaired_bytes: AtomicU64::new(0),
             damaged_shares: AtomicU64::new(0),
@@ -153,6 +162,11 @@ impl Holder {
             status.repair_packs += 1;
             status.repair_bytes += repair::bytes_wanted(&self.context.code, &want);
         }
+        status.repair_seconds = self.pace.lock().seconds_left(
+            self.host().now(),
+            status.repaired_bytes,
+            status.repair_bytes,
+        );
         let settled = !recovering
             && status.reclaim_bytes == 0
             && surveyed_at == ledger.head().applied
@@ -166,6 +180,11 @@ impl Holder {
         let peers = &self.context.peers;
         self.context.seat.peers().filter(|&peer| !peers.takes_shares(peer, Purpose::Upkeep)).count()
             as Level
+    }
+
+    /// Whether background work can take what it needs without anyone noticing.
+    fn is_quiet(&self) -> bool {
+        self.host().since(*self.last_write.lock()) >= QUIET
     }
 
     fn host(&self) -> &Host {

@@ -1,4 +1,4 @@
-//! Getting the shares that this server lacks.
+//! Getting the shares that this server lacks, those of the least protected packs first.
 //!
 //! Rebuilding a share reads K times what it yields, which would swamp one link. So the server asks
 //! its peers in turn to do the decoding, and receives only finished shares.
@@ -8,11 +8,12 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use futures::{StreamExt, stream};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use shardwright_code::Code;
-use shardwright_core::ids::PackId;
+use shardwright_core::ids::{PackId, Serial};
 use shardwright_core::ledger::Want;
-use shardwright_host::Lane;
+use shardwright_host::{Lane, Moment};
 use shardwright_store::Delivery;
 use tokio::sync::oneshot;
 
@@ -23,42 +24,101 @@ use crate::message::{Purpose, Reply, Request};
 /// look, since a straggler's share is usually just about to arrive.
 const INTERVAL: Duration = Duration::from_millis(500);
 const REBUILD_WAIT: Duration = Duration::from_secs(3);
-/// The most packs taken on from one look.
-const PACKS_PER_ROUND: usize = 8192;
+/// The most packs taken on from one look, and how long they may take before the next look.
+const ROUND_PACKS: usize = 32_768;
+const ROUND_TIME: Duration = Duration::from_secs(5);
+/// What a pack is taken to weigh beyond its length, for its messages.
+const PACK_OVERHEAD_BYTES: u64 = 32 << 10;
+/// While clients write, only this part of the window is used.
+const BUSY_DIVISOR: u64 = 4;
 
 pub(super) fn bytes_wanted(code: &Code, want: &Want) -> u64 {
     let share = |level| code.share_len(want.pack.len as usize, level) as u64;
     share(want.level) - want.held.map_or(0, share)
 }
 
-pub(super) async fn run(holder: Arc<Holder>) {
-    let (host, in_flight) = (holder.host(), holder.context.settings.repairs_in_flight);
-    loop {
-        let known = holder.ledger.lock().head().set(holder.context.seat.set()).last_serial;
-        host.sleep(INTERVAL).await;
-        let mut failed = BTreeSet::new();
-        loop {
-            let absent = holder.absent();
-            let due = |want: &Want| want.pack.serial <= known && !failed.contains(&want.id);
-            let wants: Vec<_> =
-                holder.ledger.lock().wants(absent).filter(due).take(PACKS_PER_ROUND).collect();
-            if wants.is_empty() || !holder.intake.room().admits(Purpose::Upkeep) {
-                break;
-            }
-            let repairs =
-                stream::iter(wants).map(|want| holder.repair(want)).buffer_unordered(in_flight);
-            failed.extend(repairs.filter_map(std::future::ready).collect::<Vec<_>>().await);
+/// The recent rate of repair, for telling how long the rest will take.
+#[derive(Default)]
+pub(super) struct Pace {
+    sample: (Moment, u64),
+    bytes_per_s: u64,
+}
+
+impl Pace {
+    pub(super) fn seconds_left(
+        &mut self,
+        now: Moment,
+        done_bytes: u64,
+        left_bytes: u64,
+    ) -> Option<u64> {
+        let elapsed_ms = now.saturating_sub(self.sample.0).as_millis() as u64;
+        if elapsed_ms >= 1000 {
+            let latest = (done_bytes - self.sample.1) * 1000 / elapsed_ms;
+            let earlier = if self.bytes_per_s == 0 { latest } else { self.bytes_per_s };
+            *self = Pace { sample: (now, done_bytes), bytes_per_s: (earlier + latest) / 2 };
         }
+        (left_bytes > 0 && self.bytes_per_s > 0).then(|| left_bytes.div_ceil(self.bytes_per_s))
+    }
+}
+
+pub(super) async fn run(holder: Arc<Holder>) {
+    let (host, mut known) = (holder.host(), 0);
+    let mut failed = BTreeSet::new();
+    loop {
+        let (started, newest) = (host.now(), holder.last_serial());
+        let wants = holder.most_urgent(known, &failed);
+        if wants.len() < ROUND_PACKS {
+            // There is room to try those again that could not be rebuilt before.
+            failed.clear();
+        }
+        failed.extend(holder.repair_all(&wants).await);
+        host.sleep(INTERVAL.saturating_sub(host.since(started))).await;
+        known = newest;
     }
 }
 
 impl Holder {
-    /// Returns the pack's id if it is still short.
-    async fn repair(&self, want: Want) -> Option<PackId> {
-        self.try_repair(want).await.is_none().then_some(want.id)
+    fn last_serial(&self) -> Serial {
+        self.ledger.lock().head().set(self.context.seat.set()).last_serial
     }
 
-    async fn try_repair(&self, want: Want) -> Option<()> {
+    fn most_urgent(&self, known: Serial, failed: &BTreeSet<PackId>) -> Vec<Want> {
+        if !self.intake.room().admits(Purpose::Upkeep) {
+            return Vec::new();
+        }
+        let seat = self.context.seat;
+        let serving: Vec<_> = seat
+            .set()
+            .servers(seat.shape)
+            .map(|server| self.context.peers.is_serving(server))
+            .collect();
+        let absent = self.absent();
+        let due = |want: &Want| want.pack.serial <= known && !failed.contains(&want.id);
+        self.ledger.lock().most_urgent(absent, &serving, due, ROUND_PACKS)
+    }
+
+    /// Repairs as many of these packs as a round has time for, and returns those that failed.
+    async fn repair_all(&self, wants: &[Want]) -> Vec<PackId> {
+        let (host, window) = (self.host(), self.context.settings.repair_window_bytes);
+        let weight = |want: &Want| u64::from(want.pack.len) + PACK_OVERHEAD_BYTES;
+        let (started, mut wants) = (host.now(), wants.iter());
+        let (mut repairs, mut in_flight, mut failed) = (FuturesUnordered::new(), 0, Vec::new());
+        loop {
+            let window = if self.is_quiet() { window } else { window.div_ceil(BUSY_DIVISOR) };
+            while in_flight < window
+                && host.since(started) < ROUND_TIME
+                && let Some(want) = wants.next()
+            {
+                in_flight += weight(want);
+                repairs.push(self.repair(*want).map(move |done| (want, done)));
+            }
+            let Some((want, done)) = repairs.next().await else { return failed };
+            in_flight -= weight(want);
+            failed.extend(done.is_none().then_some(want.id));
+        }
+    }
+
+    async fn repair(&self, want: Want) -> Option<()> {
         let (context, Want { id, pack, held, level }) = (&self.context, want);
         if !self.ledger.lock().is_short(id) {
             return Some(());
@@ -77,9 +137,8 @@ impl Holder {
         };
 
         let (done, stored) = oneshot::channel();
-        self.take_in(Delivery { pack: id, first_layer, layers }, Purpose::Upkeep, |reply| {
-            drop(done.send(reply))
-        });
+        let delivery = Delivery { pack: id, first_layer, layers };
+        self.take_in(delivery, Purpose::Upkeep, |reply| drop(done.send(reply)));
         let Ok(Reply::Store(now)) = stored.await else { return None };
         self.repaired_bytes.fetch_add(bytes_wanted(&context.code, &want), Ordering::Relaxed);
         (now > held).then_some(())

@@ -19,8 +19,6 @@ const RECLAIM_INTERVAL: Duration = Duration::from_millis(250);
 const SCRUB_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a dead pack stays, for readers who looked it up while it lived.
 const GRACE: Duration = Duration::from_secs(1);
-/// With no write for this long, it is worth copying shares to free the last few blocks.
-const QUIET: Duration = Duration::from_secs(2);
 
 impl Holder {
     /// This server's marks, if the log has other ones.
@@ -42,7 +40,7 @@ pub(super) async fn announce(holder: Arc<Holder>, voter: Arc<Voter>) {
 
 pub(super) async fn reclaim(holder: Arc<Holder>) -> Result<(), Stop> {
     let host = holder.host();
-    let (mut written, mut last_write) = ((0, 0), host.now());
+    let mut written = (0, 0);
     loop {
         let damaged = holder.shares.take_damaged();
         {
@@ -56,10 +54,11 @@ pub(super) async fn reclaim(holder: Arc<Holder>) -> Result<(), Stop> {
             let head = ledger.head();
             let now = (head.position, head.set(holder.context.seat.set()).last_serial);
             if std::mem::replace(&mut written, now) != now {
-                last_write = host.now();
+                *holder.last_write.lock() = host.now();
             }
         }
-        let thorough = host.since(last_write) >= QUIET || holder.intake.room() != Room::Plenty;
+        // It is worth copying shares to free the last few blocks only at leisure, or in need.
+        let thorough = holder.is_quiet() || holder.intake.room() != Room::Plenty;
         let shares = holder.shares.clone();
         match host.blocking(move || shares.reclaim(thorough)).await {
             Ok(true) => {}
