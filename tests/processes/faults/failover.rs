@@ -11,6 +11,7 @@ use anyhow::ensure;
 use futures::future::select_all;
 use shardwright_api::Command;
 use shardwright_client::{Condition, Position};
+use shardwright_core::record::Action;
 use tokio::task::JoinSet;
 
 use super::stall::{Disks, RAFT_LOG};
@@ -107,8 +108,8 @@ async fn await_tail(cluster: &Cluster, witnesses: &[usize], tail: &BTreeSet<Stri
             let mut logged = raft_log::read(cluster, id)?;
             logged.batches.retain(|&(index, _)| index > logged.commit);
             let writes = logged.batches.iter().flat_map(|(_, batch)| &batch.writes);
-            let keys = writes.filter_map(|write| match &write.command {
-                Command::Put { key, .. } => tail.get(&key.key),
+            let keys = writes.filter_map(|write| match &write.action {
+                Action::Client(Command::Put { key, .. }) => tail.get(&key.key),
                 _ => None,
             });
             let found = keys.collect::<BTreeSet<_>>().len();

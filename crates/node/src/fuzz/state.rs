@@ -7,12 +7,12 @@ use rand::{Rng, SeedableRng};
 use shardwright_api::{Attributes, Command, Condition, Key, ListRequest, LogRequest, Name};
 use shardwright_code::Shape;
 use shardwright_core::head::Head;
-use shardwright_core::ids::{BatchId, Incarnation, ServerId, SessionId, SetId};
+use shardwright_core::ids::{BatchId, Incarnation, PackId, ServerId, SessionId, SetId};
 use shardwright_core::index::Index;
 use shardwright_core::machine::{Machine, Payload};
 use shardwright_core::marks::Marks;
 use shardwright_core::query::State;
-use shardwright_core::record::{Batch, Caps, Cover, NewPack, Record, Rejoin, Slice, Write};
+use shardwright_core::record::{Action, Batch, Caps, Cover, NewPack, Record, Rejoin, Slice, Write};
 use shardwright_core::rows;
 use shardwright_core::session::Release;
 use shardwright_store::LsmIndex;
@@ -48,7 +48,17 @@ fn any_command(random: &mut StdRng, head: &Head) -> Command {
 fn any_batch(random: &mut StdRng, head: &Head, session: SessionId) -> Batch {
     let mut write = |number| {
         let slice = Slice { part: 0, offset: number * VALUE_BYTES, len: VALUE_BYTES, checksum: 0 };
-        Write { command: any_command(random, head), slices: vec![slice] }
+        let action = if random.random_ratio(1, 5) {
+            let batch = BatchId {
+                session,
+                sequence: head.applied.saturating_sub(random.random_range(0..9)),
+            };
+            let name = Name::Key(key(random.random_range(0..4)));
+            Action::Move { name, pack: PackId { batch, part: 0 }, offset: slice.offset }
+        } else {
+            Action::Client(any_command(random, head))
+        };
+        Write { action, slices: vec![slice] }
     };
     let cover = Cover { level: 1, absent: vec![2], roster: head.applied };
     Batch {

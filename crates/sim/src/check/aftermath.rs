@@ -90,13 +90,19 @@ fn is_settled(cluster: &Cluster) -> Result<(), String> {
 }
 
 /// Whether every disk has one good fragment of each live pack, and no more than the store's
-/// allowance besides: no surplus layer, no orphan and no dead pack.
+/// allowance besides: no surplus layer, no orphan, no dead pack, and few dead values.
 fn is_at_floor(cluster: &Cluster) -> Result<(), String> {
     let (oracle, code) = (cluster.oracle.lock(), Code::new(cluster.shape));
     let extents = oracle.contents.live().flat_map(|(_, (position, _))| &oracle.extents[&position]);
     let packs: BTreeMap<PackId, u32> =
         extents.map(|extent| (extent.pack, extent.pack_len)).collect();
     let floor_bytes: u64 = packs.values().map(|&len| code.layer_len(len as usize, 0) as u64).sum();
+    let live_bytes: u64 = oracle.contents.live().map(|(_, (_, value))| value.size).sum();
+    let pack_bytes: u64 = packs.values().copied().map(u64::from).sum();
+    let slack_bytes = cluster.settings.compaction_slack_bytes * cluster.size() as u64;
+    if pack_bytes > live_bytes * 115 / 100 + slack_bytes {
+        return Err(format!("{live_bytes} live bytes are left in packs of {pack_bytes}"));
+    }
     for id in cluster.ids() {
         let disk = cluster.disk(id).copy();
         RaftLog::open(disk.shared()).map_err(|error| format!("server {id}: {error}"))?;

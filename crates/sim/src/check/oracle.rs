@@ -3,22 +3,26 @@
 //! Clients could not piece the order together themselves: lines are trimmed, and a server that is
 //! cut off answers nobody. This is also where servers that disagree are caught.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use shardwright_api::{Op, Position};
+use shardwright_core::ids::PackId;
 use shardwright_core::rows::{self, Extent};
 
 use super::model::Contents;
 use crate::index::Rows;
+use crate::trace::count;
 
 #[derive(Default)]
 pub struct Oracle {
     pub order: Vec<Op>,
     /// The store at the end of the order.
     pub contents: Contents,
-    /// Where the value of each position was put.
+    /// Where the value of each position is now.
     pub extents: BTreeMap<Position, Vec<Extent>>,
+    /// Every place where a value has ever been.
+    places: BTreeSet<(PackId, u32)>,
     /// The whole index, at each Raft entry where some server took a checkpoint.
     checkpoints: BTreeMap<u64, Arc<Rows>>,
 }
@@ -36,7 +40,13 @@ impl Oracle {
             }
             ([b'a' | b'o', ..], Some(row)) => {
                 let value: rows::Value = postcard::from_bytes(row).expect("a value's row");
-                self.extents.insert(value.info.position, value.extents);
+                // A server that lags shows places that the value has since been moved from.
+                let is_new = |extent: &&Extent| self.places.insert((extent.pack, extent.offset));
+                let has_new = value.extents.iter().filter(is_new).count() > 0;
+                let known = self.extents.entry(value.info.position).or_default();
+                if has_new && !std::mem::replace(known, value.extents).is_empty() {
+                    count("check: values moved by compaction");
+                }
             }
             _ => {}
         }
