@@ -40,7 +40,7 @@ pub use crate::boot::format;
 use crate::context::Context;
 pub use crate::context::Stop;
 use crate::server::Server;
-pub use crate::settings::Settings;
+pub use crate::settings::{Disperser, Settings};
 use crate::watch::Watch;
 
 /// Which server of which cluster this is.

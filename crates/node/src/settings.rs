@@ -20,6 +20,8 @@ pub struct Settings {
     /// How long a leader may be silent before the others elect a new one.
     pub election_timeout_ms: u64,
 
+    /// Who codes packs and sends their shares.
+    pub dispersal: Disperser,
     /// The size of a full pack. Larger values are cut into packs of this size.
     pub pack_bytes: u64,
     /// How many packs a gateway disperses at once. Values that arrive meanwhile share the next.
@@ -65,11 +67,22 @@ pub struct Settings {
     pub idempotency_keys: u64,
 }
 
+/// Who codes a pack and sends its shares.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Disperser {
+    /// The server that the client called.
+    Any,
+    /// The leader, as in the classic design. Its link then limits the whole cluster.
+    Leader,
+}
+
 impl Default for Settings {
     fn default() -> Settings {
         Settings {
             request_timeout_ms: 8000,
             election_timeout_ms: 600,
+            dispersal: Disperser::Any,
             pack_bytes: 4 * MIB,
             packs_in_flight: 2,
             slack: 2,

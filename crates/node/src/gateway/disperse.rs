@@ -1,4 +1,4 @@
-//! Coding a pack and sending its shares, until it is covered. The leader does this for everyone.
+//! Coding a pack and sending its shares, until it is covered.
 
 use std::sync::Arc;
 use std::time::Duration;

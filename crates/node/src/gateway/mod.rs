@@ -31,8 +31,8 @@ use self::upload::Incoming;
 use crate::budget::Budget;
 use crate::context::Context;
 use crate::message::Purpose;
-use crate::status;
 use crate::voter::Voter;
+use crate::{Disperser, status};
 
 /// What a write is taken to cost in memory, apart from its value.
 const WRITE_OVERHEAD_BYTES: u64 = 2048;
@@ -129,9 +129,9 @@ impl Gateway {
     /// Gets one pack of a batch covered.
     async fn cover(&self, id: PackId, bytes: &Bytes, purpose: Purpose) -> Result<NewPack> {
         let (set, len, checksum) = (self.context.seat.set(), bytes.len() as u32, checksum(bytes));
-        let cover = match purpose {
-            Purpose::Write => self.forward(id, bytes).await?,
-            Purpose::Upkeep => self.disperse(id, bytes, purpose).await?,
+        let cover = match (self.context.settings.dispersal, purpose) {
+            (Disperser::Leader, Purpose::Write) => self.forward(id, bytes).await?,
+            _ => self.disperse(id, bytes, purpose).await?,
         };
         Ok(NewPack { set, len, checksum, cover })
     }
