@@ -134,13 +134,34 @@ pub(crate) enum Reply {
 }
 
 impl Envelope {
-    pub(crate) fn encode(&self) -> Frame {
-        let size = postcard::experimental::serialized_size(self).expect("a message serializes");
-        let bytes = postcard::to_extend(self, Vec::with_capacity(size)).expect("as above");
-        vec![bytes.into()]
+    /// A frame is the envelope without its bulk fields, their lengths, and then their bytes, which
+    /// are thus never copied on the way out or in.
+    pub(crate) fn encode(mut self) -> Frame {
+        let bulk: Vec<Bytes> = self.bulk().into_iter().map(std::mem::take).collect();
+        let lens: Vec<usize> = bulk.iter().map(Bytes::len).collect();
+        let head = postcard::to_extend(&(self, lens), Vec::with_capacity(128));
+        let head = Bytes::from(head.expect("a message serializes"));
+        std::iter::once(head).chain(bulk.into_iter().filter(|bytes| !bytes.is_empty())).collect()
     }
 
     pub(crate) fn decode(frame: &Bytes) -> Option<Envelope> {
-        postcard::from_bytes(frame).ok()
+        let ((mut envelope, lens), mut rest) =
+            postcard::take_from_bytes::<(Envelope, Vec<usize>)>(frame).ok()?;
+        for (field, len) in envelope.bulk().into_iter().zip(lens) {
+            *field = frame.slice_ref(rest.split_off(..len)?);
+        }
+        rest.is_empty().then_some(envelope)
+    }
+
+    fn bulk(&mut self) -> Vec<&mut Bytes> {
+        match &mut self.body {
+            Body::Request(_, Request::Disperse { bytes, .. })
+            | Body::Reply(_, Reply::Fragment(Sealed { bytes, .. })) => vec![bytes],
+            Body::Request(_, Request::Store { layers, .. })
+            | Body::Reply(_, Reply::Share(layers) | Reply::Rebuild(layers)) => {
+                layers.iter_mut().map(|layer| &mut layer.bytes).collect()
+            }
+            _ => Vec::new(),
+        }
     }
 }

@@ -116,7 +116,12 @@ impl Holder {
     }
 
     pub(crate) fn serve_fragment(&self, pack: PackId, range: Range<usize>, responder: Responder) {
-        self.serve(responder, move |shares| shares.read(pack, 0, range).map(Reply::Fragment));
+        // What was written lately is still in the page cache, and not worth waking a thread for.
+        match self.shares.read_cached(pack, 0, range.clone()) {
+            Ok(blocks) => responder.reply(blocks.map_or(Reply::Refused, Reply::Fragment)),
+            Err(_) => self
+                .serve(responder, move |shares| shares.read(pack, 0, range).map(Reply::Fragment)),
+        }
     }
 
     pub(crate) fn serve_share(&self, pack: PackId, responder: Responder) {
