@@ -30,7 +30,7 @@ pub(crate) async fn run(context: Arc<Context>, voter: Arc<Voter>) {
             head.sessions.iter().filter(|(_, open)| !context.peers.is_serving(open.server));
         away = silent.map(|(&id, _)| (id, away.get(&id).unwrap_or(&0) + 1)).collect();
         for (&session, _) in away.iter().filter(|&(_, &intervals)| intervals >= FENCE_AFTER) {
-            voter.order(Record::CloseSession(session));
+            voter.suggest(Record::CloseSession(session));
         }
         let tidy = async {
             let mut retained = head.retained;

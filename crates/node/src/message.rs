@@ -64,12 +64,21 @@ impl Room {
     }
 }
 
+/// An entry that is committed.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Commit {
+    pub(crate) index: u64,
+    pub(crate) term: u64,
+}
+
 /// A message that gets no reply.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Notice {
     Raft(RaftMessage),
     /// To the leader. The proposer learns the outcome by applying the log.
     Propose(Record),
+    /// From the leader, to those who are waiting for it. Others learn with the next entries.
+    Committed(Commit),
 }
 
 /// A message that gets the [`Reply`] of the same name, or [`Reply::Refused`].
@@ -120,7 +129,7 @@ pub(crate) enum Reply {
     Fragment(Sealed),
     Share(Vec<Sealed>),
     Rebuild(Vec<Sealed>),
-    ReadIndex(u64),
+    ReadIndex(Commit),
     /// Each part names its state, so that a late repeat of a first request cannot mix two.
     Snapshot {
         applied: u64,

@@ -75,7 +75,8 @@ impl Handler for Server {
     fn notice(&self, from: ServerId, notice: Notice) {
         match notice {
             Notice::Raft(message) => self.voter.step(from, message),
-            Notice::Propose(record) => self.voter.order(record),
+            Notice::Propose(record) => self.voter.order(from, record),
+            Notice::Committed(commit) => self.voter.learn(commit),
         }
     }
 

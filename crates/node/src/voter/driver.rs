@@ -10,7 +10,7 @@ use raft::eraftpb::{self, ConfChangeV2, EntryType, Message, MessageType};
 use raft::{RawNode, Ready, StateRole};
 use shardwright_core::ids::ServerId;
 use shardwright_core::membership::{RaftId, server_of};
-use shardwright_store::{Ballot, Base, LogWrite, Recovered};
+use shardwright_store::{Ballot, Base, Entry, LogWrite, Recovered};
 use tokio::sync::{mpsc, oneshot};
 
 use super::applier::{Apply, Committed};
@@ -21,7 +21,7 @@ use super::snapshot::{self, Fetched};
 use super::writer::Job;
 use super::{Leadership, RaftMessage, Voter, wire};
 use crate::context::Stop;
-use crate::message::Notice;
+use crate::message::{Commit, Notice};
 use crate::peers::Responder;
 
 /// The most events taken in before their effects go out.
@@ -36,7 +36,9 @@ const STALL_TICKS: u64 = 500;
 pub(super) enum Event {
     Tick,
     Message(Box<Message>),
-    Propose(Bytes),
+    /// A record, and the server that is waiting for it.
+    Propose(Bytes, Option<ServerId>),
+    Committed(Commit),
     ReadIndex(Responder),
     Lost(ServerId),
     /// This many more of the writer's jobs are durable.
@@ -61,6 +63,8 @@ pub(super) struct Driver {
     writes: mpsc::UnboundedSender<Job>,
     applies: mpsc::UnboundedSender<Apply>,
     unpersisted: VecDeque<Unpersisted>,
+    /// The last entry given to the applier.
+    handed: u64,
     checkpointed: u64,
     ticks: u64,
     /// The last tick at which the writer was idle or finished something.
@@ -84,6 +88,7 @@ impl Driver {
             applied: head.applied,
             max_size_per_msg: 1 << 20,
             max_inflight_msgs: 64,
+            skip_bcast_commit: true,
             ..election::config(&context.settings)
         };
         let log = Log::new(recovered, &head.membership, context.host.now());
@@ -95,6 +100,7 @@ impl Driver {
             writes,
             applies,
             unpersisted: VecDeque::new(),
+            handed: head.applied,
             checkpointed: head.applied,
             ticks: 0,
             wrote_at: 0,
@@ -126,7 +132,12 @@ impl Driver {
         match event {
             Event::Tick => self.tick(),
             Event::Message(message) => self.step(*message)?,
-            Event::Propose(record) => self.leading.propose(record),
+            Event::Propose(record, waiter) => self.leading.propose(record, waiter),
+            Event::Committed(Commit { index, term }) => {
+                if self.raft.raft.state == StateRole::Follower && term > 0 {
+                    self.raft.raft.raft_log.maybe_commit(index, term);
+                }
+            }
             Event::ReadIndex(responder) => self.leading.read(responder),
             Event::Lost(peer) => self.election.lost(&mut self.raft.raft, peer),
             Event::Persisted(jobs) => {
@@ -209,7 +220,7 @@ impl Driver {
     /// Carries out everything that Raft wants done.
     fn advance(&mut self, mut fetched: Option<Fetched>) -> Result<(), Stop> {
         loop {
-            self.leading.flush(&mut self.raft);
+            self.leading.flush(&mut self.raft, &self.voter.context);
             if !self.raft.has_ready() {
                 break;
             }
@@ -224,7 +235,9 @@ impl Driver {
             let job = self.store(&mut ready, fetched.take());
             self.raft.advance_append_async(ready);
             self.after_persisting(job, Unpersisted { ready: number, messages });
+            let offered = committed.last().map(|entry| entry.index);
             self.commit(committed)?;
+            offered.into_iter().for_each(|index| self.raft.advance_apply_to(index));
         }
         let raft = &self.raft.raft;
         // A learner never stands for election, so Raft has it believe in a silent leader for ever.
@@ -255,6 +268,7 @@ impl Driver {
             let (done, installed) = oneshot::channel();
             let _ = self.applies.send(Apply::Snapshot { staged, done });
             self.raft.mut_store().reset(base);
+            self.handed = base.index;
             job = Job { after: Some(installed), writes: vec![LogWrite::Reset(base)] };
         }
         let entries: Vec<_> = ready.take_entries().into_iter().map(wire::stored_entry).collect();
@@ -293,13 +307,16 @@ impl Driver {
         self.send(messages);
     }
 
-    /// Hands entries to the applier. Raft's own configuration changes here and now.
+    /// Hands committed entries to the applier. Raft offers them, as `entries`, only once they are on
+    /// this server's disk, and its configuration changes then. But they are on a majority's disks
+    /// already, so ordinary entries go at once: a slow disk here need not slow this server's clients.
     fn commit(&mut self, entries: Vec<eraftpb::Entry>) -> Result<(), Stop> {
-        if entries.is_empty() {
-            return Ok(());
-        }
-        let mut committed = Vec::with_capacity(entries.len());
+        let mut committed = Vec::new();
         for eraftpb::Entry { entry_type, index, term, data, .. } in entries {
+            if index <= self.handed {
+                continue;
+            }
+            self.handed = index;
             let mut membership = None;
             if entry_type == EntryType::EntryConfChangeV2 {
                 let change = ConfChangeV2::parse_from_bytes(&data).map_err(raft::Error::from);
@@ -310,13 +327,23 @@ impl Driver {
             }
             committed.push(Committed { index, term, data, membership });
         }
-        self.raft.advance_apply();
-        let _ = self.applies.send(Apply::Entries(committed));
+        let ahead = self.raft.store().between(self.handed, self.raft.raft.raft_log.committed);
+        for entry in ahead.take_while(|entry| entry.kind == EntryType::EntryNormal as u8) {
+            let Entry { index, term, data, .. } = entry.clone();
+            committed.push(Committed { index, term, data, membership: None });
+            self.handed = index;
+        }
+        if !committed.is_empty() {
+            let _ = self.applies.send(Apply::Entries(committed));
+        }
         Ok(())
     }
 
     fn send(&mut self, messages: Vec<Message>) {
         for message in messages {
+            if self.leading.is_needless(&self.raft.raft, &message) {
+                continue;
+            }
             self.election.sending(&self.raft.raft, &message);
             let to = message.to;
             if !self
@@ -333,7 +360,8 @@ impl Driver {
     /// An entry is worth keeping while it is young, or while the log is cheaper to send than a
     /// snapshot would be.
     fn compact_log(&mut self) {
-        let (voter, checkpointed) = (&self.voter, self.checkpointed);
+        let (voter, checkpointed) =
+            (&self.voter, self.checkpointed.min(self.raft.raft.raft_log.applied));
         let (settings, host) = (&voter.context.settings, &voter.context.host);
         let (limit, keep) = (settings.log_keep_bytes, Duration::from_millis(settings.log_keep_ms));
         let (pinned, snapshot_bytes) =

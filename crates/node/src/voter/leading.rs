@@ -3,19 +3,21 @@
 //! A round of Raft costs a message to and from every voter, however little it carries. So a round
 //! starts at once only when few are under way; otherwise whatever arrives shares the next one.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use raft::eraftpb::{
     ConfChangeTransition, ConfChangeType, ConfChangeV2, Entry, Message, MessageType,
 };
-use raft::{ProgressState, RawNode, ReadState, SnapshotStatus, StateRole};
+use raft::{ProgressState, Raft, RawNode, ReadState, SnapshotStatus, StateRole};
 use shardwright_core::head::Head;
+use shardwright_core::ids::ServerId;
 use shardwright_core::membership::{RaftId, Step};
 
 use super::log::Log;
 use super::wire;
-use crate::message::Reply;
+use crate::context::Context;
+use crate::message::{Commit, Notice, Reply};
 use crate::peers::Responder;
 
 /// Rounds of proposals that may be uncommitted before the next waits for one of them, or a tick.
@@ -28,8 +30,16 @@ pub(super) struct Leading {
     /// The term that all this belongs to.
     term: u64,
     proposals: Vec<Entry>,
-    /// The last index of each uncommitted round.
-    rounds: VecDeque<u64>,
+    /// The servers that wait for `proposals`.
+    waiters: BTreeSet<ServerId>,
+    /// The last index of each uncommitted round, and the servers that wait for it.
+    rounds: VecDeque<(u64, BTreeSet<ServerId>)>,
+    /// The commit index that everyone has been told.
+    announced: u64,
+    /// Whether a round has begun since the last tick.
+    is_busy: bool,
+    /// The followers that have been sent entries since the last housekeeping.
+    fed: BTreeSet<RaftId>,
     ticked: bool,
     reads: Vec<Responder>,
     /// The reads that a round of heartbeats is under way for.
@@ -41,7 +51,8 @@ pub(super) struct Leading {
 }
 
 impl Leading {
-    pub(super) fn propose(&mut self, record: Bytes) {
+    pub(super) fn propose(&mut self, record: Bytes, waiter: Option<ServerId>) {
+        self.waiters.extend(waiter);
         self.proposals.push(Entry { data: record, ..Entry::default() });
     }
 
@@ -58,7 +69,7 @@ impl Leading {
     }
 
     /// Starts the rounds that are due.
-    pub(super) fn flush(&mut self, node: &mut RawNode<Log>) {
+    pub(super) fn flush(&mut self, node: &mut RawNode<Log>, context: &Context) {
         let raft = &node.raft;
         if raft.state != StateRole::Leader || raft.term != self.term {
             self.term = raft.term;
@@ -70,13 +81,30 @@ impl Leading {
             self.reads.drain(..).for_each(|responder| responder.reply(Reply::Refused));
             return;
         }
-        while self.rounds.pop_front_if(|last| *last <= raft.raft_log.committed).is_some() {}
-        let due = std::mem::take(&mut self.ticked) || self.rounds.len() < ROUNDS_IN_FLIGHT;
-        if due && !self.proposals.is_empty() {
+        let commit = Commit { index: raft.raft_log.committed, term: raft.term };
+        let mut owed = BTreeSet::new();
+        while let Some((_, mut waiters)) =
+            self.rounds.pop_front_if(|(last, _)| *last <= commit.index)
+        {
+            owed.append(&mut waiters);
+        }
+        let ticked = std::mem::take(&mut self.ticked);
+        if ticked && !std::mem::take(&mut self.is_busy) && self.announced < commit.index {
+            owed.extend(context.seat.peers());
+            self.announced = commit.index;
+        }
+        if (ticked || self.rounds.len() < ROUNDS_IN_FLIGHT) && !self.proposals.is_empty() {
+            // The new entries carry the commit index to everyone.
             let entries = std::mem::take(&mut self.proposals).into();
             let (msg_type, from) = (MessageType::MsgPropose, raft.id);
             let _ = node.step(Message { msg_type, from, entries, ..Message::default() });
-            self.rounds.push_back(node.raft.raft_log.last_index());
+            self.rounds
+                .push_back((node.raft.raft_log.last_index(), std::mem::take(&mut self.waiters)));
+            (self.announced, self.is_busy) = (commit.index, true);
+        } else {
+            for server in owed.into_iter().filter(|&server| server != context.seat.me) {
+                context.peers.notify(server, Notice::Committed(commit));
+            }
         }
         if self.confirming.is_empty()
             && !self.reads.is_empty()
@@ -92,11 +120,26 @@ impl Leading {
     pub(super) fn confirmed(&mut self, states: Vec<ReadState>) {
         let round = self.read_round.to_le_bytes();
         if let Some(state) = states.iter().find(|state| state.request_ctx == round) {
-            self.confirming.drain(..).for_each(|read| read.reply(Reply::ReadIndex(state.index)));
+            let commit = Commit { index: state.index, term: self.term };
+            self.confirming.drain(..).for_each(|read| read.reply(Reply::ReadIndex(commit)));
         }
     }
 
+    /// Raft follows every heartbeat that finds entries in flight with an empty append, in case they
+    /// were lost. With a heartbeat for each round of reads that is mostly waste, as the next entries
+    /// would show a loss too.
+    pub(super) fn is_needless(&mut self, raft: &Raft<Log>, message: &Message) -> bool {
+        let is_streaming = || {
+            raft.prs().get(message.to).is_some_and(|peer| peer.state == ProgressState::Replicate)
+        };
+        message.msg_type == MessageType::MsgAppend
+            && !self.fed.insert(message.to)
+            && message.entries.is_empty()
+            && is_streaming()
+    }
+
     pub(super) fn keep_house(&mut self, node: &mut RawNode<Log>, head: &Head) {
+        self.fed.clear();
         let recent_commit =
             std::mem::replace(&mut self.recent_commit, node.raft.raft_log.committed);
         if node.raft.state != StateRole::Leader {

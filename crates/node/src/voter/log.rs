@@ -39,6 +39,12 @@ impl Log {
         self.bytes
     }
 
+    /// The entries after `after`, up to and including `last`.
+    pub(super) fn between(&self, after: u64, last: u64) -> impl Iterator<Item = &Entry> {
+        let entries = self.entries.range(self.offset(after + 1)..);
+        entries.map(|(entry, _)| entry).take_while(move |entry| entry.index <= last)
+    }
+
     /// Adds entries, in place of any from the first one's index on.
     pub(super) fn append(&mut self, entries: &[Entry], now: Moment) {
         let Some(first) = entries.first() else { return };

@@ -35,7 +35,7 @@ use self::reads::Reads;
 use self::snapshot::Transfers;
 pub(crate) use self::wire::RaftMessage;
 use crate::context::{Context, Stop};
-use crate::message::Notice;
+use crate::message::{Commit, Notice};
 use crate::peers::Responder;
 use crate::watch::Watch;
 
@@ -218,8 +218,14 @@ impl Voter {
     }
 
     /// Puts a record in the log, if this server leads.
-    pub(crate) fn order(&self, record: Record) {
-        self.offer(Event::Propose(Bytes::from(record.encode())));
+    pub(crate) fn order(&self, proposer: ServerId, record: Record) {
+        // Nobody waits for marks, and they are most of an idle cluster's records.
+        let waiter = (!matches!(record, Record::Marks(..))).then_some(proposer);
+        self.offer(Event::Propose(Bytes::from(record.encode()), waiter));
+    }
+
+    pub(crate) fn learn(&self, commit: Commit) {
+        self.offer(Event::Committed(commit));
     }
 
     /// Answers with a read index, if this server leads.

@@ -43,7 +43,12 @@ impl Voter {
         let reply = self.context.peers.call(leader, Lane::Order, Request::ReadIndex);
         tokio::select! {
             biased;
-            reply = reply => if let Reply::ReadIndex(index) = reply { return Some(index) },
+            reply = reply => if let Reply::ReadIndex(commit) = reply {
+                if self.state().head.applied < commit.index {
+                    self.learn(commit);
+                }
+                return Some(commit.index);
+            },
             () = deposed => return None,
         }
         self.context.host.sleep(REFUSAL_WAIT).await;
