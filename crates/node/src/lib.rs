@@ -8,6 +8,7 @@
 //! The decisions that safety rests on are in `shardwright_core`. This crate carries them out, and
 //! reaches time, disk and network only through `shardwright_host`, so the simulator runs it as is.
 
+mod backlog;
 mod boot;
 mod budget;
 mod chores;

@@ -96,6 +96,8 @@ pub(crate) enum Request {
     },
     /// The blocks of layer 0 that hold these bytes.
     Fragment { pack: PackId, start: u32, end: u32 },
+    /// To a pack's gateway: these bytes of it, if it is still in memory.
+    Recent { pack: PackId, start: u32, end: u32 },
     /// All the layers held.
     Share { pack: PackId },
     /// Decode this pack, and code these layers of the asker's share.
@@ -127,6 +129,7 @@ pub(crate) enum Reply {
     /// The level that is now on disk.
     Store(Option<Level>),
     Fragment(Sealed),
+    Recent(Bytes),
     Share(Vec<Sealed>),
     Rebuild(Vec<Sealed>),
     ReadIndex(Commit),
@@ -165,7 +168,9 @@ impl Envelope {
     fn bulk(&mut self) -> Vec<&mut Bytes> {
         match &mut self.body {
             Body::Request(_, Request::Disperse { bytes, .. })
-            | Body::Reply(_, Reply::Fragment(Sealed { bytes, .. })) => vec![bytes],
+            | Body::Reply(_, Reply::Fragment(Sealed { bytes, .. }) | Reply::Recent(bytes)) => {
+                vec![bytes]
+            }
             Body::Request(_, Request::Store { layers, .. })
             | Body::Reply(_, Reply::Share(layers) | Reply::Rebuild(layers)) => {
                 layers.iter_mut().map(|layer| &mut layer.bytes).collect()

@@ -91,6 +91,10 @@ impl Handler for Server {
             Request::Fragment { pack, start, end } => {
                 self.holder.serve_fragment(pack, start as usize..end as usize, responder);
             }
+            Request::Recent { pack, start, end } => {
+                let bytes = self.gateway.recent.get(pack, start as usize..end as usize);
+                responder.reply(bytes.map_or(Reply::Refused, Reply::Recent));
+            }
             Request::Share { pack } => self.holder.serve_share(pack, responder),
             Request::Rebuild { id, pack, first_layer, level } => {
                 self.reader.rebuild_for(id, pack, first_layer..=level, responder);

@@ -1,26 +1,32 @@
 //! Clients' requests. Every read first waits for a state that is known to be current.
 
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::future::maybe_done;
 use futures::{StreamExt, TryStreamExt, stream};
 use shardwright_api::{
     Bucket, Command, Download, Error, Info, Line, ListRequest, Listing, LogRequest, Name, Position,
     Result, Service, Span, Status, Upload,
 };
 use shardwright_core::flaws::Flaw;
+use shardwright_core::ids::ServerId;
 use shardwright_core::query::{Answer, State};
 use shardwright_core::rows::{Extent, Value};
 
+use crate::gateway::RECENT;
+use crate::reader::Source;
 use crate::server::Server;
 use crate::{Node, status};
 
-const HEALTH_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(1);
 const TOO_FEW_FRAGMENTS: &str = "the value exists, but too few of its fragments could be read: \
     the servers that hold the rest are away, or have lost them";
+const HEALTH_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Node {
     /// Does `work` on the running server, or says why it was not done in time.
@@ -95,6 +101,13 @@ impl Service for Node {
     }
 }
 
+/// A download whose first extent has been fetched, unless too few servers gave their fragments.
+struct Begun {
+    value: Value,
+    range: Range<u64>,
+    first: Option<Vec<Bytes>>,
+}
+
 impl Server {
     async fn look_up(&self, name: &Name) -> Result<Value> {
         if Flaw::SkipReadIndex.is_planted() {
@@ -129,31 +142,65 @@ impl Server {
         fell_short: &AtomicBool,
     ) -> Result<Download> {
         loop {
-            let Value { info, extents } = self.look_up(name).await?;
-            let range = span.map_or(Ok(0..info.size), |span| span.within(info.size))?;
-            let mut parts = parts(&extents, range.clone()).into_iter();
-            let first = match parts.next() {
-                Some((extent, range)) => self.reader.read(&extent, range).await?,
-                None => Some(Vec::new()),
-            };
+            let Begun { value, range, first } = self.begin_early(name, span).await?;
             let Some(first) = first else {
                 fell_short.store(true, Ordering::Relaxed);
                 self.reader.back_off().await;
                 continue;
             };
-            let rest =
-                stream::iter(parts).map(move |(extent, range)| self.clone().read_on(extent, range));
+            let rest = stream::iter(parts(&value.extents, range.clone()).into_iter().skip(1));
+            let rest = rest.map(move |(extent, range)| self.clone().read_on(extent, range));
             let body = stream::iter([Ok(first)]).chain(rest.buffered(2));
             let body = body.map_ok(|pieces| stream::iter(pieces).map(Ok)).try_flatten().boxed();
-            return Ok(Download { info, range, body });
+            return Ok(Download { info: value.info, range, body });
         }
+    }
+
+    /// Starts fetching what this server's own state says, while the leader is asked how current
+    /// that is. Nearly always the value has not changed, and the two waits have overlapped.
+    async fn begin_early(&self, name: &Name, span: Option<Span>) -> Result<Begun> {
+        let Ok(Ok(guess)) = self.voter.state().value(name) else {
+            return self.begin(self.look_up(name).await?, span).await;
+        };
+        let mut early = pin!(maybe_done(self.begin(guess.clone(), span)));
+        let current = tokio::select! {
+            biased;
+            current = self.look_up(name) => current?,
+            never = async { early.as_mut().await; std::future::pending().await } => never,
+        };
+        if current != guess {
+            return self.begin(current, span).await;
+        }
+        early.as_mut().await;
+        early.take_output().expect("it has just been awaited")
+    }
+
+    async fn begin(&self, value: Value, span: Option<Span>) -> Result<Begun> {
+        let range = span.map_or(Ok(0..value.info.size), |span| span.within(value.info.size))?;
+        let first = match parts(&value.extents, range.clone()).into_iter().next() {
+            Some((extent, part)) if part.len() as u64 == value.info.size => {
+                let writer = self.recent_writer(&value.info, &extent);
+                self.reader.read(&extent, part, Source::Value { writer }).await?
+            }
+            Some((extent, part)) => self.reader.read(&extent, part, Source::Part).await?,
+            None => Some(Vec::new()),
+        };
+        Ok(Begun { value, range, first })
+    }
+
+    /// The gateway that probably still has a value in memory. Clocks that disagree only cost time.
+    fn recent_writer(&self, info: &Info, extent: &Extent) -> Option<ServerId> {
+        let age =
+            Duration::from_millis(self.context.host.wall_ms().saturating_sub(info.modified_ms));
+        let head = (age < RECENT).then(|| self.voter.state().head)?;
+        Some(head.sessions.get(&extent.pack.batch.session)?.server)
     }
 
     /// Fetches a later extent. The response has begun, so there is nothing to do but keep trying.
     async fn read_on(self: Arc<Self>, extent: Extent, range: Range<usize>) -> Result<Vec<Bytes>> {
         let read = async {
             loop {
-                match self.reader.read(&extent, range.clone()).await {
+                match self.reader.read(&extent, range.clone(), Source::Part).await {
                     Ok(Some(pieces)) => return pieces,
                     Ok(None) | Err(_) => self.reader.back_off().await,
                 }

@@ -37,6 +37,13 @@ pub struct Settings {
     /// The memory for values on their way out. Beyond it, reads get `SlowDown`.
     pub read_memory_bytes: u64,
 
+    /// The memory for values that have been read, in case they are read again.
+    pub cache_bytes: u64,
+    /// The memory for the packs that this server has just written, which are about to be read.
+    pub recent_bytes: u64,
+    /// New requests get `SlowDown` while those before them would take longer than this to clear.
+    pub backlog_ms: u64,
+
     /// The most that this server's shares may take. 0 means the whole file system.
     pub capacity_bytes: u64,
     /// The free space at which new values are refused. Repair and compaction may use half of it,
@@ -89,7 +96,10 @@ impl Default for Settings {
             straggler_wait_ms: 30,
             hedge_ms: 40,
             write_memory_bytes: 96 * MIB,
-            read_memory_bytes: 192 * MIB,
+            read_memory_bytes: 128 * MIB,
+            cache_bytes: 256 * MIB,
+            recent_bytes: 96 * MIB,
+            backlog_ms: 400,
             capacity_bytes: 0,
             reserve_bytes: 1024 * MIB,
             segment_bytes: 64 * MIB,

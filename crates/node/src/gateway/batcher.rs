@@ -12,6 +12,7 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot};
 
 use super::Gateway;
 use super::pack::Packed;
+use crate::backlog::Queued;
 use crate::budget::Reservation;
 use crate::message::Purpose;
 
@@ -29,6 +30,7 @@ struct Waiting {
     value: Vec<Bytes>,
     len: usize,
     memory: Reservation,
+    _queued: Option<Queued>,
     done: oneshot::Sender<Result<Position>>,
 }
 
@@ -51,10 +53,18 @@ impl Batcher {
         command: Command,
         value: Vec<Bytes>,
         memory: Reservation,
+        queued: Option<Queued>,
     ) -> Result<Position> {
         let (done, result) = oneshot::channel();
         let len = value.iter().map(Bytes::len).sum();
-        self.waiting.lock().push_back(Waiting { command, value, len, memory, done });
+        self.waiting.lock().push_back(Waiting {
+            command,
+            value,
+            len,
+            memory,
+            _queued: queued,
+            done,
+        });
         self.arrived.notify_one();
         result.await.unwrap_or_else(|_| Err(Error::Unavailable("the server is stopping".into())))
     }

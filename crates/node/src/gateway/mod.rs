@@ -10,6 +10,7 @@
 mod batcher;
 mod disperse;
 mod pack;
+mod recent;
 mod session;
 mod upload;
 
@@ -26,8 +27,11 @@ use tokio::sync::Semaphore;
 
 use self::batcher::{Batcher, Slot};
 use self::pack::Packed;
+pub(crate) use self::recent::RECENT;
+use self::recent::Recent;
 use self::session::{Sessions, Ticket};
 use self::upload::Incoming;
+use crate::backlog::Backlog;
 use crate::budget::Budget;
 use crate::context::Context;
 use crate::message::Purpose;
@@ -46,6 +50,9 @@ pub(crate) struct Gateway {
     voter: Arc<Voter>,
     sessions: Arc<Sessions>,
     memory: Budget,
+    /// The values that are waiting for a slot.
+    backlog: Arc<Backlog>,
+    pub(crate) recent: Recent,
     values: Batcher,
     /// Writes without a value go separately, so that deletes never wait for a full or slow disk.
     bare: Batcher,
@@ -60,6 +67,8 @@ impl Gateway {
             voter: voter.clone(),
             sessions: Sessions::start(context, voter),
             memory: Budget::new(context.host.clone(), settings.write_memory_bytes),
+            backlog: Backlog::new(context.host.clone(), settings.backlog_ms),
+            recent: Recent::new(settings.recent_bytes),
             values: Batcher::new(settings.packs_in_flight),
             bare: Batcher::new(BARE_BATCHES_IN_FLIGHT),
             forwarded: Arc::new(Semaphore::new(FORWARDED_PACKS)),
@@ -75,13 +84,14 @@ impl Gateway {
     }
 
     pub(crate) async fn upload(self: &Arc<Self>, size: Option<u64>) -> Result<Incoming> {
+        self.backlog.admit()?;
         let buffered = size.unwrap_or(u64::MAX).min(self.context.settings.pack_bytes);
         Ok(Incoming::new(self.clone(), self.memory.reserve(buffered + WRITE_OVERHEAD_BYTES).await?))
     }
 
     pub(crate) async fn execute(&self, command: Command) -> Result<Position> {
         let memory = self.memory.reserve(WRITE_OVERHEAD_BYTES).await?;
-        self.bare.write(command, Vec::new(), memory).await
+        self.bare.write(command, Vec::new(), memory, None).await
     }
 
     /// How many values of these lengths go into the next pack: at least one.
@@ -133,6 +143,9 @@ impl Gateway {
             (Disperser::Leader, Purpose::Write) => self.forward(id, bytes).await?,
             _ => self.disperse(id, bytes, purpose).await?,
         };
+        if purpose == Purpose::Write {
+            self.recent.add(id, bytes.clone(), self.context.host.now());
+        }
         Ok(NewPack { set, len, checksum, cover })
     }
 

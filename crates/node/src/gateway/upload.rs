@@ -50,7 +50,9 @@ impl Incoming {
             }
         };
         large.settle(PARTS_IN_FLIGHT - 1).await?;
+        let queued = gateway.backlog.enter(self.len);
         let slot = gateway.values.slot().await;
+        drop(queued);
         let part = (large.covered.len() + large.dispersing.len()) as u32;
         let id = PackId { batch: large.ticket.id, part };
         let pack = Bytes::from(std::mem::take(&mut self.pieces).concat());
@@ -68,7 +70,8 @@ impl Incoming {
         let gateway = self.gateway.clone();
         if self.large.is_none() {
             let batcher = if self.len == 0 { &gateway.bare } else { &gateway.values };
-            return batcher.write(command, self.pieces, self.memory).await;
+            let queued = (self.len > 0).then(|| gateway.backlog.enter(self.len));
+            return batcher.write(command, self.pieces, self.memory, queued).await;
         }
         self.send_part().await?;
         let mut large = self.large.expect("a part has been sent");

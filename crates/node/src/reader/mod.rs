@@ -5,6 +5,7 @@
 //! others ([`strip`]). If fewer than K servers hold the pack at all, whole shares are decoded.
 //! Servers are always asked side by side, never one after another.
 
+mod cache;
 mod strip;
 
 use std::ops::{Range, RangeInclusive};
@@ -17,12 +18,14 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use shardwright_api::Result;
 use shardwright_code::Level;
-use shardwright_core::ids::PackId;
+use shardwright_core::ids::{PackId, ServerId};
 use shardwright_core::rows::{Extent, Pack};
-use shardwright_core::seal::{Label, Sealed, checksum_of};
+use shardwright_core::seal::{Label, Sealed, checksum, checksum_of};
 use shardwright_host::Lane;
 
+use self::cache::Cache;
 use self::strip::Strip;
+use crate::backlog::Backlog;
 use crate::budget::{Budget, Reservation};
 use crate::context::Context;
 use crate::message::{Reply, Request};
@@ -36,10 +39,21 @@ const REBUILD_BYTES: u64 = 64 << 20;
 
 pub(crate) struct Reader {
     context: Arc<Context>,
+    cache: Cache,
+    backlog: Arc<Backlog>,
     memory: Budget,
     rebuilds: Budget,
     /// A moving average of the time that a fragment takes to come, in microseconds.
     usual_us: AtomicU64,
+}
+
+/// What an extent is, which decides how best to read it.
+#[derive(Clone, Copy)]
+pub(crate) enum Source {
+    /// A whole value, which is worth caching. If it is new, its `writer` still has it in memory.
+    Value { writer: Option<ServerId> },
+    /// A part of a value.
+    Part,
 }
 
 /// Bytes that count against the budget until the client has been sent them.
@@ -57,6 +71,8 @@ impl AsRef<[u8]> for Charged {
 impl Reader {
     pub(crate) fn new(context: Arc<Context>) -> Reader {
         Reader {
+            cache: Cache::new(context.settings.cache_bytes),
+            backlog: Backlog::new(context.host.clone(), context.settings.backlog_ms),
             memory: Budget::new(context.host.clone(), context.settings.read_memory_bytes),
             rebuilds: Budget::new(context.host.clone(), REBUILD_BYTES),
             usual_us: AtomicU64::new(0),
@@ -69,13 +85,60 @@ impl Reader {
         &self,
         extent: &Extent,
         range: Range<usize>,
+        source: Source,
     ) -> Result<Option<Vec<Bytes>>> {
         let memory = self.memory.reserve(range.len() as u64).await?;
-        let mut pieces = self.fetch(extent, range, Lane::Read).await;
-        if let Some(last) = pieces.as_mut().and_then(|pieces| pieces.last_mut()) {
+        let mut pieces = match self.cache.get(extent) {
+            Some(bytes) => vec![bytes.slice(range)],
+            None => {
+                self.backlog.admit()?;
+                let _queued = self.backlog.enter(range.len());
+                let Some(pieces) = self.read_uncached(extent, range, source).await else {
+                    return Ok(None);
+                };
+                pieces
+            }
+        };
+        if let Some(last) = pieces.last_mut() {
             *last = Bytes::from_owner(Charged { bytes: last.clone(), _memory: memory });
         }
-        Ok(pieces)
+        Ok(Some(pieces))
+    }
+
+    async fn read_uncached(
+        &self,
+        extent: &Extent,
+        range: Range<usize>,
+        source: Source,
+    ) -> Option<Vec<Bytes>> {
+        let Source::Value { writer } = source else {
+            return self.fetch(extent, range, Lane::Read).await;
+        };
+        let fetch = async {
+            if let Some(bytes) = self.ask_writer(extent, writer).await {
+                return Ok(bytes);
+            }
+            let pieces = self.fetch(extent, range, Lane::Read).await.ok_or(())?;
+            Ok::<_, ()>(pieces.concat().into())
+        };
+        Some(vec![self.cache.get_or_fetch(extent, fetch).await.ok()?])
+    }
+
+    async fn ask_writer(&self, extent: &Extent, writer: Option<ServerId>) -> Option<Bytes> {
+        let (context, Extent { pack, offset, len, .. }) = (&self.context, *extent);
+        let writer = writer.filter(|&writer| context.peers.is_serving(writer))?;
+        let reply = context.peers.call(
+            writer,
+            Lane::Read,
+            Request::Recent { pack, start: offset, end: offset + len },
+        );
+        let Reply::Recent(bytes) = context.host.timeout(self.hedge_after(), reply).await? else {
+            return None;
+        };
+        let is_right = bytes.len() == len as usize && checksum(&bytes) == extent.checksum;
+        // A slice of this server's own pack would keep the whole pack in the cache, uncounted.
+        is_right
+            .then(|| if writer == context.seat.me { Bytes::copy_from_slice(&bytes) } else { bytes })
     }
 
     /// A whole extent, for repair or compaction.
