@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::{join_all, maybe_done, select};
 use shardwright_api::Command;
 use shardwright_code::Shape;
-use shardwright_node::Settings;
+use shardwright_node::{Disperser, Settings};
 
 use crate::check::{self, Auditor};
 use crate::client::{Client, STEADY_BUCKET, Workload};
@@ -109,6 +109,7 @@ fn settings(dice: &mut Dice) -> Settings {
     Settings {
         request_timeout_ms: dice.pick(&[1000, 3000, 8000]),
         election_timeout_ms: dice.pick(&[200, 600, 600]),
+        dispersal: dice.weighted(&[(Disperser::Any, 4), (Disperser::Leader, 1)]),
         pack_bytes,
         packs_in_flight: dice.pick(&[1, 2, 8]),
         slack: dice.pick(&[0, 2, 2]),
@@ -116,6 +117,8 @@ fn settings(dice: &mut Dice) -> Settings {
         hedge_ms: dice.pick(&[1, 40]),
         write_memory_bytes: dice.pick(&[pack_bytes * 2 + 5000, 1 << 20, 1 << 20]),
         read_memory_bytes: dice.pick(&[pack_bytes * 2, 1 << 20, 1 << 20]),
+        cache_bytes: dice.pick(&[0, 0, 4000, 1 << 20]),
+        recent_bytes: dice.pick(&[0, 4000, 1 << 20]),
         segment_bytes: dice.pick(&[1024, 4096, 16_384]),
         repair_window_bytes: dice.pick(&[1, 1 << 20]),
         compaction_slack_bytes: dice.pick(&[0, 0, 1000]),
