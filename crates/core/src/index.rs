@@ -19,6 +19,10 @@ pub enum IndexError {
     /// Stored bytes are wrong or missing. This is a lost disk.
     #[error("the index is damaged: {0}")]
     Damaged(String),
+    /// Rows pass their checksums and make no sense. Every voter would find the same, so the server
+    /// stops without giving up its disk.
+    #[error("the index makes no sense: {0}")]
+    Invalid(String),
     /// The disk failed a request. The server stops.
     #[error("the index's disk failed: {0}")]
     Failed(String),

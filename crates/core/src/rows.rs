@@ -152,7 +152,7 @@ pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
 }
 
 pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
-    postcard::from_bytes(bytes).map_err(|error| IndexError::Damaged(format!("a row: {error}")))
+    postcard::from_bytes(bytes).map_err(|error| IndexError::Invalid(format!("a row: {error}")))
 }
 
 /// The value of the head's row.
@@ -164,10 +164,10 @@ pub fn encode_head(head: &Head) -> Vec<u8> {
 pub fn decode_head(bytes: &[u8]) -> Result<Head> {
     match bytes {
         [VERSION, rest @ ..] => decode(rest),
-        _ => Err(IndexError::Failed("it was written by a newer version".into())),
+        _ => Err(IndexError::Invalid("it was written by another version".into())),
     }
 }
 
 fn tail<const N: usize>(key: &[u8]) -> Result<[u8; N]> {
-    key.last_chunk().copied().ok_or_else(|| IndexError::Damaged("a key is too short".into()))
+    key.last_chunk().copied().ok_or_else(|| IndexError::Invalid("a key is too short".into()))
 }

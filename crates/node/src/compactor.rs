@@ -110,8 +110,7 @@ impl Server {
     /// Moves these values into one new pack. One that cannot be read has probably just died.
     async fn copy(&self, survivors: &[Owned]) -> Option<()> {
         let read = async |(name, extent): Owned| {
-            let pieces = self.reader.read_in_background(&extent).await?;
-            Some((name, extent, pieces))
+            Some((name, extent, self.reader.read_in_background(&extent).await?))
         };
         let reads = stream::iter(survivors.to_vec()).map(read).buffered(READS_IN_FLIGHT);
         let values: Vec<_> = reads.filter_map(std::future::ready).collect().await;

@@ -223,7 +223,7 @@ impl Machine {
         for extent in extents {
             let pack = self.draft.get::<Pack>(&rows::pack(extent.set, extent.pack))?;
             let Some(mut pack) = pack.filter(|pack| pack.live_bytes >= extent.len) else {
-                return Err(IndexError::Damaged(format!("pack {} is miscounted", extent.pack)));
+                return Err(IndexError::Invalid(format!("pack {} is miscounted", extent.pack)));
             };
             pack.live_bytes -= extent.len;
             self.head.live_bytes -= u64::from(extent.len);

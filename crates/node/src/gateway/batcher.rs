@@ -27,8 +27,7 @@ pub(super) struct Batcher {
 
 struct Waiting {
     command: Command,
-    value: Vec<Bytes>,
-    len: usize,
+    value: Bytes,
     memory: Reservation,
     _queued: Option<Queued>,
     done: oneshot::Sender<Result<Position>>,
@@ -47,24 +46,17 @@ impl Batcher {
         self.slots.clone().acquire_owned().await.expect("the semaphore is never closed")
     }
 
-    /// Performs a write whose value, given in pieces, fits in a pack.
+    /// Performs a write whose value fits in a pack.
     pub(super) async fn write(
         &self,
         command: Command,
-        value: Vec<Bytes>,
+        value: Bytes,
         memory: Reservation,
         queued: Option<Queued>,
     ) -> Result<Position> {
         let (done, result) = oneshot::channel();
-        let len = value.iter().map(Bytes::len).sum();
-        self.waiting.lock().push_back(Waiting {
-            command,
-            value,
-            len,
-            memory,
-            _queued: queued,
-            done,
-        });
+
+        self.waiting.lock().push_back(Waiting { command, value, memory, _queued: queued, done });
         self.arrived.notify_one();
         result.await.unwrap_or_else(|_| Err(Error::Unavailable("the server is stopping".into())))
     }
@@ -72,7 +64,7 @@ impl Batcher {
     fn take(&self, gateway: &Gateway) -> Vec<Waiting> {
         let mut waiting = self.waiting.lock();
         while waiting.pop_front_if(|write| write.done.is_closed()).is_some() {}
-        let count = gateway.fitting(waiting.iter().map(|write| write.len));
+        let count = gateway.fitting(waiting.iter().map(|write| write.value.len()));
         waiting.drain(..count).collect()
     }
 }

@@ -14,7 +14,7 @@ use shardwright_core::record::Cover;
 use shardwright_core::seal::{Label, Sealed};
 use shardwright_host::Lane;
 
-use super::Gateway;
+use super::{Gateway, WRITE_OVERHEAD_BYTES};
 use crate::message::{Purpose, Reply, Request};
 use crate::peers::Responder;
 
@@ -44,7 +44,7 @@ impl Gateway {
     }
 
     pub(crate) fn disperse_for(self: &Arc<Self>, pack: PackId, bytes: Bytes, responder: Responder) {
-        let permit = self.forwarded.clone().try_acquire_owned().ok();
+        let permit = self.forwarded.try_reserve(bytes.len() as u64 + WRITE_OVERHEAD_BYTES);
         let Some(permit) = permit.filter(|_| !bytes.is_empty()) else {
             return responder.reply(Reply::Refused);
         };

@@ -23,7 +23,6 @@ use shardwright_core::record::{Action, Batch, NewPack, Record, Write};
 use shardwright_core::rows::Extent;
 use shardwright_core::seal::checksum;
 use shardwright_core::session::Outcome;
-use tokio::sync::Semaphore;
 
 use self::batcher::{Batcher, Slot};
 use self::pack::Packed;
@@ -42,8 +41,9 @@ use crate::{Disperser, status};
 const WRITE_OVERHEAD_BYTES: u64 = 2048;
 /// Batches without a pack that may await their outcomes at once.
 const BARE_BATCHES_IN_FLIGHT: usize = 4;
-/// Packs that the leader may be coding for other gateways at once.
-const FORWARDED_PACKS: usize = 64;
+const BARE_BYTES: u64 = 32 << 20;
+/// The packs that the leader may be coding for other gateways at once.
+const FORWARDED_BYTES: u64 = 64 << 20;
 
 pub(crate) struct Gateway {
     context: Arc<Context>,
@@ -56,7 +56,8 @@ pub(crate) struct Gateway {
     values: Batcher,
     /// Writes without a value go separately, so that deletes never wait for a full or slow disk.
     bare: Batcher,
-    forwarded: Arc<Semaphore>,
+    bare_memory: Budget,
+    forwarded: Budget,
 }
 
 impl Gateway {
@@ -71,7 +72,8 @@ impl Gateway {
             recent: Recent::new(settings.recent_bytes),
             values: Batcher::new(settings.packs_in_flight),
             bare: Batcher::new(BARE_BATCHES_IN_FLIGHT),
-            forwarded: Arc::new(Semaphore::new(FORWARDED_PACKS)),
+            bare_memory: Budget::new(context.host.clone(), BARE_BYTES),
+            forwarded: Budget::new(context.host.clone(), FORWARDED_BYTES),
         });
         context.host.spawn(batcher::run(gateway.clone(), |gateway| &gateway.values));
         context.host.spawn(batcher::run(gateway.clone(), |gateway| &gateway.bare));
@@ -85,13 +87,12 @@ impl Gateway {
 
     pub(crate) async fn upload(self: &Arc<Self>, size: Option<u64>) -> Result<Incoming> {
         self.backlog.admit()?;
-        let buffered = size.unwrap_or(u64::MAX).min(self.context.settings.pack_bytes);
-        Ok(Incoming::new(self.clone(), self.memory.reserve(buffered + WRITE_OVERHEAD_BYTES).await?))
+        Incoming::new(self.clone(), size).await
     }
 
     pub(crate) async fn execute(&self, command: Command) -> Result<Position> {
-        let memory = self.memory.reserve(WRITE_OVERHEAD_BYTES).await?;
-        self.bare.write(command, Vec::new(), memory, None).await
+        let memory = self.bare_memory.reserve(WRITE_OVERHEAD_BYTES).await?;
+        self.bare.write(command, Bytes::new(), memory, None).await
     }
 
     /// How many values of these lengths go into the next pack: at least one.
@@ -100,9 +101,9 @@ impl Gateway {
     }
 
     /// Writes extents again, in one pack, and points their values at the copies.
-    pub(crate) async fn relocate(&self, extents: Vec<(Name, Extent, Vec<Bytes>)>) -> Result<()> {
-        let as_move = |(name, Extent { pack, offset, .. }, pieces)| {
-            (Action::Move { name, pack, offset }, pieces)
+    pub(crate) async fn relocate(&self, extents: Vec<(Name, Extent, Bytes)>) -> Result<()> {
+        let as_move = |(name, Extent { pack, offset, .. }, bytes)| {
+            (Action::Move { name, pack, offset }, bytes)
         };
         let packed = Packed::new(extents.into_iter().map(as_move).collect());
         self.commit(packed, Purpose::Upkeep, None).await.map(drop)

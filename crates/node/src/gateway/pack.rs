@@ -24,22 +24,18 @@ pub(super) fn fitting(lens: impl Iterator<Item = usize>, pack_bytes: usize) -> u
 }
 
 impl Packed {
-    pub(super) fn new(values: Vec<(Action, Vec<Bytes>)>) -> Packed {
-        let mut bytes =
-            Vec::with_capacity(values.iter().flat_map(|(_, pieces)| pieces).map(Bytes::len).sum());
-        let write = |(action, pieces): (Action, Vec<Bytes>)| {
-            let offset = bytes.len();
-            pieces.iter().for_each(|piece| bytes.extend_from_slice(piece));
-            let value = &bytes[offset..];
-            let slice = Slice {
-                part: 0,
-                offset: offset as u32,
-                len: value.len() as u32,
-                checksum: checksum(value),
-            };
+    pub(super) fn new(values: Vec<(Action, Bytes)>) -> Packed {
+        let bytes = match &values[..] {
+            [(_, only)] => only.clone(),
+            _ => values.iter().map(|(_, value)| &value[..]).collect::<Vec<_>>().concat().into(),
+        };
+        let mut offset = 0;
+        let write = |(action, value): (Action, Bytes)| {
+            let slice =
+                Slice { part: 0, offset, len: value.len() as u32, checksum: checksum(&value) };
+            offset += slice.len;
             Write { action, slices: (slice.len > 0).then_some(slice).into_iter().collect() }
         };
-        let writes = values.into_iter().map(write).collect();
-        Packed { bytes: bytes.into(), writes }
+        Packed { bytes, writes: values.into_iter().map(write).collect() }
     }
 }

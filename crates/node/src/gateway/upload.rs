@@ -12,21 +12,28 @@ use shardwright_core::record::{Action, NewPack, Slice, Write};
 use shardwright_core::session::Outcome;
 use tokio::sync::oneshot;
 
-use super::Gateway;
 use super::session::Ticket;
+use super::{Gateway, WRITE_OVERHEAD_BYTES};
 use crate::budget::Reservation;
 use crate::message::Purpose;
 
 /// How many of a large value's packs may be on their way while the next one fills.
 const PARTS_IN_FLIGHT: usize = 2;
+/// Memory is reserved this much at a time, so a client that trickles holds little of it.
+const STEP_BYTES: usize = 256 << 10;
 
 pub(crate) struct Incoming {
     gateway: Arc<Gateway>,
+    /// The most that `buffer` is expected to hold.
+    expected_bytes: usize,
+    reserved_bytes: usize,
     memory: Reservation,
-    /// What has not been sent yet: never more than a pack.
-    pieces: Vec<Bytes>,
-    len: usize,
+    /// What has not been sent yet: never more than a pack. It is a copy, since the pieces that
+    /// arrive are slices of much larger buffers.
+    buffer: Vec<u8>,
     large: Option<Large>,
+    /// A push has failed or been abandoned, so bytes may be missing.
+    is_broken: bool,
 }
 
 struct Large {
@@ -36,8 +43,44 @@ struct Large {
 }
 
 impl Incoming {
-    pub(super) fn new(gateway: Arc<Gateway>, memory: Reservation) -> Incoming {
-        Incoming { gateway, memory, pieces: Vec::new(), len: 0, large: None }
+    pub(super) async fn new(gateway: Arc<Gateway>, size: Option<u64>) -> Result<Incoming> {
+        let expected_bytes =
+            size.unwrap_or(u64::MAX).min(gateway.context.settings.pack_bytes) as usize;
+        let reserved_bytes = expected_bytes.min(STEP_BYTES);
+        let memory = gateway.memory.reserve(reserved_bytes as u64 + WRITE_OVERHEAD_BYTES).await?;
+        let buffer = Vec::with_capacity(if size.is_some() { expected_bytes } else { 0 });
+        Ok(Incoming {
+            gateway,
+            expected_bytes,
+            reserved_bytes,
+            memory,
+            buffer,
+            large: None,
+            is_broken: false,
+        })
+    }
+
+    async fn take_in(&mut self, mut bytes: &[u8]) -> Result<()> {
+        let gateway = self.gateway.clone();
+        let pack_bytes = gateway.context.settings.pack_bytes as usize;
+        while !bytes.is_empty() {
+            if self.buffer.len() == pack_bytes {
+                gateway.in_time(self.send_part()).await?;
+                self.buffer.reserve_exact(pack_bytes);
+            }
+            let piece;
+            (piece, bytes) = bytes.split_at(bytes.len().min(pack_bytes - self.buffer.len()));
+            let needed = self.buffer.len() + piece.len();
+            if needed > self.reserved_bytes {
+                let reserved =
+                    needed.max(self.expected_bytes.min(self.reserved_bytes + STEP_BYTES));
+                self.memory
+                    .merge(gateway.memory.reserve((reserved - self.reserved_bytes) as u64).await?);
+                self.reserved_bytes = reserved;
+            }
+            self.buffer.extend_from_slice(piece);
+        }
+        Ok(())
     }
 
     async fn send_part(&mut self) -> Result<()> {
@@ -50,13 +93,12 @@ impl Incoming {
             }
         };
         large.settle(PARTS_IN_FLIGHT - 1).await?;
-        let queued = gateway.backlog.enter(self.len);
+        let queued = gateway.backlog.enter(self.buffer.len());
         let slot = gateway.values.slot().await;
         drop(queued);
         let part = (large.covered.len() + large.dispersing.len()) as u32;
         let id = PackId { batch: large.ticket.id, part };
-        let pack = Bytes::from(std::mem::take(&mut self.pieces).concat());
-        self.len = 0;
+        let pack = Bytes::from(std::mem::take(&mut self.buffer));
         let (done, covered) = oneshot::channel();
         large.dispersing.push_back(covered);
         self.gateway.context.host.spawn(async move {
@@ -69,9 +111,10 @@ impl Incoming {
     async fn commit(mut self, command: Command) -> Result<Position> {
         let gateway = self.gateway.clone();
         if self.large.is_none() {
-            let batcher = if self.len == 0 { &gateway.bare } else { &gateway.values };
-            let queued = (self.len > 0).then(|| gateway.backlog.enter(self.len));
-            return batcher.write(command, self.pieces, self.memory, queued).await;
+            let queued =
+                (!self.buffer.is_empty()).then(|| gateway.backlog.enter(self.buffer.len()));
+            let batcher = if self.buffer.is_empty() { &gateway.bare } else { &gateway.values };
+            return batcher.write(command, self.buffer.into(), self.memory, queued).await;
         }
         self.send_part().await?;
         let mut large = self.large.expect("a part has been sent");
@@ -82,16 +125,21 @@ impl Incoming {
             len: pack.len,
             checksum: pack.checksum,
         };
-        let write = Write {
-            action: Action::Client(command),
-            slices: large.covered.iter().zip(0..).map(whole).collect(),
-        };
+        let slices = large.covered.iter().zip(0..).map(whole).collect();
+        let write = Write { action: Action::Client(command), slices };
         match gateway.order(&large.ticket, large.covered, vec![write]).await? {
             Outcome::Applied(results) => Ok(results[0]?),
             // The bytes are gone from memory, so only the client can try again.
             Outcome::Uncovered => {
                 Err(Error::Unavailable("a disk was lost during the upload".into()))
             }
+        }
+    }
+
+    fn check(&self) -> Result<()> {
+        match self.is_broken {
+            true => Err(Error::Unavailable("an earlier part of the upload failed".into())),
+            false => Ok(()),
         }
     }
 }
@@ -110,21 +158,16 @@ impl Large {
 
 #[async_trait]
 impl Upload for Incoming {
-    async fn push(&mut self, mut bytes: Bytes) -> Result<()> {
-        let gateway = self.gateway.clone();
-        let pack_bytes = gateway.context.settings.pack_bytes as usize;
-        while !bytes.is_empty() {
-            if self.len == pack_bytes {
-                gateway.in_time(self.send_part()).await?;
-            }
-            let piece = bytes.split_to(bytes.len().min(pack_bytes - self.len));
-            self.len += piece.len();
-            self.pieces.push(piece);
-        }
+    async fn push(&mut self, bytes: Bytes) -> Result<()> {
+        self.check()?;
+        self.is_broken = true;
+        self.take_in(&bytes).await?;
+        self.is_broken = false;
         Ok(())
     }
 
     async fn finish(self: Box<Self>, command: Command) -> Result<Position> {
+        self.check()?;
         self.gateway.clone().in_time(self.commit(command)).await
     }
 }

@@ -18,7 +18,7 @@ use crate::context::{Context, Stop};
 use crate::message::{Purpose, Reply, Room};
 
 /// A disk that is this far behind is treated as absent.
-const QUEUE_BYTES: u64 = 128 << 20;
+const QUEUE_BYTES: u64 = 96 << 20;
 const SHARE_OVERHEAD_BYTES: u64 = 512;
 /// How often an idle server looks at its free space.
 const SPACE_INTERVAL: Duration = Duration::from_millis(500);

@@ -23,7 +23,7 @@ use crate::message::{Purpose, Reply, Request};
 /// The time between looks at the ledger. A pack is repaired only if it was committed by the last
 /// look, since a straggler's share is usually just about to arrive.
 const INTERVAL: Duration = Duration::from_millis(500);
-const REBUILD_WAIT: Duration = Duration::from_secs(3);
+
 /// The most packs taken on from one look, and how long they may take before the next look.
 const ROUND_PACKS: usize = 32_768;
 const ROUND_TIME: Duration = Duration::from_secs(5);
@@ -132,7 +132,9 @@ impl Holder {
             Lane::Background,
             Request::Rebuild { id, pack, first_layer, level },
         );
-        let Reply::Rebuild(layers) = context.host.timeout(REBUILD_WAIT, reply).await? else {
+        let Reply::Rebuild(layers) =
+            context.host.timeout(context.settings.request_timeout(), reply).await?
+        else {
             return None;
         };
 

@@ -31,8 +31,10 @@ use crate::context::Context;
 use crate::message::{Reply, Request};
 use crate::peers::Responder;
 
-/// How long to wait for whole shares.
-const SHARES_WAIT: Duration = Duration::from_secs(2);
+/// The least time for which a server that has been asked is waited for, when nobody is left to ask.
+const LEAST_PATIENCE: Duration = Duration::from_secs(1);
+/// The memory for packs that are being decoded from whole shares.
+const DECODE_BYTES: u64 = 64 << 20;
 const RETRY_WAIT: Duration = Duration::from_millis(100);
 /// The memory for packs that are being decoded for other servers' repairs.
 const REBUILD_BYTES: u64 = 64 << 20;
@@ -43,6 +45,7 @@ pub(crate) struct Reader {
     backlog: Arc<Backlog>,
     memory: Budget,
     rebuilds: Budget,
+    decodes: Budget,
     /// A moving average of the time that a fragment takes to come, in microseconds.
     usual_us: AtomicU64,
 }
@@ -75,6 +78,7 @@ impl Reader {
             backlog: Backlog::new(context.host.clone(), context.settings.backlog_ms),
             memory: Budget::new(context.host.clone(), context.settings.read_memory_bytes),
             rebuilds: Budget::new(context.host.clone(), REBUILD_BYTES),
+            decodes: Budget::new(context.host.clone(), DECODE_BYTES),
             usual_us: AtomicU64::new(0),
             context,
         }
@@ -142,8 +146,8 @@ impl Reader {
     }
 
     /// A whole extent, for repair or compaction.
-    pub(crate) async fn read_in_background(&self, extent: &Extent) -> Option<Vec<Bytes>> {
-        self.fetch(extent, 0..extent.len as usize, Lane::Background).await
+    pub(crate) async fn read_in_background(&self, extent: &Extent) -> Option<Bytes> {
+        Some(self.fetch(extent, 0..extent.len as usize, Lane::Background).await?.concat().into())
     }
 
     /// Waits a little before a read is tried again.
@@ -167,9 +171,9 @@ impl Reader {
                 let _memory =
                     reader.rebuilds.reserve(sane.then_some(pack.len.into())?).await.ok()?;
                 let extent = pack.extent(server.set(shape), id);
-                let bytes = reader.read_in_background(&extent).await?.concat();
+                let bytes = reader.read_in_background(&extent).await?;
                 let row = id.row(shape, server.place(shape));
-                let share = reader.context.code.encode_row(&bytes.into(), row, *layers.end());
+                let share = reader.context.code.encode_row(&bytes, row, *layers.end());
                 let seal = |layer| {
                     Sealed::new(
                         Label { pack: id, server, layer },
@@ -189,7 +193,9 @@ impl Reader {
         let pieces = match futures::future::try_join_all(strips.into_iter().map(Strip::read)).await
         {
             Ok(strips) => strips.concat(),
-            Err(strip::TooFew) => vec![self.decode_shares(extent, lane).await?.slice(in_pack)],
+            Err(strip::TooFew) => {
+                vec![Bytes::copy_from_slice(&self.decode_shares(extent, lane).await?[in_pack])]
+            }
         };
         // Every block has been checked already. This guards against mistakes in putting them together.
         if range.len() == extent.len as usize && checksum_of(&pieces) != extent.checksum {
@@ -201,6 +207,8 @@ impl Reader {
 
     async fn decode_shares(&self, extent: &Extent, lane: Lane) -> Option<Bytes> {
         let (context, shape, pack) = (&self.context, self.context.seat.shape, extent.pack);
+        // Shares can be as large as the pack, and several may come before enough have.
+        let _memory = self.decodes.reserve(u64::from(extent.pack_len) * 4).await.ok()?;
         let ask = |server| {
             context
                 .peers
@@ -225,7 +233,7 @@ impl Reader {
                 }
             }
         };
-        context.host.timeout(SHARES_WAIT, decode).await?
+        context.host.timeout(self.patience() * 2, decode).await?
     }
 
     /// How long to wait for a fragment before asking others. It follows the usual wait, or a busy
@@ -235,8 +243,15 @@ impl Reader {
         (usual * 4).max(Duration::from_millis(self.context.settings.hedge_ms))
     }
 
+    fn patience(&self) -> Duration {
+        LEAST_PATIENCE.max(self.hedge_after() * 2)
+    }
+
+    /// One slow answer counts as no more than twice the hedge, so the average rises only if most are.
     fn observe(&self, waited: Duration) {
-        let (usual, waited) = (self.usual_us.load(Ordering::Relaxed), waited.min(SHARES_WAIT / 8));
+        let waited =
+            waited.min(self.hedge_after() * 2).min(self.context.settings.request_timeout() / 4);
+        let usual = self.usual_us.load(Ordering::Relaxed);
         self.usual_us.store((usual * 31 + waited.as_micros() as u64) / 32, Ordering::Relaxed);
     }
 }

@@ -2,7 +2,6 @@
 //! fragments stand in for whichever pieces do not come.
 
 use std::ops::Range;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -15,9 +14,6 @@ use shardwright_host::Lane;
 
 use super::Reader;
 use crate::message::{Reply, Request};
-
-/// How long to wait once every server has been asked.
-const LAST_WAIT: Duration = Duration::from_secs(1);
 
 /// Fewer than K servers gave these columns.
 pub(super) struct TooFew;
@@ -90,13 +86,11 @@ impl<'a> Strip<'a> {
                 biased;
                 reply = self.replies.next() => degraded |= !self.take(reply.ok_or(TooFew)?),
                 () = &mut timer => {
-                    if everyone_asked {
-                        return Err(TooFew);
-                    }
+                    if everyone_asked { reader.observe(host.since(started)); return Err(TooFew); }
                     (degraded, self.expected) = (true, 0);
                     self.ask_enough();
                     everyone_asked = !self.asked.contains(&false);
-                    timer = host.sleep(if everyone_asked { LAST_WAIT } else { reader.hedge_after() });
+                    timer = host.sleep(if everyone_asked { reader.patience() } else { reader.hedge_after() });
                 }
             }
         }
