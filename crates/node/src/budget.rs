@@ -25,8 +25,13 @@ impl Budget {
     }
 
     pub(crate) async fn reserve(&self, bytes: u64) -> Result<Reservation> {
+        self.host.timeout(WAIT, self.wait_for(bytes)).await.ok_or(Error::Overloaded)
+    }
+
+    /// For work that has been admitted already, and so waits as long as it takes.
+    pub(crate) async fn wait_for(&self, bytes: u64) -> Reservation {
         let acquire = self.free.clone().acquire_many_owned(bytes.min(self.total_bytes) as u32);
-        self.host.timeout(WAIT, acquire).await.and_then(Result::ok).ok_or(Error::Overloaded)
+        acquire.await.expect("the semaphore is never closed")
     }
 
     pub(crate) fn try_reserve(&self, bytes: u64) -> Option<Reservation> {

@@ -42,7 +42,7 @@ impl Batcher {
         }
     }
 
-    pub(super) async fn slot(&self) -> Slot {
+    async fn slot(&self) -> Slot {
         self.slots.clone().acquire_owned().await.expect("the semaphore is never closed")
     }
 

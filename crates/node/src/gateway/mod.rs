@@ -41,6 +41,7 @@ use crate::{Disperser, status};
 const WRITE_OVERHEAD_BYTES: u64 = 2048;
 /// Batches without a pack that may await their outcomes at once.
 const BARE_BATCHES_IN_FLIGHT: usize = 4;
+const PARTS_BYTES: u64 = 16 << 20;
 const BARE_BYTES: u64 = 32 << 20;
 /// The packs that the leader may be coding for other gateways at once.
 const FORWARDED_BYTES: u64 = 64 << 20;
@@ -57,6 +58,9 @@ pub(crate) struct Gateway {
     /// Writes without a value go separately, so that deletes never wait for a full or slow disk.
     bare: Batcher,
     bare_memory: Budget,
+    /// The packs of large values that are being dispersed. They have nothing to gain by waiting for
+    /// company, so they take no slot.
+    parts: Budget,
     forwarded: Budget,
 }
 
@@ -72,6 +76,7 @@ impl Gateway {
             recent: Recent::new(settings.recent_bytes),
             values: Batcher::new(settings.packs_in_flight),
             bare: Batcher::new(BARE_BATCHES_IN_FLIGHT),
+            parts: Budget::new(context.host.clone(), PARTS_BYTES),
             bare_memory: Budget::new(context.host.clone(), BARE_BYTES),
             forwarded: Budget::new(context.host.clone(), FORWARDED_BYTES),
         });

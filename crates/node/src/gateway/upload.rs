@@ -94,7 +94,7 @@ impl Incoming {
         };
         large.settle(PARTS_IN_FLIGHT - 1).await?;
         let queued = gateway.backlog.enter(self.buffer.len());
-        let slot = gateway.values.slot().await;
+        let window = gateway.parts.wait_for(self.buffer.len() as u64).await;
         drop(queued);
         let part = (large.covered.len() + large.dispersing.len()) as u32;
         let id = PackId { batch: large.ticket.id, part };
@@ -103,7 +103,7 @@ impl Incoming {
         large.dispersing.push_back(covered);
         self.gateway.context.host.spawn(async move {
             let _ = done.send(gateway.in_time(gateway.cover(id, &pack, Purpose::Write)).await);
-            drop(slot);
+            drop(window);
         });
         Ok(())
     }
