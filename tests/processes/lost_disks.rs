@@ -37,7 +37,7 @@ fn reborn(status: &Status) -> Vec<usize> {
 async fn twelve_empty_disks_are_refilled_under_load_though_they_crash_again_halfway() {
     // A thousand packs, repaired one at a time, leave time to strike in the middle.
     let mut cluster =
-        Cluster::tuned(25, &[("pack_bytes", 32 * KIB), ("repairs_in_flight", 1)]).await;
+        Cluster::tuned(25, &[("pack_bytes", 32 * KIB), ("repair_window_bytes", 1)]).await;
     let mut values = Values::write(&cluster.client(), [512 * KIB; 64]).await;
     cluster.settled().await;
     let mut load = Load::start(&cluster).await;
@@ -53,7 +53,7 @@ async fn twelve_empty_disks_are_refilled_under_load_though_they_crash_again_half
     cluster.until(onlooker, "repairs", |status| status.nodes.iter().any(is_halfway)).await;
     cluster.kill(&emptied);
     cluster.wipe(&emptied[..4]);
-    cluster.tune(&emptied, &[("repairs_in_flight", 16)]);
+    cluster.tune(&emptied, &[("repair_window_bytes", 4 * MIB)]);
     cluster.start(&emptied);
 
     // Their own word that they are up must be enough: there is no waiting for things to settle.
@@ -251,9 +251,10 @@ async fn a_value_with_too_few_fragments_left_is_unavailable_and_not_absent() {
     let values = Values::write(&cluster.client(), [MIB]).await;
     let key = values.keys().next().unwrap();
     cluster.settled().await;
-    cluster.kill(&[0, 1, 2]);
+    // All five, since the value's gateway would otherwise still have it in memory.
+    cluster.kill(&cluster.all());
     (0..3).for_each(|id| fs::remove_dir_all(cluster.data_dir(id).join("shares")).unwrap());
-    cluster.start(&[0, 1, 2]);
+    cluster.start(&cluster.all());
     cluster.serving().await;
 
     let read = async |id| cluster.at(id).get(BUCKET, key).await.unwrap_err().to_string();
