@@ -44,6 +44,10 @@ pub struct NodeStatus {
     pub repaired_bytes: u64,
     /// The bytes that it expects to free by pruning and reclaiming.
     pub reclaim_bytes: u64,
+    /// The bytes of live values that it has rewritten out of sparse packs since it started.
+    pub compacted_bytes: u64,
+    /// The bytes that it has written to its files of shares since it started, for any reason.
+    pub written_bytes: u64,
     /// Shares that it has found damaged since it started.
     pub damaged_shares: u64,
 }

@@ -17,10 +17,37 @@ const MOST_DEAD_PER_MILLE: u64 = 150;
 /// Fewer than this would copy 50 bytes to free one.
 const LEAST_DEAD_PER_MILLE: u64 = 20;
 
+/// A live pack with dead bytes in it.
+#[derive(Clone, Copy, Debug)]
+pub struct Sparse {
+    /// The pack.
+    pub id: PackId,
+    /// Its row in the pack table.
+    pub pack: Pack,
+    /// The level that each server keeps of it.
+    pub floor: Level,
+}
+
+impl Sparse {
+    /// Whether its live values would take less room if written now, with `absent` servers away.
+    ///
+    /// A share is 1/(K−L) of its pack, and a new pack's level is at least `absent`. With 12 of 25
+    /// away, rewriting a pack that is half dead would make its shares six times larger.
+    pub fn is_worth_moving(&self, shape: Shape, absent: Level) -> bool {
+        let parts = |level: Level| shape.threshold().saturating_sub(level.into()) as u64;
+        u64::from(self.pack.live_bytes) * parts(self.floor)
+            < u64::from(self.pack.len) * parts(absent)
+    }
+}
+
 /// The dead bytes to tolerate, in thousandths of the live ones, while `absent` servers are away.
-pub fn allowance_per_mille(shape: Shape, absent: Level) -> u64 {
+/// When a disk `is_full`, any copying is better than refusing writes.
+pub fn allowance_per_mille(shape: Shape, absent: Level, is_full: bool) -> u64 {
     let holders = (shape.servers() as u64).saturating_sub(absent.into());
     let needed = holders.saturating_sub(shape.faults().into());
+    if is_full {
+        return LEAST_DEAD_PER_MILLE;
+    }
     if 2 * holders >= 5 * needed {
         // The shares alone break the promise, and this is when copying costs most.
         return MOST_DEAD_PER_MILLE;
@@ -29,25 +56,21 @@ pub fn allowance_per_mille(shape: Shape, absent: Level) -> u64 {
     room.clamp(LEAST_DEAD_PER_MILLE, MOST_DEAD_PER_MILLE)
 }
 
-/// The packs to rewrite, emptiest first, out of `candidates` whose set has `live_bytes` in all.
+/// The packs to rewrite, emptiest first.
 ///
 /// Nothing is chosen until the dead bytes pass the allowance and `slack_bytes`. Then enough is
 /// chosen to bring them well under it, so that a round, which reads the whole index, is worthwhile.
-pub fn victims(
-    mut candidates: Vec<(PackId, Pack)>,
-    live_bytes: u64,
-    allowance_per_mille: u64,
-    slack_bytes: u64,
-) -> Vec<(PackId, Pack)> {
-    let mut dead: u64 = candidates.iter().map(|(_, pack)| pack.dead_bytes()).sum();
-    let allowed = live_bytes * allowance_per_mille / 1000;
-    if dead <= allowed + slack_bytes {
+pub fn victims(mut candidates: Vec<Sparse>, allowed_bytes: u64, slack_bytes: u64) -> Vec<Sparse> {
+    let mut dead_bytes: u64 = candidates.iter().map(|sparse| sparse.pack.dead_bytes()).sum();
+    if dead_bytes <= allowed_bytes.saturating_add(slack_bytes) {
         return Vec::new();
     }
-    candidates.sort_by_key(|(_, pack)| (u64::from(pack.live_bytes) << 16) / u64::from(pack.len));
-    let needed = |(_, pack): &(PackId, Pack)| {
-        let over = dead > allowed * 3 / 4;
-        dead -= pack.dead_bytes();
+    candidates.sort_by_key(|Sparse { pack, .. }| {
+        (u64::from(pack.live_bytes) << 16) / u64::from(pack.len)
+    });
+    let needed = |sparse: &Sparse| {
+        let over = dead_bytes > allowed_bytes * 3 / 4;
+        dead_bytes -= sparse.pack.dead_bytes();
         over
     };
     candidates.into_iter().take_while(needed).collect()
@@ -57,28 +80,43 @@ pub fn victims(
 mod tests {
     use super::*;
 
+    fn percent_live(live_bytes: u32) -> Sparse {
+        let pack = Pack { serial: 0, len: 100, checksum: 0, level: 0, live_bytes };
+        Sparse { id: PackId::from_bytes([0; 20]), pack, floor: 0 }
+    }
+
     #[test]
-    fn the_allowance_shrinks_while_it_can_still_keep_the_promise() {
-        let allowances = [0, 1, 2, 3, 4, 5, 12, 24]
-            .map(|absent| allowance_per_mille(Shape::new(25).unwrap(), absent));
+    fn the_allowance_shrinks_while_it_can_still_keep_the_promise_and_when_a_disk_is_full() {
+        let shape = Shape::new(25).unwrap();
+        let allowances =
+            [0, 1, 2, 3, 4, 5, 12, 24].map(|absent| allowance_per_mille(shape, absent, false));
         assert_eq!(allowances, [150, 150, 128, 72, 20, 150, 150, 150]);
+        assert_eq!(allowance_per_mille(shape, 0, true), 20);
+    }
+
+    #[test]
+    fn no_pack_is_rewritten_into_larger_shares() {
+        let fullest_moved = |floor, absent| {
+            let is_moved = |&live: &u32| {
+                Sparse { floor, ..percent_live(live) }
+                    .is_worth_moving(Shape::new(25).unwrap(), absent)
+            };
+            (1..100).rfind(is_moved)
+        };
+        let found = [(0, 0), (4, 4), (0, 4), (0, 12), (0, 13)]
+            .map(|(floor, absent)| fullest_moved(floor, absent));
+        assert_eq!(found, [Some(99), Some(99), Some(69), Some(7), None]);
     }
 
     #[test]
     fn the_emptiest_go_first_and_only_as_many_as_are_needed() {
-        let pack = |live_bytes| {
-            (
-                PackId::from_bytes([0; 20]),
-                Pack { serial: 0, len: 100, checksum: 0, level: 0, live_bytes },
-            )
+        let chosen = |allowed_bytes| {
+            let victims = victims([90, 10, 70, 40].map(percent_live).into(), allowed_bytes, 5);
+            victims.iter().map(|sparse| sparse.pack.live_bytes).collect::<Vec<_>>()
         };
-        let chosen = |live_bytes| {
-            let victims = victims([90, 10, 70, 40].map(pack).into(), live_bytes, 100, 5);
-            victims.iter().map(|(_, pack)| pack.live_bytes).collect::<Vec<_>>()
-        };
-        assert_eq!(chosen(1850), [0; 0]);
-        assert_eq!(chosen(1800), [10]);
-        assert_eq!(chosen(1000), [10, 40]);
+        assert_eq!(chosen(185), [0; 0]);
+        assert_eq!(chosen(180), [10]);
+        assert_eq!(chosen(100), [10, 40]);
         assert_eq!(chosen(0), [10, 40, 70, 90]);
     }
 }

@@ -29,6 +29,8 @@ pub enum Flaw {
     VoteAsFormerSelf,
     /// A batch that is proposed twice is applied twice.
     ApplyTwice,
+    /// A move takes effect wherever its key points by then.
+    MoveBlindly,
 }
 
 #[cfg(feature = "flaws")]
@@ -42,7 +44,7 @@ pub fn plant(flaw: Option<Flaw>) {
 
 impl Flaw {
     /// Every flaw.
-    pub const ALL: [Flaw; 9] = [
+    pub const ALL: [Flaw; 10] = [
         Flaw::CommitOnMajority,
         Flaw::AnnounceBeforeSync,
         Flaw::CountLostDisk,
@@ -52,6 +54,7 @@ impl Flaw {
         Flaw::DropUnfenced,
         Flaw::VoteAsFormerSelf,
         Flaw::ApplyTwice,
+        Flaw::MoveBlindly,
     ];
 
     /// Whether to make this mistake.

@@ -10,12 +10,13 @@
 //! It may lag the log by any amount. Floors only fall and dead packs stay dead, so whatever an old
 //! state allows is allowed for ever.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use shardwright_code::Level;
 
+use crate::compaction::Sparse;
 use crate::flaws::{self, Flaw};
 use crate::head::{Head, Set};
 use crate::ids::{PackId, Serial, SetId};
@@ -51,6 +52,8 @@ pub struct Ledger<S> {
     packs: BTreeMap<Serial, (PackId, Pack)>,
     serials: BTreeMap<PackId, Serial>,
     short: BTreeMap<Serial, Option<Level>>,
+    sparse: BTreeSet<Serial>,
+    live_bytes: u64,
     /// With the time at which each was first seen to be decided.
     unclaimed: BTreeMap<PackId, Option<Duration>>,
     /// Up to here, others may have pruned on this server's word.
@@ -73,6 +76,8 @@ impl<S: Shelf> Ledger<S> {
             packs: BTreeMap::new(),
             serials: BTreeMap::new(),
             short: BTreeMap::new(),
+            sparse: BTreeSet::new(),
+            live_bytes: 0,
             unclaimed: held.into_iter().map(|pack| (pack, None)).collect(),
             owed_through: 0,
         };
@@ -95,13 +100,7 @@ impl<S: Shelf> Ledger<S> {
         self.head = head;
         for (id, pack) in changes {
             match pack {
-                Some(pack) => {
-                    if self.packs.insert(pack.serial, (id, pack)).is_none() {
-                        self.serials.insert(id, pack.serial);
-                        self.unclaimed.remove(&id);
-                        self.review(id);
-                    }
-                }
+                Some(pack) => self.enter(id, pack),
                 None => self.forget(id),
             }
         }
@@ -219,9 +218,17 @@ impl<S: Shelf> Ledger<S> {
         wants.into_iter().take(limit).map(|(_, want)| want).collect()
     }
 
-    /// Every live pack.
-    pub fn packs(&self) -> impl Iterator<Item = (PackId, Pack)> {
-        self.packs.values().copied()
+    /// The bytes of the set's live values.
+    pub fn live_bytes(&self) -> u64 {
+        self.live_bytes
+    }
+
+    /// The live packs that have dead bytes.
+    pub fn sparse(&self) -> impl Iterator<Item = Sparse> {
+        self.sparse.iter().map(|serial| {
+            let (id, pack) = self.packs[serial];
+            Sparse { id, pack, floor: self.floor(&pack) }
+        })
     }
 
     /// Whether a pack is live, and held below its floor.
@@ -240,9 +247,26 @@ impl<S: Shelf> Ledger<S> {
         self.short.is_empty() && self.unclaimed.is_empty()
     }
 
+    fn enter(&mut self, id: PackId, pack: Pack) {
+        self.live_bytes += u64::from(pack.live_bytes);
+        if pack.dead_bytes() > 0 {
+            self.sparse.insert(pack.serial);
+        }
+        match self.packs.insert(pack.serial, (id, pack)) {
+            Some((_, before)) => self.live_bytes -= u64::from(before.live_bytes),
+            None => {
+                self.serials.insert(id, pack.serial);
+                self.unclaimed.remove(&id);
+                self.review(id);
+            }
+        }
+    }
+
     fn forget(&mut self, id: PackId) {
         if let Some(serial) = self.serials.remove(&id) {
-            self.packs.remove(&serial);
+            let (_, pack) = self.packs.remove(&serial).expect("each serial has its pack");
+            self.live_bytes -= u64::from(pack.live_bytes);
+            self.sparse.remove(&serial);
             self.short.remove(&serial);
         }
         self.review(id);

@@ -1,6 +1,6 @@
 //! Reading the replicated state as it was after one entry.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use shardwright_api::{
@@ -132,28 +132,26 @@ impl State {
         self.view.scan(&first, &rows::after_all(&first)).map(|row| decode(row?)).collect()
     }
 
-    /// About `limit` of the extents that lie in these packs, with their values' names, looking from
-    /// the row `from` on. Also returns the row to go on from, unless that was all.
-    pub fn extents_in(
-        &self,
-        packs: &BTreeSet<PackId>,
-        from: &[u8],
-        limit: usize,
-    ) -> Result<(Vec<Owned>, Option<Vec<u8>>)> {
-        let mut found = Vec::new();
-        for (start, end) in rows::VALUES.into_iter().filter(|&(_, end)| from < end) {
-            for row in self.view.scan(start.max(from), end) {
-                let (key, row) = row?;
-                if found.len() >= limit {
-                    return Ok((found, Some(key.into())));
-                }
-                let extents = rows::decode::<Value>(&row)?.extents;
-                for extent in extents.into_iter().filter(|extent| packs.contains(&extent.pack)) {
-                    found.push((rows::name_in(&key)?, extent));
+    /// The extents that lie in these packs, with their values' names, pack by pack. It reads every
+    /// value's row. To stay near `limit` it leaves out the last packs, never a part of one: only a
+    /// pack that is emptied frees any space.
+    pub fn extents_in(&self, packs: &[PackId], limit: usize) -> Result<Vec<Owned>> {
+        let ranks: BTreeMap<PackId, usize> = packs.iter().copied().zip(0..).collect();
+        let (mut found, mut count) = (vec![Vec::new(); packs.len()], 0);
+        for row in rows::VALUES.into_iter().flat_map(|(start, end)| self.view.scan(start, end)) {
+            let (key, row) = row?;
+            for extent in rows::decode::<Value>(&row)?.extents {
+                if let Some(owned) = ranks.get(&extent.pack).and_then(|&rank| found.get_mut(rank)) {
+                    owned.push((rows::name_in(&key)?, extent));
+                    count += 1;
                 }
             }
+            while count > limit && found.len() > 1 {
+                count -= found.pop().map_or(0, |dropped| dropped.len());
+            }
         }
-        Ok((found, None))
+        found.iter_mut().for_each(|owned| owned.sort_by_key(|(_, extent)| extent.offset));
+        Ok(found.into_iter().flatten().collect())
     }
 
     /// The next part of a snapshot: about `bytes` of rows from the key `from` on. The last part

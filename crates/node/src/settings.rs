@@ -57,6 +57,8 @@ pub struct Settings {
     /// The bytes of packs that a server has decoded for it at once; a quarter while clients write.
     pub repair_window_bytes: u64,
 
+    /// How long a pack must have lost no value before it is compacted.
+    pub compaction_calm_ms: u64,
     /// The dead bytes that each server leaves in its part of the packs, beyond the allowance.
     pub compaction_slack_bytes: u64,
 
@@ -105,6 +107,7 @@ impl Default for Settings {
             segment_bytes: 64 * MIB,
             scrub_bytes_per_s: 4 * MIB,
             repair_window_bytes: 32 * MIB,
+            compaction_calm_ms: 5000,
             compaction_slack_bytes: MIB / 4,
             checkpoint_bytes: 8 * MIB,
             log_keep_ms: 30_000,
@@ -130,6 +133,7 @@ impl Settings {
             ("read_memory_bytes", self.read_memory_bytes, self.pack_bytes, u32::MAX.into()),
             ("segment_bytes", self.segment_bytes, 1024, 1024 * MIB),
             ("repair_window_bytes", self.repair_window_bytes, 1, 1024 * MIB),
+            ("compaction_calm_ms", self.compaction_calm_ms, 0, 3_600_000),
             ("log_keep_bytes", self.log_keep_bytes, 1, 4096 * MIB),
             ("snapshot_part_bytes", self.snapshot_part_bytes, 1, 8 * MIB),
         ];
@@ -154,6 +158,8 @@ impl Settings {
     pub(crate) fn share_options(&self, total_bytes: u64) -> ShareOptions {
         // Freeing a segment takes room to copy what is still held in it. A full disk has only its
         // reserve for that, and would stay full for ever if the copy did not fit.
+        let quota_bytes = if self.capacity_bytes == 0 { u64::MAX } else { self.capacity_bytes };
+        let total_bytes = total_bytes.min(quota_bytes);
         let most_bytes = (total_bytes / RESERVE_DIVISOR / SEGMENTS_IN_RESERVE).max(1024);
         let (usual, segment_bytes) = (ShareOptions::default(), self.segment_bytes.min(most_bytes));
         ShareOptions {

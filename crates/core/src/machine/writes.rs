@@ -7,6 +7,7 @@ use shardwright_api::{
 };
 
 use super::Machine;
+use crate::flaws::Flaw;
 use crate::ids::{PackId, SetId};
 use crate::index::{IndexError, Result};
 use crate::record::{Action, Batch, Slice};
@@ -175,10 +176,13 @@ impl Machine {
         incoming: &mut Incoming,
     ) -> Result<Effect> {
         let row = rows::value(name);
+        let is_original = |old: &Extent, copy: &Extent| {
+            (old.pack, old.offset) == from && (old.len, old.checksum) == (copy.len, copy.checksum)
+                || Flaw::MoveBlindly.is_planted()
+        };
         if let (Some(mut value), [copy]) =
             (self.draft.get::<Value>(&row)?, &mut incoming.extents[..])
-            && let Some(old) = value.extents.iter_mut().find(|old| (old.pack, old.offset) == from)
-            && (old.len, old.checksum) == (copy.len, copy.checksum)
+            && let Some(old) = value.extents.iter_mut().find(|old| is_original(old, copy))
         {
             std::mem::swap(old, copy);
             self.draft.put(row, &value);

@@ -100,8 +100,7 @@ fn a_pack_dies_with_its_last_value() {
 fn a_move_frees_the_old_pack_and_never_undoes_an_overwrite() {
     let mut story = Story::new();
     story.write([put("kept"), put("overwritten"), put("deleted"), append(1, None)]);
-    let (found, _) =
-        story.state.extents_in(&story.live_packs().into_iter().collect(), b"", 9).unwrap();
+    let found = story.state.extents_in(&story.live_packs(), 9).unwrap();
     let sparse = found[0].1.pack;
     let mut moves = story.batch(1, found.iter().map(|_| put("")));
     for (write, (name, from)) in moves.writes.iter_mut().zip(found) {
@@ -125,9 +124,42 @@ fn a_move_frees_the_old_pack_and_never_undoes_an_overwrite() {
 }
 
 #[test]
+fn a_search_for_extents_that_finds_too_many_leaves_out_the_last_packs_whole() {
+    let mut story = Story::new();
+    for names in [["a", "d"], ["b", "e"], ["c", "f"]] {
+        story.write(names.map(put));
+    }
+    let packs: Vec<_> = story.live_packs().into_iter().rev().collect();
+    for (limit, expected) in [(6, "cfbead"), (5, "cfbe"), (0, "cf")] {
+        let found = story.state.extents_in(&packs, limit).unwrap();
+        let names: Vec<_> = expected.chars().map(|at| Name::Key(key(&at.to_string()))).collect();
+        assert_eq!(found.into_iter().map(|(name, _)| name).collect::<Vec<_>>(), names);
+    }
+}
+
+#[test]
 fn an_idempotency_key_appends_one_value_once() {
     let mut story = Story::new();
     assert_eq!(story.write([append(1, Some("x")), append(1, Some("x"))]), [Ok(2), Ok(2)]);
     assert_eq!(story.write([append(2, Some("x"))]), [Err(Refusal::IdempotencyMismatch)]);
     assert_eq!(story.state.head.live_bytes, u64::from(VALUE_BYTES));
+}
+
+#[test]
+fn sessions_and_their_outcomes_do_not_pile_up() {
+    let mut story = Story::new();
+    let head_bytes = |story: &Story| shardwright_core::rows::encode_head(&story.state.head).len();
+    let before = head_bytes(&story);
+    for nonce in 100..300 {
+        story.apply(Record::OpenSession {
+            server: ServerId(1),
+            nonce,
+            seen: story.state.head.applied,
+        });
+        let mut batch = story.batch(1, [put("k")]);
+        batch.release.below = batch.id.sequence;
+        assert!(matches!(story.outcome(&batch), Some(Outcome::Applied(_))));
+    }
+    assert_eq!(story.state.head.sessions.len(), 2);
+    assert!(head_bytes(&story) < before + 40);
 }

@@ -111,7 +111,10 @@ impl Gateway {
             (Action::Move { name, pack, offset }, bytes)
         };
         let packed = Packed::new(extents.into_iter().map(as_move).collect());
-        self.commit(packed, Purpose::Upkeep, None).await.map(drop)
+        if self.commit(packed, Purpose::Upkeep, None).await?.iter().any(|moved| moved.is_err()) {
+            tracing::debug!("a value changed while it was being moved");
+        }
+        Ok(())
     }
 
     /// Takes a batch of at most one pack from its bytes to its results.

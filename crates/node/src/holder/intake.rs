@@ -2,12 +2,10 @@
 //! vouched for before that sync has returned.
 
 use std::sync::Arc;
-
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use shardwright_code::Level;
-
 use shardwright_core::seal::{Label, Sealed};
 use shardwright_store::{Delivery, StoreError};
 use tokio::sync::Notify;

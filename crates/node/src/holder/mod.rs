@@ -6,11 +6,9 @@ mod repair;
 mod survey;
 mod upkeep;
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -45,10 +43,7 @@ pub(crate) struct Holder {
     reads: Arc<Semaphore>,
     /// Whether the ledger has been current at least once since the start.
     caught_up: AtomicBool,
-    /// When each pack that has lost a value lately did so.
-    shrunk: Mutex<BTreeMap<PackId, Moment>>,
-    /// The Raft index of the last survey, and the dead bytes that it found worth compacting.
-    compaction_due: Mutex<(u64, u64)>,
+    compaction: Mutex<survey::Compaction>,
     /// When the log last grew by a write or a pack.
     last_write: Mutex<Moment>,
     pace: Mutex<repair::Pace>,
@@ -89,10 +84,9 @@ impl Holder {
             intake: Intake::new(context),
             reads: Arc::new(Semaphore::new(READS_IN_FLIGHT)),
             caught_up: AtomicBool::new(false),
-            shrunk: Mutex::default(),
             last_write: Mutex::new(context.host.now()),
             pace: Mutex::default(),
-            compaction_due: Mutex::default(),
+            compaction: Mutex::default(),
             repaired_bytes: AtomicU64::new(0),
             damaged_shares: AtomicU64::new(0),
         }))
@@ -149,7 +143,9 @@ impl Holder {
 
     pub(crate) fn report(&self) -> Report {
         let (usage, absent, room) = (self.shares.usage(), self.absent(), self.intake.room());
-        let (surveyed_at, sparse_bytes) = *self.compaction_due.lock();
+        let compaction = self.compaction.lock().progress;
+        // Every server holds 1/K of what is due here, and N/K is about 2.
+        let due_on_disk = 2 * compaction.due_bytes;
         let ledger = self.ledger.lock();
         let recovering = !self.caught_up.load(Ordering::Relaxed) || ledger.is_recovering();
         let mut status = NodeStatus {
@@ -159,7 +155,9 @@ impl Holder {
             disk_bytes: usage.disk_bytes,
             full: room != Room::Plenty,
             repaired_bytes: self.repaired_bytes.load(Ordering::Relaxed),
-            reclaim_bytes: usage.reclaim_bytes + 2 * sparse_bytes,
+            reclaim_bytes: usage.reclaim_bytes + due_on_disk,
+            compacted_bytes: compaction.compacted_bytes,
+            written_bytes: usage.written_bytes,
             damaged_shares: self.damaged_shares.load(Ordering::Relaxed),
             ..NodeStatus::default()
         };
@@ -174,7 +172,7 @@ impl Holder {
         );
         let settled = !recovering
             && status.reclaim_bytes == 0
-            && surveyed_at == ledger.head().applied
+            && compaction.surveyed_at == ledger.head().applied
             && ledger.is_balanced()
             && self.unannounced(&ledger).is_none();
         Report { status, serving: true, room, settled_at: settled.then(|| ledger.head().applied) }

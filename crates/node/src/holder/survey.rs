@@ -1,51 +1,66 @@
-//! What the compactor needs to know of the packs.
+//! What the compactor needs to know of the packs, and what it reports in return.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use shardwright_core::compaction::Sparse;
 use shardwright_core::ids::PackId;
 use shardwright_core::machine::PackChanges;
-use shardwright_core::rows::Pack;
+use shardwright_host::Moment;
 
 use super::Holder;
 
-/// A pack that has lost no value for this long is not about to die by itself.
-const CALM: Duration = Duration::from_secs(5);
-
-/// Some of the set's packs, at one Raft index.
-#[derive(Default)]
+/// Some of the set's sparse packs, at one Raft index.
 pub(crate) struct Survey {
     pub(crate) applied: u64,
+    /// Of the whole set.
     pub(crate) live_bytes: u64,
-    /// Those with dead bytes that have not changed lately.
-    pub(crate) calm: Vec<(PackId, Pack)>,
-    /// Those with dead bytes that have.
-    pub(crate) changing: Vec<(PackId, Pack)>,
+    /// Those that have lost no value lately, and so are not about to die by themselves.
+    pub(crate) calm: Vec<Sparse>,
+    pub(crate) changing: Vec<Sparse>,
+}
+
+#[derive(Default)]
+pub(super) struct Compaction {
+    /// When each pack that has lost a value lately did so.
+    shrunk: BTreeMap<PackId, Moment>,
+    pub(super) progress: Progress,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct Progress {
+    /// The Raft index of the last survey, and the dead bytes that it found worth compacting.
+    pub(super) surveyed_at: u64,
+    pub(super) due_bytes: u64,
+    pub(super) compacted_bytes: u64,
 }
 
 impl Holder {
-    pub(crate) fn survey(&self, includes: impl Fn(&Pack) -> bool) -> Survey {
-        let mut shrunk = self.shrunk.lock();
-        shrunk.retain(|_, at| self.host().since(*at) < CALM);
+    pub(crate) fn survey(&self, includes: impl Fn(&Sparse) -> bool) -> Survey {
         let ledger = self.ledger.lock();
-        let mut survey = Survey { applied: ledger.head().applied, ..Survey::default() };
-        for (id, pack) in ledger.packs().filter(|(_, pack)| includes(pack)) {
-            survey.live_bytes += u64::from(pack.live_bytes);
-            match pack.dead_bytes() {
-                0 => {}
-                _ if shrunk.contains_key(&id) => survey.changing.push((id, pack)),
-                _ => survey.calm.push((id, pack)),
-            }
-        }
-        survey
+        let (applied, live_bytes) = (ledger.head().applied, ledger.live_bytes());
+        let sparse: Vec<_> = ledger.sparse().filter(includes).collect();
+        drop(ledger);
+
+        let calm_after = Duration::from_millis(self.context.settings.compaction_calm_ms);
+        let (shrunk, now) = (&mut self.compaction.lock().shrunk, self.host().now());
+        shrunk.retain(|_, at| now < *at + calm_after);
+        let (changing, calm) = sparse.into_iter().partition(|pack| shrunk.contains_key(&pack.id));
+        Survey { applied, live_bytes, calm, changing }
     }
 
     /// Keeps this server from calling itself settled while there is compacting to do.
     pub(crate) fn set_compaction_due(&self, applied: u64, dead_bytes: u64) {
-        *self.compaction_due.lock() = (applied, dead_bytes);
+        let progress = &mut self.compaction.lock().progress;
+        (progress.surveyed_at, progress.due_bytes) = (applied, dead_bytes);
+    }
+
+    pub(crate) fn count_compacted(&self, bytes: u64) {
+        self.compaction.lock().progress.compacted_bytes += bytes;
     }
 
     pub(super) fn note_shrunk(&self, changes: &PackChanges) {
-        let (mut shrunk, now) = (self.shrunk.lock(), self.host().now());
+        let (shrunk, now) = (&mut self.compaction.lock().shrunk, self.host().now());
         for (&(_, id), pack) in changes {
             match pack {
                 Some(pack) if pack.dead_bytes() > 0 => shrunk.insert(id, now),

@@ -16,6 +16,10 @@ use crate::voter::Voter;
 
 const ANNOUNCE_INTERVAL: Duration = Duration::from_millis(500);
 const RECLAIM_INTERVAL: Duration = Duration::from_millis(250);
+/// Under load the store hurries only once a quarter is waste. Beyond this part, which is what the
+/// promise on disk leaves for it, it is made to empty a segment now and then.
+const STEADY_WASTE_DIVISOR: u64 = 12;
+const STEADY_BYTES_PER_S: u64 = 16 << 20;
 const SCRUB_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a dead pack stays, for readers who looked it up while it lived.
 const GRACE: Duration = Duration::from_secs(1);
@@ -40,7 +44,9 @@ pub(super) async fn announce(holder: Arc<Holder>, voter: Arc<Voter>) {
 
 pub(super) async fn reclaim(holder: Arc<Holder>) -> Result<(), Stop> {
     let host = holder.host();
-    let mut written = (0, 0);
+    let segment_bytes = holder.context.settings.segment_bytes;
+    let steady_pause = Duration::from_millis(segment_bytes * 1000 / STEADY_BYTES_PER_S);
+    let (mut written, mut last_steady) = ((0, 0), host.now());
     loop {
         let damaged = holder.shares.take_damaged();
         {
@@ -57,8 +63,14 @@ pub(super) async fn reclaim(holder: Arc<Holder>) -> Result<(), Stop> {
                 *holder.last_write.lock() = host.now();
             }
         }
+        let usage = holder.shares.usage();
+        let is_steady_due = host.since(last_steady) >= steady_pause
+            && usage.waste_bytes > usage.held_bytes / STEADY_WASTE_DIVISOR + 4 * segment_bytes;
+        if is_steady_due {
+            last_steady = host.now();
+        }
         // It is worth copying shares to free the last few blocks only at leisure, or in need.
-        let thorough = holder.is_quiet() || holder.intake.room() != Room::Plenty;
+        let thorough = is_steady_due || holder.is_quiet() || holder.intake.room() != Room::Plenty;
         let shares = holder.shares.clone();
         match host.blocking(move || shares.reclaim(thorough)).await {
             Ok(true) => {}

@@ -60,6 +60,7 @@ pub struct Ledger {
     due_bytes: u64,
     /// The waste in the wasteful.
     waste_bytes: u64,
+    pub written_bytes: u64,
 }
 
 fn weight(extent: &Extent) -> u64 {
@@ -80,6 +81,7 @@ impl Ledger {
             held_bytes: 0,
             due_bytes: 0,
             waste_bytes: 0,
+            written_bytes: 0,
         }
     }
 
@@ -89,8 +91,9 @@ impl Ledger {
 
     pub fn usage(&self) -> Usage {
         let excess_bytes = if self.wastes_too_much(true) { self.waste_bytes } else { 0 };
+        let Ledger { disk_bytes, held_bytes, waste_bytes, written_bytes, .. } = *self;
         let reclaim_bytes = self.due_bytes + excess_bytes;
-        Usage { disk_bytes: self.disk_bytes, held_bytes: self.held_bytes, reclaim_bytes }
+        Usage { disk_bytes, held_bytes, reclaim_bytes, waste_bytes, written_bytes }
     }
 
     pub fn account(&self, id: SegmentId) -> Option<Account> {
@@ -120,6 +123,7 @@ impl Ledger {
     /// Books durable extents. They count as forgotten until they are held.
     pub fn grow(&mut self, id: SegmentId, size: u64, added: &Listing) {
         self.progress = self.progress.max(added.progress);
+        self.written_bytes += added.extents.iter().map(weight).sum::<u64>();
         self.update(id, |account| {
             account.size = size;
             account.progress = account.progress.max(added.progress);

@@ -99,6 +99,10 @@ pub struct Usage {
     pub held_bytes: u64,
     /// What thorough reclaiming would still act on: 0 when settled.
     pub reclaim_bytes: u64,
+    /// What copying could free.
+    pub waste_bytes: u64,
+    /// What appending and copying have written since the store was opened.
+    pub written_bytes: u64,
 }
 
 /// The shares that one server holds. Methods said to work in memory never wait for the disk.

@@ -60,6 +60,7 @@ pub fn recover(files: &Files, options: ShareOptions) -> Result<(Catalog, Mark)> 
     }
     files.sync_names()?;
     files.disk.sync_dir("").map_err(|error| StoreError::sync(DIR, error))?;
+    ledger.written_bytes = 0;
     let held = prefixes(files, &mut ledger, extents)?;
     Ok((Catalog::new(ledger, held), mark))
 }
