@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::channel::oneshot;
-use futures::future::{Either, select};
+use futures::future::{Either, join_all, select};
 use futures::{FutureExt, TryStreamExt};
 use shardwright_api::{
     Command, Condition, Error, Info, Key, ListRequest, LogRequest, Name, Position, Result, Service,
@@ -22,6 +22,7 @@ pub const STEADY_BUCKET: &str = "steady";
 /// The bucket that comes and goes.
 const FICKLE_BUCKET: &str = "fickle";
 
+const BURST_PATIENCE: Duration = Duration::from_millis(500);
 const PROGRESS_LIMIT: Duration = Duration::from_secs(60);
 
 /// What the clients of one run do.
@@ -31,6 +32,8 @@ pub struct Workload {
     keys: usize,
     max_value_bytes: u64,
     max_pause_ms: u64,
+    /// The chance of a burst of writes in place of one request.
+    burst_chance: f64,
     mix: Vec<(Kind, usize)>,
 }
 
@@ -68,6 +71,7 @@ impl Workload {
             keys: dice.pick(&[2, 5, 12, 30]),
             max_value_bytes: pack_bytes * dice.pick(&[1, 1, 4]),
             max_pause_ms: dice.pick(&[100, 400, 1500]),
+            burst_chance: dice.pick(&[0.0, 0.05, 0.2, 0.4]),
             mix: mix.into_iter().chain([(Put, 2), (Get, 1)]).collect(),
         }
     }
@@ -88,6 +92,9 @@ impl Client {
     /// Makes requests until the given time.
     pub async fn work(mut self, workload: Workload, until: Duration) {
         while self.cluster.world.now() < until {
+            if self.dice.chance(workload.burst_chance) {
+                self.burst(&workload).await;
+            }
             let request = self.invent(&workload);
             let repeatable =
                 matches!(request, Request::Write(Command::Append { idempotency_key: Some(_), .. }));
@@ -103,6 +110,27 @@ impl Client {
                 self.cluster.sleep(self.dice.millis(1..=workload.max_pause_ms)).await;
             }
         }
+    }
+
+    /// Sends small values to one server at once, so that they share packs. Those packs turn sparse
+    /// as the keys are written again, and are compacted among the same traffic and faults.
+    async fn burst(&mut self, workload: &Workload) {
+        let server = self.dice.below(self.cluster.size());
+        let writes = (0..self.dice.within(3..=8)).map(|_| {
+            let size = self.dice.within(1..=self.cluster.settings.pack_bytes / 4);
+            let attributes = Value { seed: self.dice.bits(), size }.attributes();
+            let command = match self.dice.chance(0.1) {
+                true => Command::Append { attributes, idempotency_key: None },
+                false => {
+                    let key = format!("k{}", self.dice.below(workload.keys));
+                    let key = Key { bucket: STEADY_BUCKET.into(), key };
+                    Command::Put { key, attributes, condition: Condition::Always }
+                }
+            };
+            let mut client = Client::new(&self.cluster);
+            async move { client.ask(server, Request::Write(command), BURST_PATIENCE).await }
+        });
+        join_all(writes).await;
     }
 
     /// Asks until it gets an answer. With no faults about, that must not take long.

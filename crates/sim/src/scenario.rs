@@ -121,6 +121,7 @@ fn settings(dice: &mut Dice) -> Settings {
         recent_bytes: dice.pick(&[0, 4000, 1 << 20]),
         segment_bytes: dice.pick(&[1024, 4096, 16_384]),
         repair_window_bytes: dice.pick(&[1, 1 << 20]),
+        compaction_calm_ms: dice.pick(&[0, 0, 500, 5000]),
         compaction_slack_bytes: dice.pick(&[0, 0, 1000]),
         checkpoint_bytes: dice.pick(&[100, 1000, 1 << 20]),
         log_keep_ms: dice.pick(&[0, 1000, 30_000]),

@@ -31,6 +31,7 @@ fn hundreds_of_seeds_pass_and_reach_every_fault_and_recovery() {
         "answer: unknown",
         "answer: written",
         "check: packs rebuilt from the worst survivors",
+        "check: values moved by compaction",
         "fault: clock jump",
         "fault: crash between two disk operations",
         "fault: failed sync",
@@ -48,6 +49,8 @@ fn hundreds_of_seeds_pass_and_reach_every_fault_and_recovery() {
         "fault: rolled-back disk",
         "fault: wiped disk",
         "server: a share is damaged, and will be repaired",
+        "server: a round of compaction was cut short",
+        "server: a value changed while it was being moved",
         "server: changing Raft's membership",
         "server: installed a snapshot",
         "stop: fatal",
@@ -134,4 +137,9 @@ fn voting_as_a_former_self_is_caught() {
 #[test]
 fn applying_a_retry_twice_is_caught() {
     is_caught(Flaw::ApplyTwice, "not linearizable");
+}
+
+#[test]
+fn moving_a_value_without_checking_its_old_place_is_caught() {
+    is_caught(Flaw::MoveBlindly, "altered");
 }

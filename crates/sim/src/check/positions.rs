@@ -23,8 +23,15 @@ impl Frontier {
     }
 }
 
-/// Returns, for each write that took effect, the turn by which it is known to have.
-pub fn check(model: &Model, history: &[Operation]) -> Result<Vec<Option<u64>>, String> {
+/// Where a write took effect, and the turn by which it is known to have.
+#[derive(Clone, Copy)]
+pub struct Effect {
+    pub position: Position,
+    pub by_turn: u64,
+}
+
+/// Returns the effect of each request that had one.
+pub fn check(model: &Model, history: &[Operation]) -> Result<Vec<Option<Effect>>, String> {
     let frontier = place_answers(model, history)?;
     let mut effects = vec![None; history.len()];
     for position in 1..=model.end() {
@@ -42,7 +49,7 @@ pub fn check(model: &Model, history: &[Operation]) -> Result<Vec<Option<u64>>, S
             let op = model.op(position);
             return Err(format!("no request accounts for position {position}: {op:?}"));
         };
-        effects[writer] = Some(frontier.reached(position));
+        effects[writer] = Some(Effect { position, by_turn: frontier.reached(position) });
     }
     for (operation, _) in history.iter().zip(&effects).filter(|(_, effect)| effect.is_none()) {
         if matches!(operation.answer, Answer::Written(_)) && !is_repeatable(&operation.request) {
@@ -125,7 +132,7 @@ mod tests {
             history.push(at(called, Request::Head(Name::Key(key.clone())), answer));
         }
         history.sort_by_key(|operation| operation.returned);
-        let effects = vec![Some(u64::MAX); history.len()];
+        let effects = vec![Some(Effect { position: 2, by_turn: u64::MAX }); history.len()];
         (
             check(&Model::replay(&order, false), &history).is_ok(),
             registers::check(&history, &effects).is_ok(),
