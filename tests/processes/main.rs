@@ -8,12 +8,15 @@ mod history;
 
 mod aws;
 mod bad_input;
+mod bounds;
 mod commands;
+mod compaction;
 mod damage;
 #[cfg(target_os = "linux")]
 mod failing_disks;
 #[cfg(target_os = "linux")]
 mod faults;
+mod large_sets;
 mod log;
 mod lost_disks;
 mod objects;

@@ -4,13 +4,6 @@ use std::iter::repeat_n;
 
 use crate::harness::{BUCKET, Cluster, KIB, MIB, Value, Values};
 
-fn assert_under_two_and_a_half(cluster: &Cluster, values: &Values) {
-    let ratio = cluster.disk_bytes() as f64 / values.live_bytes() as f64;
-    println!("{} live bytes take {ratio:.3} times as much disk", values.live_bytes());
-    assert!(ratio < 2.5, "the disks hold {ratio:.3} times the live bytes");
-    assert!(ratio > 25.0 / 13.0, "{ratio:.3} is too little to survive 12 failures");
-}
-
 /// From 64 KiB to over a pack, in lengths that divide by nothing in particular: about 240 MiB.
 fn mixed_sizes() -> impl Iterator<Item = usize> {
     let round = [64 * KIB, 64 * KIB + 1, 100_003, 500_000, 64 * KIB, MIB - 1, 5 * MIB + 7, 300_001];
@@ -18,30 +11,54 @@ fn mixed_sizes() -> impl Iterator<Item = usize> {
 }
 
 #[tokio::test]
-async fn pruned_values_take_under_two_and_a_half_times_their_size_and_survive_twelve_failures() {
+async fn pruned_values_take_about_twice_their_size_and_survive_twelve_failures() {
     let mut cluster = Cluster::new(25).await;
     let values = Values::write(&cluster.client(), mixed_sizes()).await;
     assert_eq!(cluster.settled().await.live_bytes, values.live_bytes());
-    assert_under_two_and_a_half(&cluster, &values);
+    cluster.assert_disk_under(2.1, values.live_bytes());
 
     let doomed = cluster.leader_and_others(12).await;
     cluster.kill(&doomed);
     values.check(&cluster.client()).await;
 }
 
-#[tokio::test]
-async fn servers_that_were_away_get_their_shares_and_then_the_others_prune() {
+/// The others keep only what the absence calls for. Those that return get their shares, and then
+/// the others prune.
+async fn write_while_away(count: usize) {
     let mut cluster = Cluster::new(25).await;
-    let away = cluster.leader_and_others(3).await;
+    let away = cluster.leader_and_others(count).await;
     cluster.kill(&away);
     let values = Values::write(&cluster.client(), mixed_sizes()).await;
+    cluster.settled().await;
+    cluster.assert_disk_under(2.5, values.live_bytes());
+
     cluster.start(&away);
     let status = cluster.settled().await;
     assert!(away.iter().all(|&id| status.nodes[id].repaired_bytes >= values.live_bytes() / 13));
-    assert_under_two_and_a_half(&cluster, &values);
+    cluster.assert_disk_under(2.1, values.live_bytes());
 
     cluster.depend_on(&away);
     values.check(&cluster.client()).await;
+}
+
+#[tokio::test]
+async fn disk_stays_under_the_promise_with_one_server_away() {
+    write_while_away(1).await;
+}
+
+#[tokio::test]
+async fn disk_stays_under_the_promise_with_two_servers_away() {
+    write_while_away(2).await;
+}
+
+#[tokio::test]
+async fn disk_stays_under_the_promise_with_three_servers_away() {
+    write_while_away(3).await;
+}
+
+#[tokio::test]
+async fn disk_stays_under_the_promise_with_four_servers_away() {
+    write_while_away(4).await;
 }
 
 #[tokio::test]

@@ -36,7 +36,7 @@ const REPORT_PERIOD: Duration = Duration::from_secs(10);
 #[derive(clap::Args)]
 #[command(after_help = "A cluster that is resumed keeps its earlier options, unless given anew.")]
 pub struct Args {
-    /// Servers in each set: an odd number up to 25 [default: 25]
+    /// Servers in each set: an odd number up to 171 [default: 25]
     #[arg(long)]
     nodes: Option<usize>,
     /// Sets of servers.

@@ -123,6 +123,16 @@ impl Cluster {
         self.all().into_iter().map(|id| files::allocated_bytes(self.data_dir(id))).sum()
     }
 
+    /// Panics unless the data directories take less than `limit` times `live_bytes`.
+    #[track_caller]
+    pub fn assert_disk_under(&self, limit: f64, live_bytes: u64) {
+        let ratio = self.disk_bytes() as f64 / live_bytes as f64;
+        println!("{live_bytes} live bytes take {ratio:.3} times as much disk");
+        assert!(ratio < limit, "the disks hold {ratio:.3} times the live bytes");
+        let least = self.servers.len() as f64 / self.servers.len().div_ceil(2) as f64;
+        assert!(ratio > least, "{ratio:.3} is too little to survive a minority's failure");
+    }
+
     /// The timeout is long, so that a server's own answer is heard even on a busy machine.
     pub fn credentials(&self) -> Config {
         Config::from(&self.file).with_timeout(PATIENCE / 4)
@@ -130,7 +140,12 @@ impl Cluster {
 
     /// A client that fails over between the servers that are running now.
     pub fn client(&self) -> Client {
-        let endpoints: Vec<_> = self.running().into_iter().map(|id| self.endpoint(id)).collect();
+        self.client_of(&self.running())
+    }
+
+    /// A client that retries, at these servers only.
+    pub fn client_of(&self, ids: &[usize]) -> Client {
+        let endpoints: Vec<_> = ids.iter().map(|&id| self.endpoint(id)).collect();
         let retries = Retries { patience: PATIENCE / 2, repeat_overwrites: true };
         Client::with_retries(&endpoints, &self.credentials(), retries).unwrap()
     }

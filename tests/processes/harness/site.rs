@@ -10,7 +10,8 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::files;
 
-const LARGEST_CLUSTER: usize = 25;
+/// A cluster of this size or more may have a small machine to itself.
+const USUAL_CLUSTER: usize = 25;
 const SERVERS_PER_CORE: usize = 3;
 const LOG_LINES_SHOWN: usize = 15;
 /// Lines about peers coming and going would crowd out the rest.
@@ -20,29 +21,41 @@ const CHATTER: &str = "INFO shardwright_net";
 /// that a killed server finds its own still free.
 const FIRST_PORT: u16 = 12_000;
 const BLOCK_PORTS: u16 = 64;
-const BLOCKS: u16 = 120;
+const BLOCKS: u16 = 100;
+/// The ports that stand for the blocks.
+const FIRST_CLAIM: u16 = FIRST_PORT + BLOCKS * BLOCK_PORTS;
 
-static MACHINE: LazyLock<Semaphore> = LazyLock::new(|| {
+static MACHINE: LazyLock<Semaphore> = LazyLock::new(|| Semaphore::new(machine_servers()));
+
+fn machine_servers() -> usize {
     let cores = thread::available_parallelism().map_or(1, usize::from);
-    Semaphore::new(LARGEST_CLUSTER.max(SERVERS_PER_CORE * cores))
-});
+    USUAL_CLUSTER.max(SERVERS_PER_CORE * cores)
+}
 
 pub struct Site {
     dir: TempDir,
-    /// The last port of the block. Holding it keeps other tests, in any process, out of the rest.
-    claim: TcpListener,
+    first_port: u16,
+    /// A port for each block. Holding it keeps other tests, in any process, out of that block.
+    _claims: Vec<TcpListener>,
     _share: SemaphorePermit<'static>,
 }
 
 impl Site {
     /// Waits until the machine has room for this many more servers.
     pub async fn new(servers: usize) -> Site {
-        let _share = MACHINE.acquire_many(servers as u32).await.unwrap();
+        let _share = MACHINE.acquire_many(servers.min(machine_servers()) as u32).await.unwrap();
         // Not the system's temporary directory, which is often in memory.
         let dir = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
-        let start = rand::random_range(0..BLOCKS);
-        let claim = (start..start + BLOCKS).find_map(|block| claim(block % BLOCKS));
-        Site { dir, claim: claim.expect("no block of ports is free"), _share }
+        let (start, count) =
+            (rand::random_range(0..BLOCKS), (2 * servers as u16 + 1).div_ceil(BLOCK_PORTS));
+        let claim_from = |first: u16| {
+            let claims = (first..first + count).map(claim).collect::<Option<_>>()?;
+            Some((FIRST_PORT + first * BLOCK_PORTS, claims))
+        };
+        let found =
+            (start..start + BLOCKS).find_map(|block| claim_from(block % (BLOCKS + 1 - count)));
+        let (first_port, _claims) = found.expect("no block of ports is free");
+        Site { dir, first_port, _claims, _share }
     }
 
     pub fn dir(&self) -> &Path {
@@ -56,21 +69,19 @@ impl Site {
 
     /// The first of its ports. A cluster of N serves S3 on N of them, and its peers on the next N.
     pub fn port(&self) -> u16 {
-        self.claim.local_addr().unwrap().port() + 1 - BLOCK_PORTS
+        self.first_port
     }
 }
 
 fn claim(block: u16) -> Option<TcpListener> {
-    let bind = |offset| {
-        TcpListener::bind((Ipv4Addr::LOCALHOST, FIRST_PORT + block * BLOCK_PORTS + offset)).ok()
-    };
     // Listening on the others to try them would do harm: a child that is being forked meanwhile
     // would hold them open for a moment longer.
     let is_free = |offset| {
         let port = FIRST_PORT + block * BLOCK_PORTS + offset;
         std::net::TcpStream::connect((Ipv4Addr::LOCALHOST, port)).is_err()
     };
-    bind(BLOCK_PORTS - 1).filter(|_| (0..BLOCK_PORTS - 1).all(is_free))
+    let claim = TcpListener::bind((Ipv4Addr::LOCALHOST, FIRST_CLAIM + block)).ok();
+    claim.filter(|_| (0..BLOCK_PORTS).all(is_free))
 }
 
 impl Drop for Site {

@@ -45,21 +45,39 @@ impl Values {
     }
 
     pub async fn write_more(&mut self, client: &Client, sizes: impl IntoIterator<Item = usize>) {
-        let put = async |size| {
-            let (key, value) = (format!("{:016x}", rand::random::<u64>()), Value::fresh(size));
+        let keyed = |size| (format!("{:016x}", rand::random::<u64>()), size);
+        self.overwrite(client, sizes.into_iter().map(keyed)).await;
+    }
+
+    /// Gives each of these keys, which must differ, a new value of that size.
+    pub async fn overwrite(
+        &mut self,
+        client: &Client,
+        keys: impl Iterator<Item = (String, usize)>,
+    ) {
+        let put = async |(key, size): (String, usize)| {
+            let value = Value::fresh(size);
             let written = client.put(BUCKET, &key, value.bytes()).await;
             written.unwrap_or_else(|error| panic!("cannot write {size} bytes: {error}"));
             (key, vec![Some(value)])
         };
-        let puts = stream::iter(sizes).map(put).buffer_unordered(IN_FLIGHT);
+        let puts = stream::iter(keys).map(put).buffer_unordered(IN_FLIGHT);
         self.0.extend(puts.collect::<Vec<_>>().await);
     }
 
     /// Deletes every key. They stay here, as keys that must not be found.
     pub async fn delete_all(&mut self, client: &Client) {
-        let delete = async |key| _ = client.delete(BUCKET, key).await.unwrap();
-        stream::iter(self.keys()).for_each_concurrent(IN_FLIGHT, delete).await;
-        self.0.values_mut().for_each(|possible| *possible = vec![None]);
+        self.delete_some(client, 1.0).await;
+    }
+
+    /// Deletes each key with this chance.
+    pub async fn delete_some(&mut self, client: &Client, chance: f64) {
+        let delete = async |(key, possible): (&String, &mut Vec<_>)| {
+            client.delete(BUCKET, key).await.unwrap();
+            *possible = vec![None];
+        };
+        let doomed = self.0.iter_mut().filter(|_| rand::random_bool(chance));
+        stream::iter(doomed).for_each_concurrent(IN_FLIGHT, delete).await;
     }
 
     /// Notes a write that was acknowledged.
