@@ -41,11 +41,11 @@ impl Sparse {
 }
 
 /// The dead bytes to tolerate, in thousandths of the live ones, while `absent` servers are away.
-/// When a disk `is_full`, any copying is better than refusing writes.
-pub fn allowance_per_mille(shape: Shape, absent: Level, is_full: bool) -> u64 {
+/// When space `is_tight`, any copying is better than refusing writes.
+pub fn allowance_per_mille(shape: Shape, absent: Level, is_tight: bool) -> u64 {
     let holders = (shape.servers() as u64).saturating_sub(absent.into());
     let needed = holders.saturating_sub(shape.faults().into());
-    if is_full {
+    if is_tight {
         return LEAST_DEAD_PER_MILLE;
     }
     if 2 * holders >= 5 * needed {

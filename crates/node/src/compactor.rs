@@ -16,7 +16,7 @@ use shardwright_core::ids::PackId;
 use shardwright_core::query::Owned;
 
 use crate::context::Stop;
-use crate::message::Purpose;
+use crate::message::{Purpose, Room};
 use crate::server::Server;
 
 const INTERVAL: Duration = Duration::from_secs(1);
@@ -64,15 +64,16 @@ impl Server {
         let rank = up.iter().filter(|&&peer| peer < seat.me).count() as u64;
         let ranks = up.len() as u64 + 1;
         let absent = (seat.shape.servers() as u64 - ranks) as Level;
-        let is_full =
-            up.iter().chain([&seat.me]).any(|&server| !peers.takes_shares(server, Purpose::Write));
+        let rooms = up.iter().chain([&seat.me]).map(|&server| peers.report_of(server).0.room);
+        let room = rooms.max().unwrap_or_default();
 
         let survey = self.holder.survey(|sparse| {
             sparse.pack.serial % ranks == rank && sparse.is_worth_moving(seat.shape, absent)
         });
         let live_bytes = survey.live_bytes / ranks;
-        let allowed_bytes =
-            live_bytes * compaction::allowance_per_mille(seat.shape, absent, is_full) / 1000;
+        let allowed_bytes = live_bytes
+            * compaction::allowance_per_mille(seat.shape, absent, room != Room::Plenty)
+            / 1000;
         let choose =
             |packs| compaction::victims(packs, allowed_bytes, settings.compaction_slack_bytes);
 
@@ -86,7 +87,10 @@ impl Server {
             taken_bytes <= ROUND_BYTES
         };
         let victims = choose(survey.calm).into_iter().take_while(fits).map(|sparse| sparse.id);
-        Round { victims: victims.collect(), is_urgent: is_full || due_bytes > live_bytes / 2 }
+        Round {
+            victims: victims.collect(),
+            is_urgent: !room.admits(Purpose::Write) || due_bytes > live_bytes / 2,
+        }
     }
 
     async fn rewrite(&self, mut rest: &[Owned], is_urgent: bool) -> shardwright_api::Result<()> {

@@ -54,13 +54,19 @@ pub(crate) struct Report {
 pub(crate) enum Room {
     #[default]
     Plenty,
+    /// It takes everything, but dead bytes should go before it comes to refusing.
+    Tight,
+    /// It takes repairs and moves, which is how a full cluster gets room again.
     Reserve,
     None,
 }
 
 impl Room {
     pub(crate) fn admits(self, purpose: Purpose) -> bool {
-        matches!((self, purpose), (Room::Plenty, _) | (Room::Reserve, Purpose::Upkeep))
+        matches!(
+            (self, purpose),
+            (Room::Plenty | Room::Tight, _) | (Room::Reserve, Purpose::Upkeep)
+        )
     }
 }
 

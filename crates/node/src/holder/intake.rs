@@ -96,7 +96,8 @@ impl Holder {
     fn measure_room(&self) -> Result<Room, Stop> {
         let (settings, space) = (&self.context.settings, self.context.disk.space()?);
         let room = |total_bytes: u64, free_bytes: u64| match settings.reserve(total_bytes) {
-            reserve if free_bytes > reserve => Room::Plenty,
+            reserve if free_bytes > reserve * 2 => Room::Plenty,
+            reserve if free_bytes > reserve => Room::Tight,
             reserve if free_bytes > reserve / 2 => Room::Reserve,
             _ => Room::None,
         };

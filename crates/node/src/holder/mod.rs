@@ -25,7 +25,7 @@ use tokio::sync::Semaphore;
 
 use self::intake::Intake;
 use crate::context::{Context, Stop};
-use crate::message::{Purpose, Reply, Report, Room};
+use crate::message::{Purpose, Reply, Report};
 use crate::peers::Responder;
 use crate::voter::{Follower, Voter};
 
@@ -153,7 +153,7 @@ impl Holder {
             state: if recovering { NodeState::Recovering } else { NodeState::Up },
             incarnation: self.incarnation.0,
             disk_bytes: usage.disk_bytes,
-            full: room != Room::Plenty,
+            full: !room.admits(Purpose::Write),
             repaired_bytes: self.repaired_bytes.load(Ordering::Relaxed),
             reclaim_bytes: usage.reclaim_bytes + due_on_disk,
             compacted_bytes: compaction.compacted_bytes,
