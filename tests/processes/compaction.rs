@@ -6,15 +6,17 @@ use std::iter::repeat_n;
 use futures::future::join_all;
 use shardwright_client::Status;
 
-use crate::harness::{BUCKET, Cluster, KIB, Load, MIB, Value, Values};
+use crate::harness::{BUCKET, Cluster, KIB, Load, MIB, UNCACHED, Value, Values};
 
 /// With one pack in flight, the values that reach one server together share the next.
 const SHARED_PACKS: (&str, usize) = ("packs_in_flight", 1);
 const EAGER: [(&str, usize); 3] =
     [SHARED_PACKS, ("compaction_calm_ms", 0), ("compaction_slack_bytes", 0)];
 /// Scaled down with the data: the defaults suit some GB.
-const SMALL: [(&str, usize); 4] = [
+const SMALL: [(&str, usize); 6] = [
     SHARED_PACKS,
+    UNCACHED[0],
+    UNCACHED[1],
     ("compaction_slack_bytes", 16 * KIB),
     ("segment_bytes", 4 * MIB),
     ("log_keep_ms", 0),
@@ -88,7 +90,7 @@ async fn trimmed_appends_are_freed_from_packs_that_they_share_and_later_ones_sta
 /// are being read and overwritten. Small packs make a round of many moves.
 #[tokio::test]
 async fn moves_survive_crashes_readers_and_overwrites() {
-    let tuning = [&EAGER[..], &[("pack_bytes", 256 * KIB)]].concat();
+    let tuning = [&EAGER[..], &UNCACHED, &[("pack_bytes", 256 * KIB)]].concat();
     let mut cluster = Cluster::tuned(5, &tuning).await;
     let (mut load, mut all) = (Load::start(&cluster).await, Values::default());
     for turn in 0..6 {
@@ -143,7 +145,8 @@ async fn a_full_cluster_recovers_when_scattered_values_are_deleted() {
     }
 
     values.delete_some(&client, 0.1).await;
-    let has_room = |status: &Status| status.nodes.iter().all(|node| !node.full);
+    // Copies take room for a moment, so until they are done a server may be full again.
+    let has_room = |status: &Status| status.settled && status.nodes.iter().all(|node| !node.full);
     cluster.until(0, "room", has_room).await;
     values.write_more(&client, [16 * KIB]).await;
     values.check(&client).await;

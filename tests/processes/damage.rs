@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::ensure;
 
-use crate::harness::{Cluster, KIB, Load, MIB, Value, Values, eventually, files};
+use crate::harness::{Cluster, KIB, Load, MIB, UNCACHED, Value, Values, eventually, files};
 
 const PACKS: u64 = 40;
 
@@ -61,7 +61,8 @@ async fn the_scrub_finds_a_single_flipped_bit() {
 
 #[tokio::test]
 async fn reads_go_around_rot_that_no_scrub_has_found() {
-    let mut cluster = Cluster::tuned(25, &[("scrub_bytes_per_s", 0)]).await;
+    let tuning = [&UNCACHED[..], &[("scrub_bytes_per_s", 0)]].concat();
+    let mut cluster = Cluster::tuned(25, &tuning).await;
     let values = pruned_packs(&mut cluster).await;
     (0..12).for_each(|id| rot_every_share(cluster.data_dir(id)));
     values.check(&cluster.at(0)).await;

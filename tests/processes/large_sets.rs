@@ -1,12 +1,12 @@
 //! Sets of more than 25 servers.
 
-use crate::harness::{Cluster, KIB, MIB, Values};
+use crate::harness::{Cluster, KIB, MIB, UNCACHED, Values};
 
 /// One machine stands in for a hundred, so its servers are given time.
 const PATIENT: [(&str, usize); 2] = [("election_timeout_ms", 5000), ("request_timeout_ms", 25_000)];
 
 async fn survives_the_loss_of_a_minority(servers: usize) {
-    let mut cluster = Cluster::tuned(servers, &PATIENT).await;
+    let mut cluster = Cluster::tuned(servers, &[PATIENT, UNCACHED].concat()).await;
     let sizes = [0, 1, 300, 64 * KIB, MIB + 1, 5 * MIB];
     let mut values = Values::write(&cluster.client(), sizes).await;
     cluster.settled().await;

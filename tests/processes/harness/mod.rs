@@ -28,6 +28,9 @@ pub use values::{BUCKET, Value, Values};
 pub const KIB: usize = 1 << 10;
 pub const MIB: usize = 1 << 20;
 
+/// Settings under which every read goes to the disks.
+pub const UNCACHED: [(&str, usize); 2] = [("cache_bytes", 0), ("recent_bytes", 0)];
+
 /// How long anything may take. It only turns a hang into a failure: these tests measure no times.
 pub const PATIENCE: Duration = Duration::from_secs(120);
 const POLL: Duration = Duration::from_millis(50);
