@@ -15,7 +15,6 @@ use crate::stage::{Bench, Plan};
 use crate::tally::{Class, Tally};
 use crate::worker::Worker;
 
-const CONCURRENCY: usize = 128;
 /// Requests about the bucket are small, and a paused server must not delay a shard's start.
 const BUCKET_TIMEOUT: Duration = Duration::from_secs(3);
 const SETTLE_PATIENCE: Duration = Duration::from_secs(10);
@@ -103,7 +102,7 @@ fn for_each(
 ) -> Result<Tally> {
     let outcome = bench.stage(Plan::chore(label), async |worker| {
         let mine = worker.thread.select(objects).take_while(|_| !worker.plan.is_abandoned());
-        let lanes = CONCURRENCY.div_ceil(worker.thread.count);
+        let lanes = bench.common.chore_concurrency.div_ceil(worker.thread.count);
         stream::iter(mine)
             .for_each_concurrent(lanes, |object| request(&worker, object.borrow()))
             .await;

@@ -154,6 +154,9 @@ pub struct Common {
     /// Open-loop requests beyond this many in one shard wait, with their clocks running.
     #[arg(long, default_value = "4096", value_parser = count)]
     pub max_in_flight: usize,
+    /// Requests in flight in this shard while it preloads, deletes and reads back.
+    #[arg(long, default_value = "128", value_parser = count)]
+    pub chore_concurrency: usize,
     /// Threads in this shard [default: one for each core, up to 8].
     #[arg(long, value_parser = count)]
     pub threads: Option<usize>,
