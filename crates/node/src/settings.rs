@@ -99,7 +99,7 @@ impl Default for Settings {
             hedge_ms: 40,
             write_memory_bytes: 96 * MIB,
             read_memory_bytes: 128 * MIB,
-            cache_bytes: 256 * MIB,
+            cache_bytes: 192 * MIB,
             recent_bytes: 96 * MIB,
             backlog_ms: 400,
             capacity_bytes: 0,

@@ -19,8 +19,9 @@ use tokio::time::{Sleep, sleep, timeout};
 use crate::Limits;
 use crate::router::Router;
 
-/// The largest single read, which also bounds a request's headers.
-const BUFFER_BYTES: usize = 256 << 10;
+/// The largest single read, which also bounds a request's headers. A connection keeps about twice
+/// this for as long as it is open, and overloaded clients open thousands.
+const BUFFER_BYTES: usize = 32 << 10;
 /// Room for 2 KB of user metadata in short fields.
 const MAX_HEADERS: usize = 256;
 /// Accepting fails mostly for want of file descriptors, which takes a moment to pass.
