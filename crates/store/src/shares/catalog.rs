@@ -152,7 +152,7 @@ mod tests {
     fn written(catalog: &mut Catalog, layer: Level, top: Level) -> Extent {
         let segment = catalog.ledger.next_id();
         let extent = Extent { pack: PACK, layer, top, len: 10, offset: 0, segment };
-        catalog.ledger.open(segment);
+        catalog.ledger.open(segment, 0);
         catalog.ledger.grow(segment, 100, &Listing { progress: 0, extents: vec![extent] });
         extent
     }

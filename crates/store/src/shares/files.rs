@@ -79,12 +79,31 @@ impl Files {
             Err(error) if error.kind() == ErrorKind::NotFound => {}
             outcome => outcome.map_err(|error| StoreError::io(&id.path(), error))?,
         }
+        self.evict(id);
+        Ok(())
+    }
+
+    /// Gives a dead segment's file to a new one, unless the file has gone missing.
+    ///
+    /// The new name is durable before a byte is written. Under the old one, the old footer would
+    /// vouch for layers that are no longer there; under the new, no old frame is valid.
+    pub fn reuse(&self, dead: SegmentId, id: SegmentId) -> Result<Option<Segment>> {
+        let renamed = self.disk.rename(&dead.path(), &id.path());
+        self.evict(dead);
+        match renamed {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            outcome => outcome.map_err(|error| StoreError::io(&id.path(), error))?,
+        }
+        self.sync_names()?;
+        self.open(id).map(Some).map_err(|error| StoreError::io(&id.path(), error))
+    }
+
+    fn evict(&self, id: SegmentId) {
         let mut cache = self.cache.lock();
         cache.removals += 1;
         let evicted = cache.segments.remove(&id);
         drop(cache);
         drop(evicted);
-        Ok(())
     }
 
     pub fn sync_names(&self) -> Result<()> {

@@ -22,6 +22,15 @@ const BUSY_DIVISOR: u64 = 4;
 const QUIET_DIVISOR: u64 = 128;
 /// The appender and the reclaimer have two each.
 const OPEN_SEGMENTS: u64 = 4;
+/// Under load segments die about as fast as they are begun, so a few spares are enough.
+const MAX_SPARES: usize = 2;
+
+/// A dead segment's file, kept to be written over.
+#[derive(Clone, Copy, Debug)]
+pub struct Spare {
+    pub id: SegmentId,
+    pub size: u64,
+}
 
 /// What is known of one segment.
 #[derive(Clone, Copy, Debug, Default)]
@@ -33,6 +42,8 @@ pub struct Account {
     pub open: bool,
     /// It is to be emptied and removed, however little of it is waste.
     pub doomed: bool,
+    /// What its file has beyond `size`, left from the segment that it was before.
+    pub stale_bytes: u64,
     held_extents: u64,
     forgotten_bytes: u64,
 }
@@ -52,11 +63,12 @@ pub struct Ledger {
     doomed: BTreeSet<SegmentId>,
     /// By the fraction wasted, most first, and then by age.
     wasteful: BTreeSet<(Reverse<u64>, SegmentId)>,
+    spares: Vec<Spare>,
     last_id: SegmentId,
     progress: u64,
     disk_bytes: u64,
     held_bytes: u64,
-    /// The size of the dead and the doomed.
+    /// The size of the dead and the doomed, and all stale bytes.
     due_bytes: u64,
     /// The waste in the wasteful.
     waste_bytes: u64,
@@ -75,6 +87,7 @@ impl Ledger {
             dead: BTreeSet::new(),
             doomed: BTreeSet::new(),
             wasteful: BTreeSet::new(),
+            spares: Vec::new(),
             last_id: SegmentId(0),
             progress,
             disk_bytes: 0,
@@ -91,8 +104,10 @@ impl Ledger {
 
     pub fn usage(&self) -> Usage {
         let excess_bytes = if self.wastes_too_much(true) { self.waste_bytes } else { 0 };
-        let Ledger { disk_bytes, held_bytes, waste_bytes, written_bytes, .. } = *self;
-        let reclaim_bytes = self.due_bytes + excess_bytes;
+        let Ledger { held_bytes, waste_bytes, written_bytes, .. } = *self;
+        let spare_bytes: u64 = self.spares.iter().map(|spare| spare.size).sum();
+        let disk_bytes = self.disk_bytes + spare_bytes;
+        let reclaim_bytes = self.due_bytes + excess_bytes + spare_bytes;
         Usage { disk_bytes, held_bytes, reclaim_bytes, waste_bytes, written_bytes }
     }
 
@@ -115,9 +130,9 @@ impl Ledger {
     }
 
     /// Enters a segment, as open and empty.
-    pub fn open(&mut self, id: SegmentId) {
+    pub fn open(&mut self, id: SegmentId, stale_bytes: u64) {
         self.last_id = self.last_id.max(id);
-        self.enter(id, Account { open: true, ..Account::default() });
+        self.enter(id, Account { open: true, stale_bytes, ..Account::default() });
     }
 
     /// Books durable extents. They count as forgotten until they are held.
@@ -125,10 +140,16 @@ impl Ledger {
         self.progress = self.progress.max(added.progress);
         self.written_bytes += added.extents.iter().map(weight).sum::<u64>();
         self.update(id, |account| {
+            account.stale_bytes = account.stale_bytes.saturating_sub(size - account.size);
             account.size = size;
             account.progress = account.progress.max(added.progress);
             account.forgotten_bytes += added.extents.iter().map(weight).sum::<u64>();
         });
+    }
+
+    /// Notes that a segment's file has been cut to its size.
+    pub fn trim(&mut self, id: SegmentId) {
+        self.update(id, |account| account.stale_bytes = 0);
     }
 
     pub fn close(&mut self, id: SegmentId, size: u64) {
@@ -142,6 +163,22 @@ impl Ledger {
     pub fn remove(&mut self, id: SegmentId) {
         assert!(self.dead.contains(&id), "only dead segments are removed");
         self.withdraw(id);
+    }
+
+    /// Makes a dead segment a spare, if one is wanted and it is full-sized and free of known rot.
+    pub fn keep_as_spare(&mut self, id: SegmentId) -> bool {
+        let Account { size, doomed, .. } = self.accounts[&id];
+        let wanted =
+            self.spares.len() < MAX_SPARES && size >= self.options.segment_bytes && !doomed;
+        if wanted {
+            self.remove(id);
+            self.spares.push(Spare { id, size });
+        }
+        wanted
+    }
+
+    pub fn take_spare(&mut self) -> Option<Spare> {
+        self.spares.pop()
     }
 
     /// Books extents of one segment as held.
@@ -219,7 +256,8 @@ impl Ledger {
         };
         // Even an empty file is something to act on.
         let size = account.size.max(1);
-        count(&mut self.disk_bytes, account.size);
+        count(&mut self.disk_bytes, account.size + account.stale_bytes);
+        count(&mut self.due_bytes, account.stale_bytes);
         match self.standing(account) {
             Standing::Dead => {
                 count(&mut self.due_bytes, size);

@@ -3,6 +3,8 @@
 //! A segment is removed only when it is closed and the catalog points at nothing in it, and the
 //! catalog turns to a copy only when that is durable. So whatever runs alongside, and wherever
 //! the power fails, every held layer is on the disk at least once.
+//!
+//! Under load a dead segment is not removed but kept as a *spare*, for the next to be written over.
 
 use super::ShareStore;
 use super::segment::{Extent, SegmentId};
@@ -19,18 +21,21 @@ pub struct Reclaimer {
 impl ShareStore {
     /// Does a bounded step of freeing, beside any appends and reads, and tells whether there is
     /// more to do. Unless it is `thorough`, which is for when writes are quiet, it puts up with
-    /// waste of a quarter of what is held and four segments.
+    /// waste of a quarter of what is held and four segments, and keeps spare files.
     ///
     /// [`StoreError::Full`](crate::StoreError::Full) means that all that is left to do takes
     /// copying, and that there is no room for that.
     pub fn reclaim(&self, thorough: bool) -> Result<bool> {
         let reclaimer = &mut *self.reclaimer.lock();
         self.unless_failed(|| {
+            if thorough {
+                self.give_up_spares(reclaimer)?;
+            }
             let catalog = self.catalog.lock();
             let (dead, next) = (catalog.ledger.next_dead(), catalog.ledger.next_to_empty(thorough));
             drop(catalog);
             match (dead, reclaimer.to_copy.last(), next) {
-                (Some(id), _, _) => self.remove(reclaimer, id)?,
+                (Some(id), _, _) => self.remove(reclaimer, id, thorough)?,
                 (_, Some(extent), _) => self.copy_some(extent.segment, reclaimer)?,
                 (_, _, Some(id)) => self.start_emptying(reclaimer, id)?,
                 _ => return Ok(false),
@@ -40,12 +45,22 @@ impl ShareStore {
         })
     }
 
-    fn remove(&self, reclaimer: &mut Reclaimer, id: SegmentId) -> Result<()> {
+    fn give_up_spares(&self, reclaimer: &Reclaimer) -> Result<()> {
+        let take_spare = || self.catalog.lock().ledger.take_spare();
+        std::iter::from_fn(take_spare).try_for_each(|spare| self.files.remove(spare.id))?;
+        reclaimer.writer.trim(self)?;
+        self.appender.lock().trim(self)
+    }
+
+    fn remove(&self, reclaimer: &mut Reclaimer, id: SegmentId, thorough: bool) -> Result<()> {
         let account = self.catalog.lock().ledger.account(id).expect("only the reclaimer removes");
         self.mark.lock().reach(&self.files, account.progress, self.progress())?;
+        reclaimer.to_copy.retain(|extent| extent.segment != id);
+        if !thorough && self.catalog.lock().ledger.keep_as_spare(id) {
+            return Ok(());
+        }
         self.files.remove(id)?;
         self.catalog.lock().ledger.remove(id);
-        reclaimer.to_copy.retain(|extent| extent.segment != id);
         // A crash may bring back mere surplus, but should not bring back known rot.
         if account.doomed { self.files.sync_names() } else { Ok(()) }
     }

@@ -35,7 +35,7 @@ pub fn recover(files: &Files, options: ShareOptions) -> Result<(Catalog, Mark)> 
         let segment = open(files, id)?;
         let size = segment.file.size().map_err(|error| StoreError::io(&id.path(), error))?;
         let mut enter = |listing: &Listing| {
-            ledger.open(id);
+            ledger.open(id, 0);
             ledger.grow(id, size, listing);
             ledger.close(id, size);
             extents.extend_from_slice(&listing.extents);

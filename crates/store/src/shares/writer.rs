@@ -56,8 +56,7 @@ impl Writer {
         self.close_spent(store)?;
         let batches = self.write_and_sync(store, pieces, progress).or_else(|error| {
             // After a failed sync, the cache would show the next start bytes that the disk lacks.
-            let mut open = self.streams.iter().flatten();
-            open.try_for_each(|open| open.segment.truncate(open.size)).and(Err(error))
+            self.streams.iter().flatten().try_for_each(|open| open.cut(store)).and(Err(error))
         })?;
 
         let mut catalog = store.catalog.lock();
@@ -81,12 +80,18 @@ impl Writer {
             open.size >= store.options.segment_bytes || account.is_some_and(|it| it.doomed)
         };
         for stream in &mut self.streams {
-            if let Some(OpenSegment { segment, size, listing }) = stream.take_if(is_spent) {
-                let size = segment.write_footer(size, &listing)?;
-                store.catalog.lock().ledger.close(segment.id, size);
+            if let Some(open) = stream.take_if(is_spent) {
+                open.trim(store)?;
+                let size = open.segment.write_footer(open.size, &open.listing)?;
+                store.catalog.lock().ledger.close(open.segment.id, size);
             }
         }
         Ok(())
+    }
+
+    /// Frees what the open segments' files have left from earlier use.
+    pub fn trim(&self, store: &ShareStore) -> Result<()> {
+        self.streams.iter().flatten().try_for_each(|open| open.trim(store))
     }
 
     fn write_and_sync(
@@ -115,17 +120,38 @@ impl Writer {
     fn open(&mut self, store: &ShareStore, stream: usize) -> Result<&OpenSegment> {
         match &mut self.streams[stream] {
             Some(open) => Ok(open),
-            vacant => {
-                let id = store.catalog.lock().ledger.next_id();
-                let segment = store.files.create(id)?;
-                store.catalog.lock().ledger.open(id);
-                Ok(vacant.insert(OpenSegment { segment, size: 0, listing: Listing::default() }))
-            }
+            vacant => Ok(vacant.insert(OpenSegment::begin(store)?)),
         }
     }
 }
 
 impl OpenSegment {
+    /// Begins a segment, in a spare file if there is one. Its blocks are allocated already, so a
+    /// sync has only the bytes to write, and the device is spared freeing them.
+    fn begin(store: &ShareStore) -> Result<OpenSegment> {
+        let mut catalog = store.catalog.lock();
+        let (id, spare) = (catalog.ledger.next_id(), catalog.ledger.take_spare());
+        drop(catalog);
+        let (segment, stale_bytes) = match spare {
+            Some(spare) if let Some(file) = store.files.reuse(spare.id, id)? => (file, spare.size),
+            _ => (store.files.create(id)?, 0),
+        };
+        store.catalog.lock().ledger.open(id, stale_bytes);
+        Ok(OpenSegment { segment, size: 0, listing: Listing::default() })
+    }
+
+    fn trim(&self, store: &ShareStore) -> Result<()> {
+        let account = store.catalog.lock().ledger.account(self.segment.id);
+        if account.is_some_and(|it| it.stale_bytes > 0) { self.cut(store) } else { Ok(()) }
+    }
+
+    /// Drops whatever follows the durable bytes.
+    fn cut(&self, store: &ShareStore) -> Result<()> {
+        self.segment.truncate(self.size)?;
+        store.catalog.lock().ledger.trim(self.segment.id);
+        Ok(())
+    }
+
     /// Writes a batch, straight from the callers' buffers. Returns its listing and its end.
     fn write<'a>(
         &self,

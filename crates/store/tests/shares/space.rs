@@ -96,5 +96,45 @@ fn under_load_deleting_the_oldest_first_copies_nothing() {
         reclaim_all(&store, false);
         assert!(segments(&disk).iter().all(|segment| before.contains(segment)));
     }
-    assert!(disk.used_bytes() < 60 * 5042);
+    let spare_bytes = 2 * (ShareOptions::tiny().segment_bytes + 6000);
+    assert!(disk.used_bytes() < 60 * 5042 + spare_bytes);
+}
+
+/// Writes packs that die two later, and stops at the first error. Returns how many were stored.
+fn stream(store: &ShareStore, packs: u64) -> u64 {
+    let step = |&number: &u64| {
+        store.keep(pack(number.wrapping_sub(2)), None);
+        store.reclaim(false).is_ok() && store.append(&[delivery(number, 0, &LENS)]).is_ok()
+    };
+    (0..packs).take_while(step).count() as u64
+}
+
+#[test]
+fn under_load_dead_files_are_written_over_and_at_rest_they_are_freed() {
+    let dir = tempfile::tempdir().unwrap();
+    let store = open_real(dir.path(), 16 << 10);
+    stream(&store, 4);
+    let first = fs::File::open(dir.path().join("shares/0000000001.segment")).unwrap();
+    stream(&store, 22);
+    assert!(!dir.path().join("shares/0000000001.segment").exists());
+    assert_eq!(first.metadata().unwrap().nlink(), 1, "it lives on under another name");
+    store.packs().into_iter().for_each(|pack| store.keep(pack, None));
+    settle(&store);
+    assert!(store.usage().disk_bytes < 16 << 10);
+}
+
+#[test]
+fn a_crash_while_a_file_is_written_over_leaves_only_sound_layers() {
+    for (operations, seed) in (0..150).flat_map(|at| (0..8).map(move |seed| (at, seed))) {
+        let disk = MemoryDisk::new(seed);
+        let store = open(&disk);
+        disk.die_after(operations);
+        let stored = stream(&store, 30);
+        disk.crash();
+        let store = open(&disk);
+        assert!(stored == 0 || store.level(pack(stored - 1)) == Some(2));
+        for pack in store.packs() {
+            assert_eq!(store.read(pack, 0, ALL), Some(layer(pack, 0, LENS[0])));
+        }
+    }
 }
