@@ -2,102 +2,153 @@
 //!
 //! Each write makes a new version, and a key keeps every value that it has had. So a view needs
 //! only a version number.
+//!
+//! Every voter applies every write, so this is laid out for few trips to memory: the bytes lie end
+//! to end in one buffer, a hash table finds a key, and keys are sorted only when a scan needs it.
 
-use std::collections::{BTreeMap, btree_map};
-use std::ops::Bound;
+use std::ops::Range;
 
 use bytes::Bytes;
-use parking_lot::RwLock;
+use hashbrown::HashTable;
+use parking_lot::{Mutex, RwLock};
 use shardwright_core::index::Change;
 
-use super::filter::{self, KeyHash};
+use super::filter::KeyHash;
 use super::{Entries, Entry};
 
 /// How many keys a scan visits before it lets the writer in.
 const SCAN_STEP_KEYS: usize = 32;
 
-/// Enough for the keys of a usual checkpoint. With more, lookups are only slower.
-const FILTER_BYTES: usize = 128 << 10;
+/// A place in [`Writes::values`] or [`Writes::keys`].
+type Number = u32;
+
+/// The locks are taken in this order.
+#[derive(Default)]
+pub struct Memtable {
+    /// The keys that there were at the last scan, in ascending order.
+    sorted: Mutex<Vec<Number>>,
+    writes: RwLock<Writes>,
+}
 
 #[derive(Default)]
-pub struct Memtable(RwLock<Inner>);
-
-struct Inner {
+struct Writes {
     version: u64,
-    keys: BTreeMap<Bytes, History>,
-    /// Most lookups miss, and a walk down the map costs a trip to memory at every comparison.
-    filter: Vec<u8>,
+    bytes: Vec<u8>,
+    /// In the order in which they were first written.
+    keys: Vec<Key>,
+    values: Vec<Value>,
+    by_hash: HashTable<Number>,
 }
 
-impl Default for Inner {
-    fn default() -> Inner {
-        Inner { version: 0, keys: BTreeMap::new(), filter: vec![0; FILTER_BYTES] }
-    }
+struct Key {
+    bytes: Range<usize>,
+    hash: KeyHash,
+    latest: Number,
 }
 
-/// A key's values, with the versions that wrote them. Most keys have one.
-struct History {
-    latest: (u64, Option<Bytes>),
-    earlier: Vec<(u64, Option<Bytes>)>,
-}
-
-impl History {
-    fn at(&self, version: u64) -> Option<Option<Bytes>> {
-        if self.latest.0 <= version {
-            return Some(self.latest.1.clone());
-        }
-        let visible = self.earlier.partition_point(|(written, _)| *written <= version);
-        self.earlier[..visible].last().map(|(_, value)| value.clone())
-    }
+struct Value {
+    version: u64,
+    /// `None` is a tombstone.
+    bytes: Option<Range<usize>>,
+    /// The key's value before this one.
+    earlier: Option<Number>,
 }
 
 impl Memtable {
     /// The number of writes so far.
     pub fn version(&self) -> u64 {
-        self.0.read().version
+        self.writes.read().version
     }
 
     pub fn write(&self, changes: Vec<Change>) {
-        // Spare capacity would be kept until the flush, and cost an allocation to keep track of.
-        let exact = |bytes: Vec<u8>| Bytes::from(bytes.into_boxed_slice());
-        let inner = &mut *self.0.write();
-        inner.version += 1;
-        for (key, value) in changes {
-            let latest = (inner.version, value.map(exact));
-            match inner.keys.entry(exact(key)) {
-                btree_map::Entry::Vacant(slot) => {
-                    filter::add(&mut inner.filter, KeyHash::of(slot.key()));
-                    slot.insert(History { latest, earlier: Vec::new() });
-                }
-                btree_map::Entry::Occupied(slot) => {
-                    let history = slot.into_mut();
-                    history.earlier.push(std::mem::replace(&mut history.latest, latest));
-                }
-            }
-        }
+        let mut writes = self.writes.write();
+        writes.version += 1;
+        changes.iter().for_each(|(key, value)| writes.put(key, value.as_deref()));
     }
 
     /// The key's value or tombstone at `version`, if it had been written by then.
     pub fn get(&self, key: &[u8], hash: KeyHash, version: u64) -> Option<Option<Bytes>> {
-        let inner = self.0.read();
-        filter::may_hold(&inner.filter, hash).then(|| inner.keys.get(key)?.at(version))?
+        let writes = self.writes.read();
+        Some(writes.value(writes.find(key, hash)?, version)?.map(Bytes::copy_from_slice))
     }
 
     /// The entries at `version`, starting at `from`.
     pub fn scan(&self, from: &[u8], version: u64) -> Entries<'_> {
-        let mut start = Bound::Included(Bytes::copy_from_slice(from));
+        self.sort();
+        let mut start = from.to_vec();
         let steps = std::iter::from_fn(move || {
-            let inner = self.0.read();
-            let mut entries: Vec<Entry> = Vec::with_capacity(SCAN_STEP_KEYS);
-            let mut last = None;
-            let rest = inner.keys.range((start.clone(), Bound::Unbounded));
-            for (key, history) in rest.take(SCAN_STEP_KEYS) {
-                entries.extend(history.at(version).map(|value| (key.clone(), value)));
-                last = Some(key);
-            }
-            start = Bound::Excluded(last?.clone());
-            Some(entries)
+            let (sorted, writes) = (self.sorted.lock(), self.writes.read());
+            let rest = &sorted[sorted.partition_point(|&key| writes.key(key) < &start[..])..];
+            let step = &rest[..rest.len().min(SCAN_STEP_KEYS)];
+            start = [writes.key(*step.last()?), &[0]].concat();
+            Some(writes.entries(step, version))
         });
         Box::new(steps.flatten().map(Ok))
+    }
+
+    /// Merges the new keys into the sorted ones, from the back, so that each moves only once.
+    fn sort(&self) {
+        let (mut sorted, writes) = (self.sorted.lock(), self.writes.read());
+        let mut unmoved = sorted.len();
+        let numbers = unmoved as Number..writes.keys.len() as Number;
+        let mut new: Vec<_> = numbers.map(|number| (writes.key(number), number)).collect();
+        new.sort_unstable();
+        sorted.resize(writes.keys.len(), 0);
+        for (lower, &(key, number)) in new.iter().enumerate().rev() {
+            let at = sorted[..unmoved].partition_point(|&old| writes.key(old) < key);
+            sorted.copy_within(at..unmoved, at + lower + 1);
+            sorted[at + lower] = number;
+            unmoved = at;
+        }
+    }
+}
+
+impl Writes {
+    fn put(&mut self, key: &[u8], value: Option<&[u8]>) {
+        let latest = Number::try_from(self.values.len()).expect("the Raft log is bounded");
+        let hash = KeyHash::of(key);
+        let earlier = match self.find(key, hash) {
+            Some(known) => Some(std::mem::replace(&mut self.keys[known as usize].latest, latest)),
+            None => {
+                let (number, bytes) = (self.keys.len() as Number, self.keep(key));
+                self.keys.push(Key { bytes, hash, latest });
+                let rehash = |&number: &Number| self.keys[number as usize].hash.bits();
+                self.by_hash.insert_unique(hash.bits(), number, rehash);
+                None
+            }
+        };
+        let bytes = value.map(|value| self.keep(value));
+        self.values.push(Value { version: self.version, bytes, earlier });
+    }
+
+    fn keep(&mut self, bytes: &[u8]) -> Range<usize> {
+        self.bytes.extend_from_slice(bytes);
+        self.bytes.len() - bytes.len()..self.bytes.len()
+    }
+
+    fn find(&self, key: &[u8], hash: KeyHash) -> Option<Number> {
+        self.by_hash.find(hash.bits(), |&number| self.key(number) == key).copied()
+    }
+
+    fn key(&self, key: Number) -> &[u8] {
+        &self.bytes[self.keys[key as usize].bytes.clone()]
+    }
+
+    fn value(&self, key: Number, version: u64) -> Option<Option<&[u8]>> {
+        let mut value = &self.values[self.keys[key as usize].latest as usize];
+        while value.version > version {
+            value = &self.values[value.earlier? as usize];
+        }
+        Some(value.bytes.clone().map(|range| &self.bytes[range]))
+    }
+
+    /// Copies of these keys' entries, which share one allocation.
+    fn entries(&self, keys: &[Number], version: u64) -> Vec<Entry> {
+        let entry = |&key: &Number| Some((self.key(key), self.value(key, version)?));
+        let entries: Vec<_> = keys.iter().filter_map(entry).collect();
+        let parts = entries.iter().flat_map(|&(key, value)| [key, value.unwrap_or_default()]);
+        let mut copy = Bytes::from(parts.collect::<Vec<_>>().concat());
+        let mut next = |part: &[u8]| copy.split_to(part.len());
+        entries.into_iter().map(|(key, value)| (next(key), value.map(&mut next))).collect()
     }
 }
