@@ -18,6 +18,7 @@ const MAX_PARTS: usize = 1024;
 pub struct OsDisk {
     root: PathBuf,
     locked: fs::File,
+    is_in_memory: bool,
 }
 
 impl OsDisk {
@@ -27,7 +28,7 @@ impl OsDisk {
         create_durably(&root)?;
         let locked = fs::File::open(&root)?;
         match locked.try_lock() {
-            Ok(()) => Ok(OsDisk { root, locked }),
+            Ok(()) => Ok(OsDisk { root, is_in_memory: is_tmpfs(&locked), locked }),
             Err(TryLockError::Error(error)) => Err(error),
             Err(TryLockError::WouldBlock) => {
                 let message = format!("{} is in use by another server", root.display());
@@ -37,8 +38,15 @@ impl OsDisk {
     }
 
     fn file(&self, path: &str, options: &mut OpenOptions) -> io::Result<Arc<dyn File>> {
-        Ok(Arc::new(OsFile(options.read(true).write(true).open(self.root.join(path))?)))
+        let file = options.read(true).write(true).open(self.root.join(path))?;
+        Ok(Arc::new(OsFile { file, is_in_memory: self.is_in_memory }))
     }
+}
+
+/// Tmpfs has no device to wait for, and so refuses to be asked not to wait.
+fn is_tmpfs(dir: &fs::File) -> bool {
+    const TMPFS_MAGIC: i128 = 0x0102_1994;
+    rustix::fs::fstatfs(dir).is_ok_and(|stat| i128::from(stat.f_type) == TMPFS_MAGIC)
 }
 
 fn create_durably(dir: &Path) -> io::Result<()> {
@@ -95,29 +103,35 @@ impl Disk for OsDisk {
     }
 }
 
-struct OsFile(fs::File);
+struct OsFile {
+    file: fs::File,
+    is_in_memory: bool,
+}
 
 impl File for OsFile {
     fn size(&self) -> io::Result<u64> {
-        Ok(self.0.metadata()?.len())
+        Ok(self.file.metadata()?.len())
     }
 
     fn read_at(&self, offset: u64, len: usize) -> io::Result<Vec<u8>> {
         // Reading into spare capacity saves zeroing it first. One call nearly always does it all.
         let mut bytes = Vec::with_capacity(len);
-        let got = retry_on_intr(|| pread(&self.0, spare_capacity(&mut bytes), offset))?.min(len);
+        let got = retry_on_intr(|| pread(&self.file, spare_capacity(&mut bytes), offset))?.min(len);
         bytes.resize(len, 0);
-        self.0.read_exact_at(&mut bytes[got..], offset + got as u64)?;
+        self.file.read_exact_at(&mut bytes[got..], offset + got as u64)?;
         Ok(bytes)
     }
 
     #[cfg(target_os = "linux")]
     fn read_cached(&self, offset: u64, len: usize) -> io::Result<Vec<u8>> {
         use rustix::io::{ReadWriteFlags, preadv2};
+        if self.is_in_memory {
+            return self.read_at(offset, len).map_err(|_| ErrorKind::WouldBlock.into());
+        }
         let mut bytes = vec![0; len];
         let parts = &mut [io::IoSliceMut::new(&mut bytes)];
         // Any real fault will show again in the blocking read that follows.
-        match preadv2(&self.0, parts, offset, ReadWriteFlags::NOWAIT) {
+        match preadv2(&self.file, parts, offset, ReadWriteFlags::NOWAIT) {
             Ok(got) if got == len => Ok(bytes),
             _ => Err(ErrorKind::WouldBlock.into()),
         }
@@ -129,7 +143,7 @@ impl File for OsFile {
         let mut left = &mut slices[..];
         while !left.is_empty() {
             let some = &left[..left.len().min(MAX_PARTS)];
-            let written = retry_on_intr(|| pwritev(&self.0, some, offset))?;
+            let written = retry_on_intr(|| pwritev(&self.file, some, offset))?;
             if written == 0 {
                 return Err(ErrorKind::WriteZero.into());
             }
@@ -140,11 +154,11 @@ impl File for OsFile {
     }
 
     fn truncate(&self, len: u64) -> io::Result<()> {
-        self.0.set_len(len)
+        self.file.set_len(len)
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.0.sync_data()
+        self.file.sync_data()
     }
 }
 

@@ -31,6 +31,8 @@ use crate::voter::{Follower, Voter};
 
 /// Reads for other servers that may wait for the disk at once. Further ones are refused.
 const READS_IN_FLIGHT: usize = 4096;
+/// How many of them get a thread. Syncs and Raft need threads too, and must never queue for one.
+const READ_THREADS: usize = 32;
 
 const QUIET: Duration = Duration::from_secs(2);
 
@@ -41,6 +43,7 @@ pub(crate) struct Holder {
     ledger: Mutex<Ledger<Shares>>,
     intake: Intake,
     reads: Arc<Semaphore>,
+    read_threads: Arc<Semaphore>,
     /// Whether the ledger has been current at least once since the start.
     caught_up: AtomicBool,
     compaction: Mutex<survey::Compaction>,
@@ -83,6 +86,7 @@ impl Holder {
             ledger: Mutex::new(ledger.await?),
             intake: Intake::new(context),
             reads: Arc::new(Semaphore::new(READS_IN_FLIGHT)),
+            read_threads: Arc::new(Semaphore::new(READ_THREADS)),
             caught_up: AtomicBool::new(false),
             last_write: Mutex::new(context.host.now()),
             pace: Mutex::default(),
@@ -134,11 +138,12 @@ impl Holder {
         let Ok(permit) = self.reads.clone().try_acquire_owned() else {
             return responder.reply(Reply::Refused);
         };
-        let shares = self.shares.clone();
-        self.host().spawn_blocking(Box::new(move || {
-            responder.reply(read(&shares).unwrap_or(Reply::Refused));
-            drop(permit);
-        }));
+        let (shares, host) = (self.shares.clone(), self.host().clone());
+        let thread = self.read_threads.clone().acquire_owned();
+        self.host().spawn(async move {
+            let _permits = (permit, thread.await);
+            responder.reply(host.blocking(move || read(&shares)).await.unwrap_or(Reply::Refused));
+        });
     }
 
     pub(crate) fn report(&self) -> Report {
