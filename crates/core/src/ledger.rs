@@ -17,6 +17,7 @@ use std::time::Duration;
 use shardwright_code::Level;
 
 use crate::compaction::Sparse;
+use crate::dense::DenseMap;
 use crate::flaws::{self, Flaw};
 use crate::head::{Head, Set};
 use crate::ids::{PackId, Serial, SetId};
@@ -49,8 +50,8 @@ pub struct Ledger<S> {
     shelf: S,
     set: SetId,
     head: Arc<Head>,
-    packs: BTreeMap<Serial, (PackId, Pack)>,
-    serials: BTreeMap<PackId, Serial>,
+    packs: DenseMap<Serial, (PackId, Pack)>,
+    serials: DenseMap<PackId, Serial>,
     short: BTreeMap<Serial, Option<Level>>,
     sparse: BTreeSet<Serial>,
     live_bytes: u64,
@@ -61,7 +62,7 @@ pub struct Ledger<S> {
 }
 
 impl<S: Shelf> Ledger<S> {
-    /// The ledger of a server that holds `held`, at a state whose pack table is `table`.
+    /// The ledger of a server that holds `held`, at a state whose pack table is `table`, sorted.
     pub fn new(
         shelf: S,
         held: Vec<PackId>,
@@ -69,16 +70,17 @@ impl<S: Shelf> Ledger<S> {
         head: Arc<Head>,
         table: Vec<(PackId, Pack)>,
     ) -> Ledger<S> {
+        let is_unclaimed = |id: &PackId| table.binary_search_by_key(id, |&(id, _)| id).is_err();
         let mut ledger = Ledger {
             shelf,
             set,
             head: head.clone(),
-            packs: BTreeMap::new(),
-            serials: BTreeMap::new(),
+            packs: DenseMap::default(),
+            serials: DenseMap::default(),
             short: BTreeMap::new(),
             sparse: BTreeSet::new(),
             live_bytes: 0,
-            unclaimed: held.into_iter().map(|pack| (pack, None)).collect(),
+            unclaimed: held.into_iter().filter(is_unclaimed).map(|pack| (pack, None)).collect(),
             owed_through: 0,
         };
         ledger.reload(head, table);
@@ -106,7 +108,7 @@ impl<S: Shelf> Ledger<S> {
         }
         if earlier != self.state().covers {
             for run in self.state().covers.changed_since(&earlier) {
-                let lowered: Vec<PackId> = self.packs.range(run).map(|(_, &(id, _))| id).collect();
+                let lowered: Vec<PackId> = self.packs.range(run).map(|(_, (id, _))| id).collect();
                 lowered.into_iter().for_each(|id| self.review(id));
             }
         }
@@ -116,20 +118,20 @@ impl<S: Shelf> Ledger<S> {
     pub fn reload(&mut self, head: Arc<Head>, table: Vec<(PackId, Pack)>) {
         let is_dead = |id: &PackId| table.binary_search_by_key(id, |&(id, _)| id).is_err();
         let dead: Vec<_> =
-            self.serials.keys().copied().filter(is_dead).map(|id| (id, None)).collect();
+            self.serials.range(..).map(|(id, _)| id).filter(is_dead).map(|id| (id, None)).collect();
         self.follow(head, dead.into_iter().chain(table.iter().map(|&(id, pack)| (id, Some(pack)))));
     }
 
     /// Looks at a pack again, after its share or its floor has changed.
     pub fn review(&mut self, id: PackId) {
         let held = self.shelf.level(id);
-        let Some(&serial) = self.serials.get(&id) else {
+        let Some(serial) = self.serials.get(id) else {
             if held.is_some() {
                 self.unclaimed.entry(id).or_default();
             }
             return;
         };
-        let floor = Some(self.floor(&self.packs[&serial].1));
+        let floor = Some(self.floor(&self.row(serial).1));
         if held > floor {
             self.shelf.keep(id, floor);
         }
@@ -143,7 +145,7 @@ impl<S: Shelf> Ledger<S> {
     /// Notes that a share was found damaged.
     pub fn damaged(&mut self, id: PackId) {
         self.review(id);
-        self.owed_through = self.owed_through.max(self.serials.get(&id).copied().unwrap_or(0));
+        self.owed_through = self.owed_through.max(self.serials.get(id).unwrap_or(0));
     }
 
     /// Notes that the ledger has caught up with the log after a start. The server cannot know what
@@ -182,7 +184,7 @@ impl<S: Shelf> Ledger<S> {
     /// them.
     pub fn wants(&self, absent: Level) -> impl Iterator<Item = Want> {
         self.short.iter().filter_map(move |(serial, &held)| {
-            let (id, pack) = self.packs[serial];
+            let (id, pack) = self.row(*serial);
             let level = self.floor(&pack).min(absent);
             (held < Some(level)).then_some(Want { id, pack, held, level })
         })
@@ -226,14 +228,14 @@ impl<S: Shelf> Ledger<S> {
     /// The live packs that have dead bytes.
     pub fn sparse(&self) -> impl Iterator<Item = Sparse> {
         self.sparse.iter().map(|serial| {
-            let (id, pack) = self.packs[serial];
+            let (id, pack) = self.row(*serial);
             Sparse { id, pack, floor: self.floor(&pack) }
         })
     }
 
     /// Whether a pack is live, and held below its floor.
     pub fn is_short(&self, id: PackId) -> bool {
-        self.serials.get(&id).is_some_and(|serial| self.short.contains_key(serial))
+        self.serials.get(id).is_some_and(|serial| self.short.contains_key(&serial))
     }
 
     /// Whether this server still counts as one of the tolerated failures.
@@ -263,13 +265,17 @@ impl<S: Shelf> Ledger<S> {
     }
 
     fn forget(&mut self, id: PackId) {
-        if let Some(serial) = self.serials.remove(&id) {
-            let (_, pack) = self.packs.remove(&serial).expect("each serial has its pack");
+        if let Some(serial) = self.serials.remove(id) {
+            let (_, pack) = self.packs.remove(serial).expect("each serial has its pack");
             self.live_bytes -= u64::from(pack.live_bytes);
             self.sparse.remove(&serial);
             self.short.remove(&serial);
         }
         self.review(id);
+    }
+
+    fn row(&self, serial: Serial) -> (PackId, Pack) {
+        self.packs.get(serial).expect("only live packs are listed anywhere")
     }
 
     fn floor(&self, pack: &Pack) -> Level {

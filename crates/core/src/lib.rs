@@ -11,6 +11,7 @@
 //! - [`membership`], [`witness`]: lost disks and old disks.
 
 pub mod compaction;
+pub mod dense;
 pub mod dispersal;
 pub mod flaws;
 pub mod head;

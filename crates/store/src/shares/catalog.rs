@@ -3,10 +3,11 @@
 //! A pack's extents always form a prefix of its layers, without gaps or overlaps, and each of
 //! them is durable. Every change here is also booked in the [`Ledger`].
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::Bound;
 
 use shardwright_code::Level;
+use shardwright_core::dense::DenseMap;
 use shardwright_core::ids::{BatchId, PackId};
 
 use super::ledger::Ledger;
@@ -39,13 +40,13 @@ fn split(&Extent { pack, layer, top, len, offset, segment }: &Extent) -> (Key, S
     (key(pack, layer), Slot { segment, offset, len, top })
 }
 
-fn join((&Key { batch, part, layer }, slot): (&Key, &Slot)) -> Extent {
-    let &Slot { segment, offset, len, top } = slot;
+fn join((Key { batch, part, layer }, slot): (Key, Slot)) -> Extent {
+    let Slot { segment, offset, len, top } = slot;
     Extent { pack: PackId { batch, part }, layer, top, len, offset, segment }
 }
 
 pub struct Catalog {
-    slots: BTreeMap<Key, Slot>,
+    slots: DenseMap<Key, Slot>,
     damaged: BTreeSet<PackId>,
     pub ledger: Ledger,
 }
@@ -73,7 +74,8 @@ impl Catalog {
 
     /// This extent as it is now, unless it has been forgotten or moved.
     pub fn current(&self, extent: &Extent) -> Option<Extent> {
-        let now = self.slots.get_key_value(&key(extent.pack, extent.layer)).map(join)?;
+        let key = key(extent.pack, extent.layer);
+        let now = join((key, self.slots.get(key)?));
         ((now.segment, now.offset) == (extent.segment, extent.offset)).then_some(now)
     }
 
@@ -101,10 +103,10 @@ impl Catalog {
         while let Some(last) = self.last_up_to(pack, Level::MAX) {
             let key = key(pack, last.layer);
             if let Some(level) = level.filter(|&level| level >= last.layer) {
-                self.slots.entry(key).and_modify(|slot| slot.top = slot.top.min(level));
+                self.slots.insert(key, split(&Extent { top: last.top.min(level), ..last }).1);
                 return;
             }
-            self.slots.remove(&key);
+            self.slots.remove(key);
             self.ledger.release(&last);
         }
     }
@@ -127,7 +129,7 @@ impl Catalog {
     }
 
     fn last_up_to(&self, pack: PackId, layer: Level) -> Option<Extent> {
-        let last = self.slots.range(..=key(pack, layer)).next_back();
+        let last = self.slots.last_up_to(key(pack, layer));
         last.map(join).filter(|extent| extent.pack == pack)
     }
 
