@@ -100,6 +100,7 @@ impl Overview<'_> {
         let notes = [
             (self.0.leader == Some(node.id), "leader".to_owned()),
             (node.full, "disk full".to_owned()),
+            (node.strained, "strained".to_owned()),
             (node.incarnation > 1, format!("incarnation {}", node.incarnation)),
             (node.damaged_shares > 0, format!("{} damaged shares found", node.damaged_shares)),
         ];

@@ -34,6 +34,8 @@ pub struct NodeStatus {
     pub disk_bytes: u64,
     /// It is refusing new shares for lack of space.
     pub full: bool,
+    /// It is much slower than the others, and is being spared work that they can do instead.
+    pub strained: bool,
     /// Packs of which it holds too little.
     pub repair_packs: u64,
     /// The bytes that it must still be sent for those.

@@ -8,6 +8,7 @@
 //! - [`session`]: exactly-once application, and the fences that make an orphan safe to drop;
 //! - [`marks`], [`ledger`]: how floors fall, and what one server prunes and repairs;
 //! - [`compaction`]: which sparse packs are worth rewriting;
+//! - [`strain`]: when a slow server is spared some of its work;
 //! - [`membership`], [`witness`]: lost disks and old disks.
 
 pub mod compaction;
@@ -26,4 +27,5 @@ pub mod record;
 pub mod rows;
 pub mod seal;
 pub mod session;
+pub mod strain;
 pub mod witness;

@@ -27,6 +27,7 @@ pub(crate) enum Body {
     Ping {
         /// The receiver's run that the sender has admitted.
         cleared: Option<u64>,
+        clock: Clock,
         report: Report,
     },
     /// This run of the receiver began from less than the sender has witnessed.
@@ -38,6 +39,15 @@ pub(crate) enum Body {
     Reply(u64, Reply),
 }
 
+/// How pings measure round trips, without replies and without comparing two servers' clocks.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Clock {
+    /// The sender's time.
+    pub(crate) sent_us: u64,
+    /// The `sent_us` of the receiver's last ping, plus the time since that ping arrived.
+    pub(crate) echo_us: Option<u64>,
+}
+
 /// What a server says of itself, several times a second.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Report {
@@ -45,6 +55,8 @@ pub(crate) struct Report {
     /// It has loaded its disk, and takes shares.
     pub(crate) serving: bool,
     pub(crate) room: Room,
+    /// How long it makes others wait: its typical round trip, or its disk's delay if that is more.
+    pub(crate) lag_us: u32,
     /// The Raft index at which it has nothing to repair, prune or reclaim, if there is one.
     pub(crate) settled_at: Option<u64>,
 }
@@ -90,7 +102,7 @@ pub(crate) enum Notice {
 /// A message that gets the [`Reply`] of the same name, or [`Reply::Refused`].
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Request {
-    /// To the leader: code this pack, and get it covered.
+    /// Code this pack, and get it covered.
     Disperse { pack: PackId, bytes: Bytes },
     /// Put these layers on disk.
     Store {

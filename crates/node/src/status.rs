@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use shardwright_api::{Error, NodeState, NodeStatus, Status};
 use shardwright_core::membership::raft_id;
+use shardwright_core::strain::Strain;
 
 use crate::context::Context;
 use crate::message::Report;
@@ -14,16 +15,28 @@ use crate::voter::Voter;
 const PING_INTERVAL: Duration = Duration::from_millis(250);
 
 pub(crate) async fn report(server: Arc<Server>) {
-    let context = &server.context;
+    let (context, mut strain) = (&server.context, Strain::default());
     loop {
         let mut report = server.holder.report();
         report.status.disk_bytes += server.voter.disk_bytes();
         if !server.voter.is_seated(raft_id(context.seat.me, server.incarnation)) {
             (report.status.state, report.settled_at) = (NodeState::Recovering, None);
         }
+        let lag = context.peers.round_trip().max(server.holder.disk_lag());
+        report.lag_us = lag.as_micros().try_into().unwrap_or(u32::MAX);
+        report.status.strained =
+            strain.judge(context.seat.shape, context.host.now(), lag, &peers_lags(context));
         context.peers.ping_all(report);
         context.host.sleep(PING_INTERVAL).await;
     }
+}
+
+fn peers_lags(context: &Context) -> Vec<(Duration, bool)> {
+    let reports = context.seat.peers().map(|peer| context.peers.report_of(peer));
+    let serving = reports.filter(|(report, alive)| *alive && report.serving);
+    serving
+        .map(|(report, _)| (Duration::from_micros(report.lag_us.into()), report.status.strained))
+        .collect()
 }
 
 pub(crate) fn status(context: &Context, server: Option<&Server>) -> Status {

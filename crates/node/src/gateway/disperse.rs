@@ -7,6 +7,7 @@ use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use shardwright_api::{Error, Result};
+use shardwright_code::Level;
 use shardwright_core::dispersal::Dispersal;
 use shardwright_core::head::Head;
 use shardwright_core::ids::PackId;
@@ -43,6 +44,18 @@ impl Gateway {
         }
     }
 
+    /// If this server is strained, has another disperse a pack: it then sends less than half as much.
+    pub(super) async fn hand_off(&self, pack: PackId, bytes: &Bytes) -> Option<Cover> {
+        let (peers, me) = (&self.context.peers, self.context.seat.me);
+        let helper = (!peers.is_fit(me)).then(|| peers.any_fit())??;
+        let reply =
+            peers.call(helper, Lane::Write, Request::Disperse { pack, bytes: bytes.clone() });
+        match self.context.host.timeout(FIRST_ATTEMPT / 2, reply).await? {
+            Reply::Disperse(cover) => Some(cover),
+            _ => None,
+        }
+    }
+
     pub(crate) fn disperse_for(self: &Arc<Self>, pack: PackId, bytes: Bytes, responder: Responder) {
         let permit = self.forwarded.try_reserve(bytes.len() as u64 + WRITE_OVERHEAD_BYTES);
         let Some(permit) = permit.filter(|_| !bytes.is_empty()) else {
@@ -71,8 +84,7 @@ impl Gateway {
         let (shape, peers) = (context.seat.shape, &context.peers);
         loop {
             let servers = context.seat.set().servers(shape);
-            let away = servers.clone().map(|server| !peers.takes_shares(server, purpose)).collect();
-            let dispersal = Dispersal::new(shape, away, context.settings.slack);
+            let dispersal = self.plan(purpose);
             if dispersal.is_hopeless()
                 && servers.filter(|&server| peers.is_serving(server)).count() >= shape.threshold()
             {
@@ -91,6 +103,23 @@ impl Gateway {
         }
     }
 
+    /// Strained servers are left out, in place of some of the slack, unless many are away anyway.
+    fn plan(&self, purpose: Purpose) -> Dispersal {
+        let (seat, peers) = (self.context.seat, &self.context.peers);
+        let servers = seat.set().servers(seat.shape);
+        let away: Vec<bool> =
+            servers.clone().map(|server| !peers.takes_shares(server, purpose)).collect();
+        let spared: Vec<bool> =
+            servers.zip(&away).map(|(server, &away)| away || !peers.is_fit(server)).collect();
+        let count = |servers: &[bool]| servers.iter().filter(|&&out| out).count() as Level;
+        let slack = self.context.settings.slack.saturating_add(self.slack.extra());
+        if count(&spared) > seat.shape.faults() / 2 {
+            return Dispersal::new(seat.shape, away, slack);
+        }
+        let left = slack.saturating_sub(count(&spared) - count(&away)).max(slack.min(1));
+        Dispersal::new(seat.shape, spared, left)
+    }
+
     /// Sends shares to the incarnations that `head` lists. Stragglers still get theirs afterwards,
     /// since the messages are already on their way.
     async fn attempt(
@@ -103,7 +132,7 @@ impl Gateway {
     ) -> Option<Cover> {
         let (context, host) = (&self.context, &self.context.host);
         let (shape, set) = (context.seat.shape, context.seat.set());
-        let mut replies = FuturesUnordered::new();
+        let (mut replies, mut was_late) = (FuturesUnordered::new(), false);
         let (mut sent_at, mut majority_at) = (host.now(), None);
         while !dispersal.is_hopeless() {
             let sends = dispersal.sends();
@@ -152,9 +181,13 @@ impl Gateway {
                 Some(Some((place, Reply::Store(level)))) => dispersal.acknowledged(place, level),
                 Some(Some((place, _))) => dispersal.failed(place),
                 Some(None) => return None,
-                None => dispersal.give_up_on_silent(),
+                None => {
+                    was_late = true;
+                    dispersal.give_up_on_silent();
+                }
             }
             if let Some((level, absent)) = dispersal.cover() {
+                self.slack.covered(was_late);
                 return Some(Cover { level, absent, roster: head.applied });
             }
         }

@@ -12,6 +12,7 @@ mod disperse;
 mod pack;
 mod recent;
 mod session;
+mod slack;
 mod upload;
 
 use std::sync::Arc;
@@ -29,6 +30,7 @@ use self::pack::Packed;
 pub(crate) use self::recent::RECENT;
 use self::recent::Recent;
 use self::session::{Sessions, Ticket};
+use self::slack::Slack;
 use self::upload::Incoming;
 use crate::backlog::Backlog;
 use crate::budget::Budget;
@@ -43,8 +45,8 @@ const WRITE_OVERHEAD_BYTES: u64 = 2048;
 const BARE_BATCHES_IN_FLIGHT: usize = 4;
 const PARTS_BYTES: u64 = 16 << 20;
 const BARE_BYTES: u64 = 32 << 20;
-/// The packs that the leader may be coding for other gateways at once.
-const FORWARDED_BYTES: u64 = 64 << 20;
+/// The packs that this server may be coding for other gateways at once.
+const FORWARDED_BYTES: u64 = 32 << 20;
 
 pub(crate) struct Gateway {
     context: Arc<Context>,
@@ -62,6 +64,7 @@ pub(crate) struct Gateway {
     /// company, so they take no slot.
     parts: Budget,
     forwarded: Budget,
+    slack: Slack,
 }
 
 impl Gateway {
@@ -77,6 +80,7 @@ impl Gateway {
             values: Batcher::new(settings.packs_in_flight),
             bare: Batcher::new(BARE_BATCHES_IN_FLIGHT),
             parts: Budget::new(context.host.clone(), PARTS_BYTES),
+            slack: Slack::default(),
             bare_memory: Budget::new(context.host.clone(), BARE_BYTES),
             forwarded: Budget::new(context.host.clone(), FORWARDED_BYTES),
         });
@@ -150,6 +154,11 @@ impl Gateway {
         let (set, len, checksum) = (self.context.seat.set(), bytes.len() as u32, checksum(bytes));
         let cover = match (self.context.settings.dispersal, purpose) {
             (Disperser::Leader, Purpose::Write) => self.forward(id, bytes).await?,
+            (Disperser::Any, Purpose::Write)
+                if let Some(cover) = self.hand_off(id, bytes).await =>
+            {
+                cover
+            }
             _ => self.disperse(id, bytes, purpose).await?,
         };
         if purpose == Purpose::Write {

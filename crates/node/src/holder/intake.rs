@@ -7,6 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use shardwright_code::Level;
 use shardwright_core::seal::{Label, Sealed};
+use shardwright_host::Moment;
 use shardwright_store::{Delivery, StoreError};
 use tokio::sync::Notify;
 
@@ -26,6 +27,10 @@ pub(super) struct Intake {
     arrived: Notify,
     memory: Budget,
     room: Mutex<Room>,
+    /// When the write that is under way began.
+    writing_since: Mutex<Option<Moment>>,
+    /// A moving average of the time that a write takes.
+    usual_write: Mutex<Duration>,
 }
 
 struct Arrival {
@@ -37,7 +42,14 @@ struct Arrival {
 impl Intake {
     pub(super) fn new(context: &Context) -> Intake {
         let memory = Budget::new(context.host.clone(), QUEUE_BYTES);
-        Intake { queue: Mutex::default(), arrived: Notify::new(), memory, room: Mutex::default() }
+        Intake {
+            queue: Mutex::default(),
+            arrived: Notify::new(),
+            memory,
+            room: Mutex::default(),
+            writing_since: Mutex::default(),
+            usual_write: Mutex::default(),
+        }
     }
 
     pub(super) fn room(&self) -> Room {
@@ -46,6 +58,13 @@ impl Intake {
 }
 
 impl Holder {
+    /// How long a share is likely to wait for the disk.
+    pub(crate) fn disk_lag(&self) -> Duration {
+        let writing = self.intake.writing_since.lock().map(|since| self.host().since(since));
+        // One sync that has hung says more than the average does; one that is a bit slow, less.
+        self.intake.usual_write.lock().max(writing.unwrap_or_default() / 4)
+    }
+
     pub(crate) fn take_in(
         &self,
         delivery: Delivery,
@@ -112,7 +131,12 @@ impl Holder {
 pub(super) async fn run(holder: Arc<Holder>) -> Result<(), Stop> {
     loop {
         let (writer, arrivals) = (holder.clone(), std::mem::take(&mut *holder.intake.queue.lock()));
+        let (intake, started) = (&holder.intake, holder.host().now());
+        *intake.writing_since.lock() = Some(started);
         holder.host().blocking(move || writer.write(arrivals)).await?;
+        *intake.writing_since.lock() = None;
+        let usual = (*intake.usual_write.lock() * 3 + holder.host().since(started)) / 4;
+        *intake.usual_write.lock() = usual;
         holder.host().timeout(SPACE_INTERVAL, holder.intake.arrived.notified()).await;
     }
 }

@@ -180,7 +180,8 @@ impl Holder {
             && compaction.surveyed_at == ledger.head().applied
             && ledger.is_balanced()
             && self.unannounced(&ledger).is_none();
-        Report { status, serving: true, room, settled_at: settled.then(|| ledger.head().applied) }
+        let settled_at = settled.then(|| ledger.head().applied);
+        Report { status, serving: true, room, settled_at, lag_us: 0 }
     }
 
     /// How many of the set's servers seem unable to hold anything.

@@ -83,7 +83,9 @@ impl Holder {
     }
 
     fn most_urgent(&self, known: Serial, failed: &BTreeSet<PackId>) -> Vec<Want> {
-        if !self.intake.room().admits(Purpose::Upkeep) {
+        if !self.intake.room().admits(Purpose::Upkeep)
+            || !self.context.peers.is_fit(self.context.seat.me)
+        {
             return Vec::new();
         }
         let seat = self.context.seat;
@@ -123,9 +125,7 @@ impl Holder {
         if !self.ledger.lock().is_short(id) {
             return Some(());
         }
-        let helpers: Vec<_> =
-            context.seat.peers().filter(|&peer| context.peers.is_serving(peer)).collect();
-        let helper = *helpers.get(context.host.random() as usize % helpers.len().max(1))?;
+        let helper = context.peers.any_fit()?;
         let first_layer = held.map_or(0, |held| held + 1);
         let reply = context.peers.call(
             helper,

@@ -117,7 +117,9 @@ impl Peers {
             (None, _) => return,
         }
         match body {
-            Body::Ping { cleared, report } => self.pinged(from, stamp, cleared, report),
+            Body::Ping { cleared, clock, report } => {
+                self.pinged(from, stamp, cleared, clock, report)
+            }
             Body::Behind { run } if self.run() == Some(run) => self.accuser.set(Some(from)),
             Body::Behind { .. } => {}
             Body::Request(id, request) => self.request(from, lane, id, request),

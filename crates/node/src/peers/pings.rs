@@ -7,7 +7,7 @@ use shardwright_core::witness::Stamp;
 use shardwright_host::{Lane, Moment};
 
 use super::Peers;
-use crate::message::{Body, Purpose, Report};
+use crate::message::{Body, Clock, Purpose, Report};
 
 /// A server that has not pinged for this long is taken to be down.
 const SILENCE: Duration = Duration::from_millis(1000);
@@ -19,6 +19,8 @@ pub(super) struct Heard {
     /// Its run, and whether it was serving: when that changes, it is pinged back at once.
     phase: (Option<u64>, bool),
     cleared_us: bool,
+    sent_us: u64,
+    round_trip: Option<Duration>,
     report: Report,
 }
 
@@ -39,6 +41,27 @@ impl Peers {
         self.look(server, |report, alive| alive && report.serving) == Some(true)
     }
 
+    /// Whether a server is likely to answer a request, and has not asked to be spared.
+    pub(crate) fn is_fit(&self, server: ServerId) -> bool {
+        self.look(server, |report, alive| alive && report.serving && !report.status.strained)
+            == Some(true)
+    }
+
+    /// One of the peers that are fit, at random.
+    pub(crate) fn any_fit(&self) -> Option<ServerId> {
+        let fit: Vec<_> = self.seat.peers().filter(|&peer| self.is_fit(peer)).collect();
+        fit.get(self.host.random() as usize % fit.len().max(1)).copied()
+    }
+
+    /// The median round trip to the peers. One slow peer does not move it; a slow self does.
+    pub(crate) fn round_trip(&self) -> Duration {
+        let all = self.heard.lock();
+        let mut times: Vec<_> =
+            all.values().filter_map(|heard| heard.at.and(heard.round_trip)).collect();
+        times.sort_unstable();
+        times.get(times.len() / 2).copied().unwrap_or_default()
+    }
+
     /// Whether a server is likely to store a share.
     pub(crate) fn takes_shares(&self, server: ServerId, purpose: Purpose) -> bool {
         let takes = |report: &Report, alive| alive && report.serving && report.room.admits(purpose);
@@ -55,11 +78,18 @@ impl Peers {
         from: ServerId,
         stamp: Option<Stamp>,
         cleared: Option<u64>,
+        clock: Clock,
         report: Report,
     ) {
         let phase = (stamp.map(|stamp| stamp.run), report.serving);
         let cleared_us = stamp.is_some() && cleared.is_some() && cleared == self.run();
-        let heard = Heard { at: Some(self.host.now()), phase, cleared_us, report };
+        let now = self.host.now();
+        let round_trip = clock
+            .echo_us
+            .filter(|_| cleared_us)
+            .map(|echo| now.saturating_sub(Duration::from_micros(echo)));
+        let heard =
+            Heard { at: Some(now), phase, cleared_us, sent_us: clock.sent_us, round_trip, report };
         let before = self.heard.lock().insert(from, heard);
         if before.is_none_or(|before| before.phase != phase) {
             self.ping(from);
@@ -75,7 +105,16 @@ impl Peers {
     fn ping(&self, peer: ServerId) {
         let seen = self.witness.get().and_then(|witness| witness.lock().seen(peer));
         let report = self.report.lock().clone();
-        self.send(peer, Lane::Order, Body::Ping { cleared: seen.map(|stamp| stamp.run), report });
+        let echo = |heard: &Heard| {
+            heard.sent_us.checked_add(self.host.since(heard.at?).as_micros() as u64)
+        };
+        let echo_us = self.heard.lock().get(&peer).and_then(echo);
+        let clock = Clock { sent_us: self.host.now().as_micros() as u64, echo_us };
+        self.send(
+            peer,
+            Lane::Order,
+            Body::Ping { cleared: seen.map(|stamp| stamp.run), clock, report },
+        );
     }
 
     fn look<T>(&self, server: ServerId, at: impl FnOnce(&Report, bool) -> T) -> Option<T> {

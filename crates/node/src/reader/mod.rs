@@ -130,7 +130,8 @@ impl Reader {
 
     async fn ask_writer(&self, extent: &Extent, writer: Option<ServerId>) -> Option<Bytes> {
         let (context, Extent { pack, offset, len, .. }) = (&self.context, *extent);
-        let writer = writer.filter(|&writer| context.peers.is_serving(writer))?;
+        let writer =
+            writer.filter(|&writer| writer == context.seat.me || context.peers.is_fit(writer))?;
         let reply = context.peers.call(
             writer,
             Lane::Read,

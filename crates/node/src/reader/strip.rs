@@ -29,7 +29,7 @@ pub(super) struct Strip<'a> {
     wanted: Vec<(Piece, Option<Bytes>)>,
     /// The rows whose whole `columns` have come.
     rows: Vec<(usize, Bytes)>,
-    /// By row: whether it has been asked for the whole `columns`, has failed, or is away.
+    /// By row: whether it has been asked for the whole `columns`, or has failed.
     asked: Vec<bool>,
     /// How many rows may yet come with the whole `columns`, not counting those given up as late.
     expected: usize,
@@ -69,29 +69,38 @@ impl<'a> Strip<'a> {
     pub(super) async fn read(mut self) -> Result<Vec<Bytes>, TooFew> {
         let (reader, host) = (self.reader, &self.reader.context.host);
         let (started, mut degraded) = (host.now(), false);
+        // Going round a strained server is cheap only if most of the K rows are wanted anyway.
+        let sparing = self.wanted.len() * 2 > self.threshold();
         for piece in self.wanted.iter().map(|(piece, _)| piece.clone()).collect::<Vec<_>>() {
-            if reader.context.peers.is_serving(self.server(piece.0)) {
+            if self.is_worth_asking(piece.0, sparing) {
                 self.ask(piece);
             } else {
                 degraded = true;
             }
         }
         let mut timer = host.sleep(reader.hedge_after());
-        let mut everyone_asked = false;
+        let mut last_wait = false;
         while !self.is_complete() {
             if degraded {
                 self.ask_enough();
             }
-            tokio::select! {
+            let reply = tokio::select! {
                 biased;
-                reply = self.replies.next() => degraded |= !self.take(reply.ok_or(TooFew)?),
-                () = &mut timer => {
-                    if everyone_asked { reader.observe(host.since(started)); return Err(TooFew); }
-                    (degraded, self.expected) = (true, 0);
-                    self.ask_enough();
-                    everyone_asked = !self.asked.contains(&false);
-                    timer = host.sleep(if everyone_asked { reader.patience() } else { reader.hedge_after() });
-                }
+                reply = self.replies.next() => Some(reply.ok_or(TooFew)?),
+                () = &mut timer => None,
+            };
+            if let Some(reply) = reply {
+                degraded |= !self.take(reply);
+            } else if last_wait {
+                reader.observe(host.since(started));
+                return Err(TooFew);
+            } else {
+                (degraded, self.expected) = (true, 0);
+                self.ask_enough();
+                last_wait = (0..self.asked.len())
+                    .all(|row| self.asked[row] || !self.is_worth_asking(row, false));
+                timer =
+                    host.sleep(if last_wait { reader.patience() } else { reader.hedge_after() });
             }
         }
         reader.observe(host.since(started));
@@ -105,10 +114,10 @@ impl<'a> Strip<'a> {
     /// Asks more rows, until K have come or are expected. Servers that seem to be away are not
     /// waited for: if the others are too few, it is whole shares that are needed.
     fn ask_enough(&mut self) {
-        for row in 0..self.asked.len() {
-            if !self.asked[row] && self.rows.len() + self.expected < self.threshold() {
-                self.asked[row] = true;
-                if self.reader.context.peers.is_serving(self.server(row)) {
+        for sparing in [true, false] {
+            for row in 0..self.asked.len() {
+                let is_needed = self.rows.len() + self.expected < self.threshold();
+                if is_needed && !self.asked[row] && self.is_worth_asking(row, sparing) {
                     self.ask((row, self.columns.clone()));
                 }
             }
@@ -171,6 +180,11 @@ impl<'a> Strip<'a> {
             bytes.or_else(|| Some(rebuilt.next()?.slice(range.start - start..range.end - start)))
         };
         self.wanted.into_iter().map(piece).collect::<Option<_>>().ok_or(TooFew)
+    }
+
+    fn is_worth_asking(&self, row: usize, sparing: bool) -> bool {
+        let (peers, server) = (&self.reader.context.peers, self.server(row));
+        if sparing { peers.is_fit(server) } else { peers.is_serving(server) }
     }
 
     fn server(&self, row: usize) -> ServerId {

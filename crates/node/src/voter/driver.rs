@@ -169,6 +169,7 @@ impl Driver {
         if self.ticks.is_multiple_of(HOUSEKEEPING_TICKS) {
             self.leading.keep_house(&mut self.raft, &self.voter.state().head);
             self.compact_log();
+            self.election.hand_over_if_strained(&mut self.raft);
         }
     }
 
@@ -205,6 +206,7 @@ impl Driver {
                     "the Raft log lacks entries that it acknowledged".into(),
                 ));
             }
+            MessageType::MsgTimeoutNow if !election::is_able(raft) => {}
             MessageType::MsgAppend if self.is_overdrawn() && !message.entries.is_empty() => {}
             MessageType::MsgSnapshot if message.index > raft.raft_log.committed => {
                 if message.term >= raft.term && !std::mem::replace(&mut self.is_fetching, true) {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use raft::eraftpb::{Message, MessageType};
-use raft::{Raft, RawNode, StateRole};
+use raft::{Progress, ProgressState, Raft, RawNode, StateRole};
 use shardwright_core::ids::ServerId;
 use shardwright_core::membership::server_of;
 
@@ -36,6 +36,11 @@ pub(super) fn config(settings: &Settings) -> raft::Config {
     }
 }
 
+/// To stand, Raft reads its unapplied entries, and a snapshot on its way to disk has none.
+pub(super) fn is_able(raft: &Raft<Log>) -> bool {
+    raft.raft_log.applied >= raft.raft_log.store.base_index()
+}
+
 pub(super) struct Election {
     context: Arc<Context>,
     /// Ticks that must still pass before this server stands.
@@ -53,9 +58,8 @@ impl Election {
         self.courtesy = self.courtesy.saturating_sub(1);
         let due =
             raft.state != StateRole::Leader && raft.election_elapsed + 1 >= raft.election_timeout();
-        // To stand, Raft reads its unapplied entries, and a snapshot on its way to disk has none.
-        let is_able = raft.raft_log.applied >= raft.raft_log.store.base_index();
-        let wait = if due && is_able && self.courtesy == 0 {
+
+        let wait = if due && is_able(raft) && self.courtesy == 0 {
             self.turn(raft) * TURN_TICKS
         } else {
             usize::MAX / 2
@@ -72,6 +76,25 @@ impl Election {
             && server_of(raft.leader_id) == peer
         {
             raft.election_elapsed = raft.election_elapsed.max(raft.election_timeout());
+        }
+    }
+
+    /// Every request waits for the leader, so a strained one hands over to the quickest voter.
+    pub(super) fn hand_over_if_strained(&self, node: &mut RawNode<Log>) {
+        let (raft, peers) = (&node.raft, &self.context.peers);
+        let is_strained = peers.report_of(self.context.seat.me).0.status.strained;
+        if raft.state != StateRole::Leader || !is_strained || raft.lead_transferee.is_some() {
+            return;
+        }
+        let is_ready = |&(&id, peer): &(&u64, &Progress)| {
+            peer.state == ProgressState::Replicate
+                && raft.prs().conf().voters().contains(id)
+                && peers.is_fit(server_of(id))
+        };
+        let ready = raft.prs().iter().filter(is_ready).map(|(&id, _)| id);
+        if let Some(heir) = ready.min_by_key(|&id| (peers.report_of(server_of(id)).0.lag_us, id)) {
+            tracing::info!(heir = %server_of(heir), "this server is strained, and hands over the lead");
+            node.transfer_leader(heir);
         }
     }
 

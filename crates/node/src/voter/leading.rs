@@ -93,7 +93,10 @@ impl Leading {
             owed.extend(context.seat.peers());
             self.announced = commit.index;
         }
-        if (ticked || self.rounds.len() < ROUNDS_IN_FLIGHT) && !self.proposals.is_empty() {
+        if (ticked || self.rounds.len() < ROUNDS_IN_FLIGHT)
+            && !self.proposals.is_empty()
+            && raft.lead_transferee.is_none()
+        {
             // The new entries carry the commit index to everyone.
             let entries = std::mem::take(&mut self.proposals).into();
             let (msg_type, from) = (MessageType::MsgPropose, raft.id);

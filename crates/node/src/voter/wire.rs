@@ -70,6 +70,7 @@ impl RaftMessage {
                 | MessageType::MsgRequestVote
                 | MessageType::MsgRequestVoteResponse
                 | MessageType::MsgSnapshot
+                | MessageType::MsgTimeoutNow
         );
         let fits = self.index.checked_add(self.entries.len() as u64 + 1).is_some();
         if !between_servers || !fits || self.term == 0 || server_of(self.from) != sender {

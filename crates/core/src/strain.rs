@@ -1,0 +1,95 @@
+//! Telling a server that is much slower than its peers from a cluster that is merely busy.
+//!
+//! One slow server in 25 takes 4% of the requests, and so owns the slowest 1%. But most of its work
+//! is not for its own clients, and others can do that instead. A server that finds itself far
+//! behind the rest therefore says that it is *strained*, and is spared for a while. This is all
+//! economy: a strained server is treated no worse than one that is away.
+
+use std::time::Duration;
+
+use shardwright_code::Shape;
+
+/// A lag under this troubles nobody, however it compares.
+const LEAST_LAG: Duration = Duration::from_millis(40);
+/// How many times the median lag is far behind.
+const FACTOR: u32 = 3;
+/// Being spared cures the lag, so it proves nothing. The server tries again after this long, and
+/// after twice as long each time that it soon falls behind again.
+const FIRST_REST: Duration = Duration::from_secs(4);
+const LONGEST_REST: Duration = Duration::from_secs(32);
+
+/// How many servers may be spared at once. Each makes the others' shares larger.
+pub fn most_strained(shape: Shape) -> usize {
+    usize::from(shape.faults()) / 4
+}
+
+/// One server's judgement of itself.
+#[derive(Debug, Default)]
+pub struct Strain {
+    until: Duration,
+    rest: Duration,
+}
+
+impl Strain {
+    /// Whether to be strained now, given this server's lag, and each live peer's lag and strain.
+    pub fn judge(
+        &mut self,
+        shape: Shape,
+        now: Duration,
+        lag: Duration,
+        peers: &[(Duration, bool)],
+    ) -> bool {
+        let mut lags: Vec<Duration> = peers.iter().map(|&(lag, _)| lag).collect();
+        lags.sort_unstable();
+        let is_behind =
+            lags.get(lags.len() / 2).is_some_and(|&median| lag > LEAST_LAG.max(median * FACTOR));
+        let go_first = peers.iter().filter(|&&(other, strained)| strained || other > lag).count();
+        let absent = shape.servers() - 1 - peers.len();
+        if is_behind && go_first + absent / 2 < most_strained(shape) {
+            if now >= self.until {
+                let is_relapse = now < self.until + self.rest;
+                self.rest = if is_relapse { LONGEST_REST.min(self.rest * 2) } else { FIRST_REST };
+            }
+            self.until = now + self.rest;
+        }
+        now < self.until
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn judge(
+        strain: &mut Strain,
+        second: u64,
+        lag_ms: u64,
+        usual_ms: u64,
+        strained: usize,
+    ) -> bool {
+        let peers: Vec<_> =
+            (0..24).map(|at| (Duration::from_millis(usual_ms), at < strained)).collect();
+        strain.judge(
+            Shape::new(25).unwrap(),
+            Duration::from_secs(second),
+            Duration::from_millis(lag_ms),
+            &peers,
+        )
+    }
+
+    #[test]
+    fn only_a_few_that_are_far_behind_are_spared() {
+        assert!(judge(&mut Strain::default(), 1, 100, 10, 2));
+        assert!(!judge(&mut Strain::default(), 1, 100, 10, 3), "enough are spared already");
+        assert!(!judge(&mut Strain::default(), 1, 500, 200, 0), "everyone is slow");
+        assert!(!judge(&mut Strain::default(), 1, 20, 1, 0), "nobody would notice");
+    }
+
+    #[test]
+    fn a_relapse_doubles_the_rest() {
+        let mut strain = Strain::default();
+        let story = [(10, 100), (13, 1), (14, 1), (15, 100), (22, 1), (23, 1)];
+        let verdicts = story.map(|(second, lag_ms)| judge(&mut strain, second, lag_ms, 1, 0));
+        assert_eq!(verdicts, [true, true, false, true, true, false]);
+    }
+}
