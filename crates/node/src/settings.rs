@@ -24,8 +24,10 @@ pub struct Settings {
     pub dispersal: Disperser,
     /// The size of a full pack. Larger values are cut into packs of this size.
     pub pack_bytes: u64,
-    /// How many packs a gateway disperses at once. Values that arrive meanwhile share the next.
-    pub packs_in_flight: usize,
+    /// The longest that values wait for the previous pack to be covered, sharing the next meanwhile.
+    pub pack_wait_ms: u64,
+    /// The bytes of packs that a gateway disperses at once.
+    pub dispersal_bytes: u64,
     /// How many stragglers a write does not wait for, beyond the servers known to be away.
     pub slack: u8,
     /// The least time to wait for further stragglers before sending the others more layers.
@@ -93,7 +95,8 @@ impl Default for Settings {
             election_timeout_ms: 600,
             dispersal: Disperser::Any,
             pack_bytes: 4 * MIB,
-            packs_in_flight: 2,
+            pack_wait_ms: 15,
+            dispersal_bytes: 12 * MIB,
             slack: 2,
             straggler_wait_ms: 30,
             hedge_ms: 40,
@@ -126,7 +129,8 @@ impl Settings {
             ("request_timeout_ms", self.request_timeout_ms, 1, 3_600_000),
             ("election_timeout_ms", self.election_timeout_ms, 200, 3_600_000),
             ("pack_bytes", self.pack_bytes, 64, 8 * MIB),
-            ("packs_in_flight", self.packs_in_flight as u64, 1, 1024),
+            ("pack_wait_ms", self.pack_wait_ms, 0, 60_000),
+            ("dispersal_bytes", self.dispersal_bytes, 1, 1024 * MIB),
             ("straggler_wait_ms", self.straggler_wait_ms, 1, 60_000),
             ("hedge_ms", self.hedge_ms, 1, 60_000),
             ("write_memory_bytes", self.write_memory_bytes, self.pack_bytes, u32::MAX.into()),

@@ -1,14 +1,18 @@
-//! Joining writes into batches, by load: a write waits only while every slot is busy, and then
-//! shares the next free slot with whatever else has arrived.
+//! Joining writes into batches, by load.
+//!
+//! A batch costs the same messages and syncs whatever is in it. So a write that finds the gateway
+//! idle leaves at once, and those that arrive while a batch is under way share the next. But they
+//! wait only so long: when batches are slow, queueing behind them would double the slowness.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use shardwright_api::{Command, Error, Position, Result};
 use shardwright_core::record::Action;
-use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::sync::{Notify, oneshot};
 
 use super::Gateway;
 use super::pack::Packed;
@@ -16,11 +20,14 @@ use crate::backlog::Queued;
 use crate::budget::Reservation;
 use crate::message::Purpose;
 
-/// A turn at dispersing a pack.
-pub(super) type Slot = OwnedSemaphorePermit;
+/// A batch's part of the gateway's window. Dropping it also tells the batcher to go on.
+pub(super) struct Turn {
+    _window: Option<Reservation>,
+    _ended: oneshot::Sender<()>,
+}
 
+#[derive(Default)]
 pub(super) struct Batcher {
-    slots: Arc<Semaphore>,
     waiting: Mutex<VecDeque<Waiting>>,
     arrived: Notify,
 }
@@ -34,18 +41,6 @@ struct Waiting {
 }
 
 impl Batcher {
-    pub(super) fn new(slots: usize) -> Batcher {
-        Batcher {
-            slots: Arc::new(Semaphore::new(slots)),
-            waiting: Mutex::default(),
-            arrived: Notify::new(),
-        }
-    }
-
-    async fn slot(&self) -> Slot {
-        self.slots.clone().acquire_owned().await.expect("the semaphore is never closed")
-    }
-
     /// Performs a write whose value fits in a pack.
     pub(super) async fn write(
         &self,
@@ -55,39 +50,55 @@ impl Batcher {
         queued: Option<Queued>,
     ) -> Result<Position> {
         let (done, result) = oneshot::channel();
-
         self.waiting.lock().push_back(Waiting { command, value, memory, _queued: queued, done });
         self.arrived.notify_one();
         result.await.unwrap_or_else(|_| Err(Error::Unavailable("the server is stopping".into())))
     }
 
-    fn take(&self, gateway: &Gateway) -> Vec<Waiting> {
+    /// How many of the waiting writes fit in a batch, and their values' bytes.
+    fn next_size(&self, gateway: &Gateway) -> (usize, usize) {
         let mut waiting = self.waiting.lock();
-        while waiting.pop_front_if(|write| write.done.is_closed()).is_some() {}
-        let count = gateway.fitting(waiting.iter().map(|write| write.value.len()));
-        waiting.drain(..count).collect()
+        waiting.retain(|write| !write.done.is_closed());
+        let lens = waiting.iter().map(|write| write.value.len());
+        let count = gateway.fitting(lens.clone());
+        (count, lens.take(count).sum())
     }
 }
 
 pub(super) async fn run(gateway: Arc<Gateway>, which: fn(&Gateway) -> &Batcher) {
-    let batcher = which(&gateway);
+    let (batcher, context) = (which(&gateway), &gateway.context);
     loop {
-        while batcher.waiting.lock().is_empty() {
+        let (count, bytes) = batcher.next_size(&gateway);
+        if count == 0 {
             batcher.arrived.notified().await;
+            continue;
         }
-        let slot = batcher.slot().await;
-        let batch = batcher.take(&gateway);
-        if !batch.is_empty() {
-            gateway.context.host.spawn(perform(gateway.clone(), batch, slot));
+        let window =
+            if bytes > 0 { Some(gateway.window.wait_for(bytes as u64).await) } else { None };
+        let (batch, left_behind) = {
+            let mut waiting = batcher.waiting.lock();
+            (waiting.drain(..count).collect(), !waiting.is_empty())
+        };
+        let (ended, turn_ended) = oneshot::channel();
+        context.host.spawn(perform(
+            gateway.clone(),
+            batch,
+            Turn { _window: window, _ended: ended },
+        ));
+        if !left_behind {
+            context
+                .host
+                .timeout(Duration::from_millis(context.settings.pack_wait_ms), turn_ended)
+                .await;
         }
     }
 }
 
-async fn perform(gateway: Arc<Gateway>, batch: Vec<Waiting>, slot: Slot) {
+async fn perform(gateway: Arc<Gateway>, batch: Vec<Waiting>, turn: Turn) {
     let split =
         |write: Waiting| ((Action::Client(write.command), write.value), (write.done, write.memory));
     let (values, clients): (Vec<_>, Vec<_>) = batch.into_iter().map(split).unzip();
-    let results = gateway.commit(Packed::new(values), Purpose::Write, Some(slot)).await;
+    let results = gateway.commit(Packed::new(values), Purpose::Write, Some(turn)).await;
     for (at, (done, _memory)) in clients.into_iter().enumerate() {
         let _ = done.send(results.clone().and_then(|results| Ok(results[at]?)));
     }

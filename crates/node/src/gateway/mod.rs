@@ -25,7 +25,7 @@ use shardwright_core::rows::Extent;
 use shardwright_core::seal::checksum;
 use shardwright_core::session::Outcome;
 
-use self::batcher::{Batcher, Slot};
+use self::batcher::{Batcher, Turn};
 use self::pack::Packed;
 pub(crate) use self::recent::RECENT;
 use self::recent::Recent;
@@ -41,9 +41,7 @@ use crate::{Disperser, status};
 
 /// What a write is taken to cost in memory, apart from its value.
 const WRITE_OVERHEAD_BYTES: u64 = 2048;
-/// Batches without a pack that may await their outcomes at once.
-const BARE_BATCHES_IN_FLIGHT: usize = 4;
-const PARTS_BYTES: u64 = 16 << 20;
+
 const BARE_BYTES: u64 = 32 << 20;
 /// The packs that this server may be coding for other gateways at once.
 const FORWARDED_BYTES: u64 = 32 << 20;
@@ -53,16 +51,15 @@ pub(crate) struct Gateway {
     voter: Arc<Voter>,
     sessions: Arc<Sessions>,
     memory: Budget,
-    /// The values that are waiting for a slot.
+    /// The values that are waiting for room in the window.
     backlog: Arc<Backlog>,
     pub(crate) recent: Recent,
     values: Batcher,
     /// Writes without a value go separately, so that deletes never wait for a full or slow disk.
     bare: Batcher,
     bare_memory: Budget,
-    /// The packs of large values that are being dispersed. They have nothing to gain by waiting for
-    /// company, so they take no slot.
-    parts: Budget,
+    /// The packs that are being dispersed.
+    window: Budget,
     forwarded: Budget,
     slack: Slack,
 }
@@ -77,9 +74,9 @@ impl Gateway {
             memory: Budget::new(context.host.clone(), settings.write_memory_bytes),
             backlog: Backlog::new(context.host.clone(), settings.backlog_ms),
             recent: Recent::new(settings.recent_bytes),
-            values: Batcher::new(settings.packs_in_flight),
-            bare: Batcher::new(BARE_BATCHES_IN_FLIGHT),
-            parts: Budget::new(context.host.clone(), PARTS_BYTES),
+            values: Batcher::default(),
+            bare: Batcher::default(),
+            window: Budget::new(context.host.clone(), settings.dispersal_bytes),
             slack: Slack::default(),
             bare_memory: Budget::new(context.host.clone(), BARE_BYTES),
             forwarded: Budget::new(context.host.clone(), FORWARDED_BYTES),
@@ -126,7 +123,7 @@ impl Gateway {
         &self,
         Packed { bytes, writes }: Packed,
         purpose: Purpose,
-        mut slot: Option<Slot>,
+        mut turn: Option<Turn>,
     ) -> Result<Arc<[Result<Position, Refusal>]>> {
         let commit = async {
             loop {
@@ -137,7 +134,7 @@ impl Gateway {
                         self.cover(PackId { batch: ticket.id, part: 0 }, &bytes, purpose).await?,
                     );
                     // The next pack need not wait for Raft.
-                    drop(slot.take());
+                    drop(turn.take());
                 }
                 if let Outcome::Applied(results) =
                     self.order(&ticket, packs, writes.clone()).await?
