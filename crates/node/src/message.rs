@@ -44,7 +44,8 @@ pub(crate) enum Body {
 pub(crate) struct Clock {
     /// The sender's time.
     pub(crate) sent_us: u64,
-    /// The `sent_us` of the receiver's last ping, plus the time since that ping arrived.
+    /// The `sent_us` of the receiver's last ping, plus the time since that ping arrived; or
+    /// nothing, if that was long ago.
     pub(crate) echo_us: Option<u64>,
 }
 

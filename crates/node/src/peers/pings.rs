@@ -12,12 +12,20 @@ use crate::message::{Body, Clock, Purpose, Report};
 /// A server that has not pinged for this long is taken to be down.
 const SILENCE: Duration = Duration::from_millis(1000);
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Phase {
+    run: Option<u64>,
+    serving: bool,
+    /// A server that talks and cannot listen would otherwise be waited for, time after time.
+    hears_us: bool,
+}
+
 /// The last ping from one peer.
 pub(super) struct Heard {
     /// `None` once its connection has broken.
     at: Option<Moment>,
-    /// Its run, and whether it was serving: when that changes, it is pinged back at once.
-    phase: (Option<u64>, bool),
+    /// When this changes, the peer is pinged back at once.
+    phase: Phase,
     cleared_us: bool,
     sent_us: u64,
     round_trip: Option<Duration>,
@@ -81,7 +89,8 @@ impl Peers {
         clock: Clock,
         report: Report,
     ) {
-        let phase = (stamp.map(|stamp| stamp.run), report.serving);
+        let (run, hears_us) = (stamp.map(|stamp| stamp.run), clock.echo_us.is_some());
+        let phase = Phase { run, serving: report.serving, hears_us };
         let cleared_us = stamp.is_some() && cleared.is_some() && cleared == self.run();
         let now = self.host.now();
         let round_trip = clock
@@ -106,7 +115,8 @@ impl Peers {
         let seen = self.witness.get().and_then(|witness| witness.lock().seen(peer));
         let report = self.report.lock().clone();
         let echo = |heard: &Heard| {
-            heard.sent_us.checked_add(self.host.since(heard.at?).as_micros() as u64)
+            let held = Some(self.host.since(heard.at?)).filter(|&held| held < SILENCE)?;
+            heard.sent_us.checked_add(held.as_micros() as u64)
         };
         let echo_us = self.heard.lock().get(&peer).and_then(echo);
         let clock = Clock { sent_us: self.host.now().as_micros() as u64, echo_us };
@@ -123,6 +133,7 @@ impl Peers {
         }
         let all = self.heard.lock();
         let heard = all.get(&server)?;
-        Some(at(&heard.report, heard.at.is_some_and(|at| self.host.since(at) < SILENCE)))
+        let is_recent = heard.at.is_some_and(|at| self.host.since(at) < SILENCE);
+        Some(at(&heard.report, is_recent && heard.phase.hears_us))
     }
 }
