@@ -1,7 +1,5 @@
 # The layered code
 
-*Draft: the code was measured alone. Its effect on a running cluster is still to be measured.*
-
 ## The problem
 
 The [pruning rule](pruning-rule.md) asks one thing of the code: any K−L shares of level L rebuild
@@ -69,6 +67,76 @@ computed first, and decoding works through every layer.
 
 Larger sets, with 1 MiB at level 2, encode at 2.5 GB/s (51 servers) and 1.4 GB/s (101). Small packs
 suit them badly: 101 servers decode 64 KiB at 0.6 GB/s at level 2, and 0.1 GB/s at level 50.
+
+## On a running cluster
+
+The whole-fragment code is commit `d21590e`. It was compared with that commit plus the layered code
+and nothing else: in both the leader codes, and the slack is 2.
+
+25 servers ran on a quiet 32-core machine, over loopback, with one ext4 disk and fsync on. Each case
+had a fresh cluster and the same open-loop traffic, about 87 MB/s and 610 MB in all:
+
+    shardwright bench put --size 64K-1M --rate 250 --warmup 1 --duration 6 --sample 0 --keep
+
+With 12 down the rate was 60 a second (144 MB). Servers that are *down* are followers, killed 2 s
+before the load. *Jittery* means that three random followers were stopped for 20 to 60 ms, again and
+again, 50 ms apart. Each figure is the median of three alternating runs, as **whole / layered**. No
+request failed.
+
+### Bytes, for each byte of value
+
+| servers | sent | written | disk at the load's end | disk once settled |
+|---|---|---|---|---|
+| all up | 4.72 / 3.21 | 6.54 / 5.25 | 3.87 / 2.30 | 1.94 / 1.94 |
+| 1 down | 4.56 / 3.32 | 6.38 / 5.34 | 3.71 / 2.42 | 3.71 / 2.02 |
+| 3 down | 4.25 / 3.65 | 5.94 / 5.80 | 3.41 / 2.77 | 3.41 / 2.22 |
+| 6 down | 5.16 / 4.61 | 7.99 / 7.29 | 4.41 / 3.83 | 2.94 / 2.74 |
+| 12 down | 13.02 / 13.01 | 14.38 / 14.40 | 13.05 / 13.06 | 13.05 / 13.06 |
+| jittery | 4.72 / 3.24 | 5.96 / 4.57 | 3.87 / 2.32 | 1.94 / 1.94 |
+
+*Sent* is the loopback counter during the load, less the values that the clients sent. It includes
+headers, Raft, and the forwarding of each value to the leader (about 0.96). *Written* is the servers'
+`write_bytes` in `/proc/PID/io` until `status` said settled, which it did within about 3 s of the
+load's end in every case. *Disk* is the allocated bytes of all data directories. Between runs, sent
+and disk varied by at most 0.05, and written by at most 0.2.
+
+### Time
+
+| servers | write p50, ms | write p99, ms (range) | CPU seconds a GB, all servers | the leader's part |
+|---|---|---|---|---|
+| all up | 24 / 15 | 45 (44–67) / 26 (22–30) | 93 / 82 | 16.3 / 12.6 |
+| 1 down | 20 / 15 | 33 (30–37) / 24 (23–30) | 88 / 83 | 15.3 / 13.1 |
+| 3 down | 17 / 17 | 29 (28–31) / 30 (29–34) | 82 / 82 | 14.2 / 13.9 |
+| 6 down | 19 / 16 | 36 (28–40) / 33 (23–45) | 76 / 76 | 15.1 / 14.6 |
+| 12 down | 15 / 18 | 120 (87–256) / 287 (274–301) | 102 / 118 | 28.4 / 31.1 |
+| jittery | 29 / 25 | 80 (73–97) / 72 (71–77) | 77 / 78 | 13.5 / 12.4 |
+
+CPU varied by up to 12% between runs (21% with 12 down), so only the gains with all up and with one
+down are outside the noise. At saturation the gap is wider: with all up, the layered code takes
+5,901 writes/s of 64 KiB against 3,803, and 500 MB/s of 1 MiB values against 300
+([the baseline](baseline.md) has the runs).
+
+### What it shows
+
+**The layered code stays.** With one or three servers down it settles at 2.02 and 2.22 times the
+values, where whole fragments break the promise of 2.5 at 3.71 and 3.41. With all up it sends a third
+less, and its p99 is 26 ms against 45. The settled figures are the *kept* column above, plus at most
+0.06 for everything else on the disk.
+
+- **The gain in speed fades as servers go down.** From three down there is none to be seen. Writes
+  then go out at level 5, and a whole fragment wastes little there.
+- **With 12 down it was worse:** the same bytes, and a p99 over the 250 ms limit in all three runs,
+  against one of three. That p99 is about the fourth slowest of 360 writes, and those runs alone had
+  retries (48–64 against 33–52). The cause was not found.
+- **With six down neither code is under 2.5.** No code could be: 19 shares of a seventh are 2.71.
+- **Pruning freed nothing during these 7 s of load.** Disk at the load's end is all that was sent. So
+  the slack is paid on disk for a while too, and with three down the layered code stood at 2.77
+  until it settled. These runs are too short to show how far pruning lags under a long load.
+- **Jitter cost latency, not bytes.** Neither code sent measurably more. Clients also write through
+  the stopped servers, so that p99 includes the pauses themselves.
+- **Far more is written than is sent to the store:** with all up, 5.25 for 2.28 of shares. The excess
+  is about the same for both codes. Partly filled pages written again at each fsync would explain
+  it, but that was not measured.
 
 ## What mattered on the way
 
