@@ -193,7 +193,10 @@ impl Server {
         let age =
             Duration::from_millis(self.context.host.wall_ms().saturating_sub(info.modified_ms));
         let head = (age < RECENT).then(|| self.voter.state().head)?;
-        Some(head.sessions.get(&extent.pack.batch.session)?.server)
+        let writer = head.sessions.get(&extent.pack.batch.session)?.server;
+        let is_spared =
+            writer != self.context.seat.me && self.voter.is_spared(writer, extent.len as usize);
+        (!is_spared).then_some(writer)
     }
 
     /// Fetches a later extent. The response has begun, so there is nothing to do but keep trying.

@@ -44,10 +44,13 @@ impl Gateway {
         }
     }
 
-    /// If this server is strained, has another disperse a pack: it then sends less than half as much.
+    /// If this server is to be spared, has another disperse a pack: it then sends under half as much.
     pub(super) async fn hand_off(&self, pack: PackId, bytes: &Bytes) -> Option<Cover> {
-        let (peers, me) = (&self.context.peers, self.context.seat.me);
-        let helper = (!peers.is_fit(me)).then(|| peers.any_fit())??;
+        let (peers, is_spared) =
+            (&self.context.peers, |server| self.voter.is_spared(server, bytes.len()));
+        let helper = is_spared(self.context.seat.me)
+            .then(|| peers.any_fit())?
+            .filter(|&helper| !is_spared(helper))?;
         let reply =
             peers.call(helper, Lane::Write, Request::Disperse { pack, bytes: bytes.clone() });
         match self.context.host.timeout(FIRST_ATTEMPT / 2, reply).await? {

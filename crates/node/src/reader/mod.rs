@@ -130,10 +130,9 @@ impl Reader {
 
     async fn ask_writer(&self, extent: &Extent, writer: Option<ServerId>) -> Option<Bytes> {
         let (context, Extent { pack, offset, len, .. }) = (&self.context, *extent);
-        let writer =
-            writer.filter(|&writer| writer == context.seat.me || context.peers.is_fit(writer))?;
+
         let reply = context.peers.call(
-            writer,
+            writer?,
             Lane::Read,
             Request::Recent { pack, start: offset, end: offset + len },
         );

@@ -27,6 +27,7 @@ use shardwright_core::machine::{Machine, PackChanges};
 use shardwright_core::membership::{RaftId, raft_id};
 use shardwright_core::query::State;
 use shardwright_core::record::Record;
+use shardwright_core::strain;
 use shardwright_store::{Base, LogWrite, RaftLog, Recovered};
 use tokio::sync::mpsc;
 
@@ -45,6 +46,9 @@ const EVENT_QUEUE: usize = 16_384;
 /// A proposal is sent again after this long, in case it was lost, and then ever less often.
 const FIRST_RETRY: Duration = Duration::from_millis(500);
 const LAST_RETRY: Duration = Duration::from_secs(4);
+
+/// Under this, a message costs more than its bytes.
+const BULK_BYTES: usize = 128 << 10;
 
 /// Whoever follows the pack table. It is told of each state before anyone can read that state.
 pub(crate) trait Follower: Send + Sync {
@@ -211,6 +215,15 @@ impl Voter {
     /// all forget that its swap is over, and go on needing the vote of the disk that it replaced.
     pub(crate) fn is_seated(&self, id: RaftId) -> bool {
         self.checkpoint.get().membership.is_settled_voter(id)
+    }
+
+    /// Whether to keep optional work on this many bytes away from a server. That goes for one that
+    /// is strained, and in a large set for the leader: every request waits for its messages, and
+    /// those would queue behind the bytes.
+    pub(crate) fn is_spared(&self, server: ServerId, bytes: usize) -> bool {
+        let is_large_set = strain::most_strained(self.context.seat.shape) > 0;
+        !self.context.peers.is_fit(server)
+            || is_large_set && bytes >= BULK_BYTES && self.leader() == Some(server)
     }
 
     pub(crate) fn disk_bytes(&self) -> u64 {
