@@ -9,7 +9,7 @@ const MAX_WRITES: usize = 256;
 
 /// A pack, and the writes whose values are in it.
 pub(super) struct Packed {
-    pub(super) bytes: Bytes,
+    pub(super) packs: Vec<Bytes>,
     pub(super) writes: Vec<Write>,
 }
 
@@ -25,17 +25,18 @@ pub(super) fn fitting(lens: impl Iterator<Item = usize>, pack_bytes: usize) -> u
 
 impl Packed {
     pub(super) fn new(values: Vec<(Action, Bytes)>) -> Packed {
-        let bytes = match &values[..] {
-            [(_, only)] => only.clone(),
-            _ => values.iter().map(|(_, value)| &value[..]).collect::<Vec<_>>().concat().into(),
-        };
-        let mut offset = 0;
+        let mut packs = Vec::new();
         let write = |(action, value): (Action, Bytes)| {
-            let slice =
-                Slice { part: 0, offset, len: value.len() as u32, checksum: checksum(&value) };
-            offset += slice.len;
+            let slice = Slice {
+                part: packs.len() as u32,
+                offset: 0,
+                len: value.len() as u32,
+                checksum: checksum(&value),
+            };
+            packs.extend((slice.len > 0).then_some(value));
             Write { action, slices: (slice.len > 0).then_some(slice).into_iter().collect() }
         };
-        Packed { bytes, writes: values.into_iter().map(write).collect() }
+        let writes = values.into_iter().map(write).collect();
+        Packed { packs, writes }
     }
 }
