@@ -121,7 +121,7 @@ impl Gateway {
     /// Takes a batch of at most one pack from its bytes to its results.
     async fn commit(
         &self,
-        Packed { packs: values, writes }: Packed,
+        Packed { bytes, writes }: Packed,
         purpose: Purpose,
         mut turn: Option<Turn>,
     ) -> Result<Arc<[Result<Position, Refusal>]>> {
@@ -129,15 +129,10 @@ impl Gateway {
             loop {
                 let ticket = self.sessions.ticket().await;
                 let mut packs = Vec::new();
-                if !values.is_empty() {
-                    let covers: Vec<_> = values
-                        .iter()
-                        .zip(0..)
-                        .map(|(bytes, part)| {
-                            self.cover(PackId { batch: ticket.id, part }, bytes, purpose)
-                        })
-                        .collect();
-                    packs = futures::future::try_join_all(covers).await?;
+                if !bytes.is_empty() {
+                    packs.push(
+                        self.cover(PackId { batch: ticket.id, part: 0 }, &bytes, purpose).await?,
+                    );
                     // The next pack need not wait for Raft.
                     drop(turn.take());
                 }

@@ -9,7 +9,7 @@ const MAX_WRITES: usize = 256;
 
 /// A pack, and the writes whose values are in it.
 pub(super) struct Packed {
-    pub(super) packs: Vec<Bytes>,
+    pub(super) bytes: Bytes,
     pub(super) writes: Vec<Write>,
 }
 
@@ -25,18 +25,17 @@ pub(super) fn fitting(lens: impl Iterator<Item = usize>, pack_bytes: usize) -> u
 
 impl Packed {
     pub(super) fn new(values: Vec<(Action, Bytes)>) -> Packed {
-        let mut packs = Vec::new();
+        let bytes = match &values[..] {
+            [(_, only)] => only.clone(),
+            _ => values.iter().map(|(_, value)| &value[..]).collect::<Vec<_>>().concat().into(),
+        };
+        let mut offset = 0;
         let write = |(action, value): (Action, Bytes)| {
-            let slice = Slice {
-                part: packs.len() as u32,
-                offset: 0,
-                len: value.len() as u32,
-                checksum: checksum(&value),
-            };
-            packs.extend((slice.len > 0).then_some(value));
+            let slice =
+                Slice { part: 0, offset, len: value.len() as u32, checksum: checksum(&value) };
+            offset += slice.len;
             Write { action, slices: (slice.len > 0).then_some(slice).into_iter().collect() }
         };
-        let writes = values.into_iter().map(write).collect();
-        Packed { packs, writes }
+        Packed { bytes, writes: values.into_iter().map(write).collect() }
     }
 }
