@@ -125,6 +125,7 @@ pub(crate) struct Voter {
     reads: Reads,
     transfers: Transfers,
     log_disk_bytes: AtomicU64,
+    pub(crate) last_index: AtomicU64,
 }
 
 impl Voter {
@@ -145,6 +146,7 @@ impl Voter {
             leadership: Watch::new(Leadership::default()),
             reads: Reads::default(),
             transfers: Transfers::default(),
+            last_index: AtomicU64::new(recovered.base.index + recovered.entries.len() as u64),
             log_disk_bytes: AtomicU64::new(log.disk_bytes()),
         });
         let writes = writer::start(&voter, log, owed);
