@@ -127,8 +127,6 @@ pub(crate) enum Request {
     Snapshot { transfer: u64, from: Bytes },
     /// Propose this for a server that has no Raft state.
     Rejoin(Rejoin),
-    /// How far does your log go?
-    LastIndex,
 }
 
 /// Why a share is being stored.
@@ -154,7 +152,6 @@ pub(crate) enum Reply {
     Share(Vec<Sealed>),
     Rebuild(Vec<Sealed>),
     ReadIndex(Commit),
-    LastIndex(u64),
     /// Each part names its state, so that a late repeat of a first request cannot mix two.
     Snapshot {
         applied: u64,

@@ -99,9 +99,6 @@ impl Handler for Server {
             Request::Rebuild { id, pack, first_layer, level } => {
                 self.reader.rebuild_for(id, pack, first_layer..=level, responder);
             }
-            Request::LastIndex => responder.reply(Reply::LastIndex(
-                self.voter.last_index.load(std::sync::atomic::Ordering::SeqCst),
-            )),
             Request::ReadIndex => self.voter.confirm_read(responder),
             Request::Snapshot { transfer, from } => {
                 self.voter.serve_snapshot(transfer, from, responder)

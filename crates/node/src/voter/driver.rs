@@ -88,7 +88,7 @@ impl Driver {
             applied: head.applied,
             max_size_per_msg: 1 << 20,
             max_inflight_msgs: 64,
-            skip_bcast_commit: false,
+            skip_bcast_commit: true,
             ..election::config(&context.settings)
         };
         let log = Log::new(recovered, &head.membership, context.host.now());
@@ -226,9 +226,6 @@ impl Driver {
             if !self.raft.has_ready() {
                 break;
             }
-            self.voter
-                .last_index
-                .store(self.raft.raft.raft_log.last_index(), std::sync::atomic::Ordering::SeqCst);
             let mut ready = self.raft.ready();
             self.leading.confirmed(ready.take_read_states());
             self.send(ready.take_messages());

@@ -125,7 +125,6 @@ pub(crate) struct Voter {
     reads: Reads,
     transfers: Transfers,
     log_disk_bytes: AtomicU64,
-    pub(crate) last_index: AtomicU64,
 }
 
 impl Voter {
@@ -146,7 +145,6 @@ impl Voter {
             leadership: Watch::new(Leadership::default()),
             reads: Reads::default(),
             transfers: Transfers::default(),
-            last_index: AtomicU64::new(recovered.base.index + recovered.entries.len() as u64),
             log_disk_bytes: AtomicU64::new(log.disk_bytes()),
         });
         let writes = writer::start(&voter, log, owed);

@@ -38,30 +38,21 @@ impl Voter {
         }
     }
 
-    /// Every committed entry is in the log of one of any majority.
     async fn read_index(&self) -> Option<u64> {
-        use futures::StreamExt;
-        let (seat, peers) = (self.context.seat, &self.context.peers);
-        let mut asked: Vec<_> = seat.peers().filter(|&peer| peers.is_fit(peer)).collect();
-        let turn = usize::from(seat.me.0).min(asked.len());
-        asked.rotate_left(turn);
-        asked.truncate(seat.shape.threshold() + 1);
-        let ask = |peer| peers.call(peer, Lane::Order, Request::LastIndex);
-        let mut replies: futures::stream::FuturesUnordered<_> =
-            asked.into_iter().map(ask).collect();
-        let mut index = self.last_index.load(std::sync::atomic::Ordering::SeqCst);
-        let mut needed = seat.shape.faults();
-        while needed > 0 {
-            match replies.next().await {
-                Some(Reply::LastIndex(last)) => (index, needed) = (index.max(last), needed - 1),
-                Some(_) => {}
-                None => {
-                    self.context.host.sleep(REFUSAL_WAIT).await;
-                    return None;
+        let (leader, deposed) = self.await_leader().await;
+        let reply = self.context.peers.call(leader, Lane::Order, Request::ReadIndex);
+        tokio::select! {
+            biased;
+            reply = reply => if let Reply::ReadIndex(commit) = reply {
+                if self.state().head.applied < commit.index {
+                    self.learn(commit);
                 }
-            }
+                return Some(commit.index);
+            },
+            () = deposed => return None,
         }
-        Some(index)
+        self.context.host.sleep(REFUSAL_WAIT).await;
+        None
     }
 }
 
