@@ -129,10 +129,10 @@ impl Reader {
     }
 
     async fn ask_writer(&self, extent: &Extent, writer: Option<ServerId>) -> Option<Bytes> {
-        let (context, Extent { pack, offset, len, .. }) = (&self.context, *extent);
+        let (context, writer, Extent { pack, offset, len, .. }) = (&self.context, writer?, *extent);
 
         let reply = context.peers.call(
-            writer?,
+            writer,
             Lane::Read,
             Request::Recent { pack, start: offset, end: offset + len },
         );
