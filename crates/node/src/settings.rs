@@ -104,7 +104,7 @@ impl Default for Settings {
             read_memory_bytes: 128 * MIB,
             cache_bytes: 192 * MIB,
             recent_bytes: 96 * MIB,
-            backlog_ms: 400,
+            backlog_ms: 300,
             capacity_bytes: 0,
             reserve_bytes: 1024 * MIB,
             segment_bytes: 64 * MIB,

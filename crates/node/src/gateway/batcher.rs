@@ -23,6 +23,7 @@ use crate::message::Purpose;
 /// A batch's part of the gateway's window. Dropping it also tells the batcher to go on.
 pub(super) struct Turn {
     _window: Option<Reservation>,
+    _queued: Vec<Queued>,
     _ended: oneshot::Sender<()>,
 }
 
@@ -36,7 +37,7 @@ struct Waiting {
     command: Command,
     value: Bytes,
     memory: Reservation,
-    _queued: Option<Queued>,
+    queued: Option<Queued>,
     done: oneshot::Sender<Result<Position>>,
 }
 
@@ -50,7 +51,7 @@ impl Batcher {
         queued: Option<Queued>,
     ) -> Result<Position> {
         let (done, result) = oneshot::channel();
-        self.waiting.lock().push_back(Waiting { command, value, memory, _queued: queued, done });
+        self.waiting.lock().push_back(Waiting { command, value, memory, queued, done });
         self.arrived.notify_one();
         result.await.unwrap_or_else(|_| Err(Error::Unavailable("the server is stopping".into())))
     }
@@ -75,15 +76,16 @@ pub(super) async fn run(gateway: Arc<Gateway>, which: fn(&Gateway) -> &Batcher) 
         }
         let window =
             if bytes > 0 { Some(gateway.window.wait_for(bytes as u64).await) } else { None };
-        let (batch, left_behind) = {
+        let (mut batch, left_behind): (Vec<_>, _) = {
             let mut waiting = batcher.waiting.lock();
             (waiting.drain(..count).collect(), !waiting.is_empty())
         };
+        let queued = batch.iter_mut().filter_map(|write| write.queued.take()).collect();
         let (ended, turn_ended) = oneshot::channel();
         context.host.spawn(perform(
             gateway.clone(),
             batch,
-            Turn { _window: window, _ended: ended },
+            Turn { _window: window, _queued: queued, _ended: ended },
         ));
         if !left_behind {
             context

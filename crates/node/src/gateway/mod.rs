@@ -51,7 +51,7 @@ pub(crate) struct Gateway {
     voter: Arc<Voter>,
     sessions: Arc<Sessions>,
     memory: Budget,
-    /// The values that are waiting for room in the window.
+    /// The values that are not yet covered.
     backlog: Arc<Backlog>,
     pub(crate) recent: Recent,
     values: Batcher,

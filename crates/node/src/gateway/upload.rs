@@ -95,7 +95,6 @@ impl Incoming {
         large.settle(PARTS_IN_FLIGHT - 1).await?;
         let queued = gateway.backlog.enter(self.buffer.len());
         let window = gateway.window.wait_for(self.buffer.len() as u64).await;
-        drop(queued);
         let part = (large.covered.len() + large.dispersing.len()) as u32;
         let id = PackId { batch: large.ticket.id, part };
         let pack = Bytes::from(std::mem::take(&mut self.buffer));
@@ -103,7 +102,7 @@ impl Incoming {
         large.dispersing.push_back(covered);
         self.gateway.context.host.spawn(async move {
             let _ = done.send(gateway.in_time(gateway.cover(id, &pack, Purpose::Write)).await);
-            drop(window);
+            drop((window, queued));
         });
         Ok(())
     }
