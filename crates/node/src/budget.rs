@@ -34,6 +34,11 @@ impl Budget {
         acquire.await.expect("the semaphore is never closed")
     }
 
+    /// Whether less than a third is left.
+    pub(crate) fn is_low(&self) -> bool {
+        (self.free.available_permits() as u64) < self.total_bytes / 3
+    }
+
     pub(crate) fn try_reserve(&self, bytes: u64) -> Option<Reservation> {
         self.free.clone().try_acquire_many_owned(bytes.min(self.total_bytes) as u32).ok()
     }
