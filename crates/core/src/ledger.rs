@@ -62,28 +62,29 @@ pub struct Ledger<S> {
 }
 
 impl<S: Shelf> Ledger<S> {
-    /// The ledger of a server that holds `held`, at a state whose pack table is `table`, sorted.
+    /// The ledger of a server that holds `held`, at a state whose pack table is `table`.
     pub fn new(
         shelf: S,
         held: Vec<PackId>,
         set: SetId,
         head: Arc<Head>,
-        table: Vec<(PackId, Pack)>,
+        table: impl IntoIterator<Item = (PackId, Pack)>,
     ) -> Ledger<S> {
-        let is_unclaimed = |id: &PackId| table.binary_search_by_key(id, |&(id, _)| id).is_err();
         let mut ledger = Ledger {
             shelf,
             set,
-            head: head.clone(),
+            head,
             packs: DenseMap::default(),
             serials: DenseMap::default(),
             short: BTreeMap::new(),
             sparse: BTreeSet::new(),
             live_bytes: 0,
-            unclaimed: held.into_iter().filter(is_unclaimed).map(|pack| (pack, None)).collect(),
+            unclaimed: BTreeMap::new(),
             owed_through: 0,
         };
-        ledger.reload(head, table);
+        table.into_iter().for_each(|(id, pack)| ledger.enter(id, pack));
+        let unclaimed = held.into_iter().filter(|&id| ledger.serials.get(id).is_none());
+        ledger.unclaimed = unclaimed.map(|id| (id, None)).collect();
         ledger
     }
 

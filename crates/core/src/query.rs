@@ -127,9 +127,14 @@ impl State {
 
     /// One set's part of the pack table.
     pub fn packs(&self, set: SetId) -> Result<Vec<(PackId, Pack)>> {
+        self.scan_packs(set).collect()
+    }
+
+    /// The same, a row at a time: there may be millions.
+    pub fn scan_packs(&self, set: SetId) -> impl Iterator<Item = Result<(PackId, Pack)>> {
         let first = rows::packs_of(set);
         let decode = |(key, row): Row| Ok((rows::pack_in(&key)?, rows::decode(&row)?));
-        self.view.scan(&first, &rows::after_all(&first)).map(|row| decode(row?)).collect()
+        self.view.scan(&first, &rows::after_all(&first)).map(move |row| decode(row?))
     }
 
     /// The extents that lie in these packs, with their values' names, pack by pack. It reads every

@@ -76,8 +76,12 @@ impl Holder {
         let (shares, set) = (Arc::new(shares), context.seat.set());
         let shelf = Shares(shares.clone());
         let ledger = context.host.blocking(move || {
-            let (held, table) = (shelf.0.packs(), state.packs(set)?);
-            Ok::<_, Stop>(Ledger::new(shelf, held, set, state.head, table))
+            let (held, mut failure) = (shelf.0.packs(), None);
+            let table = state
+                .scan_packs(set)
+                .map_while(|row| row.map_err(|error| failure = Some(error)).ok());
+            let ledger = Ledger::new(shelf, held, set, state.head.clone(), table);
+            failure.map_or(Ok(ledger), Err)
         });
         Ok(Arc::new(Holder {
             context: context.clone(),
