@@ -9,6 +9,7 @@ The baseline is commit `d21590e`. Later versions are compared with [its figures]
 
 - [Shares first, order second](shares-first.md)
 - [The pruning rule](pruning-rule.md), and [why its watermarks go through Raft](marks-in-the-log.md)
+- [Compaction](compaction.md) and [healing](healing.md)
 - [The Raft library](raft-library.md)
 - [Lost disks and old disks](old-disks.md)
 - [What really limits FlexRaft](flexraft.md)
