@@ -110,10 +110,10 @@ impl Tls {
 /// The number is the version of the wire format. A server that speaks two will offer both.
 fn protocol(lane: Lane) -> &'static [u8] {
     match lane {
-        Lane::Order => b"shardwright/1/order",
-        Lane::Write => b"shardwright/1/write",
-        Lane::Read => b"shardwright/1/read",
-        Lane::Background => b"shardwright/1/background",
+        Lane::Order => b"shardwright/2/order",
+        Lane::Write => b"shardwright/2/write",
+        Lane::Read => b"shardwright/2/read",
+        Lane::Background => b"shardwright/2/background",
     }
 }
 

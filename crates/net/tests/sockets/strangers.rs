@@ -53,11 +53,11 @@ async fn a_caller_needs_a_peers_certificate_and_a_known_protocol() {
     let ours = |id| Some(cluster.authority.issue(id).unwrap());
     let foreign = Authority::generate().unwrap().issue(B).unwrap();
     for (credentials, protocol) in [
-        (None, "shardwright/1/write"),
-        (Some(foreign), "shardwright/1/write"),
-        (ours(ServerId(9)), "shardwright/1/write"),
-        (ours(A), "shardwright/1/write"),
-        (ours(B), "shardwright/2/write"),
+        (None, "shardwright/2/write"),
+        (Some(foreign), "shardwright/2/write"),
+        (ours(ServerId(9)), "shardwright/2/write"),
+        (ours(A), "shardwright/2/write"),
+        (ours(B), "shardwright/1/write"),
         (ours(B), ""),
     ] {
         // In TLS 1.3 a caller finishes its handshake before it has been judged.
