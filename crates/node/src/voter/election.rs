@@ -24,6 +24,8 @@ const HEARTBEAT_TICKS: usize = 5;
 const TURN_TICKS: usize = 2;
 /// The time that a candidate needs: two round trips and two syncs.
 const COURTESY_TICKS: usize = 15;
+/// A hand-over that fails holds up writes for an election timeout. The next waits this many.
+const HAND_OVER_TIMEOUTS: usize = 8;
 
 pub(super) fn config(settings: &Settings) -> raft::Config {
     raft::Config {
@@ -45,17 +47,20 @@ pub(super) struct Election {
     context: Arc<Context>,
     /// Ticks that must still pass before this server stands.
     courtesy: usize,
+    /// Ticks that must still pass before this server hands over again.
+    hand_over_rest: usize,
 }
 
 impl Election {
     pub(super) fn new(context: Arc<Context>) -> Election {
-        Election { context, courtesy: 0 }
+        Election { context, courtesy: 0, hand_over_rest: 0 }
     }
 
     /// Ticks Raft, with our timeout in place of the one that it drew from ambient randomness.
     pub(super) fn tick(&mut self, node: &mut RawNode<Log>) {
         let raft = &mut node.raft;
         self.courtesy = self.courtesy.saturating_sub(1);
+        self.hand_over_rest = self.hand_over_rest.saturating_sub(1);
         let due =
             raft.state != StateRole::Leader && raft.election_elapsed + 1 >= raft.election_timeout();
 
@@ -80,20 +85,23 @@ impl Election {
     }
 
     /// Every request waits for the leader, so a strained one hands over to the quickest voter.
-    pub(super) fn hand_over_if_strained(&self, node: &mut RawNode<Log>) {
+    pub(super) fn hand_over_if_strained(&mut self, node: &mut RawNode<Log>) {
         let (raft, peers) = (&node.raft, &self.context.peers);
         let is_strained = peers.report_of(self.context.seat.me).0.status.strained;
-        if raft.state != StateRole::Leader || !is_strained || raft.lead_transferee.is_some() {
+        if raft.state != StateRole::Leader || !is_strained || self.hand_over_rest > 0 {
             return;
         }
+        // Lag does not show a Raft log that is stuck or far behind.
         let is_ready = |&(&id, peer): &(&u64, &Progress)| {
             peer.state == ProgressState::Replicate
+                && peer.matched >= raft.raft_log.committed
                 && raft.prs().conf().voters().contains(id)
                 && peers.is_fit(server_of(id))
         };
         let ready = raft.prs().iter().filter(is_ready).map(|(&id, _)| id);
         if let Some(heir) = ready.min_by_key(|&id| (peers.report_of(server_of(id)).0.lag_us, id)) {
             tracing::info!(heir = %server_of(heir), "this server is strained, and hands over the lead");
+            self.hand_over_rest = raft.election_timeout() * HAND_OVER_TIMEOUTS;
             node.transfer_leader(heir);
         }
     }
