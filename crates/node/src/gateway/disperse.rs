@@ -85,9 +85,11 @@ impl Gateway {
     ) -> Result<Cover> {
         let (context, mut limit) = (&self.context, FIRST_ATTEMPT);
         let (shape, peers) = (context.seat.shape, &context.peers);
+        // Servers that seem well may not take their shares, and then the strained ones are needed.
+        let mut may_spare = true;
         loop {
             let servers = context.seat.set().servers(shape);
-            let dispersal = self.plan(purpose);
+            let dispersal = self.plan(purpose, std::mem::take(&mut may_spare));
             if dispersal.is_hopeless()
                 && servers.filter(|&server| peers.is_serving(server)).count() >= shape.threshold()
             {
@@ -107,7 +109,7 @@ impl Gateway {
     }
 
     /// Strained servers are left out, in place of some of the slack, unless many are away anyway.
-    fn plan(&self, purpose: Purpose) -> Dispersal {
+    fn plan(&self, purpose: Purpose, may_spare: bool) -> Dispersal {
         let (seat, peers) = (self.context.seat, &self.context.peers);
         let servers = seat.set().servers(seat.shape);
         let away: Vec<bool> =
@@ -116,7 +118,7 @@ impl Gateway {
             servers.zip(&away).map(|(server, &away)| away || !peers.is_fit(server)).collect();
         let count = |servers: &[bool]| servers.iter().filter(|&&out| out).count() as Level;
         let slack = self.context.settings.slack.saturating_add(self.slack.extra());
-        if count(&spared) > seat.shape.faults() / 2 {
+        if !may_spare || count(&spared) > seat.shape.faults() / 2 {
             return Dispersal::new(seat.shape, away, slack);
         }
         let left = slack.saturating_sub(count(&spared) - count(&away)).max(slack.min(1));
