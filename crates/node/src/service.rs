@@ -1,7 +1,6 @@
 //! Clients' requests. Every read first waits for a state that is known to be current.
 
 use std::ops::Range;
-use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -162,17 +161,19 @@ impl Server {
         let Ok(Ok(guess)) = self.voter.state().value(name) else {
             return self.begin(self.look_up(name).await?, span).await;
         };
-        let mut early = pin!(maybe_done(self.begin(guess.clone(), span)));
+        let mut early = Box::pin(maybe_done(self.begin(guess.clone(), span)));
         let current = tokio::select! {
             biased;
             current = self.look_up(name) => current?,
             never = async { early.as_mut().await; std::future::pending().await } => never,
         };
         if current != guess {
+            // It holds memory, and other readers may be waiting in line for its fetch.
+            drop(early);
             return self.begin(current, span).await;
         }
         early.as_mut().await;
-        early.take_output().expect("it has just been awaited")
+        early.as_mut().take_output().expect("it has just been awaited")
     }
 
     async fn begin(&self, value: Value, span: Option<Span>) -> Result<Begun> {
