@@ -33,6 +33,7 @@ const CLEARANCE_POLL: Duration = Duration::from_millis(20);
 const PING_INTERVAL: Duration = Duration::from_millis(100);
 const REJOIN_WAIT: Duration = Duration::from_millis(1000);
 const WITNESS_INTERVAL: Duration = Duration::from_millis(1000);
+const SCRUB_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Serialize, Deserialize)]
 struct Identity {
@@ -93,6 +94,9 @@ pub(crate) async fn boot(context: &Arc<Context>) -> Result<Loaded, Stop> {
     context.peers.set_stamp(Stamp { incarnation, run, origin, progress: origin });
     context.spawn_vital(keep_witness(context.clone()));
     context.spawn_vital(await_accusation(context.clone()));
+    if context.settings.scrub_bytes_per_s > 0 {
+        context.spawn_vital(scrub_identity(context.clone()));
+    }
     await_clearance(context, incarnation).await;
     tracing::info!(%incarnation, "the disk is current");
     Ok(loaded)
@@ -105,6 +109,14 @@ fn begin(identity: Identity, disk: &Arc<dyn Disk>, index: &dyn IndexDir) -> Resu
 }
 
 fn load(context: &Context) -> Result<Loaded, Stop> {
+    let incarnation = load_identity(context)?;
+    let durable = Durable::load(context)?;
+    let options = context.settings.share_options(context.disk.space()?.total_bytes);
+    let shares = ShareStore::open(context.disk.clone(), context.seat.me, options)?;
+    Ok(Loaded { incarnation, durable, shares })
+}
+
+fn load_identity(context: &Context) -> Result<Incarnation, Stop> {
     if note::load::<u8>(&*context.disk, IDENTITY)?.is_some_and(|version| version != VERSION) {
         return Err(Stop::Fatal("the data directory was written by another version".into()));
     }
@@ -118,10 +130,7 @@ fn load(context: &Context) -> Result<Loaded, Stop> {
             shape.servers()
         )));
     }
-    let durable = Durable::load(context)?;
-    let options = context.settings.share_options(context.disk.space()?.total_bytes);
-    let shares = ShareStore::open(context.disk.clone(), seat.me, options)?;
-    Ok(Loaded { incarnation, durable, shares })
+    Ok(incarnation)
 }
 
 /// Gets a new incarnation, and meanwhile lets the others know that this server has no disk.
@@ -185,6 +194,15 @@ async fn await_clearance(context: &Context, incarnation: Incarnation) {
 async fn await_accusation(context: Arc<Context>) -> Result<(), Stop> {
     let peer = context.peers.accuser().await;
     Err(Stop::Restart(format!("this disk is an old one: server {peer} has seen it get further")))
+}
+
+/// Damage would otherwise lie unseen until a restart, perhaps of many servers at once. The file is
+/// not mended, since that could undo a [`disown`].
+async fn scrub_identity(context: Arc<Context>) -> Result<(), Stop> {
+    loop {
+        context.host.sleep(SCRUB_INTERVAL).await;
+        on_disk(&context, load_identity).await?;
+    }
 }
 
 /// Saves what has been witnessed, so that it outlasts a power cut of the whole cluster.

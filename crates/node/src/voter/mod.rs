@@ -87,8 +87,8 @@ impl Durable {
         ballot.commit = ballot.commit.max(applied.index);
         let mut owed = Vec::new();
         if logged_term != Some(applied.term) {
-            // The last run ended between installing a snapshot and resetting the log. The reset is
-            // not written yet: if instead the log has lost its end, the witnesses must see that.
+            // The last run ended with a snapshot or a checkpoint ahead of the log. The reset is not
+            // written yet: if instead the log has lost its end, the witnesses must see that.
             if ballot.term < applied.term {
                 (ballot.term, ballot.vote) = (applied.term, 0);
             }
