@@ -19,13 +19,33 @@ impl Drop for Finish<'_> {
     }
 }
 
+type Chore<'a> = &'a (dyn Fn(&mut SmallRng) + Sync);
+
+/// Does `work` while each chore is repeated on a thread of its own.
+fn beside(chores: &[Chore], work: impl FnOnce()) {
+    let finished = &AtomicBool::new(false);
+    thread::scope(|scope| {
+        for (chore, seed) in chores.iter().zip(0..) {
+            scope.spawn(move || {
+                let (_finish, mut rng) = (Finish(finished), SmallRng::seed_from_u64(seed));
+                while !finished.load(SeqCst) {
+                    chore(&mut rng);
+                    thread::yield_now();
+                }
+            });
+        }
+        let _finish = Finish(finished);
+        work();
+    });
+}
+
 #[test]
 fn reclaiming_disturbs_no_read_append_or_prune() {
     let disk = MemoryDisk::new(0);
-    let (store, appended, finished) = (&open(&disk), &AtomicU64::new(0), &AtomicBool::new(false));
+    let (store, appended) = (&open(&disk), &AtomicU64::new(0));
     // Every fourth pack keeps layers 0 and 1 throughout. All else comes and goes.
     let recent = |rng: &mut SmallRng| appended.load(SeqCst).checked_sub(rng.random_range(1..30));
-    let chores: [&(dyn Fn(&mut SmallRng) + Sync); 5] = [
+    let chores: [Chore; 5] = [
         &|_| assert!(store.reclaim(true).is_ok()),
         &|_| store.scrub(20_000).unwrap(),
         &|rng| recent(rng).into_iter().for_each(|it| assert_holds(store, it / 4 * 4, 1)),
@@ -36,17 +56,7 @@ fn reclaiming_disturbs_no_read_append_or_prune() {
             (0..promised).step_by(4).for_each(|it| assert!(durable.level(pack(it)) >= Some(1)));
         },
     ];
-    thread::scope(|scope| {
-        for (chore, seed) in chores.into_iter().zip(0..) {
-            scope.spawn(move || {
-                let (_finish, mut rng) = (Finish(finished), SmallRng::seed_from_u64(seed));
-                while !finished.load(SeqCst) {
-                    chore(&mut rng);
-                    thread::yield_now();
-                }
-            });
-        }
-        let _finish = Finish(finished);
+    beside(&chores, || {
         for number in 0..PACKS {
             store.append(&[mixed(number, 0..=3), mixed(number.saturating_sub(9), 0..=3)]).unwrap();
             appended.store(number + 1, SeqCst);
@@ -62,4 +72,33 @@ fn reclaiming_disturbs_no_read_append_or_prune() {
 
 fn prune(store: &ShareStore, number: u64) {
     store.keep(pack(number), number.is_multiple_of(4).then_some(1));
+}
+
+/// A reader may still have a file open when it is given to a new segment.
+#[test]
+fn writing_over_dead_files_disturbs_no_read_or_scrub() {
+    const LENS: [usize; 1] = [5000];
+    const LIVE_PACKS: u64 = 8;
+    let disk = MemoryDisk::new(0);
+    let (store, appended) = (&open(&disk), &AtomicU64::new(0));
+    let read = |rng: &mut SmallRng| {
+        let Some(number) = appended.load(SeqCst).checked_sub(rng.random_range(1..=LIVE_PACKS))
+        else {
+            return;
+        };
+        match store.read(pack(number), 0, ALL) {
+            Some(found) => assert_eq!(found, layer(pack(number), 0, LENS[0])),
+            None => assert!(number + LIVE_PACKS < appended.load(SeqCst), "{number} was lost"),
+        }
+    };
+    let chores: [Chore; 3] = [&read, &read, &|_| store.scrub(20_000).unwrap()];
+    beside(&chores, || {
+        for number in 0..10 * PACKS {
+            store.append(&[delivery(number, 0, &LENS)]).unwrap();
+            appended.store(number + 1, SeqCst);
+            store.keep(pack(number.wrapping_sub(LIVE_PACKS)), None);
+            store.reclaim(false).unwrap();
+        }
+    });
+    assert_eq!(store.take_damaged(), []);
 }
