@@ -107,9 +107,11 @@ fn is_at_floor(cluster: &Cluster) -> Result<(), String> {
         let disk = cluster.disk(id).copy();
         RaftLog::open(disk.shared()).map_err(|error| format!("server {id}: {error}"))?;
         index::load(&disk).map_err(|error| format!("server {id}: {error}"))?;
-        let shares = open_shares(disk, id);
+        // What must be there must be durable. What must be gone need not be, as removals are not synced.
+        let (shares, durable) =
+            (open_shares(disk, id), open_shares(cluster.disk(id).durable_copy(), id));
         if let Some(pack) =
-            packs.keys().find(|&&pack| shares.read(pack, 0, 0..usize::MAX).is_none())
+            packs.keys().find(|&&pack| durable.read(pack, 0, 0..usize::MAX).is_none())
         {
             return Err(format!("server {id} lacks pack {pack}"));
         }
