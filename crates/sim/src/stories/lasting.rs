@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
+use futures::future::join_all;
 use shardwright_api::{Command, Condition, Key, NodeState};
 use shardwright_code::Shape;
 use shardwright_node::Settings;
@@ -12,19 +13,19 @@ use super::wipe;
 use crate::client::{Client, STEADY_BUCKET};
 use crate::cluster::Cluster;
 use crate::dice::Dice;
-use crate::history::Request;
+use crate::history::{Answer, Request, Value};
 use crate::network::Weather;
 use crate::scenario::found;
 use crate::world::World;
 
-/// Plays a story on new clusters of five, each of which has a leader and a bucket.
-fn tell<F>(settings: Settings, story: fn(Arc<Cluster>) -> F)
+/// Plays a story on new clusters of this size, each of which has a leader and a bucket.
+pub(super) fn tell<F>(servers: usize, settings: Settings, story: fn(Arc<Cluster>) -> F)
 where
     F: Future<Output = ()> + Send + 'static,
 {
     for seed in 0..10 {
         let world = World::new(Dice::new(seed));
-        let cluster = Cluster::new(world.clone(), Shape::new(5).unwrap(), settings.clone());
+        let cluster = Cluster::new(world.clone(), Shape::new(servers).unwrap(), settings.clone());
         let stage = cluster.clone();
         let mut told = Box::pin(world.launch(async move {
             found(stage.clone()).await;
@@ -37,21 +38,25 @@ where
     }
 }
 
-fn follower(cluster: &Cluster) -> usize {
+pub(super) fn follower(cluster: &Cluster) -> usize {
     (cluster.leader().unwrap() + 1) % cluster.size()
+}
+
+/// Leaves these servers unable to write. A Raft log has some room set aside, which must run out.
+pub(super) async fn fill_disks(cluster: &Arc<Cluster>, full: &[usize], gateway: usize) {
+    full.iter().for_each(|&id| cluster.disk(id).set_capacity(Some(0)));
+    let key = Key { bucket: STEADY_BUCKET.into(), key: "k".repeat(1000) };
+    let delete = Request::Write(Command::Delete { key, condition: Condition::Always });
+    for _ in 0..300 {
+        Client::new(cluster).insist(gateway, || delete.clone()).await;
+    }
 }
 
 #[test]
 fn a_leader_whose_disk_stays_full_does_not_keep_a_server_from_rejoining() {
-    tell(Settings::default(), |cluster| async move {
+    tell(5, Settings::default(), |cluster| async move {
         let (full, wiped) = (cluster.leader().unwrap(), follower(&cluster));
-        cluster.disk(full).set_capacity(Some(0));
-        // The Raft log has some room set aside, which must run out first.
-        let key = Key { bucket: STEADY_BUCKET.into(), key: "k".repeat(1000) };
-        let delete = Request::Write(Command::Delete { key, condition: Condition::Always });
-        for _ in 0..300 {
-            Client::new(&cluster).insist(wiped, || delete.clone()).await;
-        }
+        fill_disks(&cluster, &[full], wiped).await;
         wipe(&cluster, wiped);
         cluster.sleep(Duration::from_secs(60)).await;
         assert_eq!(cluster.own_status(wiped).unwrap().state, NodeState::Up);
@@ -60,8 +65,28 @@ fn a_leader_whose_disk_stays_full_does_not_keep_a_server_from_rejoining() {
 
 #[test]
 fn reads_are_answered_over_slow_links() {
-    tell(Settings { election_timeout_ms: 5000, ..Settings::default() }, |cluster| async move {
+    tell(5, Settings { election_timeout_ms: 5000, ..Settings::default() }, |cluster| async move {
         cluster.wires.set_weather(Weather { latency_us: 600_000, ..Weather::FAIR });
         Client::new(&cluster).insist(follower(&cluster), || Request::Buckets).await;
+    });
+}
+
+/// Two packs at a time, these 1,024 would take a minute, and every upload would end near the end.
+#[test]
+fn many_large_uploads_over_slow_links_all_finish() {
+    const PACK_BYTES: u64 = 1024;
+    tell(5, Settings { pack_bytes: PACK_BYTES, ..Settings::default() }, |cluster| async move {
+        cluster.wires.set_weather(Weather { latency_us: 100_000, ..Weather::FAIR });
+        let gateway = follower(&cluster);
+        let upload = |seed| {
+            let key = Key { bucket: STEADY_BUCKET.into(), key: format!("k{seed}") };
+            let attributes = Value { seed, size: 32 * PACK_BYTES }.attributes();
+            let put = Command::Put { key, attributes, condition: Condition::Always };
+            let mut client = Client::new(&cluster);
+            async move { client.ask(gateway, Request::Write(put), Duration::from_secs(30)).await }
+        };
+        for answer in join_all((0..32).map(upload)).await {
+            assert!(matches!(answer, Answer::Written(_)), "an upload got {answer:?}");
+        }
     });
 }

@@ -2,6 +2,7 @@
 //! as the servers change; a story does not.
 
 mod lasting;
+mod strain;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,7 +15,7 @@ use crate::client::Client;
 use crate::cluster::{Cluster, End};
 use crate::faults::replace_disk;
 use crate::history::{Answer, Request};
-use crate::network::Link;
+use crate::network::{LANES, Link};
 use crate::scenario::found;
 use crate::trace::counted;
 use crate::{Options, check, simulate};
@@ -94,23 +95,40 @@ fn a_learner_that_is_left_alone_keeps_saying_that_the_other_disks_are_lost() {
     });
 }
 
-#[test]
-fn a_read_of_whole_shares_does_not_wait_for_a_server_known_to_be_away() {
-    tell(async |cluster| {
+/// Only servers 0 and 1 hold a value, and `silence` puts server 1 out of action.
+fn a_read_of_whole_shares_is_prompt(silence: fn(&Cluster)) {
+    tell(move |cluster| async move {
         cluster.stop(2, End::Kill);
         let (mut client, put) = (Client::new(&cluster), check::put(&cluster));
         client.insist(0, || put.clone()).await;
         let Request::Write(Command::Put { key, .. }) = put else { unreachable!() };
-        // Server 1 goes silent. Server 2 returns and catches up with the log, but is not repaired.
-        cluster.world.pause(cluster.process(1).expect("it runs").0);
+        silence(&cluster);
+        // Server 2 returns and catches up with the log, but is not repaired.
         cluster.start(2);
         let position = |id| cluster.process(id).expect("it runs").1.status().position;
         until(&cluster, || position(2) == position(0)).await;
         cluster.wires.cut(&[Link { from: 2, to: 0, lane: Lane::Background }]);
-        cluster.sleep(Duration::from_secs(2)).await;
+        // By then the gateway's memory of the value is no longer asked for.
+        cluster.sleep(Duration::from_secs(3)).await;
         let get = Request::Get(Name::Key(key), None);
         let answer = client.ask(0, get, Duration::from_millis(900)).await;
         assert!(matches!(answer, Answer::Fetched(..)), "the read got {answer:?}");
+    });
+}
+
+#[test]
+fn a_read_of_whole_shares_does_not_wait_for_a_server_known_to_be_away() {
+    a_read_of_whole_shares_is_prompt(|cluster| {
+        cluster.world.pause(cluster.process(1).expect("it runs").0);
+    });
+}
+
+#[test]
+fn a_read_of_whole_shares_does_not_wait_for_a_server_that_talks_but_cannot_hear() {
+    a_read_of_whole_shares_is_prompt(|cluster| {
+        for from in [0, 2] {
+            cluster.wires.cut(&LANES.map(|lane| Link { from, to: 1, lane }));
+        }
     });
 }
 
