@@ -9,6 +9,7 @@
 
 mod churn;
 mod failover;
+mod gateways;
 mod proxy;
 mod pruning;
 mod raft_log;
