@@ -28,7 +28,7 @@ fn rot_every_share(data_dir: &Path) {
 
 #[tokio::test]
 async fn the_scrub_mends_rot_in_every_share_of_twelve_servers_without_any_read() {
-    let mut cluster = Cluster::new(25).await;
+    let mut cluster = Cluster::uncached(25).await;
     let values = pruned_packs(&mut cluster).await;
     let rotten = cluster.leader_and_others(12).await;
     cluster.pause(&rotten);
@@ -48,7 +48,7 @@ async fn the_scrub_mends_rot_in_every_share_of_twelve_servers_without_any_read()
 
 #[tokio::test]
 async fn the_scrub_finds_a_single_flipped_bit() {
-    let mut cluster = Cluster::new(3).await;
+    let mut cluster = Cluster::uncached(3).await;
     let values = Values::write(&cluster.client(), [MIB]).await;
     cluster.settled().await;
     let segment = largest(&cluster.data_dir(0).join("shares"));
@@ -82,7 +82,7 @@ async fn survives(when: When, incarnation: u32, harm: impl Fn(&Path)) {
     // Index tables come soon, and no part of the Raft log goes before its damage is found.
     let tuning =
         [("checkpoint_bytes", 4 * KIB), ("log_keep_ms", 3_600_000), ("segment_bytes", 4 * MIB)];
-    let mut cluster = Cluster::tuned(3, &tuning).await;
+    let mut cluster = Cluster::tuned(3, &[&tuning[..], &UNCACHED].concat()).await;
     let mut values = pruned_packs(&mut cluster).await;
     let mut load = Load::start(&cluster).await;
     let victim = cluster.leader().await;
@@ -163,6 +163,9 @@ harms! {
     rot_in_the_index_is_found_while_running: Running, 2, rot_the_index;
     rot_in_the_manifest: Stopped, 2, |dir| files::flip(&dir.join("index/manifest"), [15]);
     rot_in_the_identity: Stopped, 2, |dir| files::flip(&dir.join("identity"), [15]);
+    rot_in_the_identity_is_found_while_running: Running, 2, |dir| {
+        files::flip(&dir.join("identity"), [15]);
+    };
     rot_in_the_witness: Stopped, 1, |dir| files::flip(&dir.join("witness"), [15]);
 
     a_torn_write_at_the_end_of_the_raft_log: Stopped, 1, |dir| {
@@ -188,12 +191,13 @@ harms! {
     missing_tables_of_the_index: Stopped, 2, |dir| tables(dir).into_iter().for_each(remove);
     a_missing_index: Stopped, 2, |dir| remove(dir.join("index"));
     a_missing_identity: Stopped, 2, |dir| remove(dir.join("identity"));
+    an_identity_that_goes_missing_while_running: Running, 2, |dir| remove(dir.join("identity"));
     a_missing_witness: Stopped, 1, |dir| remove(dir.join("witness"));
 }
 
 #[tokio::test]
 async fn files_of_shares_that_go_missing_while_running_are_noticed_and_replaced() {
-    let mut cluster = Cluster::new(3).await;
+    let mut cluster = Cluster::uncached(3).await;
     let values = pruned_packs(&mut cluster).await;
     files::under(&cluster.data_dir(0).join("shares")).into_iter().for_each(remove);
     cluster.until(0, "the scrub", |status| status.nodes[0].damaged_shares >= PACKS).await;

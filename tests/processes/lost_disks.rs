@@ -7,7 +7,7 @@ use anyhow::ensure;
 use futures::future::join_all;
 use shardwright_client::{LogQuery, NodeState, NodeStatus, Status};
 
-use crate::harness::{BUCKET, Cluster, KIB, Load, MIB, Values, eventually, files};
+use crate::harness::{BUCKET, Cluster, KIB, Load, MIB, UNCACHED, Values, eventually, files};
 
 const SIZES: [usize; 6] = [0, 1, 4 * KIB, 100_003, 500_000, 4 * MIB + 1];
 
@@ -36,8 +36,8 @@ fn reborn(status: &Status) -> Vec<usize> {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn twelve_empty_disks_are_refilled_under_load_though_they_crash_again_halfway() {
     // A thousand packs, repaired one at a time, leave time to strike in the middle.
-    let mut cluster =
-        Cluster::tuned(25, &[("pack_bytes", 32 * KIB), ("repair_window_bytes", 1)]).await;
+    let tuning = [("pack_bytes", 32 * KIB), ("repair_window_bytes", 1)];
+    let mut cluster = Cluster::tuned(25, &[tuning, UNCACHED].concat()).await;
     let mut values = Values::write(&cluster.client(), [512 * KIB; 64]).await;
     cluster.settled().await;
     let mut load = Load::start(&cluster).await;
@@ -66,7 +66,7 @@ async fn twelve_empty_disks_are_refilled_under_load_though_they_crash_again_half
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn every_disk_is_replaced_in_turn_under_load() {
-    let mut cluster = Cluster::new(5).await;
+    let mut cluster = Cluster::uncached(5).await;
     let mut values = Values::write(&cluster.client(), SIZES).await;
     let mut load = Load::start(&cluster).await;
     for pair in [[0, 1], [2, 3], [4, 0], [1, 2]] {
@@ -85,7 +85,7 @@ async fn every_disk_is_replaced_in_turn_under_load() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn twelve_old_disks_come_back_as_new_incarnations_under_load() {
-    let mut cluster = Cluster::new(25).await;
+    let mut cluster = Cluster::uncached(25).await;
     let mut values = Values::write(&cluster.client(), SIZES).await;
     let mut load = Load::start(&cluster).await;
     let mut old = cluster.leader_and_others(12).await;
@@ -111,7 +111,7 @@ async fn twelve_old_disks_come_back_as_new_incarnations_under_load() {
 
 #[tokio::test]
 async fn an_old_disk_is_recognised_after_the_whole_cluster_was_killed() {
-    let mut cluster = Cluster::new(5).await;
+    let mut cluster = Cluster::uncached(5).await;
     let mut values = Values::write(&cluster.client(), SIZES).await;
     // Servers 0, 1 and 2 will be a majority that knows nothing of the later writes.
     back_up(&mut cluster, &[2]);
@@ -143,7 +143,7 @@ async fn an_old_disk_is_recognised_after_the_whole_cluster_was_killed() {
 
 #[tokio::test]
 async fn the_disk_of_a_former_incarnation_is_not_taken_back() {
-    let mut cluster = Cluster::new(3).await;
+    let mut cluster = Cluster::uncached(3).await;
     let mut values = Values::write(&cluster.client(), SIZES).await;
     // This copy is exact, and stale only because its server has been replaced since.
     cluster.kill(&[0]);
@@ -247,14 +247,13 @@ async fn with_every_disk_lost_the_cluster_does_not_start_afresh() {
 
 #[tokio::test]
 async fn a_value_with_too_few_fragments_left_is_unavailable_and_not_absent() {
-    let mut cluster = Cluster::new(5).await;
+    let mut cluster = Cluster::uncached(5).await;
     let values = Values::write(&cluster.client(), [MIB]).await;
     let key = values.keys().next().unwrap();
     cluster.settled().await;
-    // All five, since the value's gateway would otherwise still have it in memory.
-    cluster.kill(&cluster.all());
+    cluster.kill(&[0, 1, 2]);
     (0..3).for_each(|id| fs::remove_dir_all(cluster.data_dir(id).join("shares")).unwrap());
-    cluster.start(&cluster.all());
+    cluster.start(&[0, 1, 2]);
     cluster.serving().await;
 
     let read = async |id| cluster.at(id).get(BUCKET, key).await.unwrap_err().to_string();

@@ -5,13 +5,13 @@ use std::time::Duration;
 use futures::future::join_all;
 use shardwright_client::{ListOptions, LogQuery};
 
-use crate::harness::{BUCKET, Cluster, KIB, Load, MIB, Values, eventually};
+use crate::harness::{BUCKET, Cluster, KIB, Load, MIB, UNCACHED, Values, eventually};
 
 const SIZES: [usize; 8] = [0, 1, 13, 4 * KIB, 64 * KIB, 100_003, 500_000, 4 * MIB + 1];
 
 #[tokio::test]
 async fn values_written_with_twelve_down_outlive_twelve_of_their_thirteen_holders() {
-    let mut cluster = Cluster::new(25).await;
+    let mut cluster = Cluster::uncached(25).await;
     let away = cluster.leader_and_others(12).await;
     cluster.kill(&away);
     let values = Values::write(&cluster.client(), SIZES.repeat(3)).await;
@@ -107,7 +107,7 @@ async fn nothing_is_lost_when_all_twenty_five_are_killed_under_load() {
 }
 
 async fn survives_a_minority_failing_and_then_a_restart(servers: usize) {
-    let mut cluster = Cluster::new(servers).await;
+    let mut cluster = Cluster::uncached(servers).await;
     let mut values = Values::write(&cluster.client(), SIZES).await;
     cluster.settled().await;
     let doomed = cluster.leader_and_others(servers / 2).await;
@@ -145,7 +145,7 @@ async fn servers_far_behind_catch_up_by_snapshot_while_writes_go_on() {
         ("checkpoint_bytes", 8 * KIB),
         ("snapshot_part_bytes", KIB),
     ];
-    let mut cluster = Cluster::tuned(5, &short_log).await;
+    let mut cluster = Cluster::tuned(5, &[&short_log[..], &UNCACHED].concat()).await;
     let mut deleted = Values::write(&cluster.client(), SIZES).await;
     let mut load = Load::start(&cluster).await;
     // One is killed, and one only sleeps, with its old state in memory.

@@ -2,7 +2,7 @@
 
 use std::iter::repeat_n;
 
-use crate::harness::{BUCKET, Cluster, KIB, MIB, UNCACHED, Value, Values};
+use crate::harness::{BUCKET, Cluster, KIB, MIB, Value, Values};
 
 /// From 64 KiB to over a pack, in lengths that divide by nothing in particular: about 240 MiB.
 fn mixed_sizes() -> impl Iterator<Item = usize> {
@@ -12,7 +12,7 @@ fn mixed_sizes() -> impl Iterator<Item = usize> {
 
 #[tokio::test]
 async fn pruned_values_take_about_twice_their_size_and_survive_twelve_failures() {
-    let mut cluster = Cluster::tuned(25, &UNCACHED).await;
+    let mut cluster = Cluster::uncached(25).await;
     let values = Values::write(&cluster.client(), mixed_sizes()).await;
     assert_eq!(cluster.settled().await.live_bytes, values.live_bytes());
     cluster.assert_disk_under(2.1, values.live_bytes());
@@ -25,7 +25,7 @@ async fn pruned_values_take_about_twice_their_size_and_survive_twelve_failures()
 /// The others keep only what the absence calls for. Those that return get their shares, and then
 /// the others prune.
 async fn write_while_away(count: usize) {
-    let mut cluster = Cluster::tuned(25, &UNCACHED).await;
+    let mut cluster = Cluster::uncached(25).await;
     let away = cluster.leader_and_others(count).await;
     cluster.kill(&away);
     let values = Values::write(&cluster.client(), mixed_sizes()).await;
@@ -63,7 +63,7 @@ async fn disk_stays_under_the_promise_with_four_servers_away() {
 
 #[tokio::test]
 async fn the_blocks_of_deleted_overwritten_and_trimmed_values_are_freed() {
-    let mut cluster = Cluster::new(5).await;
+    let mut cluster = Cluster::uncached(5).await;
     let client = cluster.client();
     let kept = Values::write(&client, [MIB; 4]).await;
     cluster.settled().await;

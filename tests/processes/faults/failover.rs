@@ -16,7 +16,7 @@ use tokio::task::JoinSet;
 
 use super::stall::{Disks, RAFT_LOG};
 use super::{FAULTS, SERVERS, allow_open_files, conclude, is_long, raft_log, wait_ms};
-use crate::harness::{Cluster, KIB, PATIENCE, eventually};
+use crate::harness::{Cluster, KIB, PATIENCE, UNCACHED, eventually};
 use crate::history::{Answer, Mix, Name, Recorder, Traffic};
 
 const LIMIT: Duration = Duration::from_secs(2);
@@ -42,6 +42,7 @@ async fn fail_over(writes: usize) -> Duration {
     allow_open_files(writes + 2000);
     let mut cluster = Cluster::formatted(SERVERS).await;
     cluster.tune(&cluster.all(), &[("request_timeout_ms", PATIENCE.as_millis() as usize)]);
+    cluster.tune(&cluster.all(), &UNCACHED);
     if !is_long() {
         // No election can finish during the stall, so a slow machine must not start one.
         cluster.tune(&cluster.all(), &[("election_timeout_ms", 5000)]);

@@ -14,7 +14,7 @@ use futures::{StreamExt, stream};
 
 use super::stall::{Disks, SHARES};
 use super::{FAULTS, SERVERS, conclude, is_long, raft_log, some_of, wait_ms};
-use crate::harness::{Cluster, KIB, eventually, files};
+use crate::harness::{Cluster, KIB, UNCACHED, eventually, files};
 use crate::history::{Mix, Name, Recorder, Traffic};
 
 /// More than a write's slack, so that they cannot just be left out.
@@ -36,6 +36,7 @@ async fn twelve_die_while_the_others_prune() {
     let mut cluster = Cluster::formatted(SERVERS).await;
     // Small files, so that pruning really removes some within a round.
     cluster.tune(&cluster.all(), &[("segment_bytes", 16 * segment_bytes)]);
+    cluster.tune(&cluster.all(), &UNCACHED);
     let (disks, all) = (Disks::new(&cluster).await, cluster.all());
     disks.start(&mut cluster, &all);
     cluster.open().await;

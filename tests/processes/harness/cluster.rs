@@ -11,7 +11,7 @@ use shardwright_client::{
     Client, ClusterFile, Config, NodeState, NodeStatus, Retries, SingleClient, Status,
 };
 
-use super::{BUCKET, PATIENCE, Process, Site, eventually, files, shardwright, succeeds};
+use super::{BUCKET, PATIENCE, Process, Site, UNCACHED, eventually, files, shardwright, succeeds};
 
 /// Servers are named by their ids, from 0.
 pub struct Cluster {
@@ -31,6 +31,11 @@ impl Cluster {
     /// Starts a cluster with the default settings, and creates [`BUCKET`] in it.
     pub async fn new(servers: usize) -> Cluster {
         Cluster::tuned(servers, &[]).await
+    }
+
+    /// The same with no caches, so that no server's memory can cover for what the disks have lost.
+    pub async fn uncached(servers: usize) -> Cluster {
+        Cluster::tuned(servers, &UNCACHED).await
     }
 
     /// The same, with these entries in every server's `[tuning]`.

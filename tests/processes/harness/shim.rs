@@ -5,7 +5,7 @@ use std::os::unix::fs::symlink;
 use std::path::PathBuf;
 use std::process::Command;
 
-use super::{Cluster, succeeds};
+use super::{Cluster, UNCACHED, succeeds};
 
 /// The switches of a cluster's disks. A server that is started again in the usual way has none.
 pub struct Shim {
@@ -29,7 +29,7 @@ impl Shim {
         disk_bytes: Option<usize>,
     ) -> (Cluster, Shim) {
         let mut cluster = Cluster::formatted(servers).await;
-        cluster.tune(&cluster.all(), tuning);
+        cluster.tune(&cluster.all(), &[tuning, &UNCACHED].concat());
         let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/processes/harness/shim.c");
         let library = cluster.site.path("shim.so");
         succeeds(Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library)).await;
