@@ -362,8 +362,7 @@ impl Driver {
     /// An entry is worth keeping while it is young, or while the log is cheaper to send than a
     /// snapshot would be.
     fn compact_log(&mut self) {
-        let (voter, checkpointed) =
-            (&self.voter, self.checkpointed.min(self.raft.raft.raft_log.applied));
+        let (voter, expendable) = (&self.voter, self.expendable());
         let (settings, host) = (&voter.context.settings, &voter.context.host);
         let (limit, keep) = (settings.log_keep_bytes, Duration::from_millis(settings.log_keep_ms));
         let (pinned, snapshot_bytes) =
@@ -373,7 +372,7 @@ impl Driver {
             let is_old = now >= arrived + keep && bytes > snapshot_bytes / 4;
             let is_pinned =
                 pinned.is_some_and(|pinned| index > pinned) && bytes < limit * (LOG_OVERDRAFT - 1);
-            index <= checkpointed && (is_old || bytes > limit) && !is_pinned
+            index <= expendable && (is_old || bytes > limit) && !is_pinned
         });
         if let Some(base) = base {
             let job = Job { after: None, writes: vec![LogWrite::Compact(base)] };
@@ -381,9 +380,14 @@ impl Driver {
         }
     }
 
+    /// The last entry that the log could let go of. A checkpoint can be ahead of the log's disk.
+    fn expendable(&self) -> u64 {
+        self.checkpointed.min(self.raft.raft.raft_log.applied)
+    }
+
     /// Whether this follower must stop taking entries until it has applied the ones it has.
     fn is_overdrawn(&self) -> bool {
         let limit = self.voter.context.settings.log_keep_bytes * LOG_OVERDRAFT;
-        self.raft.store().bytes() > limit && self.checkpointed < self.raft.raft.raft_log.committed
+        self.raft.store().bytes() > limit && self.expendable() < self.raft.raft.raft_log.committed
     }
 }
