@@ -45,3 +45,21 @@ What was wrong, how it was found, and the test that now guards against it.
 - **A learner believed in its leader for ever, and so reported no problem** (simulator). Our first fix
   asked whether that server was alive; a later seed had it alive and deposed. A learner now forgets a
   leader that is silent. Test: `a_learner_stops_believing_in_a_leader_that_has_stepped_down`.
+- **A server that talked but could not hear was waited for** (simulator, seed 87 with 25 servers).
+  Its pings made it seem alive, so every read that needed whole shares first waited for its fragment,
+  and ran out of time. A peer now counts as alive only if its pings echo ours. Test:
+  `a_read_of_whole_shares_does_not_wait_for_a_server_that_talks_but_cannot_hear`.
+- **Sparing a strained server could stop all writes** (review). If F others pinged but took no
+  shares, every attempt left out the one server that would have completed the cover. Only the first
+  attempt now spares anyone. Test: `a_strained_server_is_not_spared_when_a_write_needs_it`.
+- **A strained leader could try for ever to hand over to a server whose log was stuck** (review).
+  It takes no writes during an attempt, and by default the next began on the tick that ended the
+  last. The heir must now have all that is committed, and attempts are eight election timeouts apart.
+  Test: `a_strained_leader_does_not_hand_over_to_a_server_whose_log_is_stuck`.
+- **Damage to the identity file showed only at a restart** (review), when it might have cost many
+  servers their votes at once. It is now read every five seconds. Test:
+  `rot_in_the_identity_is_found_while_running`.
+- **A follower whose Raft log hung, but whose index did not, took entries without bound** (review).
+  The limit waited only for checkpoints, which can now be ahead of the log. No test shows this.
+- **An early fetch of the wrong version was left suspended** (review), holding its memory and its
+  place in the cache until the right version had been fetched. No test shows this.

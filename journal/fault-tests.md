@@ -1,6 +1,6 @@
 # Failing real servers under load
 
-Three tests in `tests/processes/faults` run 25 processes, record every request and answer, and check
+Five tests in `tests/processes/faults` run 25 processes, record every request and answer, and check
 the record. The short forms are part of `cargo test`. The long forms are:
 
     SHARDWRIGHT_LONG=1 cargo test --release --test processes faults -- --nocapture --test-threads 1
@@ -74,6 +74,19 @@ answered. Both checkers passed, all 25 logs agreed, and no server mistook its di
 longest time with no write acknowledged was 4.3 s. That includes the clients' own timeout of 3 s at
 servers that were paused or cut off, so it is no measure of failover.
 
+## Gateways that die or pause
+
+First 13 disks hang, so that four gateways' packs reach the other servers and get no further. The
+gateways, the leader among them, are killed or paused, and every share must be freed while they are
+still away. Then four at a time are struck under load, with values of up to five packs; some return
+before they are fenced and some after. At the end everything is deleted, and no share may be left.
+
+## Caches
+
+A server's memory can answer for a value that the disks have lost. That first showed as a test which
+wanted a 503 and got the right bytes. So every test of what the disks hold turns the caches off. Those
+in which an answer would be the mistake (churn, a deposed leader, no majority) leave them on.
+
 ## Fuzzing
 
 `crates/node/src/fuzz` mutates sound examples: every frame of a working cluster, and records and rows.
@@ -85,13 +98,13 @@ old disk, which a server rightly believes of a peer; such lies are now left out,
 messages. And a mutated request kept its id, so its refusal was taken for the real answer, and no
 write could succeed.
 
-## Large uploads that all time out together (open)
+## Large uploads that all time out together
 
 `twelve_empty_disks_are_refilled_under_load_though_they_crash_again_halfway` once timed out while writing
 its first values, at a load average near 290. Making them smaller was a mistake, and was undone: it
-hid a weakness of the gateway. Uploads take turns, pack by pack, at `packs_in_flight` slots, however
-small the packs. So they all finish late together, the client gives up on them all, and its retries
-start from nothing.
+hid a weakness of the gateway. Uploads took turns, pack by pack, at `packs_in_flight` slots, however
+small the packs. So they all finished late together, the client gave up on them all, and its retries
+started from nothing.
 
 With 5 servers, `delay_ms = 70`, packs of 32 KiB, 32 uploads at once and a client timeout of 30 s
 (one run each):
@@ -102,7 +115,9 @@ With 5 servers, `delay_ms = 70`, packs of 32 KiB, 32 uploads at once and a clien
 | 1,024 of 32 KiB | 2 | 694 in 50 s |
 | 64 of 512 KiB | 32 | all in 4.9 s |
 
-More slots only move the cliff. Serving the oldest upload first should remove it, but is not yet tried.
+The slots have been replaced by a window in bytes, `dispersal_bytes`, so small packs no longer wait for
+round trips. `many_large_uploads_over_slow_links_all_finish` tells this story in virtual time, and fails
+with a window of two packs. Uploads still share the window in turns: serving the oldest first is untried.
 
 ## The audit, on one machine
 
