@@ -63,3 +63,8 @@ What was wrong, how it was found, and the test that now guards against it.
   The limit waited only for checkpoints, which can now be ahead of the log. No test shows this.
 - **An early fetch of the wrong version was left suspended** (review), holding its memory and its
   place in the cache until the right version had been fetched. No test shows this.
+- **A server that stayed strained was never repaired** (review). One that is always slow or far away
+  kept the cluster from settling, and after losing its disk counted as a failure for good. It now puts
+  off repairs only while clients write and it owes nothing. Tests:
+  `a_server_that_stays_strained_gets_its_shares_once_writes_are_quiet`,
+  `a_server_that_stays_strained_recovers_a_lost_disk_though_writes_go_on`.

@@ -82,10 +82,16 @@ impl Holder {
         self.ledger.lock().head().set(self.context.seat.set()).last_serial
     }
 
+    /// A strained server puts off its repairs for the clients' sake. But strain may never end, so
+    /// it does not while they are quiet, nor while it counts as a failure.
+    fn is_resting(&self) -> bool {
+        !self.context.peers.is_fit(self.context.seat.me)
+            && !self.is_quiet()
+            && !self.ledger.lock().is_recovering()
+    }
+
     fn most_urgent(&self, known: Serial, failed: &BTreeSet<PackId>) -> Vec<Want> {
-        if !self.intake.room().admits(Purpose::Upkeep)
-            || !self.context.peers.is_fit(self.context.seat.me)
-        {
+        if !self.intake.room().admits(Purpose::Upkeep) || self.is_resting() {
             return Vec::new();
         }
         let seat = self.context.seat;

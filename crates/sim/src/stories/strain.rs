@@ -3,16 +3,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use shardwright_api::Service;
+use shardwright_api::{Command, Condition, Key, Service};
 use shardwright_host::Lane;
 use shardwright_node::Settings;
 
 use super::lasting::{fill_disks, follower, tell};
-use super::until;
+use super::{until, wipe};
 use crate::check;
-use crate::client::Client;
+use crate::client::{Client, STEADY_BUCKET};
 use crate::cluster::Cluster;
-use crate::history::Answer;
+use crate::history::{Answer, Request};
 use crate::network::Link;
 
 /// The smallest set that spares anyone.
@@ -60,6 +60,36 @@ fn a_server_with_a_slow_disk_is_spared_and_is_whole_again_afterwards() {
         until(&cluster, || !seems_strained(&cluster, slow, gateway)).await;
         check::recovers(&cluster).await;
         check::linearizable(&cluster);
+    });
+}
+
+#[test]
+fn a_server_that_stays_strained_gets_its_shares_once_writes_are_quiet() {
+    tell(SERVERS, Settings::default(), |cluster| async move {
+        let (gateway, slow) = (cluster.leader().unwrap(), follower(&cluster));
+        strain(&cluster, slow).await;
+        usual_write(&cluster, gateway).await;
+        check::recovers(&cluster).await;
+    });
+}
+
+#[test]
+fn a_server_that_stays_strained_recovers_a_lost_disk_though_writes_go_on() {
+    tell(SERVERS, Settings::default(), |cluster| async move {
+        let (gateway, slow) = (cluster.leader().unwrap(), follower(&cluster));
+        let mut client = Client::new(&cluster);
+        client.insist(gateway, || check::put(&cluster)).await;
+        strain(&cluster, slow).await;
+        wipe(&cluster, slow);
+        // Unlike values, these cannot dawdle, and so leave no quiet moment.
+        let key = Key { bucket: STEADY_BUCKET.into(), key: "absent".into() };
+        let delete = Request::Write(Command::Delete { key, condition: Condition::Always });
+        let deadline = cluster.world.now() + Duration::from_secs(60);
+        while cluster.is_harmed(slow) {
+            assert!(cluster.world.now() < deadline, "it says {:?}", cluster.own_status(slow));
+            client.insist(gateway, || delete.clone()).await;
+            cluster.sleep(Duration::from_millis(200)).await;
+        }
     });
 }
 
