@@ -68,3 +68,7 @@ What was wrong, how it was found, and the test that now guards against it.
   off repairs only while clients write and it owes nothing. Tests:
   `a_server_that_stays_strained_gets_its_shares_once_writes_are_quiet`,
   `a_server_that_stays_strained_recovers_a_lost_disk_though_writes_go_on`.
+- **A pause or a jump of the clock could stop a server's compaction for hours** (simulator, two seeds
+  in 6,000). The compactor rests four times as long as it took to plan, and took the gap for planning.
+  The rest is now at most 20 s. Test:
+  `compaction_goes_on_after_the_clock_has_jumped_in_the_middle_of_a_round`.

@@ -22,6 +22,8 @@ use crate::server::Server;
 const INTERVAL: Duration = Duration::from_secs(1);
 /// With millions of keys, planning a round takes a while. The next waits this many times as long.
 const PLANNING_REST: u32 = 4;
+/// But no longer than this, since a pause or a jump of the clock looks like slow planning.
+const LONGEST_REST: Duration = Duration::from_secs(20);
 /// The most live bytes and values that one round takes on.
 const ROUND_BYTES: u64 = 1 << 30;
 const ROUND_VALUES: usize = 1 << 17;
@@ -50,7 +52,7 @@ pub(crate) async fn run(server: Arc<Server>) -> Result<(), Stop> {
         if let Err(error) = server.rewrite(&survivors, is_urgent).await {
             tracing::debug!(%error, "a round of compaction was cut short");
         }
-        host.sleep(INTERVAL.max(planning * PLANNING_REST)).await;
+        host.sleep((planning * PLANNING_REST).clamp(INTERVAL, LONGEST_REST)).await;
     }
 }
 

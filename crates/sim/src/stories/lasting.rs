@@ -10,6 +10,7 @@ use shardwright_code::Shape;
 use shardwright_node::Settings;
 
 use super::wipe;
+use crate::check;
 use crate::client::{Client, STEADY_BUCKET};
 use crate::cluster::Cluster;
 use crate::dice::Dice;
@@ -88,5 +89,31 @@ fn many_large_uploads_over_slow_links_all_finish() {
         for answer in join_all((0..32).map(upload)).await {
             assert!(matches!(answer, Answer::Written(_)), "an upload got {answer:?}");
         }
+    });
+}
+
+#[test]
+fn compaction_goes_on_after_the_clock_has_jumped_in_the_middle_of_a_round() {
+    let eager =
+        Settings { compaction_calm_ms: 0, compaction_slack_bytes: 0, ..Settings::default() };
+    tell(1, eager, |cluster| async move {
+        let key = |number| Key { bucket: STEADY_BUCKET.into(), key: format!("k{number}") };
+        let write = |command: Command| {
+            let mut client = Client::new(&cluster);
+            async move { client.insist(0, || Request::Write(command.clone())).await }
+        };
+        let put = |seed| {
+            let attributes = Value { seed, size: 1000 }.attributes();
+            write(Command::Put { key: key(seed), attributes, condition: Condition::Always })
+        };
+        let delete = |seed| write(Command::Delete { key: key(seed), condition: Condition::Always });
+        join_all((0..30).map(put)).await;
+        join_all((0..30).step_by(3).map(delete)).await;
+        for _ in 0..3000 {
+            cluster.server(0).timing.lock().jumped += Duration::from_secs(60);
+            cluster.sleep(Duration::from_micros(500)).await;
+        }
+        join_all((1..30).step_by(3).map(delete)).await;
+        check::recovers(&cluster).await;
     });
 }
