@@ -1,0 +1,46 @@
+# The way of a read
+
+Figures are from 25 servers on 4-core virtual machines unless it says otherwise.
+
+## Where a new segment comes from
+
+A segment is read three times within a second, each time through another server. A cache at the
+reader is no use for that, and fetching from the holders costs 13 requests and 13 replies, on machines
+where a message costs as much as 17 KB. The gateway that wrote the segment still has it in memory. So
+it keeps its packs for 2.5 s, and a reader asks it first, and falls back on the holders.
+
+With this and the cache turned off, `live` at 800 MB/s had a median GET of 113 ms against 59 to 75
+in the neighbouring runs. Under `live`, 97% of reads are answered this way.
+
+The cache proper (`quick_cache`, which resists scans and joins concurrent fetches) is for popular
+values. With Zipf reads over 1 GiB and 256 MiB of cache, each server found three reads in four there.
+
+## Not waiting twice
+
+A read needs a read index and the bytes. Nearly always the server's own, possibly stale, index
+already names the right extent, so the fetch starts from that while the leader is asked, and is thrown
+away if the current state says otherwise.
+
+## Raft's messages
+
+With every server a gateway, the leader sent 8,000 to 10,000 small messages a second. Left alone, the
+library would send about twice as many:
+
+- It tells all 24 followers of every commit, and each answers. Now only the servers that wait for an
+  entry are told, in a message with no answer; the others learn from the next entries.
+- It follows each heartbeat with an empty append if entries are in flight. With a heartbeat for each
+  round of reads, those are now dropped while entries flow.
+- It applies an entry only once it is on the *local* disk. A committed entry is on 13 disks already, so
+  we apply it at once, and a server with a slow disk is not slow for its own clients. The index can
+  then be ahead of the log after a crash, which start-up already allowed for, because of snapshots.
+
+One round in flight instead of two made no difference that we could see (put p99 643 and 344 ms
+against 667 and 352).
+
+## Through the leader, or a quorum read
+
+A read index takes two round trips: to the leader, and from it to a majority. A quorum read takes one:
+ask a majority how far their logs go, and wait until that much is applied. We built it as an
+experiment (`a0a12d2`, reverted by the next commit).
+
+QUORUM

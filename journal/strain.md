@@ -1,0 +1,53 @@
+# The slowest server owns the tail
+
+## The problem, and how we knew
+
+With any-server dispersal, `live` at 600 MB/s had a median PUT of 85 ms and a p99 of 786. No server was
+short of processor time on average: the typical one was half idle, and our own process took about half
+a core of its four. The tunnels and the virtual disk took twice that.
+
+Timing each stage on each server showed where the tail came from. One of the 25 virtual machines was
+losing 1.6 of its 4 cores to its host. Its reads from peers took 184 ms where the others' took 14. It
+took 4% of the requests, so it alone set the 99th percentile. With that machine replaced, the same run
+met the limits at 184 ms. At 800 MB/s another machine took its place, and ten of the 25 lost 0.75 to
+2.3 cores. *Which* machines are slow changes from minute to minute, and identical runs differ by a
+factor of two in p99. Every comparison from these machines has to be read with that in mind.
+
+Slack hides a slow *holder*. Nothing hid a slow *gateway*.
+
+## Wrong guesses
+
+| guess | test | result |
+|---|---|---|
+| BBR's pacing delays bursts | CUBIC on every socket | p99 220 ms against 184 |
+| Large segments should stream in 1 MiB packs | that, with four slots and a slack of 1 | 342 ms |
+| Waking threads is what a starved machine does worst | two worker threads for four | 860 ms against 684, at 800 MB/s |
+| The client machines are the limit | 25 of them for 12 | the same p99 from every one |
+| More slack rides over the stragglers | 3, with half the wait | 786 ms against 684 |
+
+## The options
+
+1. **Refuse early**, so that clients go elsewhere. But a starved machine's refusals were as slow as its
+   answers (p99 580 ms), since the queue is in its network stack. And many clients do not retry.
+2. **Redirect.** S3 clients do not follow redirects to other hosts without signing again.
+3. **Take away the work that is not for its own clients.** At 800 MB/s a server sends 265 MB/s. Only
+   96 of that is to clients. The rest is its packs' shares and new segments for other servers' readers,
+   and it also takes in 73 MB/s of shares. Others can do all of this.
+
+## The choice
+
+The third. Pings carry timestamps, so each server knows its median round trip, which one slow peer does
+not move and a slow self does. If that, or its disk's delay, is over 40 ms and three times the set's
+median, it declares itself *strained* (`core/src/strain.rs`). It then gets no shares, is not read from,
+hands its packs to a peer, puts off its repairs, and gives up the lead. At most a quarter of F may be
+strained at once, and durability does not change: to the cover rule it is just a server that is away.
+
+Against starved machines the gain was small: at 700 MB/s, p99 was 370 and 307 ms with it and 415 and
+356 without. An earlier pair, before the batcher was mended, went the other way (505 and 458 against
+481 and 352). A starved machine is still slow for its own clients, and those are still 4%. We keep it
+for the faults that last, a slow disk or a bad link; [performance.md](../docs/performance.md) has those.
+
+## What it showed about liveness
+
+The simulator then found a server that talked and could not hear. Its pings made it look alive, so
+reads waited for it every time. A ping now counts only if it echoes a recent one of ours.
