@@ -72,3 +72,11 @@ What was wrong, how it was found, and the test that now guards against it.
   in 6,000). The compactor rests four times as long as it took to plan, and took the gap for planning.
   The rest is now at most 20 s. Test:
   `compaction_goes_on_after_the_clock_has_jumped_in_the_middle_of_a_round`.
+- **A deposed leader that woke from a pause deposed its successor** (pausing the leader on 25 machines:
+  each pause cost two or three elections). It answered the thousand heartbeats in its socket, and Raft,
+  not yet knowing where its log ended, sent it a megabyte for each answer. Such answers now count once a
+  tick. Test: `a_deposed_leader_that_wakes_is_not_sent_the_log_once_for_every_heartbeat_that_it_missed`,
+  which sends 32 MB without the fix and under 1 MB with it.
+- **`SlowDown` at 70% of the best load** (the same runs: 6 to 27 in 11,000 writes). A server that is
+  short of work clears it slowly, so one channel's burst looked like a long backlog. Nothing is now
+  refused unless some request has really waited.

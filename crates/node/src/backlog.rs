@@ -5,6 +5,7 @@
 //! is not overload, so nothing is refused until the backlog has stayed too long for a while. From
 //! then on it is held at its limit, until the load has clearly fallen.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -33,11 +34,15 @@ struct Gauge {
     sample_bytes: u64,
     /// When the backlog passed its limit, unless it has since been well under it.
     too_long_since: Option<Moment>,
+    /// When each piece of work entered, oldest first.
+    entered: BTreeMap<u64, Moment>,
+    entries: u64,
 }
 
 /// Work that is in the backlog until this is dropped.
 pub(crate) struct Queued {
     backlog: Arc<Backlog>,
+    number: u64,
     bytes: u64,
 }
 
@@ -49,19 +54,25 @@ impl Backlog {
 
     /// Fails if new work should be turned away.
     pub(crate) fn admit(&self) -> Result<()> {
-        self.gauge.lock().admits(self.host.now()).then_some(()).ok_or(Error::Overloaded)
+        let (now, gauge) = (self.host.now(), self.gauge.lock());
+        (gauge.admits(now) || !gauge.is_late(now)).then_some(()).ok_or(Error::Overloaded)
     }
 
     pub(crate) fn enter(self: &Arc<Self>, bytes: usize) -> Queued {
         let bytes = bytes as u64 + REQUEST_BYTES;
-        self.gauge.lock().note(self.host.now(), bytes, 0);
-        Queued { backlog: self.clone(), bytes }
+        let (now, gauge) = (self.host.now(), &mut *self.gauge.lock());
+        gauge.note(now, bytes, 0);
+        gauge.entries += 1;
+        gauge.entered.insert(gauge.entries, now);
+        Queued { backlog: self.clone(), number: gauge.entries, bytes }
     }
 }
 
 impl Drop for Queued {
     fn drop(&mut self) {
-        self.backlog.gauge.lock().note(self.backlog.host.now(), 0, self.bytes);
+        let mut gauge = self.backlog.gauge.lock();
+        gauge.note(self.backlog.host.now(), 0, self.bytes);
+        gauge.entered.remove(&self.number);
     }
 }
 
@@ -69,6 +80,12 @@ impl Gauge {
     fn admits(&self, now: Moment) -> bool {
         self.bytes <= self.clearable_bytes()
             || self.too_long_since.is_none_or(|since| now <= since + self.limit / 4)
+    }
+
+    /// A server that is short of work clears it slowly for that reason alone. So the rate is
+    /// believed only while something has really waited long.
+    fn is_late(&self, now: Moment) -> bool {
+        self.entered.first_key_value().is_some_and(|(_, &since)| now > since + self.limit * 5 / 8)
     }
 
     fn clearable_bytes(&self) -> u64 {

@@ -53,6 +53,8 @@ struct State {
     weather: Weather,
     /// For each link, the number of partitions that cut it.
     cuts: Vec<u32>,
+    /// The bytes that have been sent on any link.
+    sent_bytes: usize,
     listeners: Vec<Option<(Pid, Arc<dyn Inbox>)>>,
 }
 
@@ -81,7 +83,13 @@ pub struct Wires {
 impl Wires {
     pub fn new(world: World, dice: Dice, servers: usize) -> Arc<Wires> {
         let cuts = vec![0; servers * servers * LANES.len()];
-        let state = State { dice, weather: Weather::FAIR, cuts, listeners: vec![None; servers] };
+        let state = State {
+            dice,
+            weather: Weather::FAIR,
+            cuts,
+            sent_bytes: 0,
+            listeners: vec![None; servers],
+        };
         Arc::new(Wires { world, state: Mutex::new(state) })
     }
 
@@ -105,6 +113,11 @@ impl Wires {
         }
         drop(state);
         drop(listener);
+    }
+
+    #[cfg(test)]
+    pub fn sent_bytes(&self) -> usize {
+        self.state.lock().sent_bytes
     }
 
     pub fn set_weather(&self, weather: Weather) {
@@ -131,6 +144,7 @@ impl Wires {
 
     fn send(self: &Arc<Self>, link: Link, frame: Bytes) -> bool {
         let state = &mut *self.state.lock();
+        state.sent_bytes += frame.len();
         let reachable = *state.cuts(link) == 0 && state.listeners[link.to].is_some();
         if !reachable || state.dice.chance(state.weather.loss) {
             if reachable {

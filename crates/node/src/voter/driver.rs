@@ -206,6 +206,7 @@ impl Driver {
                     "the Raft log lacks entries that it acknowledged".into(),
                 ));
             }
+            _ if self.leading.is_excess(raft, &message) => {}
             MessageType::MsgTimeoutNow if !election::is_able(raft) => {}
             MessageType::MsgAppend if self.is_overdrawn() && !message.entries.is_empty() => {}
             MessageType::MsgSnapshot if message.index > raft.raft_log.committed => {

@@ -40,6 +40,8 @@ pub(super) struct Leading {
     is_busy: bool,
     /// The followers that have been sent entries since the last housekeeping.
     fed: BTreeSet<RaftId>,
+    /// The followers that have been probed since the last tick.
+    probed: BTreeSet<RaftId>,
     ticked: bool,
     reads: Vec<Responder>,
     /// The reads that a round of heartbeats is under way for.
@@ -66,6 +68,7 @@ impl Leading {
 
     pub(super) fn tick(&mut self) {
         self.ticked = true;
+        self.probed.clear();
     }
 
     /// Starts the rounds that are due.
@@ -139,6 +142,19 @@ impl Leading {
             && !self.fed.insert(message.to)
             && message.entries.is_empty()
             && is_streaming()
+    }
+
+    /// Until Raft knows how far a follower's log goes, it sends it a megabyte of entries for every
+    /// answer to a heartbeat. One that wakes from a pause answers thousands at once, which would
+    /// keep the leader busy until it was deposed.
+    pub(super) fn is_excess(&mut self, raft: &Raft<Log>, message: &Message) -> bool {
+        let is_probed =
+            || raft.prs().get(message.from).is_some_and(|peer| peer.state == ProgressState::Probe);
+        message.msg_type == MessageType::MsgHeartbeatResponse
+            && raft.state == StateRole::Leader
+            && message.term == raft.term
+            && is_probed()
+            && !self.probed.insert(message.from)
     }
 
     pub(super) fn keep_house(&mut self, node: &mut RawNode<Log>, head: &Head) {

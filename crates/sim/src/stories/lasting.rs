@@ -65,6 +65,28 @@ fn a_leader_whose_disk_stays_full_does_not_keep_a_server_from_rejoining() {
 }
 
 #[test]
+fn a_deposed_leader_that_wakes_is_not_sent_the_log_once_for_every_heartbeat_that_it_missed() {
+    tell(5, Settings::default(), |cluster| async move {
+        const WRITES: usize = 200;
+        const KEY_BYTES: usize = 1000;
+        let (gateway, (paused, _)) =
+            (follower(&cluster), cluster.process(cluster.leader().unwrap()).unwrap());
+        cluster.world.pause(paused);
+        let key = Key { bucket: STEADY_BUCKET.into(), key: "k".repeat(KEY_BYTES) };
+        let delete = Request::Write(Command::Delete { key, condition: Condition::Always });
+        for _ in 0..WRITES {
+            Client::new(&cluster).insist(gateway, || delete.clone()).await;
+            Client::new(&cluster).insist(gateway, || Request::Buckets).await;
+        }
+        let before = cluster.wires.sent_bytes();
+        cluster.world.resume(paused);
+        cluster.sleep(Duration::from_secs(1)).await;
+        let sent = cluster.wires.sent_bytes() - before;
+        assert!((WRITES * KEY_BYTES..5 * WRITES * KEY_BYTES).contains(&sent), "{sent} bytes");
+    });
+}
+
+#[test]
 fn reads_are_answered_over_slow_links() {
     tell(5, Settings { election_timeout_ms: 5000, ..Settings::default() }, |cluster| async move {
         cluster.wires.set_weather(Weather { latency_us: 600_000, ..Weather::FAIR });
