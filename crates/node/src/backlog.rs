@@ -85,7 +85,7 @@ impl Gauge {
     /// A server that is short of work clears it slowly for that reason alone. So the rate is
     /// believed only while something has really waited long.
     fn is_late(&self, now: Moment) -> bool {
-        self.entered.first_key_value().is_some_and(|(_, &since)| now > since + self.limit * 5 / 8)
+        self.entered.first_key_value().is_some_and(|(_, &since)| now > since + self.limit)
     }
 
     fn clearable_bytes(&self) -> u64 {
