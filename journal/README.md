@@ -18,6 +18,8 @@ The baseline is commit `d21590e`. Later versions are compared with [its figures]
 
 - [The share store](share-store.md), [the Raft log](raft-log.md) and [the index](index.md)
 - [The network](network.md)
+- [Memory](memory.md), [spare segments](spare-segments.md), [CPU for each request](cpu-per-request.md)
+  and [shedding load](overload.md)
 - [The S3 front end](s3-front-end.md)
 - [What the client retries](client-retries.md)
 - [The load generator](load-generator.md)

@@ -1,0 +1,46 @@
+# Shedding load
+
+## The problem
+
+25 servers on one busy 32-core machine and one disk, offered 16,000 to 20,000 writes a second of
+64 KiB. Clients gave up at `SlowDown`, and tried another server after a second of silence. Goodput
+began near 12,000 a second, and within five seconds fell to between 7 and 1,600, with 65,000 to
+110,000 retries.
+
+The gateway did refuse work, but too late. It allowed 400 ms of backlog, and
+
+- counted only the writes that had not begun to disperse, though 12 MiB more could be under way;
+- measured against its best recent rate, which with packs of 4 MiB was well above its usual one;
+- gave a new 200 ms of grace whenever the backlog dipped under the limit.
+
+Together that made a second. Clients then abandoned writes that the cluster went on to perform.
+
+## The change
+
+A write counts until it is covered. The rate is a plain moving average. Grace is given once, and
+again only after the backlog has fallen to a quarter of its limit, which is now 300 ms. The wait for
+Raft is left out, so that an election does not look like overload.
+
+| offered a second | goodput | write p99, ms | `SlowDown` p99, ms | retries |
+|---|---|---|---|---|
+| 16,000, before | 3,259 | 7,078 | 116 | 65,747 |
+| 16,000 | 12,616 | 508 | 12 | 0 |
+| 26,000 | 13,440 | 594 | 108 | |
+
+One run each; the first also had an older batcher. With the newer one, 20,000 gave 4,386.
+
+We considered refusing by the age of the oldest write, which needs no rate. But by the time the oldest
+is too old, a load of n times the capacity has queued n times the limit.
+
+## Uploads that wait for each other
+
+An upload reserves memory as its bytes arrive, so that a client that trickles holds little. Under a
+storm of retries, new uploads could take the last of the budget from those half done. Now none begins
+while less than a third is free, and the refusal is immediate. That took the largest server from
+about 1,100 to about 900 MiB ([memory](memory.md)).
+
+We hoped that it would restore goodput too, and the runs are too noisy to say that it did. Five
+servers and the generator shared ten cores, at `live --rate 900`. With clients that give up they
+delivered 465 MB/s. With clients that retry for four seconds they delivered 51 to 118 before, and
+46 and 120 after. A refused body is still sent and read unless the client waits for `100 Continue`,
+and the generator alone then took up to four of the ten cores. This case is not solved.
