@@ -14,6 +14,13 @@ The baseline is commit `d21590e`. Later versions are compared with [its figures]
 - [Lost disks and old disks](old-disks.md)
 - [What really limits FlexRaft](flexraft.md)
 
+## The main job
+
+- [The layered code](layered-code.md)
+- [Who codes, and what a pack is](who-disperses.md)
+- [The way of a read](read-path.md)
+- [The slowest server owns the tail](strain.md)
+
 ## The parts
 
 - [The share store](share-store.md), [the Raft log](raft-log.md) and [the index](index.md)

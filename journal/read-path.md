@@ -23,8 +23,8 @@ away if the current state says otherwise.
 
 ## Raft's messages
 
-With every server a gateway, the leader sent 8,000 to 10,000 small messages a second. Left alone, the
-library would send about twice as many:
+With every server a gateway, the leader sent 8,000 to 10,000 small messages a second. That is after three
+changes, made before the first measurement, so we have no figure for what they saved:
 
 - It tells all 24 followers of every commit, and each answers. Now only the servers that wait for an
   entry are told, in a message with no answer; the others learn from the next entries.
@@ -43,4 +43,17 @@ A read index takes two round trips: to the leader, and from it to a majority. A 
 ask a majority how far their logs go, and wait until that much is applied. We built it as an
 experiment (`a0a12d2`, reverted by the next commit).
 
-QUORUM
+| 64 KiB reads, p50 / p99 in ms | through the leader | quorum read |
+|---|---|---|
+| 500 a second, no writes | 15 / 43 | 6 / 18 |
+| 30,000 a second, no writes | 12 / 31 and 17 / 39 | 9 / 37 and 10 / 42 |
+| segments under `live` at 650 MB/s | 46 / 593 and 72 / 321 | 42 / 288 and 51 / 290 |
+
+We expected the quorum read to lose, since its messages grow with the square of the set. It has the
+better median everywhere, and much the better tail at light load. Under load the tails are the same
+within the noise, and the tail is what the main job is judged by.
+
+The leader's read index stays, for safety. The experiment asks any F peers. That is wrong while a seat
+is changing hands, since a learner's answer must not count and a joint change needs two majorities; and
+it waits for ever on an entry that a new leader truncates. Both can be mended, and with the simulator
+behind it this is the most promising next step for read latency.

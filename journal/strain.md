@@ -47,6 +47,23 @@ Against starved machines the gain was small: at 700 MB/s, p99 was 370 and 307 ms
 481 and 352). A starved machine is still slow for its own clients, and those are still 4%. We keep it
 for the faults that last, a slow disk or a bad link; [performance.md](../docs/performance.md) has those.
 
+## What limits small writes
+
+The same machines take 22,000 to 25,000 writes a second of 64 KiB, not the 30,000 that we wanted.
+
+| guess | test | writes/s |
+|---|---|---|
+| | as it is | 23,633 |
+| the disks | data on tmpfs | 23,198 |
+| applying 45,000 puts and deletes a second | no deletes, against deletes | 24,563 against 22,347 |
+| messages | wait 60 ms for company | 21,823 |
+
+A profile of one server at that rate is flat: 18% is the kernel switching tasks and taking locks, and
+the next items are copying (4%), MD5 (4%) and comparing keys (3%). Our process takes 1.3 of the four
+cores; the network tunnel and the virtual devices take 1.5. What grows with the load is the round trip
+of a small message: 2 ms when idle, and at 24,000 a second 9 ms on average and 78 ms at the 99th
+percentile. A write waits for four of those in a row, and for the 23rd fastest of 25 in one of them.
+
 ## What it showed about liveness
 
 The simulator then found a server that talked and could not hear. Its pings made it look alive, so

@@ -14,8 +14,8 @@ writes a second of 64 KiB.
 | the leader | layered | 3,254 | |
 | any server | layered | 21,210 and 22,345 | |
 
-The first two rows are 560 and 480 MB/s out of one machine, which is all that its link gives. So the
-guess about the limit was right, and low only because that machine was a fast one.
+The first two rows are about 540 and 465 MB/s out of one machine, where the ceiling program moves 350
+each way at once. So the limit was the one we expected, and our figure for the link a little low.
 
 **Any server** is the default, and `dispersal = "leader"` stays as a setting. The change was three
 lines, since only the *pack* had ever been forwarded ([shares-first.md](shares-first.md)).
@@ -66,4 +66,11 @@ enough of them none finished before its client gave up.
 | 2 | 2.27 | 21,210 and 22,345 |
 | 4 | 2.78 | 22,409 and 23,291 |
 
-Closed-loop throughput does not tell them apart.
+Closed-loop throughput does not tell them apart. Nor does `live` at 800 MB/s, in alternating runs: put
+p99 was 423, 378, 301 and 413 ms with a slack of 2, and 247, 329, 626 and 385 with 1.
+
+What decides is failure. A server that is paused is not known to be away for a second, and with a slack
+of 1 it uses up all there is, so that every write then waits for the slowest of the rest. **The slack is
+2**, at 9% more bytes than 1. A gateway adds up to two more while a tenth of its packs have to be sent
+further layers after a wait, and takes them off again when none do. On these machines that made no
+difference we could see (370 and 307 ms with it, 442 and 340 without).
