@@ -155,3 +155,11 @@ There were 235,836 requests, and 79,967 entries in the log.
 | `disk` | passed | 2.01 times 2,257 MB, measured once |
 | `no_false_404` | not exercised | no read got a 5xx, because the clients gave up first |
 | `recovers` | not exercised | only the one-machine runner judges it |
+
+### Again, after the fast paths
+
+At `28b0497`, for about 4.5 minutes at 40 MB/s, with the readers' caches off: the same power cuts and
+partitions, 20 ms of delay, 1% and 5% loss, a power cut of a server whose disk was capped, and one machine
+replaced. There were 374,460 requests. The same ten checks passed, on 131,573 acknowledged writes, 2,211
+in doubt and 20,926 live values read at the end; disk settled at 2.14 times 2,394 MB. The same two were not
+exercised, though each of the 27,280 answers of 404 or 410 was checked against the history.

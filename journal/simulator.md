@@ -81,3 +81,10 @@ seeds of the test command could miss a real bug of that kind: run 100,000 after 
   that was already gone.
 - A client that kept every piece of a download. Pieces count against the server's memory for reads,
   so it starved itself.
+
+## Again, after compaction and the fast paths
+
+Seeds 1,000,000 to 1,099,999 passed at `77ceacb`: 613 simulated hours, with 13.7 million writes, 570,000
+values moved by compaction, 241,000 kills, 310,000 power cuts, 372,000 partitions, 257,000 pauses, 207,000
+wiped and 36,000 rolled-back disks, and 137,000 flipped bits. 991 of them had 25 servers. A server can be
+strained only in a set of nine or more, so 3,000 further seeds ran with `--servers 9`, and passed.

@@ -172,7 +172,7 @@ async fn status_shows_who_leads_and_who_is_down() {
 }
 
 #[tokio::test]
-async fn each_workload_of_bench_runs_and_ends_with_json() {
+async fn each_workload_runs_and_ends_with_json() {
     let cluster = Cluster::new(3).await;
     for workload in ["put --rate 100", "get --keys 50 --rate 100", "live --rate 2"] {
         let arguments = format!("bench {workload} --duration 2 --warmup 0 --quiet");
