@@ -17,6 +17,7 @@ from cluster import Cluster
 from recorder import Target, note
 from report import report
 
+UNCACHED = ["cache_bytes=0", "recent_bytes=0"]
 WINDOW_NOTES = [f"{kind}-{edge}" for kind in ("no-majority", "minority-down") for edge in ("begin", "end")]
 
 
@@ -75,14 +76,18 @@ def run(options):
         raise SystemExit(f"{options.record} already exists")
     with tempfile.TemporaryDirectory(prefix="shardwright-audit-", dir=options.data) as data:
         logs = Path(f"{options.record}-logs")
-        cluster = Cluster(options.binary, Path(data) / "cluster", logs, options.nodes, options.port)
+        tuning = UNCACHED if options.uncached else []
+        cluster = Cluster(options.binary, Path(data) / "cluster", logs, options.nodes, options.port, tuning)
         try:
             cluster.start()
             workload.begin_record(cluster.target, options.record)
             with workload.Running(cluster.target, options.record, load_of(options)):
                 injector = faults.Faults(cluster, options.record, options.seed)
-                injector.inject(options.seconds, options.faults)
-                injector.heal()
+                if options.away:
+                    injector.keep_away(options.away, options.away_after, options.seconds)
+                else:
+                    injector.inject(options.seconds, options.faults)
+                    injector.heal()
             readback.finish(cluster.target, options.record, options.settle_seconds, options.read_seconds)
             injector.read_all_from_a_bare_majority()
             injector.lose_too_many_disks()
@@ -120,6 +125,9 @@ def parser():
     sub[run].add_argument("--port", type=int, default=12000)
     sub[run].add_argument("--data", help="where to put the servers' directories, which are removed afterwards")
     sub[run].add_argument("--faults", nargs="+", choices=faults.NAMES, default=faults.NAMES)
+    sub[run].add_argument("--uncached", action="store_true", help="so that only the disks can answer a read")
+    sub[run].add_argument("--away", type=int, default=0, help="instead of the faults, keep this many servers down")
+    sub[run].add_argument("--away-after", type=float, default=0, help="seconds of load before they go")
     return top
 
 

@@ -152,7 +152,7 @@ def refusals(history, finding):
     logged = {history.digests.get(position) for position in history.log}
     for write in history.writes:
         if "digest" in write and all(map(refused, history.attempts[write["digest"]])):
-            kind = "writes answered 4xx" if write["status"] else "writes never sent"
+            kind = {0: "writes never sent", 4: "writes answered 4xx", 5: "writes shed"}[(write["status"] or 0) // 100]
             finding.expect(kind, write["digest"] not in logged, "it is in the log", write)
         if write.get("wrong_md5"):
             finding.expect("wrong Content-MD5", write["digest"] not in logged, "it is in the log", write)
@@ -190,6 +190,10 @@ def needs_majority(history, finding):
                 kind = "writes" if request["op"] in ("put", "delete", "append") else "reads"
                 answered = linearize.observes(request) and request["end"] < end
                 finding.expect(f"{kind} that reached a server", not answered, "answered without a majority", request)
+    for note in history.notes:
+        if note["note"] == "beyond-repair":
+            admitted = not note["healthy"] and (note["status"] or {}).get("problem")
+            finding.expect("servers asked with too many disks lost", admitted, "it does not say so", note)
 
 
 def disk(history, finding):

@@ -20,13 +20,15 @@ def _state(pid):
 
 
 class Cluster:
-    def __init__(self, binary, directory, logs, size, port):
+    def __init__(self, binary, directory, logs, size, port, tuning):
         self.binary, self.directory, self.logs = binary, Path(directory), Path(logs)
-        self.size, self.port = size, port
+        self.size, self.port, self.tuning = size, port, tuning
         self.children, self.pids = [], {}
 
     def start(self):
-        up = self._spawn("cluster", "cluster", "up", "--nodes", self.size, "--dir", self.directory, "--port", self.port)
+        options = ["--nodes", self.size, "--dir", self.directory, "--port", self.port]
+        options += [word for setting in self.tuning for word in ("--tune", setting)]
+        up = self._spawn("cluster", "cluster", "up", *options)
         description, deadline = self.directory / "cluster.json", time.monotonic() + 90
         while not description.exists():
             if up.poll() is not None or time.monotonic() > deadline:

@@ -5,6 +5,7 @@ rotten one counts for the rest of the run, because nothing outside says when the
 """
 
 import contextlib
+import os
 import random
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -24,6 +25,7 @@ class Faults:
         self.everyone = sorted(cluster.nodes)
         self.tolerated = len(self.everyone) // 2
         self.unrepaired, self.rotten = set(), set()
+        self.away = []
         self.began = time.monotonic()
 
     def inject(self, seconds, names):
@@ -37,13 +39,20 @@ class Faults:
             self.revive()
             time.sleep(self.random.uniform(0.5, 2))
 
+    def keep_away(self, count, after_s, seconds):
+        """They stay down until the disks have been measured, and their directories count too."""
+        time.sleep(after_s)
+        self.away = self.pick(count)
+        self.do("kill", self.away)
+        time.sleep(max(0, seconds - after_s))
+
     def heal(self):
         self.revive()
         self.await_recovery(self.everyone)
 
     def read_all_from_a_bare_majority(self):
         """After pruning, and from a cold start, so that no cache can cover for a missing fragment."""
-        absent = self.pick(self.tolerated)
+        absent = self.pick(self.tolerated, sparing=self.away)
         present = [s for s in self.everyone if s not in absent]
         self.do("kill", self.everyone)
         self.do("restart", present)
@@ -58,7 +67,9 @@ class Faults:
             self.damage("wipe", victims)
             time.sleep(8)
             with self.asking(self.everyone):
-                note(self.directory, "status", status=self.target.status(self.endpoint(victims[0])))
+                for server in self.everyone:
+                    healthy, status = self.target.healthy(self.endpoint(server)), self.target.status(self.endpoint(server))
+                    note(self.directory, "beyond-repair", server=server, healthy=healthy, status=status)
         self.note_exits()
 
     def kill_leader(self):
@@ -267,7 +278,8 @@ class Faults:
                 if streaks[server] == 2:
                     del streaks[server]
                     self.unrepaired.discard(server)
-                    note(self.directory, "recovery", server=server, recovered=True, took_s=time.monotonic() - began)
+                    took_s, load = time.monotonic() - began, os.getloadavg()[0]
+                    note(self.directory, "recovery", server=server, recovered=took_s <= RECOVERY_S, took_s=took_s, load=load)
         for server in streaks:
             status = self.target.status(self.endpoint(server))
             note(self.directory, "recovery", server=server, recovered=False, took_s=RECOVERY_S, status=status)

@@ -20,7 +20,8 @@ def load(directory):
 
 def refused(request):
     """The write certainly did not happen."""
-    return request.get("sent") is False or 400 <= (request["status"] or 0) < 500
+    shed = request["status"] == 507 or request.get("error") == "SlowDown"
+    return request.get("sent") is False or shed or 400 <= (request["status"] or 0) < 500
 
 
 class History:

@@ -140,7 +140,7 @@ class Recorder:
         if answer.status is None:
             line.update(sent=answer.sent, error=answer.error)
         elif answer.status >= 300:
-            code = re.search(rb"<Code>(.*?)</Code>", answer.body)
+            code = re.search(rb'(?:<Code>|"code": ?")(\w*)', answer.body)
             line.update(error=code[1].decode() if code else "", text=answer.body[:400].decode(errors="replace"))
         else:
             try:
