@@ -83,7 +83,9 @@ def run(options):
             workload.begin_record(cluster.target, options.record)
             with workload.Running(cluster.target, options.record, load_of(options)):
                 injector = faults.Faults(cluster, options.record, options.seed)
-                if options.away:
+                if options.away and options.with_surplus:
+                    injector.keep_holders_away(options.away, options.away_after)
+                elif options.away:
                     injector.keep_away(options.away, options.away_after, options.seconds)
                 else:
                     injector.inject(options.seconds, options.faults)
@@ -128,6 +130,7 @@ def parser():
     sub[run].add_argument("--uncached", action="store_true", help="so that only the disks can answer a read")
     sub[run].add_argument("--away", type=int, default=0, help="instead of the faults, keep this many servers down")
     sub[run].add_argument("--away-after", type=float, default=0, help="seconds of load before they go")
+    sub[run].add_argument("--with-surplus", action="store_true", help="they go after 15 s with F others down")
     return top
 
 

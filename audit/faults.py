@@ -46,6 +46,17 @@ class Faults:
         self.do("kill", self.away)
         time.sleep(max(0, seconds - after_s))
 
+    def keep_holders_away(self, count, after_s):
+        """The same, but they go while they hold the surplus that a spell with F others down called for."""
+        time.sleep(after_s)
+        first = self.pick(self.tolerated)
+        self.do("kill", first)
+        time.sleep(15)
+        self.away = self.pick(count, sparing=first)
+        self.do("kill", self.away)
+        self.do("restart", first)
+        time.sleep(30)
+
     def heal(self):
         self.revive()
         self.await_recovery(self.everyone)

@@ -126,7 +126,35 @@ made about 1.5 million requests, and found no violation of safety. Two other res
 
 - With 2 of 25 servers down, the disks held 3.57 times the live bytes, under the whole-fragment code.
 - Twelve wiped servers took 77 s to recover, at a load average of 180. The audit's own limit is 60 s.
-  This is unresolved.
+
+## The audit again, on one machine
+
+Both were tried again with the limits unchanged, after the layered code and the new repair. Eleven runs
+made 1.95 million requests, and none found a lost write or a wrong answer. Two or three clusters ran at
+once. Each kept 2.3 GB live, and ended by reading every live value from 13 servers started cold.
+
+| commit | options of `audit run` | requests | disk / live | slowest recovery of 12 wiped (load average) |
+|---|---|---|---|---|
+| 77ceacb | `--seed 3 --seconds 200` | 324,576 | 2.09 | 13.5 s (113) |
+| 77ceacb | `--seed 4 --seconds 200 --uncached` | 266,584 | 2.21 | 19.5 s (134) |
+| 77ceacb | `--seed 5 --seconds 200 --uncached` | 244,220 | 2.17 | 21.3 s (164) |
+| 77ceacb | `--seed 3 --seconds 180`, only the three faults that wipe under load | 235,625 | 2.22 | 21.9 s (168) |
+| 28b0497 | `--seed 6 --seconds 130` | 274,085 | 2.18 | 13.0 s (105) |
+| 77ceacb | `--seed 15 --seconds 50 --away 2` | 134,578 | 2.16 | |
+| 77ceacb | `--seed 11 --seconds 60 --away 4 --uncached` | 86,896 | 2.38 | |
+| 77ceacb | `--seed 12 --seconds 70 --away 4 --away-after 40` | 42,717 | 2.36 | |
+| 77ceacb | `--seed 13 --seconds 70 --away 4 --away-after 50` | 60,389 | 2.37 | |
+| 77ceacb | `--seed 14 --away 4 --away-after 20 --with-surplus` | 178,431 | **3.39** | |
+| 28b0497 | the same | 106,565 | **3.08** | |
+
+The first five passed all twelve checks. Twelve servers were wiped 18 times, and were always back within
+22 s, at load averages of 52 to 202. That is with at most 2.3 GB live: the time grows with the data.
+
+**Unresolved: the last two runs break promise 5 as it is worded.** For 15 s, 12 servers were down, so each
+of the others stored every value whole. Then four of those died and the 12 returned. The cluster said
+`settled` with four down. In the first run the 21 that were up held 2.14 times the live bytes, and the four
+dead ones another 1.25 times, which nothing can prune until they return. The promise counts all the
+directories; it can hold only for those of servers that are up.
 
 ## The audit, on 25 machines
 
