@@ -32,6 +32,11 @@ One run each; the first also had an older batcher. With the newer one, 20,000 ga
 We considered refusing by the age of the oldest write, which needs no rate. But by the time the oldest
 is too old, a load of n times the capacity has queued n times the limit.
 
+That alone refused bursts on 25 separate machines, at 70% of the best load: a server that is short of work
+clears it slowly, so its rate understates what it could do. So both must now hold: the backlog is too long
+for the rate, and its oldest request has really waited for the whole limit. Goodput at 26,000 offered is
+then 12,162 to 16,248 in three runs.
+
 ## Uploads that wait for each other
 
 An upload reserves memory as its bytes arrive, so that a client that trickles holds little. Under a

@@ -154,7 +154,7 @@ async fn a_full_cluster_recovers_when_scattered_values_are_deleted() {
 
 #[tokio::test]
 async fn packs_are_not_rewritten_into_larger_shares_while_servers_are_away() {
-    let mut cluster = Cluster::tuned(5, &EAGER).await;
+    let mut cluster = Cluster::tuned(5, &[&EAGER[..], &UNCACHED].concat()).await;
     let mut values = Values::write(&cluster.client_of(&[0]), repeat_n(64 * KIB, 1000)).await;
     cluster.settled().await;
     cluster.kill(&[3, 4]);

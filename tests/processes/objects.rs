@@ -9,7 +9,7 @@ const PACK: usize = 4 * MIB;
 
 #[tokio::test]
 async fn values_from_nothing_to_over_64_mib_read_back_in_any_range_with_or_without_decoding() {
-    let mut cluster = Cluster::new(25).await;
+    let mut cluster = Cluster::uncached(25).await;
     let sizes = [0, 1, 12, 13, 14, 4 * KIB, 64 * KIB + 1, PACK - 1, PACK, PACK + 1, 65 * MIB + 3];
     let values = sizes.map(|size| Value::fresh(size).bytes());
     for value in &values {

@@ -41,7 +41,7 @@ use crate::{Disperser, status};
 
 /// What a write is taken to cost in memory, apart from its value.
 const WRITE_OVERHEAD_BYTES: u64 = 2048;
-
+/// The memory for writes without a value.
 const BARE_BYTES: u64 = 32 << 20;
 /// The packs that this server may be coding for other gateways at once.
 const FORWARDED_BYTES: u64 = 32 << 20;
