@@ -81,6 +81,19 @@ gateways, the leader among them, are killed or paused, and every share must be f
 still away. Then four at a time are struck under load, with values of up to five packs; some return
 before they are fenced and some after. At the end everything is deleted, and no share may be left.
 
+## The long forms again, on the fast paths
+
+All five passed at `28b0497`, on the same busy machine (a load average of about 80).
+
+| test | result |
+|---|---|
+| failover | a new write after 63, 26 and 683 ms, for tails of 100, 1,000 and 10,000 |
+| pruning races | 20 rounds, 77,028 writes, packs at levels 4 to 9; everything read from the 13 each time |
+| churn | 154 faults in 10.4 minutes, 117 at the leader; 96,404 writes and 95,503 reads |
+| gateways that die, and that pause | 56,136 and 10,593 writes; no orphan was left |
+
+The pruning races ran as fast as their clients could there, which is far below the peak of a quiet machine.
+
 ## Caches
 
 A server's memory can answer for a value that the disks have lost. That first showed as a test which
