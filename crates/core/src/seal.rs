@@ -4,7 +4,7 @@
 //! and back to readers. So bytes that rot, or that land in the wrong place, are caught wherever it
 //! happened. The only way from [`Sealed`] to usable bytes is [`Sealed::open`].
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use bytes::Bytes;
 use crc_fast::{CrcAlgorithm, Digest, crc32_iscsi};
@@ -64,6 +64,18 @@ pub struct Sealed {
     pub bytes: Bytes,
     /// One checksum for each block, four bytes each, little-endian.
     pub sums: Bytes,
+}
+
+/// Seals some layers of one server's share, which is given from layer 0 on.
+pub fn seal_layers(
+    pack: PackId,
+    server: ServerId,
+    share: &[Bytes],
+    layers: RangeInclusive<Level>,
+) -> Vec<Sealed> {
+    let seal =
+        |layer| Sealed::new(Label { pack, server, layer }, share[usize::from(layer)].clone());
+    layers.map(seal).collect()
 }
 
 /// Bytes that do not match their checksums.

@@ -19,6 +19,7 @@ use shardwright_store::{Base, RaftLog, ShareStore, StoreError, note};
 
 use crate::context::{Context, Stop};
 use crate::message::{Reply, Report, Request};
+use crate::peers::Peers;
 use crate::voter::Durable;
 use crate::{IndexDir, Seat};
 
@@ -158,10 +159,7 @@ async fn ask_to_rejoin(context: &Context) -> Incarnation {
         Rejoin { server: context.seat.me, nonce: host.random(), replaces: Incarnation::FIRST };
     loop {
         host.sleep(PING_INTERVAL).await;
-        let serving: Vec<_> = context.seat.peers().filter(|&peer| peers.is_serving(peer)).collect();
-        let Some(&peer) = serving.get(host.random() as usize % serving.len().max(1)) else {
-            continue;
-        };
+        let Some(peer) = peers.any(Peers::is_serving) else { continue };
         let reply = peers.call(peer, Lane::Order, Request::Rejoin(rejoin));
         match host.timeout(REJOIN_WAIT, reply).await {
             Some(Reply::Rejoin { incarnation, yours: true }) => return incarnation,

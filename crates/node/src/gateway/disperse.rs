@@ -12,12 +12,12 @@ use shardwright_core::dispersal::Dispersal;
 use shardwright_core::head::Head;
 use shardwright_core::ids::PackId;
 use shardwright_core::record::Cover;
-use shardwright_core::seal::{Label, Sealed};
+use shardwright_core::seal::seal_layers;
 use shardwright_host::Lane;
 
 use super::{Gateway, WRITE_OVERHEAD_BYTES};
 use crate::message::{Purpose, Reply, Request};
-use crate::peers::Responder;
+use crate::peers::{Peers, Responder};
 
 /// An attempt that has taken this long has probably lost a message. The next gets twice as long.
 const FIRST_ATTEMPT: Duration = Duration::from_millis(1000);
@@ -49,7 +49,7 @@ impl Gateway {
         let (peers, is_spared) =
             (&self.context.peers, |server| self.voter.is_spared(server, bytes.len()));
         let helper = is_spared(self.context.seat.me)
-            .then(|| peers.any_fit())?
+            .then(|| peers.any(Peers::is_fit))?
             .filter(|&helper| !is_spared(helper))?;
         let reply =
             peers.call(helper, Lane::Write, Request::Disperse { pack, bytes: bytes.clone() });
@@ -145,27 +145,11 @@ impl Gateway {
                 let shares = context.code.encode(bytes, dispersal.level());
                 for (place, layers) in sends {
                     let (server, first_layer) = (set.server(shape, place), *layers.start());
-                    let share = &shares[pack.row(shape, place)];
-                    let seal = |layer| {
-                        Sealed::new(
-                            Label { pack, server, layer },
-                            share[usize::from(layer)].clone(),
-                        )
-                    };
+                    let layers = seal_layers(pack, server, &shares[pack.row(shape, place)], layers);
                     let to = head.set(set).members[place].incarnation;
-                    let request = Request::Store {
-                        to,
-                        purpose,
-                        pack,
-                        first_layer,
-                        layers: layers.map(seal).collect(),
-                    };
-                    replies.push(
-                        context
-                            .peers
-                            .call(server, Lane::Write, request)
-                            .map(move |reply| (place, reply)),
-                    );
+                    let request = Request::Store { to, purpose, pack, first_layer, layers };
+                    let reply = context.peers.call(server, Lane::Write, request);
+                    replies.push(reply.map(move |reply| (place, reply)));
                 }
                 (sent_at, majority_at) = (host.now(), None);
             }

@@ -19,6 +19,7 @@ use tokio::sync::oneshot;
 
 use super::Holder;
 use crate::message::{Purpose, Reply, Request};
+use crate::peers::Peers;
 
 /// The time between looks at the ledger. A pack is repaired only if it was committed by the last
 /// look, since a straggler's share is usually just about to arrive.
@@ -131,7 +132,7 @@ impl Holder {
         if !self.ledger.lock().is_short(id) {
             return Some(());
         }
-        let helper = context.peers.any_fit()?;
+        let helper = context.peers.any(Peers::is_fit)?;
         let first_layer = held.map_or(0, |held| held + 1);
         let reply = context.peers.call(
             helper,

@@ -55,10 +55,10 @@ impl Peers {
             == Some(true)
     }
 
-    /// One of the peers that are fit, at random.
-    pub(crate) fn any_fit(&self) -> Option<ServerId> {
-        let fit: Vec<_> = self.seat.peers().filter(|&peer| self.is_fit(peer)).collect();
-        fit.get(self.host.random() as usize % fit.len().max(1)).copied()
+    /// One of the peers that pass a test, such as [`Peers::is_fit`], at random.
+    pub(crate) fn any(&self, passes: fn(&Peers, ServerId) -> bool) -> Option<ServerId> {
+        let found: Vec<_> = self.seat.peers().filter(|&peer| passes(self, peer)).collect();
+        found.get(self.host.random() as usize % found.len().max(1)).copied()
     }
 
     /// The median round trip to the peers. One slow peer does not move it; a slow self does.

@@ -20,7 +20,7 @@ use shardwright_api::Result;
 use shardwright_code::Level;
 use shardwright_core::ids::{PackId, ServerId};
 use shardwright_core::rows::{Extent, Pack};
-use shardwright_core::seal::{Label, Sealed, checksum, checksum_of};
+use shardwright_core::seal::{Label, Sealed, checksum, checksum_of, seal_layers};
 use shardwright_host::Lane;
 
 use self::cache::Cache;
@@ -174,13 +174,7 @@ impl Reader {
                 let bytes = reader.read_in_background(&extent).await?;
                 let row = id.row(shape, server.place(shape));
                 let share = reader.context.code.encode_row(&bytes, row, *layers.end());
-                let seal = |layer| {
-                    Sealed::new(
-                        Label { pack: id, server, layer },
-                        share[usize::from(layer)].clone(),
-                    )
-                };
-                Some(Reply::Rebuild(layers.map(seal).collect()))
+                Some(Reply::Rebuild(seal_layers(id, server, &share, layers)))
             };
             responder.reply(rebuild.await.unwrap_or(Reply::Refused));
         });
