@@ -80,3 +80,8 @@ What was wrong, how it was found, and the test that now guards against it.
 - **`SlowDown` at 70% of the best load** (the same runs: 6 to 27 in 11,000 writes). A server that is
   short of work clears it slowly, so one channel's burst looked like a long backlog. Nothing is now
   refused unless some request has really waited.
+- **A gateway that woke from a pause could answer 507, "full", with room on every disk**
+  (`gateways_pause_in_the_middle_of_writes_and_leave_no_orphans`, which failed once). It saw too few
+  servers to take shares, looked again and saw a majority alive, and blamed the disks; their pings had
+  arrived between the two looks. Nothing was stored. Both counts now come from one look at each server.
+  It takes two threads, so the simulator cannot show it, and that test does so only by chance.

@@ -84,15 +84,11 @@ impl Gateway {
         purpose: Purpose,
     ) -> Result<Cover> {
         let (context, mut limit) = (&self.context, FIRST_ATTEMPT);
-        let (shape, peers) = (context.seat.shape, &context.peers);
         // Servers that seem well may not take their shares, and then the strained ones are needed.
         let mut may_spare = true;
         loop {
-            let servers = context.seat.set().servers(shape);
             let dispersal = self.plan(purpose, std::mem::take(&mut may_spare));
-            if dispersal.is_hopeless()
-                && servers.filter(|&server| peers.is_serving(server)).count() >= shape.threshold()
-            {
+            if dispersal.is_hopeless() && context.peers.lack_room(purpose) {
                 return Err(Error::Full);
             }
             let head = self.voter.state().head;

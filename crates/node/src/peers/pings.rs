@@ -76,6 +76,19 @@ impl Peers {
         self.look(server, takes) == Some(true)
     }
 
+    /// Whether enough servers are alive for a cover, but too few of them have room. Each is looked
+    /// at once: servers that came back between two looks would seem to have been full.
+    pub(crate) fn lack_room(&self, purpose: Purpose) -> bool {
+        let has_room = |report: &Report, alive: bool| {
+            (alive && report.serving).then(|| report.room.admits(purpose))
+        };
+        let servers = self.seat.set().servers(self.seat.shape);
+        let serving: Vec<bool> =
+            servers.filter_map(|server| self.look(server, has_room)?).collect();
+        let threshold = self.seat.shape.threshold();
+        serving.len() >= threshold && serving.iter().filter(|&&room| room).count() < threshold
+    }
+
     /// How many peers have compared this run with what they remember, and found nothing wrong.
     pub(crate) fn clearances(&self) -> usize {
         self.heard.lock().values().filter(|heard| heard.cleared_us).count()
