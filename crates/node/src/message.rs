@@ -7,7 +7,7 @@ use shardwright_code::Level;
 use shardwright_core::ids::{Incarnation, PackId};
 use shardwright_core::index::Row;
 use shardwright_core::record::{Cover, Record, Rejoin};
-use shardwright_core::rows::Pack;
+use shardwright_core::rows::{Extent, Pack};
 use shardwright_core::seal::Sealed;
 use shardwright_core::witness::Stamp;
 use shardwright_host::Frame;
@@ -127,6 +127,8 @@ pub(crate) enum Request {
     Snapshot { transfer: u64, from: Bytes },
     /// Propose this for a server that has no Raft state.
     Rejoin(Rejoin),
+    /// To a server of the extent's set: these bytes of the extent, through its cache.
+    Extent { extent: Extent, start: u32, end: u32 },
 }
 
 /// Why a share is being stored.
@@ -162,6 +164,7 @@ pub(crate) enum Reply {
         incarnation: Incarnation,
         yours: bool,
     },
+    Extent(Bytes),
 }
 
 impl Envelope {
@@ -187,6 +190,7 @@ impl Envelope {
     fn bulk(&mut self) -> Vec<&mut Bytes> {
         match &mut self.body {
             Body::Request(_, Request::Disperse { bytes, .. })
+            | Body::Reply(_, Reply::Extent(bytes))
             | Body::Reply(_, Reply::Fragment(Sealed { bytes, .. }) | Reply::Recent(bytes)) => {
                 vec![bytes]
             }

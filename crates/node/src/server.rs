@@ -95,6 +95,9 @@ impl Handler for Server {
                 let bytes = self.gateway.recent.get(pack, start as usize..end as usize);
                 responder.reply(bytes.map_or(Reply::Refused, Reply::Recent));
             }
+            Request::Extent { extent, start, end } => {
+                self.reader.serve(extent, start..end, responder)
+            }
             Request::Share { pack } => self.holder.serve_share(pack, responder),
             Request::Rebuild { id, pack, first_layer, level } => {
                 self.reader.rebuild_for(id, pack, first_layer..=level, responder);

@@ -141,6 +141,7 @@ fn rare_requests(body: &Body) -> impl Iterator<Item = Body> + use<> {
         let pack = Pack { serial: 1, len, checksum, level: 1, live_bytes: len };
         requests = vec![
             Request::Share { pack: *id },
+            Request::Extent { extent: pack.extent(Default::default(), *id), start: 0, end: len },
             Request::Rebuild { id: *id, pack, first_layer: 0, level: 1 },
             Request::Snapshot { transfer: 1, from: Bytes::new() },
             Request::Rejoin(Rejoin { server: STRANGER, nonce: 1, replaces: Default::default() }),

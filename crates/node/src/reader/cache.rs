@@ -2,6 +2,7 @@
 //! want the same extent at the same time share one fetch.
 
 use std::hash::{BuildHasherDefault, DefaultHasher};
+use std::sync::atomic::{AtomicU32, Ordering};
 
 use bytes::Bytes;
 use quick_cache::sync::DefaultLifecycle;
@@ -13,8 +14,15 @@ const ENTRY_OVERHEAD_BYTES: u64 = 256;
 const TYPICAL_VALUE_BYTES: u64 = 16 << 10;
 /// A fixed number, like the fixed hasher, so that a simulation replays on any machine.
 const SHARDS: usize = 4;
+/// A miss is remembered for about as long as a value of this size would have stayed in the cache.
+const BYTES_PER_MISS: u64 = 64 << 10;
 
-type Key = (PackId, u32);
+/// The pack, offset, length and checksum. A peer that is wrong about one cannot spoil an entry.
+type Key = (PackId, u32, u32, u32);
+
+fn key(extent: &Extent) -> Key {
+    (extent.pack, extent.offset, extent.len, extent.checksum)
+}
 
 #[derive(Clone)]
 struct ByLength;
@@ -25,9 +33,11 @@ impl Weighter<Key, Bytes> for ByLength {
     }
 }
 
-pub(super) struct Cache(
-    quick_cache::sync::Cache<Key, Bytes, ByLength, BuildHasherDefault<DefaultHasher>>,
-);
+pub(super) struct Cache {
+    values: quick_cache::sync::Cache<Key, Bytes, ByLength, BuildHasherDefault<DefaultHasher>>,
+    /// The checksums of values that were missed. Each has one slot, and displaces what was there.
+    missed: Box<[AtomicU32]>,
+}
 
 impl Cache {
     pub(super) fn new(bytes: u64) -> Cache {
@@ -35,24 +45,31 @@ impl Cache {
         options.shards(SHARDS).weight_capacity(bytes);
         options.estimated_items_capacity((bytes / TYPICAL_VALUE_BYTES) as usize + 1);
         let options = options.build().expect("both capacities are given");
-        Cache(quick_cache::sync::Cache::with_options(
+        let values = quick_cache::sync::Cache::with_options(
             options,
             ByLength,
             Default::default(),
             DefaultLifecycle::default(),
-        ))
+        );
+        Cache { values, missed: (0..=bytes / BYTES_PER_MISS).map(|_| AtomicU32::new(0)).collect() }
     }
 
     pub(super) fn get(&self, extent: &Extent) -> Option<Bytes> {
-        self.0.get(&(extent.pack, extent.offset))
+        self.values.get(&key(extent))
+    }
+
+    /// Notes a miss, and says whether it is probably not the first of late.
+    pub(super) fn was_missed_lately(&self, extent: &Extent) -> bool {
+        let slot = &self.missed[extent.checksum as usize % self.missed.len()];
+        slot.swap(extent.checksum, Ordering::Relaxed) == extent.checksum
     }
 
     /// If `fetch` fails or is dropped, the next reader in line tries its own.
-    pub(super) async fn get_or_fetch<E>(
+    pub(super) async fn get_or_fetch(
         &self,
         extent: &Extent,
-        fetch: impl Future<Output = Result<Bytes, E>>,
-    ) -> Result<Bytes, E> {
-        self.0.get_or_insert_async(&(extent.pack, extent.offset), fetch).await
+        fetch: impl Future<Output = Option<Bytes>>,
+    ) -> Option<Bytes> {
+        self.values.get_or_insert_async(&key(extent), async { fetch.await.ok_or(()) }).await.ok()
     }
 }

@@ -3,9 +3,11 @@
 //! The code is systematic, so usually that is a plain read from the one or few servers whose
 //! fragments the extent lies in. If one of them is slow or away, the same columns are read from K
 //! others ([`strip`]). If fewer than K servers hold the pack at all, whole shares are decoded.
-//! Servers are always asked side by side, never one after another.
+//! Servers are always asked side by side, never one after another. A small value that lies in many
+//! fragments is first asked of the server that caches it for everybody ([`home`]).
 
 mod cache;
+mod home;
 mod strip;
 
 use std::ops::{Range, RangeInclusive};
@@ -118,14 +120,21 @@ impl Reader {
         let Source::Value { writer } = source else {
             return self.fetch(extent, range, Lane::Read).await;
         };
+        if let (None, Some(home)) = (writer, self.home(extent)) {
+            return Some(vec![self.read_through(home, extent).await?]);
+        }
         let fetch = async {
-            if let Some(bytes) = self.ask_writer(extent, writer).await {
-                return Ok(bytes);
+            match self.ask_writer(extent, writer).await {
+                None => self.gather(extent).await,
+                bytes => bytes,
             }
-            let pieces = self.fetch(extent, range, Lane::Read).await.ok_or(())?;
-            Ok::<_, ()>(pieces.concat().into())
         };
-        Some(vec![self.cache.get_or_fetch(extent, fetch).await.ok()?])
+        Some(vec![self.cache.get_or_fetch(extent, fetch).await?])
+    }
+
+    /// A whole extent for a client, from its fragments.
+    async fn gather(&self, extent: &Extent) -> Option<Bytes> {
+        Some(self.fetch(extent, 0..extent.len as usize, Lane::Read).await?.concat().into())
     }
 
     async fn ask_writer(&self, extent: &Extent, writer: Option<ServerId>) -> Option<Bytes> {

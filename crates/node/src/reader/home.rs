@@ -1,0 +1,113 @@
+//! One server that caches a small value for everybody.
+//!
+//! A small value in a small pack lies in many fragments, and the messages for them cost several
+//! times what the bytes do. So it is asked of its *home*, which gathers it once. The homes' caches
+//! add up, since other servers keep a copy only of what they are asked for again and again.
+//!
+//! A home is only a short cut. It reads fragments and never asks another home, so requests cannot
+//! go round in circles; and whoever it keeps waiting reads the fragments too.
+
+use std::ops::Range;
+use std::pin::pin;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use shardwright_core::ids::ServerId;
+use shardwright_core::rows::Extent;
+use shardwright_core::seal::checksum;
+use shardwright_host::{Lane, MAX_FRAME_BYTES};
+
+use super::Reader;
+use crate::message::{Reply, Request};
+use crate::peers::Responder;
+
+/// With fewer fragments than this to gather, a home would save too few messages.
+const LEAST_FRAGMENTS: usize = 3;
+/// Beyond this it is the bytes that cost, and a home that lacks them moves them twice.
+const MOST_BYTES: u32 = 256 << 10;
+
+impl Reader {
+    /// The server to ask for a value, unless this one had better read the fragments. It is the
+    /// holder of the first, which has one message fewer to send than any stranger.
+    pub(super) fn home(&self, extent: &Extent) -> Option<ServerId> {
+        let (context, shape) = (&self.context, self.context.seat.shape);
+        let in_pack = extent.offset as usize..(extent.offset + extent.len) as usize;
+        let mut pieces = context.code.locate(extent.pack_len as usize, in_pack);
+        let (row, _) = pieces.next()?;
+        let home = extent.set.server(shape, extent.pack.place(shape, row));
+        let is_scattered = extent.len <= MOST_BYTES && 1 + pieces.count() >= LEAST_FRAGMENTS;
+        (is_scattered && home != context.seat.me && context.peers.is_fit(home)).then_some(home)
+    }
+
+    /// A whole value, from its home or else from its fragments.
+    pub(super) async fn read_through(&self, home: ServerId, extent: &Extent) -> Option<Bytes> {
+        let fetch = self.ask_home_or_gather(home, extent);
+        if !self.cache.was_missed_lately(extent) {
+            return fetch.await;
+        }
+        // The frame that it came in is a little longer, and would take the allocator's next size.
+        let fetch = async { Some(Bytes::copy_from_slice(&fetch.await?)) };
+        self.cache.get_or_fetch(extent, fetch).await
+    }
+
+    async fn ask_home_or_gather(&self, home: ServerId, extent: &Extent) -> Option<Bytes> {
+        let (host, started) = (&self.context.host, self.context.host.now());
+        let mut asked = pin!(self.ask_home(home, extent));
+        let answer = host.timeout(self.hedge_after(), asked.as_mut()).await;
+        self.observe(host.since(started));
+        match answer {
+            Some(Some(bytes)) => Some(bytes),
+            Some(None) => self.gather(extent).await,
+            None => tokio::select! {
+                biased;
+                Some(bytes) = asked => Some(bytes),
+                gathered = self.gather(extent) => gathered,
+            },
+        }
+    }
+
+    async fn ask_home(&self, home: ServerId, extent: &Extent) -> Option<Bytes> {
+        let request = Request::Extent { extent: *extent, start: 0, end: extent.len };
+        let Reply::Extent(bytes) = self.context.peers.call(home, Lane::Read, request).await else {
+            return None;
+        };
+        (bytes.len() == extent.len as usize && checksum(&bytes) == extent.checksum).then_some(bytes)
+    }
+
+    /// Answers with a range of an extent of this server's set. A whole extent stays in the cache.
+    pub(crate) fn serve(self: &Arc<Self>, extent: Extent, range: Range<u32>, responder: Responder) {
+        if !self.is_sane(&extent, &range) {
+            return responder.reply(Reply::Refused);
+        }
+        let range = range.start as usize..range.end as usize;
+        if let Some(bytes) = self.cache.get(&extent) {
+            return responder.reply(Reply::Extent(bytes.slice(range)));
+        }
+        let memory = self.backlog.admit().ok();
+        let Some(memory) = memory.and_then(|()| self.memory.try_reserve(range.len() as u64)) else {
+            return responder.reply(Reply::Refused);
+        };
+        let (reader, queued) = (self.clone(), self.backlog.enter(range.len()));
+        self.context.host.spawn(async move {
+            let (_admitted, context) = ((memory, queued), &reader.context);
+            let read = async {
+                if range.len() == extent.len as usize {
+                    reader.cache.get_or_fetch(&extent, reader.gather(&extent)).await
+                } else {
+                    Some(reader.fetch(&extent, range, Lane::Read).await?.concat().into())
+                }
+            };
+            let bytes = context.host.timeout(context.settings.request_timeout(), read).await;
+            responder.reply(bytes.flatten().map_or(Reply::Refused, Reply::Extent));
+        });
+    }
+
+    fn is_sane(&self, extent: &Extent, range: &Range<u32>) -> bool {
+        let seat = self.context.seat;
+        extent.set == seat.me.set(seat.shape)
+            && !range.is_empty()
+            && range.end <= extent.len
+            && extent.offset.checked_add(extent.len).is_some_and(|end| end <= extent.pack_len)
+            && extent.pack_len as usize <= MAX_FRAME_BYTES
+    }
+}
