@@ -109,10 +109,14 @@ struct Begun {
 
 impl Server {
     async fn look_up(&self, name: &Name) -> Result<Value> {
+        self.answer(self.current().await.value(name))
+    }
+
+    async fn current(&self) -> State {
         if Flaw::SkipReadIndex.is_planted() {
-            return self.answer(self.voter.state().value(name));
+            return self.voter.state();
         }
-        self.answer(self.voter.current().await.value(name))
+        self.voter.current().await
     }
 
     async fn scan<T: Send + 'static>(
@@ -158,16 +162,24 @@ impl Server {
     /// Starts fetching what this server's own state says, while the leader is asked how current
     /// that is. Nearly always the value has not changed, and the two waits have overlapped.
     async fn begin_early(&self, name: &Name, span: Option<Span>) -> Result<Begun> {
-        let Ok(Ok(guess)) = self.voter.state().value(name) else {
+        let (applied, guess) = {
+            let state = self.voter.state();
+            (state.head.applied, state.value(name))
+        };
+        let Ok(Ok(guess)) = guess else {
             return self.begin(self.look_up(name).await?, span).await;
         };
         let mut early = Box::pin(maybe_done(self.begin(guess.clone(), span)));
-        let current = tokio::select! {
+        let changed = async {
+            let state = self.current().await;
+            (state.head.applied != applied).then(|| self.answer(state.value(name))).transpose()
+        };
+        let changed = tokio::select! {
             biased;
-            current = self.look_up(name) => current?,
+            changed = changed => changed?,
             never = async { early.as_mut().await; std::future::pending().await } => never,
         };
-        if current != guess {
+        if let Some(current) = changed.filter(|current| *current != guess) {
             // It holds memory, and other readers may be waiting in line for its fetch.
             drop(early);
             return self.begin(current, span).await;

@@ -99,7 +99,8 @@ impl Reader {
             None => {
                 self.backlog.admit()?;
                 let _queued = self.backlog.enter(range.len());
-                let Some(pieces) = self.read_uncached(extent, range, source).await else {
+                // Boxed, so that a hit does not carry this large future around.
+                let Some(pieces) = Box::pin(self.read_uncached(extent, range, source)).await else {
                     return Ok(None);
                 };
                 pieces
