@@ -164,7 +164,10 @@ pub(crate) enum Reply {
         incarnation: Incarnation,
         yours: bool,
     },
-    Extent(Bytes),
+    Extent {
+        bytes: Bytes,
+        was_cached: bool,
+    },
 }
 
 impl Envelope {
@@ -190,7 +193,7 @@ impl Envelope {
     fn bulk(&mut self) -> Vec<&mut Bytes> {
         match &mut self.body {
             Body::Request(_, Request::Disperse { bytes, .. })
-            | Body::Reply(_, Reply::Extent(bytes))
+            | Body::Reply(_, Reply::Extent { bytes, .. })
             | Body::Reply(_, Reply::Fragment(Sealed { bytes, .. }) | Reply::Recent(bytes)) => {
                 vec![bytes]
             }

@@ -3,6 +3,7 @@
 //! A small value in a small pack lies in many fragments, and the messages for them cost several
 //! times what the bytes do. So it is asked of its *home*, which gathers it once. The homes' caches
 //! add up, since other servers keep a copy only of what they are asked for again and again.
+//! While the homes mostly lack what they are asked for, they are a detour, and few reads take it.
 //!
 //! A home is only a short cut. It reads fragments and never asks another home, so requests cannot
 //! go round in circles; and whoever it keeps waiting reads the fragments too.
@@ -10,6 +11,7 @@
 use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 
 use bytes::Bytes;
 use shardwright_core::ids::ServerId;
@@ -25,6 +27,29 @@ use crate::peers::Responder;
 const LEAST_FRAGMENTS: usize = 3;
 /// Beyond this it is the bytes that cost, and a home that lacks them moves them twice.
 const MOST_BYTES: u32 = 256 << 10;
+/// One value in so many is always asked of its home, to learn when homes pay again.
+const SAMPLE: u32 = 8;
+
+/// Which of the homes' last 32 answers came from their caches, a bit for each.
+pub(super) struct HitRate(AtomicU32);
+
+impl Default for HitRate {
+    fn default() -> HitRate {
+        HitRate(AtomicU32::new(u32::MAX))
+    }
+}
+
+impl HitRate {
+    /// A hit saves about three times what a miss wastes.
+    fn pays(&self) -> bool {
+        self.0.load(Ordering::Relaxed).count_ones() >= u32::BITS / 4
+    }
+
+    fn note(&self, was_cached: bool) {
+        let earlier = self.0.load(Ordering::Relaxed);
+        self.0.store(earlier << 1 | u32::from(was_cached), Ordering::Relaxed);
+    }
+}
 
 impl Reader {
     /// The server to ask for a value, unless this one had better read the fragments. It is the
@@ -41,16 +66,19 @@ impl Reader {
 
     /// A whole value, from its home or else from its fragments.
     pub(super) async fn read_through(&self, home: ServerId, extent: &Extent) -> Option<Bytes> {
-        let fetch = self.ask_home_or_gather(home, extent);
+        let fetch = || self.ask_home_or_gather(home, extent);
         if !self.cache.was_missed_lately(extent) {
-            return fetch.await;
+            return fetch().await;
         }
         // The frame that it came in is a little longer, and would take the allocator's next size.
-        let fetch = async { Some(Bytes::copy_from_slice(&fetch.await?)) };
+        let fetch = async { Some(Bytes::copy_from_slice(&fetch().await?)) };
         self.cache.get_or_fetch(extent, fetch).await
     }
 
     async fn ask_home_or_gather(&self, home: ServerId, extent: &Extent) -> Option<Bytes> {
+        if !self.homes.pays() && !extent.checksum.is_multiple_of(SAMPLE) {
+            return self.gather(extent).await;
+        }
         let (host, started) = (&self.context.host, self.context.host.now());
         let mut asked = pin!(self.ask_home(home, extent));
         let answer = host.timeout(self.hedge_after(), asked.as_mut()).await;
@@ -68,9 +96,9 @@ impl Reader {
 
     async fn ask_home(&self, home: ServerId, extent: &Extent) -> Option<Bytes> {
         let request = Request::Extent { extent: *extent, start: 0, end: extent.len };
-        let Reply::Extent(bytes) = self.context.peers.call(home, Lane::Read, request).await else {
-            return None;
-        };
+        let reply = self.context.peers.call(home, Lane::Read, request).await;
+        let Reply::Extent { bytes, was_cached } = reply else { return None };
+        self.homes.note(was_cached);
         (bytes.len() == extent.len as usize && checksum(&bytes) == extent.checksum).then_some(bytes)
     }
 
@@ -81,7 +109,7 @@ impl Reader {
         }
         let range = range.start as usize..range.end as usize;
         if let Some(bytes) = self.cache.get(&extent) {
-            return responder.reply(Reply::Extent(bytes.slice(range)));
+            return responder.reply(Reply::Extent { bytes: bytes.slice(range), was_cached: true });
         }
         let memory = self.backlog.admit().ok();
         let Some(memory) = memory.and_then(|()| self.memory.try_reserve(range.len() as u64)) else {
@@ -98,7 +126,8 @@ impl Reader {
                 }
             };
             let bytes = context.host.timeout(context.settings.request_timeout(), read).await;
-            responder.reply(bytes.flatten().map_or(Reply::Refused, Reply::Extent));
+            let reply = bytes.flatten().map(|bytes| Reply::Extent { bytes, was_cached: false });
+            responder.reply(reply.unwrap_or(Reply::Refused));
         });
     }
 

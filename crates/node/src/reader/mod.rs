@@ -26,6 +26,7 @@ use shardwright_core::seal::{Label, Sealed, checksum, checksum_of, seal_layers};
 use shardwright_host::Lane;
 
 use self::cache::Cache;
+use self::home::HitRate;
 use self::strip::Strip;
 use crate::backlog::Backlog;
 use crate::budget::{Budget, Reservation};
@@ -44,6 +45,7 @@ const REBUILD_BYTES: u64 = 64 << 20;
 pub(crate) struct Reader {
     context: Arc<Context>,
     cache: Cache,
+    homes: HitRate,
     backlog: Arc<Backlog>,
     memory: Budget,
     rebuilds: Budget,
@@ -77,6 +79,7 @@ impl Reader {
     pub(crate) fn new(context: Arc<Context>) -> Reader {
         Reader {
             cache: Cache::new(context.settings.cache_bytes),
+            homes: HitRate::default(),
             backlog: Backlog::new(context.host.clone(), context.settings.backlog_ms),
             memory: Budget::new(context.host.clone(), context.settings.read_memory_bytes),
             rebuilds: Budget::new(context.host.clone(), REBUILD_BYTES),
