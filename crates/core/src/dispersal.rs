@@ -38,6 +38,12 @@ impl Dispersal {
         self.level
     }
 
+    /// About what the shares of a pack of this length come to, at the level being sent.
+    pub fn share_bytes(&self, pack_bytes: u64) -> u64 {
+        let present = self.shape.servers() - usize::from(self.absent());
+        pack_bytes * present as u64 / (self.shape.threshold() - usize::from(self.level)) as u64
+    }
+
     /// The layers to send now, and to whom.
     pub fn sends(&mut self) -> Vec<(usize, RangeInclusive<Level>)> {
         let behind = |&place: &usize| !self.away[place] && self.sent[place] < Some(self.level);
@@ -116,6 +122,11 @@ mod tests {
         let levels = [0, 3, 7, 10, 12].map(|away| with_away(away).level());
         assert_eq!(levels, [2, 5, 8, 10, 12]);
         assert!(with_away(13).is_hopeless() && !with_away(12).is_hopeless());
+    }
+
+    #[test]
+    fn shares_grow_to_whole_copies_as_servers_go_away() {
+        assert_eq!([0, 3, 12].map(|away| with_away(away).share_bytes(88)), [200, 242, 13 * 88]);
     }
 
     #[test]

@@ -26,7 +26,7 @@ pub struct Settings {
     pub pack_bytes: u64,
     /// The longest that values wait for the previous pack to be covered, sharing the next meanwhile.
     pub pack_wait_ms: u64,
-    /// The bytes of packs that a gateway disperses at once.
+    /// The bytes of shares that a gateway has on their way at once.
     pub dispersal_bytes: u64,
     /// How many stragglers a write does not wait for, beyond the servers known to be away.
     pub slack: u8,
@@ -96,10 +96,10 @@ impl Default for Settings {
             dispersal: Disperser::Any,
             pack_bytes: 4 * MIB,
             pack_wait_ms: 15,
-            dispersal_bytes: 12 * MIB,
+            dispersal_bytes: 80 * MIB,
             slack: 2,
-            straggler_wait_ms: 30,
-            hedge_ms: 40,
+            straggler_wait_ms: 15,
+            hedge_ms: 20,
             write_memory_bytes: 96 * MIB,
             read_memory_bytes: 128 * MIB,
             cache_bytes: 192 * MIB,

@@ -74,8 +74,7 @@ pub(super) async fn run(gateway: Arc<Gateway>, which: fn(&Gateway) -> &Batcher) 
             batcher.arrived.notified().await;
             continue;
         }
-        let window =
-            if bytes > 0 { Some(gateway.window.wait_for(bytes as u64).await) } else { None };
+        let window = if bytes > 0 { Some(gateway.enter_window(bytes).await) } else { None };
         let (mut batch, left_behind): (Vec<_>, _) = {
             let mut waiting = batcher.waiting.lock();
             (waiting.drain(..count).collect(), !waiting.is_empty())

@@ -16,6 +16,7 @@ use shardwright_core::seal::seal_layers;
 use shardwright_host::Lane;
 
 use super::{Gateway, WRITE_OVERHEAD_BYTES};
+use crate::budget::Reservation;
 use crate::message::{Purpose, Reply, Request};
 use crate::peers::{Peers, Responder};
 
@@ -102,6 +103,12 @@ impl Gateway {
                 None => limit *= 2,
             }
         }
+    }
+
+    /// Waits for room to disperse a pack. The window counts the shares and not the pack, since they
+    /// are what fills memory and links, and they grow sixfold as servers fail.
+    pub(super) async fn enter_window(&self, pack_bytes: usize) -> Reservation {
+        self.window.wait_for(self.plan(Purpose::Write, true).share_bytes(pack_bytes as u64)).await
     }
 
     /// Strained servers are left out, in place of some of the slack, unless many are away anyway.

@@ -58,7 +58,7 @@ pub(crate) struct Gateway {
     /// Writes without a value go separately, so that deletes never wait for a full or slow disk.
     bare: Batcher,
     bare_memory: Budget,
-    /// The packs that are being dispersed.
+    /// The shares of the packs that are being dispersed.
     window: Budget,
     forwarded: Budget,
     slack: Slack,

@@ -94,7 +94,7 @@ impl Incoming {
         };
         large.settle(PARTS_IN_FLIGHT - 1).await?;
         let queued = gateway.backlog.enter(self.buffer.len());
-        let window = gateway.window.wait_for(self.buffer.len() as u64).await;
+        let window = gateway.enter_window(self.buffer.len()).await;
         let part = (large.covered.len() + large.dispersing.len()) as u32;
         let id = PackId { batch: large.ticket.id, part };
         let pack = Bytes::from(std::mem::take(&mut self.buffer));
