@@ -19,7 +19,7 @@ The baseline is commit `d21590e`. Later versions are compared with [its figures]
 - [The layered code](layered-code.md)
 - [Who codes, and what a pack is](who-disperses.md)
 - [The way of a read](read-path.md)
-- [The slowest server owns the tail](strain.md)
+- [The slowest server owns the tail](strain.md), and [giving up on stragglers sooner](stragglers.md)
 
 ## The parts
 
