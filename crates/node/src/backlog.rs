@@ -1,9 +1,11 @@
 //! Refusing work that would only wait.
 //!
 //! A limit in bytes cannot do this, since what is a moment's work for one cluster is many seconds'
-//! for another. So the backlog is measured against the rate at which it has been clearing. A burst
-//! is not overload, so nothing is refused until the backlog has stayed too long for a while. From
-//! then on it is held at its limit, until the load has clearly fallen.
+//! for another. So the backlog is measured against the rate at which it has been clearing.
+//!
+//! A burst is not overload. When the backlog first grows too long, new requests wait in line, with
+//! their bodies unread. Only if it stays so are they refused, and then at once, which holds the
+//! backlog at its limit until the load has clearly fallen.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -18,93 +20,174 @@ const REQUEST_BYTES: u64 = 16 << 10;
 /// A backlog under this is never too long: it is what keeps the disks and links busy.
 const LEAST_BYTES: u64 = 8 << 20;
 const SAMPLE: Duration = Duration::from_millis(100);
+/// Crowding that lasts longer than this is overload. Nothing waits in line for longer, either.
+const BURST: Duration = Duration::from_millis(1500);
+/// Crowding has ended when every request for this long has found room.
+const CALM: Duration = Duration::from_millis(500);
+/// The line holds this many times what the backlog does.
+const LINE_BACKLOGS: u64 = 4;
+/// How often the first in line looks for room.
+const GLANCE: Duration = Duration::from_millis(2);
 
 pub(crate) struct Backlog {
     host: Host,
     gauge: Mutex<Gauge>,
+    /// Held by the first in line. It is fair.
+    front: tokio::sync::Mutex<()>,
 }
 
 #[derive(Default)]
 struct Gauge {
     limit: Duration,
-    bytes: u64,
     /// A moving average of the rate of clearing.
     bytes_per_s: u64,
     sample_start: Moment,
     sample_bytes: u64,
-    /// When the backlog passed its limit, unless it has since been well under it.
-    too_long_since: Option<Moment>,
-    /// When each piece of work entered, oldest first.
-    entered: BTreeMap<u64, Moment>,
-    entries: u64,
+    /// The first and the latest time that a request found no room.
+    crowded: Option<(Moment, Moment)>,
+    stages: [Ledger; 3],
 }
 
-/// Work that is in the backlog until this is dropped.
+#[derive(Clone, Copy)]
+enum Stage {
+    InLine,
+    /// Admitted, but not here yet. Without this, any gap in the backlog would let in a crowd.
+    Expected,
+    Entered,
+}
+
+/// The work at one stage: when each piece came and its bytes, oldest first.
+#[derive(Default)]
+struct Ledger {
+    pieces: BTreeMap<u64, (Moment, u64)>,
+    count: u64,
+    bytes: u64,
+}
+
+/// Work that is counted until this is dropped.
 pub(crate) struct Queued {
     backlog: Arc<Backlog>,
+    stage: Stage,
     number: u64,
-    bytes: u64,
+}
+
+#[derive(Debug, PartialEq)]
+enum Verdict {
+    Admit,
+    Wait,
+    Refuse,
 }
 
 impl Backlog {
     pub(crate) fn new(host: Host, limit_ms: u64) -> Arc<Backlog> {
         let gauge = Gauge { limit: Duration::from_millis(limit_ms), ..Gauge::default() };
-        Arc::new(Backlog { host, gauge: Mutex::new(gauge) })
+        Arc::new(Backlog { host, gauge: Mutex::new(gauge), front: Default::default() })
     }
 
-    /// Fails if new work should be turned away.
-    pub(crate) fn admit(&self) -> Result<()> {
-        let (now, gauge) = (self.host.now(), self.gauge.lock());
-        (gauge.admits(now) || !gauge.is_late(now)).then_some(()).ok_or(Error::Overloaded)
+    /// Keeps a place for work that is about to [`enter`](Self::enter), or turns it away. While
+    /// `is_short` of something else, there is no room either.
+    pub(crate) async fn admit(
+        self: &Arc<Self>,
+        bytes: usize,
+        is_short: impl Fn() -> bool,
+    ) -> Result<Queued> {
+        let verdict = self.gauge.lock().judge(self.host.now(), is_short());
+        match verdict {
+            Verdict::Admit => Ok(self.count(Stage::Expected, bytes)),
+            Verdict::Refuse => Err(Error::Overloaded),
+            Verdict::Wait => {
+                let _in_line = self.count(Stage::InLine, bytes);
+                let wait = async {
+                    let _front = self.front.lock().await;
+                    while is_short() || !self.gauge.lock().has_room(self.host.now()) {
+                        self.host.sleep(GLANCE).await;
+                    }
+                    self.count(Stage::Expected, bytes)
+                };
+                self.host.timeout(BURST, wait).await.ok_or(Error::Overloaded)
+            }
+        }
     }
 
     pub(crate) fn enter(self: &Arc<Self>, bytes: usize) -> Queued {
-        let bytes = bytes as u64 + REQUEST_BYTES;
-        let (now, gauge) = (self.host.now(), &mut *self.gauge.lock());
-        gauge.note(now, bytes, 0);
-        gauge.entries += 1;
-        gauge.entered.insert(gauge.entries, now);
-        Queued { backlog: self.clone(), number: gauge.entries, bytes }
+        self.count(Stage::Entered, bytes)
+    }
+
+    fn count(self: &Arc<Self>, stage: Stage, bytes: usize) -> Queued {
+        let number = self.gauge.lock().add(stage, self.host.now(), bytes as u64 + REQUEST_BYTES);
+        Queued { backlog: self.clone(), stage, number }
     }
 }
 
 impl Drop for Queued {
     fn drop(&mut self) {
-        let mut gauge = self.backlog.gauge.lock();
-        gauge.note(self.backlog.host.now(), 0, self.bytes);
-        gauge.entered.remove(&self.number);
+        self.backlog.gauge.lock().remove(self.stage, self.backlog.host.now(), self.number);
     }
 }
 
 impl Gauge {
-    fn admits(&self, now: Moment) -> bool {
-        self.bytes <= self.clearable_bytes()
-            || self.too_long_since.is_none_or(|since| now <= since + self.limit / 4)
+    fn judge(&mut self, now: Moment, is_short: bool) -> Verdict {
+        self.crowded.take_if(|&mut (_, latest)| now > latest + CALM);
+        let line_bytes = self.at(Stage::InLine).bytes;
+        if line_bytes == 0 && !is_short && self.has_room(now) {
+            return Verdict::Admit;
+        }
+        let since = self.crowded.map_or(now, |(since, _)| since);
+        self.crowded = Some((since, now));
+        let may_wait = now <= since + BURST && line_bytes < LINE_BACKLOGS * self.clearable_bytes();
+        if may_wait { Verdict::Wait } else { Verdict::Refuse }
     }
 
-    /// A server that is short of work clears it slowly for that reason alone. So the rate is
-    /// believed only while something has really waited long.
-    fn is_late(&self, now: Moment) -> bool {
-        self.entered.first_key_value().is_some_and(|(_, &since)| now > since + self.limit)
+    fn has_room(&mut self, now: Moment) -> bool {
+        // A client that trickles must not keep its place from others.
+        while let Some(number) = self.late(Stage::Expected, now) {
+            self.remove(Stage::Expected, now, number);
+        }
+        // A server that is short of work clears it slowly for that reason alone. So the rate is
+        // not believed until something has really waited long.
+        let is_easy = self.crowded.is_none() && self.late(Stage::Entered, now).is_none();
+        let bytes = self.at(Stage::Expected).bytes + self.at(Stage::Entered).bytes;
+        is_easy || bytes <= self.clearable_bytes()
+    }
+
+    /// The oldest piece at a stage, if it has been there for longer than the limit.
+    fn late(&self, stage: Stage, now: Moment) -> Option<u64> {
+        let (&number, &(since, _)) = self.at(stage).pieces.first_key_value()?;
+        (now > since + self.limit).then_some(number)
+    }
+
+    fn at(&self, stage: Stage) -> &Ledger {
+        &self.stages[stage as usize]
     }
 
     fn clearable_bytes(&self) -> u64 {
         LEAST_BYTES.max(self.bytes_per_s.saturating_mul(self.limit.as_millis() as u64) / 1000)
     }
 
-    fn note(&mut self, now: Moment, entered_bytes: u64, cleared_bytes: u64) {
-        self.bytes = self.bytes + entered_bytes - cleared_bytes;
-        self.sample_bytes += cleared_bytes;
+    fn add(&mut self, stage: Stage, now: Moment, bytes: u64) -> u64 {
+        let ledger = &mut self.stages[stage as usize];
+        ledger.count += 1;
+        ledger.bytes += bytes;
+        ledger.pieces.insert(ledger.count, (now, bytes));
+        ledger.count
+    }
+
+    fn remove(&mut self, stage: Stage, now: Moment, number: u64) {
+        let ledger = &mut self.stages[stage as usize];
+        let Some((_, bytes)) = ledger.pieces.remove(&number) else { return };
+        ledger.bytes -= bytes;
+        if let Stage::Entered = stage {
+            self.note_cleared(now, bytes);
+        }
+    }
+
+    fn note_cleared(&mut self, now: Moment, bytes: u64) {
+        self.sample_bytes += bytes;
         let elapsed = now.saturating_sub(self.sample_start);
         if elapsed >= SAMPLE {
             let rate = self.sample_bytes * 1000 / elapsed.as_millis() as u64;
             self.bytes_per_s = (self.bytes_per_s * 3 + rate) / 4;
             (self.sample_start, self.sample_bytes) = (now, 0);
-        }
-        if self.bytes > self.clearable_bytes() {
-            self.too_long_since.get_or_insert(now);
-        } else if self.bytes < self.clearable_bytes() / 4 {
-            self.too_long_since = None;
         }
     }
 }
@@ -113,22 +196,42 @@ impl Gauge {
 mod tests {
     use super::*;
 
-    const CLEARED_PER_MS: u64 = 100_000;
+    /// One request of this size is cleared each millisecond.
+    const BYTES: u64 = 100_000;
 
-    /// Offers so many times what can be cleared, for so many milliseconds each. Returns the bytes
-    /// refused and the longest wait in milliseconds, both during the last of these phases.
+    fn gauge() -> Gauge {
+        Gauge { limit: Duration::from_millis(400), ..Gauge::default() }
+    }
+
+    fn take_oldest(gauge: &mut Gauge, stage: Stage, now: Moment) -> Option<()> {
+        let number = *gauge.at(stage).pieces.first_key_value()?.0;
+        gauge.remove(stage, now, number);
+        Some(())
+    }
+
+    /// Offers so many times what can be cleared, for so many milliseconds each. Returns the
+    /// requests refused and the longest wait in milliseconds, both during the last of these phases.
     fn offer(phases: &[(f64, u64)]) -> (u64, u64) {
-        let mut gauge = Gauge { limit: Duration::from_millis(400), ..Gauge::default() };
-        let (mut now, mut outcome) = (Duration::ZERO, (0, 0));
+        let (mut gauge, mut now, mut due, mut outcome) = (gauge(), Duration::ZERO, 0.0, (0, 0));
         for &(load, ms) in phases {
             outcome = (0, 0);
             for _ in 0..ms {
                 now += Duration::from_millis(1);
-                let offered = (load * CLEARED_PER_MS as f64) as u64;
-                let entered = if gauge.admits(now) { offered } else { 0 };
-                gauge.note(now, entered, gauge.bytes.min(CLEARED_PER_MS));
-                let wait_ms = gauge.bytes / CLEARED_PER_MS;
-                outcome = (outcome.0 + offered - entered, outcome.1.max(wait_ms));
+                take_oldest(&mut gauge, Stage::Entered, now);
+                while gauge.has_room(now) && take_oldest(&mut gauge, Stage::InLine, now).is_some() {
+                    gauge.add(Stage::Entered, now, BYTES);
+                }
+                due += load;
+                while due >= 1.0 {
+                    due -= 1.0;
+                    match gauge.judge(now, false) {
+                        Verdict::Admit => _ = gauge.add(Stage::Entered, now, BYTES),
+                        Verdict::Wait => _ = gauge.add(Stage::InLine, now, BYTES),
+                        Verdict::Refuse => outcome.0 += 1,
+                    }
+                }
+                let ahead = gauge.at(Stage::InLine).bytes + gauge.at(Stage::Entered).bytes;
+                outcome.1 = outcome.1.max(ahead / BYTES);
             }
         }
         outcome
@@ -137,19 +240,30 @@ mod tests {
     #[test]
     fn a_burst_is_not_refused() {
         assert_eq!(offer(&[(0.5, 2000), (4.0, 150)]).0, 0);
+        let (refused, wait_ms) = offer(&[(0.5, 2000), (2.0, 1500)]);
+        assert_eq!((refused, wait_ms / 100), (0, 15));
     }
 
     #[test]
     fn under_overload_only_the_excess_is_refused_and_the_wait_stays_at_the_limit() {
         for load in [2.0, 10.0] {
-            let (refused, wait_ms) = offer(&[(load, 3000), (load, 2000)]);
+            let (refused, wait_ms) = offer(&[(load, 8000), (load, 2000)]);
             assert!((380..=420).contains(&wait_ms), "{wait_ms}");
-            assert!(refused as f64 <= (load - 0.99) * (2000 * CLEARED_PER_MS) as f64);
+            assert!(refused as f64 <= (load - 0.99) * 2000.0);
         }
     }
 
     #[test]
     fn after_overload_bursts_are_welcome_again() {
-        assert_eq!(offer(&[(2.0, 3000), (0.5, 2000), (4.0, 150)]).0, 0);
+        assert_eq!(offer(&[(2.0, 5000), (0.5, 2000), (2.0, 1500)]).0, 0);
+    }
+
+    #[test]
+    fn a_place_is_kept_for_an_upload_but_not_for_long() {
+        let (mut gauge, ms) = (gauge(), Duration::from_millis);
+        assert_eq!(gauge.judge(ms(0), true), Verdict::Wait);
+        gauge.add(Stage::Expected, ms(0), 2 * LEAST_BYTES);
+        assert_eq!(gauge.judge(ms(400), false), Verdict::Wait);
+        assert_eq!(gauge.judge(ms(401), false), Verdict::Admit);
     }
 }

@@ -43,7 +43,8 @@ pub struct Settings {
     pub cache_bytes: u64,
     /// The memory for the packs that this server has just written, which are about to be read.
     pub recent_bytes: u64,
-    /// New requests get `SlowDown` while those before them would take longer than this to clear.
+    /// While the requests under way would take longer than this to clear, new ones wait. If that
+    /// goes on, they get `SlowDown`.
     pub backlog_ms: u64,
 
     /// The most that this server's shares may take. 0 means the whole file system.

@@ -11,6 +11,7 @@
 //! The service is asked to write only after every check has passed, so a 4xx answer means that
 //! nothing was written. `docs/http.md` describes the routes.
 
+mod brake;
 mod bucket;
 mod checksum;
 mod chunked;
@@ -57,6 +58,9 @@ pub struct Limits {
     pub stall_timeout: Duration,
     /// How long to go on discarding a refused request, so that its sender sees the answer.
     pub drain_timeout: Duration,
+    /// How long `SlowDown` is held back in a storm of retries. It is under the second after which
+    /// impatient clients hang up and send again anyway.
+    pub brake_time: Duration,
     /// The size of a value.
     pub value_bytes: u64,
     /// The size of a body that must be held in memory before its signature can be checked,
@@ -71,6 +75,7 @@ impl Default for Limits {
             header_timeout: Duration::from_secs(60),
             stall_timeout: Duration::from_secs(30),
             drain_timeout: Duration::from_secs(10),
+            brake_time: Duration::from_millis(700),
             value_bytes: 5 << 30,
             held_body_bytes: 64 << 20,
         }

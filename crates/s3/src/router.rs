@@ -8,10 +8,12 @@ use hyper::header::{CONNECTION, CONTENT_LENGTH, HeaderValue};
 use hyper::http::request::Parts;
 use hyper::{Method, Request, Uri};
 use s3s::service::{S3Service, S3ServiceBuilder};
-use s3s::{S3Error, S3Result, s3_error};
+use s3s::{S3Error, S3ErrorCode, S3Result, s3_error};
 use serde_json::json;
 use shardwright_api::Service;
+use tokio::time::{Instant, sleep_until};
 
+use crate::brake::Brake;
 use crate::bucket::Buckets;
 use crate::payload::Payload;
 use crate::query::{self, Query};
@@ -25,6 +27,7 @@ pub struct Router {
     service: Arc<dyn Service>,
     verifier: Verifier,
     xml: S3Service,
+    brake: Brake,
     limits: Limits,
 }
 
@@ -32,13 +35,31 @@ impl Router {
     pub fn new(service: Arc<dyn Service>, options: Options, limits: Limits) -> Router {
         let buckets = Buckets { service: service.clone(), region: options.region.clone() };
         let xml = S3ServiceBuilder::new(buckets).build();
-        Router { service, verifier: Verifier::new(options, limits), xml, limits }
+        Router {
+            service,
+            verifier: Verifier::new(options, limits),
+            xml,
+            brake: Brake::new(),
+            limits,
+        }
     }
 
     pub async fn answer(&self, request: Request<Incoming>) -> Reply {
         let (head, body) = request.into_parts();
         let mut wire = Wire::new(&head.headers, body, self.limits);
-        let mut reply = self.dispatch(&head, &mut wire).await.unwrap_or_else(|failure| {
+        let began = Instant::now();
+        let outcome = self.dispatch(&head, &mut wire).await;
+        let is_held_back = match &outcome {
+            Ok(_) => {
+                self.brake.note_served(wire.sent_bytes());
+                false
+            }
+            Err(failure) => {
+                *failure.code() == S3ErrorCode::SlowDown
+                    && self.brake.note_refused(wire.sent_bytes())
+            }
+        };
+        let mut reply = outcome.unwrap_or_else(|failure| {
             tracing::debug!(method = %head.method, path = head.uri.path(), %failure, "refused");
             match head.uri.path().strip_prefix("/shardwright/") {
                 None | Some("") => error::as_xml(failure),
@@ -47,6 +68,9 @@ impl Router {
         });
         if !wire.drain().await {
             reply.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+        }
+        if is_held_back {
+            sleep_until(began + self.limits.brake_time).await;
         }
         reply
     }

@@ -24,6 +24,7 @@ pub struct Wire {
     body: Incoming,
     limits: Limits,
     length: Option<u64>,
+    received_bytes: u64,
     /// The client is waiting for `100 Continue`, which the first read sends.
     awaits_continue: bool,
     broken: bool,
@@ -34,12 +35,25 @@ impl Wire {
     pub fn new(headers: &HeaderMap, body: Incoming, limits: Limits) -> Wire {
         let length = body.size_hint().exact();
         let awaits_continue = headers.contains_key(EXPECT);
-        Wire { body, limits, length, awaits_continue, broken: false, held: VecDeque::new() }
+        Wire {
+            body,
+            limits,
+            length,
+            received_bytes: 0,
+            awaits_continue,
+            broken: false,
+            held: VecDeque::new(),
+        }
     }
 
     /// The body's whole length, if the client declared it.
     pub fn length(&self) -> Option<u64> {
         self.length
+    }
+
+    /// How much the client has sent, or is going to whatever the answer.
+    pub fn sent_bytes(&self) -> u64 {
+        if self.awaits_continue { 0 } else { self.length.unwrap_or(self.received_bytes) }
     }
 
     /// The next bytes, or `None` at the body's proper end.
@@ -58,7 +72,10 @@ impl Wire {
         let error = match timeout(self.limits.stall_timeout, self.body.frame()).await {
             Ok(None) => return Ok(None),
             Ok(Some(Ok(frame))) => match frame.into_data() {
-                Ok(bytes) => return Ok(Some(bytes)),
+                Ok(bytes) => {
+                    self.received_bytes += bytes.len() as u64;
+                    return Ok(Some(bytes));
+                }
                 Err(_) => s3_error!(NotImplemented, "trailers must use aws-chunked encoding"),
             },
             Ok(Some(Err(_))) => s3_error!(IncompleteBody, "the body was cut short"),
@@ -79,10 +96,9 @@ impl Wire {
 
     async fn hold_all(&mut self, budget_bytes: &Arc<Semaphore>) -> S3Result<[u8; 32]> {
         let limit = self.limits.held_body_bytes as u64;
-        let (mut hash, mut received) = (Sha256::new(), 0);
-        while self.length.unwrap_or(received) <= limit {
+        let mut hash = Sha256::new();
+        while self.length.unwrap_or(self.received_bytes) <= limit {
             let Some(bytes) = self.receive().await? else { return Ok(hash.finalize().into()) };
-            received += bytes.len() as u64;
             hash.update(&bytes);
             self.keep(&bytes, budget_bytes)?;
         }

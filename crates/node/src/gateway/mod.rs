@@ -92,12 +92,6 @@ impl Gateway {
     }
 
     pub(crate) async fn upload(self: &Arc<Self>, size: Option<u64>) -> Result<Incoming> {
-        self.backlog.admit()?;
-        // Uploads reserve as they grow. If new ones could take the last of the memory, all would
-        // wait for each other with half a value each.
-        if self.memory.is_low() {
-            return Err(Error::Overloaded);
-        }
         Incoming::new(self.clone(), size).await
     }
 

@@ -14,6 +14,7 @@ use tokio::sync::oneshot;
 
 use super::session::Ticket;
 use super::{Gateway, WRITE_OVERHEAD_BYTES};
+use crate::backlog::Queued;
 use crate::budget::Reservation;
 use crate::message::Purpose;
 
@@ -28,6 +29,8 @@ pub(crate) struct Incoming {
     expected_bytes: usize,
     reserved_bytes: usize,
     memory: Reservation,
+    /// Its place in the backlog, until its first bytes enter.
+    place: Option<Queued>,
     /// What has not been sent yet: never more than a pack. It is a copy, since the pieces that
     /// arrive are slices of much larger buffers.
     buffer: Vec<u8>,
@@ -46,6 +49,9 @@ impl Incoming {
     pub(super) async fn new(gateway: Arc<Gateway>, size: Option<u64>) -> Result<Incoming> {
         let expected_bytes =
             size.unwrap_or(u64::MAX).min(gateway.context.settings.pack_bytes) as usize;
+        // Uploads reserve as they grow. If new ones could take the last of the memory, all would
+        // wait for each other with half a value each.
+        let place = gateway.backlog.admit(expected_bytes, || gateway.memory.is_low()).await?;
         let reserved_bytes = expected_bytes.min(STEP_BYTES);
         let memory = gateway.memory.reserve(reserved_bytes as u64 + WRITE_OVERHEAD_BYTES).await?;
         let buffer = Vec::with_capacity(if size.is_some() { expected_bytes } else { 0 });
@@ -54,6 +60,7 @@ impl Incoming {
             expected_bytes,
             reserved_bytes,
             memory,
+            place: Some(place),
             buffer,
             large: None,
             is_broken: false,
@@ -94,6 +101,7 @@ impl Incoming {
         };
         large.settle(PARTS_IN_FLIGHT - 1).await?;
         let queued = gateway.backlog.enter(self.buffer.len());
+        self.place = None;
         let window = gateway.enter_window(self.buffer.len()).await;
         let part = (large.covered.len() + large.dispersing.len()) as u32;
         let id = PackId { batch: large.ticket.id, part };
@@ -112,6 +120,7 @@ impl Incoming {
         if self.large.is_none() {
             let queued =
                 (!self.buffer.is_empty()).then(|| gateway.backlog.enter(self.buffer.len()));
+            self.place = None;
             let batcher = if self.buffer.is_empty() { &gateway.bare } else { &gateway.values };
             return batcher.write(command, self.buffer.into(), self.memory, queued).await;
         }

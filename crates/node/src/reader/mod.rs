@@ -100,7 +100,7 @@ impl Reader {
         let mut pieces = match self.cache.get(extent) {
             Some(bytes) => vec![bytes.slice(range)],
             None => {
-                self.backlog.admit()?;
+                self.backlog.admit(range.len(), || false).await?;
                 let _queued = self.backlog.enter(range.len());
                 // Boxed, so that a hit does not carry this large future around.
                 let Some(pieces) = Box::pin(self.read_uncached(extent, range, source)).await else {
