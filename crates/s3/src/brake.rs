@@ -8,8 +8,9 @@ use std::sync::atomic::{AtomicI64, Ordering};
 
 /// What a request weighs beyond its body.
 const REQUEST_BYTES: i64 = 4 << 10;
-/// Refusals are prompt up to this much of what is served. At twice the load, they are 100%.
-const PROMPT_PERCENT: i64 = 150;
+/// Refusals are prompt up to this much of what is served. At twice the load they are 100%, and
+/// more whenever the server falters.
+const PROMPT_PERCENT: i64 = 250;
 /// The most that can be saved up, or owed. It covers the unevenness of large bodies.
 const SWING_BYTES: i64 = 64 << 20;
 
