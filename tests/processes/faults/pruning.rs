@@ -5,16 +5,19 @@
 //! always among the survivors, since it holds the least; in every other round it restarts too, and
 //! so loses the shares that it had queued. The dead return as the next round begins, so their
 //! repair, and the pruning that it allows, race the next kill.
+//!
+//! `SHARDWRIGHT_LONG=peak` saturates the machine instead, and prints the rates that it reached.
 
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use futures::future::join_all;
 use futures::{StreamExt, stream};
 
 use super::stall::{Disks, SHARES};
-use super::{FAULTS, SERVERS, conclude, is_long, raft_log, some_of, wait_ms};
-use crate::harness::{Cluster, KIB, UNCACHED, eventually, files};
+use super::{FAULTS, SERVERS, allow_open_files, conclude, is_long, raft_log, some_of, wait_ms};
+use crate::harness::{Cluster, KIB, MIB, UNCACHED, eventually, files};
 use crate::history::{Mix, Name, Recorder, Traffic};
 
 /// More than a write's slack, so that they cannot just be left out.
@@ -33,9 +36,23 @@ async fn twelve_die_while_the_others_prune() {
         segments_kept: usize::MAX,
         segment_share: 0.95,
     };
+    if std::env::var_os("SHARDWRIGHT_LONG").is_some_and(|form| form == "peak") {
+        // Values average 64 KiB, and there are more clients than it takes to reach the limit.
+        // The crowd writes only new keys: porcupine cannot search so many at the contended ones.
+        let mixed = Mix { segment_bytes: 128 * KIB, ..full_rate };
+        let crowd = Mix { clients: 1920, segment_share: 1.0, ..mixed };
+        allow_open_files(8 * crowd.clients);
+        race(10, &[mixed, crowd], 16 * MIB, Duration::from_secs(4)).await;
+    } else {
+        // Small files, so that pruning really removes some within a round.
+        race(rounds, &[full_rate], 16 * segment_bytes, Duration::ZERO).await;
+    }
+}
+
+/// Each round's load runs for `run_up` before its first fault.
+async fn race(rounds: usize, mixes: &[Mix], file_bytes: usize, run_up: Duration) {
     let mut cluster = Cluster::formatted(SERVERS).await;
-    // Small files, so that pruning really removes some within a round.
-    cluster.tune(&cluster.all(), &[("segment_bytes", 16 * segment_bytes)]);
+    cluster.tune(&cluster.all(), &[("segment_bytes", file_bytes)]);
     cluster.tune(&cluster.all(), &UNCACHED);
     let (disks, all) = (Disks::new(&cluster).await, cluster.all());
     disks.start(&mut cluster, &all);
@@ -43,8 +60,10 @@ async fn twelve_die_while_the_others_prune() {
     let recorder = Recorder::new(&cluster, TIMEOUT);
 
     for round in 1..=rounds {
-        let traffic = Traffic::start(&recorder, full_rate);
+        let traffic: Vec<_> = mixes.iter().map(|&mix| Traffic::start(&recorder, mix)).collect();
         cluster.serving().await;
+        tokio::time::sleep(run_up).await;
+        let first_fault = recorder.now();
         let stragglers = some_of(&all, rand::random_range(STRAGGLERS));
         let stall = disks.stall(&stragglers, SHARES);
         let level = await_surplus(&cluster, &recorder, stragglers.len()).await;
@@ -55,21 +74,35 @@ async fn twelve_die_while_the_others_prune() {
         let stall = disks.stall(&stragglers, SHARES);
         wait_ms(0..700).await;
         let victims = some_of(&cluster.all_but(&stragglers), FAULTS);
+        let kill = recorder.now();
         cluster.kill(&victims);
         let restarted = if round % 2 == 1 { &stragglers[..] } else { &[] };
         cluster.kill(restarted);
         drop(stall);
         disks.start(&mut cluster, restarted);
-        traffic.finish().await;
+        join_all(traffic.into_iter().map(Traffic::finish)).await;
 
         let survivors = cluster.running();
         let read = recorder.read_everything(&survivors).await;
         recorder.check(&survivors[..1]).await;
         println!("round {round}: packs at level {level}; {} values read from 13", read.len());
+        if !run_up.is_zero() {
+            let calm = writes_per_s(&recorder, first_fault - run_up / 2..first_fault);
+            let racing = writes_per_s(&recorder, first_fault..kill);
+            println!(
+                "  {calm:.0} writes a second, then {racing:.0} from the first fault to the kill"
+            );
+        }
         thin_out(&recorder, &survivors).await;
         disks.start(&mut cluster, &victims);
     }
     println!("{rounds} pruning races: {}", conclude(&mut cluster, &recorder).await);
+}
+
+fn writes_per_s(recorder: &Recorder, during: std::ops::Range<Duration>) -> f64 {
+    let mut writes = recorder.history();
+    writes.retain(|write| write.is_acknowledged_write() && during.contains(&write.returned));
+    writes.len() as f64 / (during.end - during.start).as_secs_f64()
 }
 
 /// Waits until new packs in the log have needed a layer for each straggler. Returns their level.
