@@ -99,7 +99,7 @@ impl Backlog {
                 let _in_line = self.count(Stage::InLine, bytes);
                 let wait = async {
                     let _front = self.front.lock().await;
-                    while is_short() || !self.gauge.lock().has_room(self.host.now()) {
+                    while is_short() || !self.has_room() {
                         self.host.sleep(GLANCE).await;
                     }
                     self.count(Stage::Expected, bytes)
@@ -107,6 +107,10 @@ impl Backlog {
                 self.host.timeout(BURST, wait).await.ok_or(Error::Overloaded)
             }
         }
+    }
+
+    pub(crate) fn has_room(&self) -> bool {
+        self.gauge.lock().has_room(self.host.now())
     }
 
     pub(crate) fn enter(self: &Arc<Self>, bytes: usize) -> Queued {
@@ -127,9 +131,8 @@ impl Drop for Queued {
 
 impl Gauge {
     fn judge(&mut self, now: Moment, is_short: bool) -> Verdict {
-        self.crowded.take_if(|&mut (_, latest)| now > latest + CALM);
         let line_bytes = self.at(Stage::InLine).bytes;
-        if line_bytes == 0 && !is_short && self.has_room(now) {
+        if self.has_room(now) && line_bytes == 0 && !is_short {
             return Verdict::Admit;
         }
         let since = self.crowded.map_or(now, |(since, _)| since);
@@ -139,6 +142,9 @@ impl Gauge {
     }
 
     fn has_room(&mut self, now: Moment) -> bool {
+        if self.at(Stage::InLine).bytes == 0 {
+            self.crowded.take_if(|&mut (_, latest)| now > latest + CALM);
+        }
         // A client that trickles must not keep its place from others.
         while let Some(number) = self.late(Stage::Expected, now) {
             self.remove(Stage::Expected, now, number);

@@ -111,7 +111,7 @@ impl Reader {
         if let Some(bytes) = self.cache.get(&extent) {
             return responder.reply(Reply::Extent { bytes: bytes.slice(range), was_cached: true });
         }
-        let memory = self.backlog.admit().ok();
+        let memory = self.backlog.has_room().then_some(());
         let Some(memory) = memory.and_then(|()| self.memory.try_reserve(range.len() as u64)) else {
             return responder.reply(Reply::Refused);
         };
