@@ -48,4 +48,36 @@ We hoped that it would restore goodput too, and the runs are too noisy to say th
 servers and the generator shared ten cores, at `live --rate 900`. With clients that give up they
 delivered 465 MB/s. With clients that retry for four seconds they delivered 51 to 118 before, and
 46 and 120 after. A refused body is still sent and read unless the client waits for `100 Continue`,
-and the generator alone then took up to four of the ten cores. This case is not solved.
+and the generator alone then took up to four of the ten cores.
+
+## Clients that send again at once
+
+Such clients pile up until they reach their own limit on requests in flight, and then each sends its body
+several times a second. Five servers and the generator on eight cores, at `live --rate 900`, made 9,000
+refusals a second and delivered 217 MB/s. There were two faults.
+
+**The gate stood open most of the time.** It refused only while the oldest write was late, and counted a
+write only once its body had arrived. So each time it opened, the whole crowd came in, until memory ran
+low. Now a place is kept from the moment of admission (for 300 ms at most, so that a trickle cannot hold
+it), and once a server is crowded the limit holds whether or not anything is late.
+
+**A prompt refusal invites the next attempt.** What a storm costs is the bytes in flight divided by the
+time of one attempt, and the server controls only that time. So `SlowDown` is prompt while the bytes
+refused are under 2.5 times those served, and beyond that it is held back to 700 ms. We first allowed 1.5
+times; clients that gave up then met the brake whenever goodput dipped.
+
+With both changes the same run made 2,800 refusals a second and delivered 513 MB/s (one run each, on a busy
+machine; we did not measure the two apart). We did not build these:
+
+- Leaving refused bodies unread. The kernel's buffers take a whole segment anyway, and the connection
+  would have to be reset, which turns a definite refusal into an unknown outcome.
+- Discarding them without a copy. That saves the receiver's half, and nothing of the link or the sender.
+- `Retry-After`. The clients in question are those that do not listen.
+
+## Bursts
+
+A stall of 300 ms with 8 MiB waiting, which is two large segments, was enough for refusals. Now requests
+that find no room wait in line with their bodies unread, up to four times the backlog's limit and at least
+32 MiB. Refusals begin when the line is full or the crowding has lasted 1.5 s. A test of the gauge pins that
+twice the capacity for 1.5 s loses nothing. The price is at the onset of real overload, when the line makes
+a second or two of writes slow enough for impatient clients to hang up.
