@@ -118,14 +118,21 @@ impl Driver {
                 ticker.tell(Event::Tick).await;
             }
         });
-        let mut events = Vec::new();
-        while inbox.recv_many(&mut events, EVENTS_PER_ROUND).await > 0 {
+        let (host, mut events) = (self.voter.context.host.clone(), Vec::new());
+        loop {
+            let arrival = inbox.recv_many(&mut events, EVENTS_PER_ROUND);
+            let count = match self.leading.due() {
+                Some(due) => host.timeout(due.saturating_sub(host.now()), arrival).await,
+                None => Some(arrival.await),
+            };
+            if count == Some(0) {
+                return Ok(());
+            }
             for event in events.drain(..) {
                 self.handle(event)?;
             }
             self.advance(None)?;
         }
-        Ok(())
     }
 
     fn handle(&mut self, event: Event) -> Result<(), Stop> {

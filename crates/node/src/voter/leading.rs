@@ -4,6 +4,7 @@
 //! starts at once only when few are under way; otherwise whatever arrives shares the next one.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
 
 use bytes::Bytes;
 use raft::eraftpb::{
@@ -13,8 +14,10 @@ use raft::{ProgressState, Raft, RawNode, ReadState, SnapshotStatus, StateRole};
 use shardwright_core::head::Head;
 use shardwright_core::ids::ServerId;
 use shardwright_core::membership::{RaftId, Step};
+use shardwright_host::Moment;
 
 use super::log::Log;
+use super::rest::Rest;
 use super::wire;
 use crate::context::Context;
 use crate::message::{Commit, Notice, Reply};
@@ -22,6 +25,9 @@ use crate::peers::Responder;
 
 /// Rounds of proposals that may be uncommitted before the next waits for one of them, or a tick.
 const ROUNDS_IN_FLIGHT: usize = 2;
+/// The units of a [`Rest`]: with 25 voters, at most 7.5 ms between proposals and 3 between reads.
+const PROPOSAL_REST: Duration = Duration::from_micros(60);
+const READ_REST: Duration = Duration::from_micros(24);
 /// Read requests beyond this many are refused. Each server has one outstanding, plus its retries.
 const MAX_READS: usize = 4096;
 
@@ -34,6 +40,7 @@ pub(super) struct Leading {
     waiters: BTreeSet<ServerId>,
     /// The last index of each uncommitted round, and the servers that wait for it.
     rounds: VecDeque<(u64, BTreeSet<ServerId>)>,
+    proposal_rest: Rest,
     /// The commit index that everyone has been told.
     announced: u64,
     /// Whether a round has begun since the last tick.
@@ -48,6 +55,7 @@ pub(super) struct Leading {
     confirming: Vec<Responder>,
     /// Names that round. It is never reused, so a late answer confirms nothing newer.
     read_round: u64,
+    read_rest: Rest,
     /// The commit index at the last housekeeping. A learner that has reached it is keeping up.
     recent_commit: u64,
 }
@@ -69,6 +77,13 @@ impl Leading {
     pub(super) fn tick(&mut self) {
         self.ticked = true;
         self.probed.clear();
+    }
+
+    /// When [`Leading::flush`] is due, if a round waits for a rest to end.
+    pub(super) fn due(&self) -> Option<Moment> {
+        let proposals = self.proposal_rest.end().filter(|_| !self.proposals.is_empty());
+        let reads = self.read_rest.end().filter(|_| !self.reads.is_empty());
+        proposals.into_iter().chain(reads).min()
     }
 
     /// Starts the rounds that are due.
@@ -96,10 +111,13 @@ impl Leading {
             owed.extend(context.seat.peers());
             self.announced = commit.index;
         }
-        if (ticked || self.rounds.len() < ROUNDS_IN_FLIGHT)
+        let (now, voters) = (context.host.now(), raft.prs().iter().len());
+        if self.proposal_rest.is_over(now)
+            && (ticked || self.rounds.len() < ROUNDS_IN_FLIGHT)
             && !self.proposals.is_empty()
             && raft.lead_transferee.is_none()
         {
+            self.proposal_rest.begin(now, PROPOSAL_REST, self.proposals.len(), voters);
             // The new entries carry the commit index to everyone.
             let entries = std::mem::take(&mut self.proposals).into();
             let (msg_type, from) = (MessageType::MsgPropose, raft.id);
@@ -112,10 +130,12 @@ impl Leading {
                 context.peers.notify(server, Notice::Committed(commit));
             }
         }
-        if self.confirming.is_empty()
+        if self.read_rest.is_over(now)
+            && self.confirming.is_empty()
             && !self.reads.is_empty()
             && node.raft.commit_to_current_term()
         {
+            self.read_rest.begin(now, READ_REST, self.reads.len(), voters);
             self.confirming = std::mem::take(&mut self.reads);
             self.read_round += 1;
             node.read_index(self.read_round.to_le_bytes().into());

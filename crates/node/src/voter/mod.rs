@@ -11,6 +11,7 @@ mod election;
 mod leading;
 mod log;
 mod reads;
+mod rest;
 mod snapshot;
 mod wire;
 mod writer;

@@ -108,6 +108,7 @@ impl Catalog {
             }
             self.slots.remove(key);
             self.ledger.release(&last);
+            self.ledger.died(&last);
         }
     }
 

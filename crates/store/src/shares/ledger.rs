@@ -24,6 +24,11 @@ const QUIET_DIVISOR: u64 = 128;
 const OPEN_SEGMENTS: u64 = 4;
 /// Under load segments die about as fast as they are begun, so a few spares are enough.
 const MAX_SPARES: usize = 2;
+/// A pack dies young if fewer segments than this have been begun since its own.
+const YOUNG_SEGMENTS: u32 = 12;
+/// This many bytes that die young earn one of upper layers a place beside layer 0. So the waste
+/// that this leaves in the young segments is within what [`OPEN_SEGMENTS`] allows.
+const MINGLE_DIVISOR: u64 = 3;
 
 /// A dead segment's file, kept to be written over.
 #[derive(Clone, Copy, Debug)]
@@ -72,6 +77,8 @@ pub struct Ledger {
     due_bytes: u64,
     /// The waste in the wasteful.
     waste_bytes: u64,
+    /// The bytes of upper layers that may go beside layer 0.
+    mingle_bytes: u64,
     pub written_bytes: u64,
 }
 
@@ -94,6 +101,7 @@ impl Ledger {
             held_bytes: 0,
             due_bytes: 0,
             waste_bytes: 0,
+            mingle_bytes: 0,
             written_bytes: 0,
         }
     }
@@ -196,6 +204,21 @@ impl Ledger {
             account.held_extents -= 1;
             account.forgotten_bytes += weight(extent);
         });
+    }
+
+    /// Notes that an extent is no longer wanted, as opposed to having moved.
+    pub fn died(&mut self, extent: &Extent) {
+        if extent.layer == 0 && self.last_id.0 - extent.segment.0 < YOUNG_SEGMENTS {
+            let earned_bytes = self.mingle_bytes + u64::from(extent.len) / MINGLE_DIVISOR;
+            self.mingle_bytes = earned_bytes.min(self.options.segment_bytes / MINGLE_DIVISOR);
+        }
+    }
+
+    /// Whether these bytes of upper layers should go beside layer 0, which saves a sync. Their
+    /// holes would have a lasting segment copied, so it is done only as far as packs die young.
+    pub fn mingle(&mut self, upper_bytes: u64) -> bool {
+        let left_bytes = self.mingle_bytes.checked_sub(upper_bytes);
+        left_bytes.inspect(|&left_bytes| self.mingle_bytes = left_bytes).is_some()
     }
 
     /// A closed segment in which nothing is held. It stays so.

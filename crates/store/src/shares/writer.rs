@@ -20,7 +20,7 @@ pub struct Piece<'a> {
     pub sealed: &'a Sealed,
 }
 
-/// The open segments: that for layer 0, and that for the upper layers.
+/// The open segments: that for layer 0, and that for the upper layers that are kept apart.
 #[derive(Default)]
 pub struct Writer {
     streams: [Option<OpenSegment>; 2],
@@ -100,9 +100,8 @@ impl Writer {
         pieces: &[Piece],
         progress: u64,
     ) -> Result<Vec<Batch>> {
-        let (base, upper) = (0..pieces.len()).partition(|&number| pieces[number].layer == 0);
         let mut batches = Vec::new();
-        for (stream, numbers) in <[Vec<usize>; 2]>::into_iter([base, upper]).enumerate() {
+        for (stream, numbers) in route(store, pieces, progress).into_iter().enumerate() {
             if !numbers.is_empty() {
                 let chosen = numbers.iter().map(|&number| &pieces[number]);
                 let (listing, end) = self.open(store, stream)?.write(chosen, progress)?;
@@ -123,6 +122,19 @@ impl Writer {
             vacant => Ok(vacant.insert(OpenSegment::begin(store)?)),
         }
     }
+}
+
+/// The numbers of the pieces that go to each stream.
+fn route(store: &ShareStore, pieces: &[Piece], progress: u64) -> [Vec<usize>; 2] {
+    let (base, upper): (Vec<_>, Vec<_>) =
+        (0..pieces.len()).partition(|&number| pieces[number].layer == 0);
+    let upper_bytes = upper.iter().map(|&number| pieces[number].sealed.bytes.len() as u64).sum();
+    // Copies have outlived a segment already, and nobody waits for their syncs.
+    let saves_a_wait = progress > 0 && !base.is_empty();
+    if saves_a_wait && store.catalog.lock().ledger.mingle(upper_bytes) {
+        return [(0..pieces.len()).collect(), Vec::new()];
+    }
+    [base, upper]
 }
 
 impl OpenSegment {
