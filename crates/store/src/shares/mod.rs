@@ -1,7 +1,7 @@
 //! A server's shares, in append-only segment files under `shares/`.
 //!
-//! - [`segment`] is the format. Layer 0 and the upper layers never share a segment, so pruning
-//!   never rewrites layer 0.
+//! - [`segment`] is the format. Layer 0 and the upper layers lie in different segments, so that
+//!   pruning does not rewrite layer 0, except while packs are dying young anyway.
 //! - [`catalog`] says in memory where each held layer lies. Forgetting a layer changes only that.
 //! - [`writer`] makes a group commit durable, and only then enters it in the catalog.
 //! - [`ledger`] counts each segment's waste, and [`reclaim`] frees it: by removing segments in

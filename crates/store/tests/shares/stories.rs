@@ -123,3 +123,28 @@ fn the_power_may_fail_at_any_point_of_reclaiming() {
         }
     }
 }
+
+#[test]
+fn an_append_costs_one_sync_only_while_packs_die_young() {
+    const LENS: [usize; 3] = [600, 50, 60];
+    let disk = MemoryDisk::new(0);
+    let store = open(&disk);
+    let operations = |number| {
+        let before = disk.operations();
+        store.append(&[delivery(number, 0, &LENS)]).unwrap();
+        let spent = disk.operations() - before;
+        assert_eq!(open(&disk.durable_copy()).level(pack(number)), Some(2));
+        spent
+    };
+    operations(0);
+    let apart = operations(1);
+    store.keep(pack(0), None);
+    assert_eq!(operations(2), apart / 2);
+    assert_eq!(operations(3), apart, "one death pays for one append");
+
+    store.keep(pack(2), Some(0));
+    assert_eq!(operations(4), apart, "pruning is no death");
+    (5..500).for_each(|number| store.append(&[delivery(number, 0, &LENS)]).unwrap());
+    store.keep(pack(1), None);
+    assert!(operations(500) >= apart, "that pack was old");
+}
