@@ -1,6 +1,6 @@
 //! The index, with the changes of the entries applied since it was last written.
 
-use std::collections::BTreeMap;
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use serde::Serialize;
@@ -11,12 +11,12 @@ use crate::rows;
 
 pub(super) struct Draft {
     view: Arc<dyn View>,
-    changes: BTreeMap<Vec<u8>, Option<Vec<u8>>>,
+    changes: HashMap<Vec<u8>, Option<Vec<u8>>>,
 }
 
 impl Draft {
     pub(super) fn new(view: Arc<dyn View>) -> Draft {
-        Draft { view, changes: BTreeMap::new() }
+        Draft { view, changes: HashMap::new() }
     }
 
     pub(super) fn get<T: DeserializeOwned>(&self, key: &[u8]) -> Result<Option<T>> {
@@ -52,7 +52,11 @@ impl Draft {
 
     pub(super) fn write_to(&mut self, index: &dyn Index) -> Arc<dyn View> {
         if !self.changes.is_empty() {
-            index.write(std::mem::take(&mut self.changes).into_iter().collect());
+            let next = HashMap::with_capacity(self.changes.len());
+            let mut changes = Vec::from_iter(std::mem::replace(&mut self.changes, next));
+            // Sorting once costs less than keeping them sorted, and leaves nothing to chance.
+            changes.sort_unstable_by(|(one, _), (other, _)| one.cmp(other));
+            index.write(changes);
             self.view = index.view();
         }
         self.view.clone()

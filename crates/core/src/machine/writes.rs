@@ -225,7 +225,10 @@ impl Machine {
     /// Counts these extents as dead.
     pub(super) fn free(&mut self, extents: &[Extent]) -> Result<()> {
         for extent in extents {
-            let pack = self.draft.get::<Pack>(&rows::pack(extent.set, extent.pack))?;
+            let pack = match self.packs.get(&(extent.set, extent.pack)) {
+                Some(&changed) => changed,
+                None => self.draft.get(&rows::pack(extent.set, extent.pack))?,
+            };
             let Some(mut pack) = pack.filter(|pack| pack.live_bytes >= extent.len) else {
                 return Err(IndexError::Invalid(format!("pack {} is miscounted", extent.pack)));
             };
