@@ -112,7 +112,7 @@ impl Leading {
             self.announced = commit.index;
         }
         let (now, voters) = (context.host.now(), raft.prs().iter().len());
-        if self.proposal_rest.is_over(now)
+        if self.proposal_rest.is_over(now, self.proposals.len(), voters)
             && (ticked || self.rounds.len() < ROUNDS_IN_FLIGHT)
             && !self.proposals.is_empty()
             && raft.lead_transferee.is_none()
@@ -130,7 +130,7 @@ impl Leading {
                 context.peers.notify(server, Notice::Committed(commit));
             }
         }
-        if self.read_rest.is_over(now)
+        if self.read_rest.is_over(now, self.reads.len(), voters)
             && self.confirming.is_empty()
             && !self.reads.is_empty()
             && node.raft.commit_to_current_term()

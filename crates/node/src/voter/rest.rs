@@ -26,8 +26,9 @@ impl Rest {
         self.until = (units > 0).then(|| now + unit * units as u32);
     }
 
-    pub(super) fn is_over(&mut self, now: Moment) -> bool {
-        self.until.take_if(|until| *until <= now);
+    /// It ends early once so many `requests` wait that a round would cost few messages for each.
+    pub(super) fn is_over(&mut self, now: Moment, requests: usize, voters: usize) -> bool {
+        self.until.take_if(|until| *until <= now || requests > voters / 2);
         self.until.is_none()
     }
 
@@ -45,11 +46,12 @@ mod tests {
     fn only_company_earns_a_rest_and_only_so_long_a_one() {
         let (mut rest, at) = (Rest::default(), Duration::from_millis);
         rest.begin(at(7), at(1), 1, 25);
-        assert!(rest.is_over(at(7)));
+        assert!(rest.is_over(at(7), 2, 5));
         rest.begin(at(7), at(1), 3, 5);
-        assert!(!rest.is_over(at(16)) && rest.end() == Some(at(17)));
-        assert!(rest.is_over(at(17)) && rest.end().is_none());
+        assert!(!rest.is_over(at(16), 2, 5) && rest.end() == Some(at(17)));
+        assert!(rest.is_over(at(17), 2, 5) && rest.end().is_none());
         rest.begin(at(0), at(1), 1000, 1000);
         assert_eq!(rest.end(), Some(at(125)));
+        assert!(rest.is_over(at(1), 3, 5));
     }
 }
