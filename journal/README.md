@@ -27,6 +27,7 @@ The baseline is commit `d21590e`. Later versions are compared with [its figures]
 - [The network](network.md)
 - [Memory](memory.md), [spare segments](spare-segments.md), [CPU for each request](cpu-per-request.md)
   and [shedding load](overload.md)
+- [Fewer rounds and fewer syncs](rounds-and-syncs.md)
 - [The S3 front end](s3-front-end.md)
 - [What the client retries](client-retries.md)
 - [The load generator](load-generator.md)

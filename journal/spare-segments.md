@@ -44,5 +44,4 @@ At `live --rate 250`, in one pair of runs, the wait for discards fell from 8.5 s
 - After a crash a reused open segment ends in noise, so it is rewritten as a torn one is. The search
   of that noise for frames widens the last of [the store's limits](share-store.md#limits).
 - A store that only grows has no spares, and gains nothing.
-- Upper layers still cost a second sync. Putting them beside layer 0 in small commits would save it,
-  but have those segments rewritten at rest. It was not tried.
+- Upper layers still cost a second sync, unless [packs are dying young](rounds-and-syncs.md).
