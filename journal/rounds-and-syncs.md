@@ -46,6 +46,10 @@ The collapse was the first run on a fresh machine, and we do not credit the chan
 One sync takes a fifth off the median write. **Neither change moved p99 or the peak rates by more than the
 noise.** We had expected more of the rests, but near the limit rounds are slow and full by themselves.
 
+Further from the limit they may save more. At 250 MB/s on a busy Xeon, before a rest could end early, the
+servers took 11.4 and 12.5 cores with both changes and 14.4 twice without, and the median read rose from 1.8
+to 3.5 ms. But five other runs there, four of them with rests, bogged down beside other work, so this is only a hint.
+
 ## Applying
 
 `Machine` over the real index, with no network: 1.17 million puts and deletes in batches of ten, on a busy Xeon.
