@@ -94,6 +94,19 @@ All five passed at `28b0497`, on the same busy machine (a load average of about 
 
 The pruning races ran as fast as their clients could there, which is far below the peak of a quiet machine.
 
+## The pruning race at saturation
+
+    SHARDWRIGHT_LONG=peak cargo test --release --test processes pruning::twelve -- --nocapture
+
+This form has 2,048 clients in a closed loop, values that average 64 KiB, files of 16 MiB, and four seconds
+of load before each round's first fault. Ten rounds passed: 684,114 writes were acknowledged, packs reached
+levels 4 to 8, and 17,595 to 55,578 values were read from the 13 after each kill. The rate was 2,430 to 8,268
+writes a second before the faults, and 1,498 to 7,216 from the first fault to the kill. That was all the
+machine had to give, at a load average of about 100; a quiet one takes 7,000 to 13,000 on disk.
+
+The first attempt ended without a verdict in its third round. All 2,048 clients shared the four contended
+keys, and porcupine ran out of time on one of them. Now the usual 128 contend, and the rest write new keys.
+
 ## Caches
 
 A server's memory can answer for a value that the disks have lost. That first showed as a test which

@@ -81,3 +81,21 @@ that find no room wait in line with their bodies unread, up to four times the ba
 32 MiB. Refusals begin when the line is full or the crowding has lasted 1.5 s. A test of the gauge pins that
 twice the capacity for 1.5 s loses nothing. The price is at the onset of real overload, when the line makes
 a second or two of writes slow enough for impatient clients to hang up.
+
+## What the runs show
+
+Five servers on tmpfs and the generator, pinned to eight cores of a machine with a load average of about 50.
+One run each, with the brake still at 1.5 times.
+
+| offered | clients | goodput before | after |
+|---|---|---|---|
+| `live`, 900 MB/s | send again | 217 | 513 |
+| `live`, 480 MB/s, in a busier minute | send again | 227 | 369 |
+| `live`, 1,000 MB/s | give up | 469 | 447 |
+| 24,000 writes a second | send again | 13,191 | 13,629 |
+| 24,000 writes a second | give up | 5,630 | 7,468 |
+
+No server passed 832 MiB. `scripts/overload` looks for the peak and then offers twice that. At a load average
+of 100 and on six cores its figures were useless: one closed loop gave 5,986 and then 2,542 writes a second, and
+goodput at twice the peak ranged from nothing to 104% of it. When servers get so little processor time that
+every write takes a second, clients hang up on what was admitted, and shedding does not save goodput.
