@@ -63,7 +63,8 @@ nothing improved. The second was the window, since a small one is so harmful and
 
 ## The choice
 
-The last row. We did not try the shorter waits without the larger window, nor each wait alone.
+The last row. We did not try the shorter waits without the larger window, nor each wait alone. Its four runs also
+happened to lose less to their hosts: the worst server was short of 0.3 to 1.2 cores, against 0.7 to 1.8 in the first row.
 
 The window now counts bytes of *shares*, 80 MiB of them. With all servers up that is 29 to 35 MiB of packs.
 With 12 down it is 6 MiB, where 32 would have made 416 MiB of shares, twice what the queues to peers hold.
