@@ -20,6 +20,8 @@ The baseline is commit `d21590e`. Later versions are compared with [its figures]
 - [Who codes, and what a pack is](who-disperses.md)
 - [The way of a read](read-path.md)
 - [The slowest server owns the tail](strain.md), and [giving up on stragglers sooner](stragglers.md)
+- [A home for each small value](homes.md)
+- [The slowest server owns the tail](strain.md)
 
 ## The parts
 

@@ -41,5 +41,4 @@ saves a sixth of the CPU of a read, and serves no more of them. Neither was kept
 Larger packs. A pack costs 50 messages and 25 catalog entries whatever it holds, and with four times the
 clients a write costs 1.3 ms in place of 1.7 to 2.1.
 
-For reads the next thing to try is a home server for each value, so that the 25 caches add up and a miss
-is one message. It has not been built.
+For reads, [a home server for each value](homes.md), so that the 25 caches add up and a miss is one message.
