@@ -57,3 +57,7 @@ nothing has been applied between. Neither was timed by itself.
 
 What is left is flat. Connections between servers take 32%, for values and for the read index; writing
 the answer to the client 14%; and sleeping and waking 12%.
+
+With all of this (`724e95a`), Zipf reads were 82,151 / 86,536 / 87,431 a second at 207 to 215 µs, against
+64,430 / 65,473 / 61,588 for `22b6eda` in turn. Four times the clients gave 73,200 / 83,814 / 89,560, with the
+servers still at 18 cores and the generator at 6.4 to 6.9 of its 8 threads. More threads are not yet tried.
