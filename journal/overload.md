@@ -99,3 +99,8 @@ No server passed 832 MiB. `scripts/overload` looks for the peak and then offers 
 of 100 and on six cores its figures were useless: one closed loop gave 5,986 and then 2,542 writes a second, and
 goodput at twice the peak ranged from nothing to 104% of it. When servers get so little processor time that
 every write takes a second, clients hang up on what was admitted, and shedding does not save goodput.
+
+With 25 servers on a quiet machine and one disk, [three cases of four miss 80%](../docs/performance.md#one-machine),
+and `live` offered 650 MB/s delivered 191, where 500 delivered 486 with no refusal. We have no profile of this yet.
+The first suspect is the limit on a crowded server. It follows the measured rate down to 8 MiB, the places kept
+count against it, and nothing lifts it while refusals go on; so a dip may sustain itself, and then bring on the brake.
