@@ -28,6 +28,9 @@ pub trait Network: Send + Sync + 'static {
     /// Queues a frame for another server, and returns at once. Returns `false` if the frame was
     /// dropped here, because the server is known to be unreachable or too much waits for it.
     fn send(&self, to: ServerId, lane: Lane, frame: Frame) -> bool;
+
+    /// Says at which `host:port` a server is to be dialled from now on.
+    fn locate(&self, server: ServerId, address: &str);
 }
 
 /// The way in. Both calls return at once.

@@ -78,7 +78,7 @@ struct Shared {
 }
 
 struct Peer {
-    address: String,
+    address: Mutex<String>,
     links: [Arc<Link>; LANES.len()],
 }
 
@@ -94,7 +94,9 @@ impl Mesh {
         peers.remove(&me);
         let pooled_bytes = Arc::<AtomicUsize>::default();
         let links = |id| LANES.map(|lane| Arc::new(Link::new(id, lane, pooled_bytes.clone())));
-        let peers = peers.into_iter().map(|(id, address)| (id, Peer { address, links: links(id) }));
+        let peers = peers
+            .into_iter()
+            .map(|(id, address)| (id, Peer { address: address.into(), links: links(id) }));
         let (runtime, tasks) = (Handle::current(), Mutex::new(Some(JoinSet::new())));
         Ok(Arc::new(Mesh {
             shared: Arc::new(Shared { me, peers: peers.collect(), tls, runtime, tasks }),
@@ -133,6 +135,12 @@ impl Network for Mesh {
         match &self.delay {
             None => link.push(frame, None),
             Some(delay) => delay.push(link, frame),
+        }
+    }
+
+    fn locate(&self, server: ServerId, address: &str) {
+        if let Some(peer) = self.shared.peers.get(&server) {
+            address.clone_into(&mut peer.address.lock());
         }
     }
 }
@@ -203,7 +211,7 @@ impl Shared {
     }
 
     async fn dial(&self, peer: ServerId, lane: Lane) -> io::Result<Secured> {
-        let address = &self.peers[&peer].address;
+        let address = self.peers[&peer].address.lock().clone();
         let socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
         tune(&socket)?;
         timeout(HANDSHAKE_TIMEOUT, self.tls.connect(socket, peer, lane)).await?

@@ -188,4 +188,6 @@ impl Network for Port {
         self.wires.world.witness(checksum(&frame).into());
         self.wires.send(Link { from: self.server, to: to.0.into(), lane }, frame)
     }
+
+    fn locate(&self, _: ServerId, _: &str) {}
 }

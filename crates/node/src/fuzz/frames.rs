@@ -49,6 +49,8 @@ impl Network for Port {
         let frame = frame.concat().into();
         to < STRANGER && self.1.send(Sent { from: self.0, to, lane, frame }).is_ok()
     }
+
+    fn locate(&self, _: ServerId, _: &str) {}
 }
 
 impl IndexDir for TempDir {
