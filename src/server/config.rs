@@ -125,6 +125,7 @@ impl Config {
                 key_pem: read_text(&self.tls.key)?,
             },
             delay: Duration::from_secs_f64(self.delay_ms / 1000.0),
+            limits: shardwright_net::Limits::default(),
         })
     }
 

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use shardwright_core::ids::ServerId;
 use shardwright_host::{Inbox, Lane, Network};
-use shardwright_net::{Authority, Error, Mesh, Options};
+use shardwright_net::{Authority, Error, Limits, Mesh, Options};
 
 /// The servers' allocator. With glibc's, page faults are a large part of the cost.
 #[global_allocator]
@@ -33,16 +33,16 @@ impl Inbox for Echo {
 
 async fn frames_per_second(bytes: usize, in_flight: usize, delay: Duration) -> Result<f64, Error> {
     let (authority, frames) = (Authority::generate()?, Arc::<AtomicU64>::default());
-    let start = async |me: ServerId, peer: ServerId, address: String| {
-        let (listen, peers) = ("127.0.0.1:0".into(), [(peer, address)].into());
-        let credentials = authority.issue(me)?;
-        let mesh = Mesh::bind(Options { me, listen, peers, credentials, delay }).await?;
+    let start = async |me: ServerId, peers| {
+        let listen = "127.0.0.1:0".into();
+        let (credentials, limits) = (authority.issue(me)?, Limits::default());
+        let mesh = Mesh::bind(Options { me, listen, peers, credentials, delay, limits }).await?;
         mesh.start(Arc::new(Echo { mesh: Arc::downgrade(&mesh), frames: frames.clone() }));
         Ok::<_, Error>(mesh)
     };
     // The first only answers, so it needs no address for the second.
-    let first = start(ServerId(0), ServerId(1), String::new()).await?;
-    let second = start(ServerId(1), ServerId(0), first.local_addr().to_string()).await?;
+    let first = start(ServerId(0), [].into()).await?;
+    let second = start(ServerId(1), [(ServerId(0), first.local_addr().to_string())].into()).await?;
     for _ in 0..in_flight {
         assert!(second.send(ServerId(0), Lane::Write, vec![vec![7; bytes].into()]));
     }

@@ -75,6 +75,12 @@ pub(crate) fn certified_name(server: ServerId) -> String {
     format!("server-{server}.shardwright.internal")
 }
 
+/// The inverse of [`certified_name`].
+pub(crate) fn certified_server(name: &str) -> Option<ServerId> {
+    let server = ServerId(name.strip_prefix("server-")?.split('.').next()?.parse().ok()?);
+    (certified_name(server) == name).then_some(server)
+}
+
 fn authority_params() -> CertificateParams {
     let mut params = CertificateParams::default();
     params.distinguished_name.push(DnType::CommonName, "Shardwright cluster authority");

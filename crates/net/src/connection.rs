@@ -6,7 +6,7 @@
 
 use std::cell::RefCell;
 use std::future::poll_fn;
-use std::io::{self, BufRead, IoSlice};
+use std::io::{self, BufRead, IoSlice, Write};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
@@ -17,8 +17,8 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tracing::debug;
 
-use crate::framing::{Decoder, Encoder, Outgoing};
-use crate::link::{Link, Serial};
+use crate::framing::{Decoder, Encoder, FAREWELL, Outgoing};
+use crate::link::{Link, Serial, Standing};
 use crate::tls::Secured;
 
 /// The most that one system call moves: enough to hide its cost, and little enough to stay in
@@ -41,7 +41,7 @@ pub(crate) struct Connection {
     tls: rustls::Connection,
     encoder: Encoder,
     decoder: Decoder,
-    /// We have moved to a newer connection, and said so with TLS's `close_notify`.
+    /// We have closed it or moved to a newer connection, and said so with TLS's `close_notify`.
     left: bool,
     /// The peer has done the same.
     peer_left: bool,
@@ -51,8 +51,9 @@ impl Connection {
     /// Becomes the link's carrier.
     pub fn new(me: ServerId, link: Arc<Link>, secured: Secured, inbox: Arc<dyn Inbox>) -> Self {
         let Secured { socket, mut tls } = secured;
+        let serial = link.adopt(matches!(tls, rustls::Connection::Client(_)));
         tls.set_buffer_limit(Some(BATCH_BYTES));
-        let (serial, encoder, decoder) = (link.adopt(), Encoder::default(), Decoder::default());
+        let (encoder, decoder) = (Encoder::default(), Decoder::default());
         let (left, peer_left) = (false, false);
         Connection { me, link, serial, inbox, socket, tls, encoder, decoder, left, peer_left }
     }
@@ -107,6 +108,9 @@ impl Connection {
                 self.tls.read_tls(&mut records)?;
                 self.deliver()?;
             }
+            // rustls shrinks its buffer only before a read, and the next may be far off.
+            self.tls.read_tls(&mut Nothing).ok();
+            self.link.heard();
             Ok(true)
         })
     }
@@ -122,6 +126,9 @@ impl Connection {
             self.decoder.feed(plain, |frame| self.inbox.receive(link.peer, link.lane, frame))?;
             reader.consume(len);
             unread_bytes -= len;
+        }
+        if self.decoder.heard_farewell {
+            self.link.close(self.serial);
         }
         if state.peer_has_closed() {
             self.peer_left = true;
@@ -147,7 +154,15 @@ impl Connection {
 
     fn encrypt_batch(&mut self, cx: &mut Context) -> io::Result<()> {
         let frames = &mut self.encoder.frames;
-        if frames.is_empty() && !self.link.take(self.serial, BATCH_BYTES, frames, cx.waker()) {
+        let standing = if frames.is_empty() {
+            self.link.take(self.serial, BATCH_BYTES, frames, cx.waker())
+        } else {
+            Standing::Carrier
+        };
+        if standing == Standing::Closed {
+            self.tls.writer().write_all(&FAREWELL)?;
+        }
+        if standing != Standing::Carrier {
             self.left = true;
             self.tls.send_close_notify();
         } else if frames.is_empty() {
@@ -156,6 +171,15 @@ impl Connection {
             self.link.release(self.encoder.write_to(&mut self.tls.writer())?);
         }
         Ok(())
+    }
+}
+
+/// A reader that has no bytes yet. One that had ended would be taken for the peer's hanging up.
+struct Nothing;
+
+impl io::Read for Nothing {
+    fn read(&mut self, _: &mut [u8]) -> io::Result<usize> {
+        Err(io::ErrorKind::WouldBlock.into())
     }
 }
 

@@ -1,4 +1,5 @@
 //! Inside TLS, a frame is its length, as four little-endian bytes, and then its bytes.
+//! In place of a length there may be a farewell, which asks the other end to close too.
 
 use std::collections::VecDeque;
 use std::io::{self, IoSlice, Write};
@@ -8,6 +9,8 @@ use bytes::Bytes;
 use shardwright_host::{Frame, MAX_FRAME_BYTES};
 
 const HEADER_BYTES: usize = 4;
+
+pub(crate) const FAREWELL: [u8; HEADER_BYTES] = [0xff; HEADER_BYTES];
 
 /// A frame on its way out.
 pub(crate) struct Outgoing {
@@ -70,6 +73,7 @@ pub(crate) struct Decoder {
     header: [u8; HEADER_BYTES],
     header_filled: usize,
     body: Vec<u8>,
+    pub heard_farewell: bool,
 }
 
 impl Decoder {
@@ -81,6 +85,10 @@ impl Decoder {
             self.header_filled += part.len();
             if self.header_filled < HEADER_BYTES {
                 break;
+            }
+            if self.header == FAREWELL {
+                (self.header_filled, self.heard_farewell) = (0, true);
+                continue;
             }
             let len = u32::from_le_bytes(self.header) as usize;
             if len > MAX_FRAME_BYTES {

@@ -1,8 +1,9 @@
 //! Framed, authenticated, batched connections between servers.
 //!
 //! A [`Mesh`] is the [`Network`](shardwright_host::Network) of a real server. For each peer and
-//! lane it keeps a *link*: a bounded queue, and at most one connection that *carries* the queue.
-//! Connections are mutual TLS 1.3, are dialled on demand, and serve both directions.
+//! lane in use it keeps a *link*: a bounded queue, and at most one connection that *carries* it.
+//! Connections are mutual TLS 1.3, are dialled on demand, and serve both directions. Any server
+//! with a certificate of the cluster's authority may call, and is answered on the lane it called.
 //!
 //! Nothing is ever sent twice: when a connection breaks, what waited for it is dropped, and the
 //! [`Inbox`](shardwright_host::Inbox) gets a hint.
@@ -12,11 +13,12 @@ mod connection;
 mod delay;
 mod framing;
 mod link;
+mod links;
 mod mesh;
 mod tls;
 
 pub use authority::{Authority, Credentials};
-pub use mesh::{Mesh, Options};
+pub use mesh::{Limits, Mesh, Options};
 
 /// Why certificates could not be made or a mesh could not be bound.
 #[derive(Debug, thiserror::Error)]

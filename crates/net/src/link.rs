@@ -5,6 +5,10 @@
 //! change of carrier loses nothing. If both ends dial together, each may pick the other's
 //! connection. That works, but TCP's acknowledgements then travel alone, so the lower id dials
 //! once more.
+//!
+//! Either end may *close* the carrier without a successor. It sends what is queued, says farewell
+//! and reads on. The other end then does the same, so closing loses nothing either, and a frame
+//! that comes later finds no carrier and causes a dial.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -41,11 +45,21 @@ fn limit_bytes(lane: Lane) -> usize {
 /// Tells a link's connections apart.
 pub(crate) type Serial = u64;
 
+/// What a connection is to its link.
+#[derive(Debug, PartialEq)]
+pub(crate) enum Standing {
+    Carrier,
+    Replaced,
+    Closed,
+}
+
 pub(crate) struct Link {
     pub peer: ServerId,
     pub lane: Lane,
-    /// Tells the link's dialler to look at [`Link::needs_dial`].
-    pub dial: Notify,
+    /// Tells the task that tends the link to look at it again.
+    pub changed: Notify,
+    /// Tells that task to give up a dial, or the pause after one.
+    pub moved: Notify,
     /// What all links hold.
     pooled_bytes: Arc<AtomicUsize>,
     state: Mutex<State>,
@@ -57,19 +71,50 @@ struct State {
     queue: VecDeque<(Option<Instant>, Outgoing)>,
     /// The queue, and what connections have taken from it but not yet encrypted.
     held_bytes: usize,
-    carrier: Option<Serial>,
+    address: Option<Arc<str>>,
+    carrier: Option<Carrier>,
+    /// The last carrier that was closed, and not replaced.
+    closed: Option<Serial>,
     last_serial: Serial,
+    /// The carrier, and the older ones that are still read.
+    connections: usize,
     /// The carrier's task, when it has found nothing to take.
     waiting: Option<Waker>,
     /// The last attempt to send without a carrier.
     wanted_at: Option<Instant>,
     unreachable: bool,
-    crossed: bool,
+}
+
+struct Carrier {
+    serial: Serial,
+    dialled_here: bool,
+    /// When a frame last went either way.
+    used_at: Instant,
+    /// It is to be closed as soon as the queue is empty.
+    closing: bool,
+    /// It works, but one dial should be tried for a better one.
+    doubtful: bool,
+}
+
+impl State {
+    fn carrier(&mut self, serial: Serial) -> Option<&mut Carrier> {
+        self.carrier.as_mut().filter(|carrier| carrier.serial == serial)
+    }
+
+    fn wake(&mut self) {
+        self.waiting.take().into_iter().for_each(Waker::wake);
+    }
 }
 
 impl Link {
-    pub fn new(peer: ServerId, lane: Lane, pooled_bytes: Arc<AtomicUsize>) -> Link {
-        Link { peer, lane, dial: Notify::new(), pooled_bytes, state: Mutex::default() }
+    pub fn new(
+        peer: ServerId,
+        lane: Lane,
+        address: Option<Arc<str>>,
+        pooled_bytes: Arc<AtomicUsize>,
+    ) -> Link {
+        let state = Mutex::new(State { address, ..State::default() });
+        Link { peer, lane, changed: Notify::new(), moved: Notify::new(), pooled_bytes, state }
     }
 
     /// Queues a frame, unless the peer is unreachable or the link has used its allowance. The
@@ -77,8 +122,11 @@ impl Link {
     pub fn push(&self, frame: Outgoing, due: Option<Instant>) -> bool {
         let mut state = self.state.lock();
         if state.carrier.is_none() {
+            if state.address.is_none() {
+                return false;
+            }
             state.wanted_at = Some(Instant::now());
-            self.dial.notify_one();
+            self.changed.notify_one();
         }
         if state.unreachable || state.held_bytes >= self.allowance_bytes() {
             return false;
@@ -100,17 +148,24 @@ impl Link {
     }
 
     /// Moves about `bytes` of frames to `batch`; if there are none, `waker` is woken when there
-    /// are. Returns `false` if this connection is no longer the carrier.
+    /// are. Only the carrier gets any.
     pub fn take(
         &self,
         serial: Serial,
         bytes: usize,
         batch: &mut VecDeque<Outgoing>,
         waker: &Waker,
-    ) -> bool {
+    ) -> Standing {
         let mut state = self.state.lock();
-        if state.carrier != Some(serial) {
-            return false;
+        if state.queue.is_empty() && state.carrier(serial).is_some_and(|carrier| carrier.closing) {
+            (state.carrier, state.closed) = (None, Some(serial));
+        }
+        if state.carrier(serial).is_none() {
+            return if state.closed == Some(serial) {
+                Standing::Closed
+            } else {
+                Standing::Replaced
+            };
         }
         let is_due = |due: Option<Instant>| due.is_none_or(|due| due <= Instant::now());
         let mut taken_bytes = 0;
@@ -123,8 +178,17 @@ impl Link {
         if taken_bytes == 0 {
             state.waiting = Some(waker.clone());
             state.queue.shrink_to(64);
+        } else if let Some(carrier) = &mut state.carrier {
+            carrier.used_at = Instant::now();
         }
-        true
+        Standing::Carrier
+    }
+
+    /// Bytes have come in.
+    pub fn heard(&self) {
+        if let Some(carrier) = &mut self.state.lock().carrier {
+            carrier.used_at = Instant::now();
+        }
     }
 
     /// Frames that were taken have left memory.
@@ -140,49 +204,117 @@ impl Link {
     }
 
     /// Makes a new connection the carrier.
-    pub fn adopt(&self) -> Serial {
+    pub fn adopt(&self, dialled_here: bool) -> Serial {
         let mut state = self.state.lock();
         state.last_serial += 1;
-        state.carrier = Some(state.last_serial);
-        (state.unreachable, state.crossed, state.wanted_at) = (false, false, None);
-        state.waiting.take().into_iter().for_each(Waker::wake);
-        state.last_serial
+        state.connections += 1;
+        let (serial, used_at) = (state.last_serial, Instant::now());
+        state.carrier =
+            Some(Carrier { serial, dialled_here, used_at, closing: false, doubtful: false });
+        (state.unreachable, state.wanted_at) = (false, None);
+        state.wake();
+        serial
+    }
+
+    /// Has a connection closed once it has carried the queue, if it is still the carrier.
+    pub fn close(&self, serial: Serial) {
+        let mut state = self.state.lock();
+        if let Some(carrier) = state.carrier(serial) {
+            (carrier.closing, carrier.doubtful) = (true, false);
+            state.wake();
+        }
+    }
+
+    /// Closes the carrier if it has not been used for `idle`, and says when to look again. Only the
+    /// end that dialled does so: it is sure to be able to dial again, should a request be crossing
+    /// its farewell.
+    pub fn close_if_idle(&self, idle: Duration) -> Option<Instant> {
+        let state = self.state.lock();
+        let carrier = state.carrier.as_ref().filter(|carrier| carrier.dialled_here)?;
+        let (serial, idle_at) = (carrier.serial, carrier.used_at.checked_add(idle)?);
+        drop(state);
+        if Instant::now() < idle_at {
+            return Some(idle_at);
+        }
+        self.close(serial);
+        None
+    }
+
+    /// When the carrier was last used, unless there is none or it is being closed.
+    pub fn last_use(&self) -> Option<(Instant, Serial)> {
+        let state = self.state.lock();
+        let carrier = state.carrier.as_ref().filter(|carrier| !carrier.closing)?;
+        Some((carrier.used_at, carrier.serial))
     }
 
     /// The peer has stopped sending on a connection.
     pub fn peer_left(&self, serial: Serial, me: ServerId) {
-        let mut state = self.state.lock();
-        if state.carrier == Some(serial) && me < self.peer {
-            state.crossed = true;
-            self.dial.notify_one();
+        if let Some(carrier) = self.state.lock().carrier(serial)
+            && !carrier.closing
+            && me < self.peer
+        {
+            carrier.doubtful = true;
+            self.changed.notify_one();
         }
     }
 
     /// A connection has ended. Returns whether it was the carrier.
     pub fn ended(&self, serial: Serial) -> bool {
         let mut state = self.state.lock();
-        let was_carrier = state.carrier.take_if(|carrier| *carrier == serial).is_some();
+        state.connections -= 1;
+        let was_carrier = state.carrier.take_if(|carrier| carrier.serial == serial).is_some();
         if was_carrier {
             self.drop_queue(&mut state);
         }
+        self.changed.notify_one();
         was_carrier
     }
 
-    /// Whether to dial now. The dialler asks until the answer is no.
-    pub fn needs_dial(&self) -> bool {
+    pub fn connections(&self) -> usize {
+        self.state.lock().connections
+    }
+
+    /// Whether a new link would do just as well.
+    pub fn is_unused(&self) -> bool {
+        let state = self.state.lock();
+        state.connections == 0 && state.queue.is_empty() && !state.unreachable
+    }
+
+    /// The peer has a new address. The machine at the old one may still be running, so a carrier
+    /// that was dialled there is closed at once. One that came in may be from either machine.
+    pub fn locate(&self, address: Arc<str>) {
         let mut state = self.state.lock();
-        if state.carrier.is_some() {
-            return state.crossed;
+        let had_address = state.address.replace(address).is_some();
+        state.unreachable = false;
+        if let Some(carrier) = state.carrier.take_if(|carrier| carrier.dialled_here) {
+            state.closed = Some(carrier.serial);
+            state.wake();
+        } else if let Some(carrier) = &mut state.carrier {
+            carrier.doubtful |= had_address;
         }
+        self.moved.notify_waiters();
+        self.changed.notify_one();
+    }
+
+    /// The address to dial now, if a dial is needed. The dialler asks until none is.
+    pub fn needs_dial(&self) -> Option<Arc<str>> {
+        let mut state = self.state.lock();
         state.unreachable &= state.wanted_at.is_some_and(|at| at.elapsed() < PERSISTENCE);
-        state.unreachable || !state.queue.is_empty()
+        let needed = match &state.carrier {
+            Some(carrier) => carrier.doubtful,
+            None => state.unreachable || !state.queue.is_empty(),
+        };
+        state.address.clone().filter(|_| needed)
     }
 
     /// A dial has failed. Returns whether that makes the peer newly unreachable.
     pub fn dial_failed(&self) -> bool {
         let mut state = self.state.lock();
-        state.crossed = false;
-        if state.carrier.is_some() || state.unreachable {
+        if let Some(carrier) = &mut state.carrier {
+            carrier.doubtful = false;
+            return false;
+        }
+        if state.unreachable {
             return false;
         }
         state.unreachable = true;
@@ -214,7 +346,8 @@ mod tests {
 
     fn links(count: u16) -> Vec<Link> {
         let pool = Arc::<AtomicUsize>::default();
-        (0..count).map(|peer| Link::new(ServerId(peer), Lane::Write, pool.clone())).collect()
+        let link = |peer| Link::new(ServerId(peer), Lane::Write, Some("a:1".into()), pool.clone());
+        (0..count).map(link).collect()
     }
 
     /// Offers frames to the links in turn until all refuse, and returns the bytes accepted.
@@ -232,7 +365,7 @@ mod tests {
         assert!(links[0].dial_failed());
         assert_eq!(links[0].pooled_bytes.load(Relaxed), 0);
         assert_eq!(fill(&links), 0);
-        links[0].adopt();
+        links[0].adopt(true);
         assert_eq!(fill(&links), 16 << 20);
     }
 
@@ -256,9 +389,9 @@ mod tests {
     #[test]
     fn only_the_end_of_the_carrier_drops_the_queue() {
         let links = links(1);
-        let (old, new) = (links[0].adopt(), links[0].adopt());
+        let (old, new) = (links[0].adopt(true), links[0].adopt(true));
         fill(&links);
-        assert!(!links[0].take(old, 1, &mut VecDeque::new(), Waker::noop()));
+        assert_eq!(links[0].take(old, 1, &mut VecDeque::new(), Waker::noop()), Standing::Replaced);
         assert!(!links[0].ended(old));
         assert_eq!(fill(&links), 0);
         assert!(links[0].ended(new));

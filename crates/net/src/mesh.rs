@@ -4,8 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use shardwright_core::ids::ServerId;
@@ -13,15 +12,17 @@ use shardwright_host::{Frame, Inbox, Lane, Network};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
+use tokio::sync::SetOnce;
 use tokio::task::{AbortHandle, JoinSet};
-use tokio::time::{sleep, timeout};
+use tokio::time::{sleep, timeout, timeout_at};
 use tracing::{debug, info, warn};
 
 use crate::connection::Connection;
 use crate::delay::Delay;
 use crate::framing::Outgoing;
 use crate::link::Link;
-use crate::tls::{LANES, Secured, Tls};
+use crate::links::Links;
+use crate::tls::{Refusal, Secured, Tls};
 use crate::{Credentials, Error};
 
 /// The least time between two dials of one link.
@@ -44,6 +45,24 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a silent connection goes before the kernel checks that the peer still has it.
 const KEEPALIVE_IDLE: Duration = Duration::from_secs(10);
 
+/// Anyone can claim another version, so callers that do get one line in the log this often.
+const COMPLAINT_PAUSE: Duration = Duration::from_secs(10);
+
+/// What a server spends on connections to servers outside [`Options::peers`].
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// Beyond this many, the least recently used is closed.
+    pub connections: usize,
+    /// One that this server dialled is closed after this long without a frame either way.
+    pub idle: Duration,
+}
+
+impl Default for Limits {
+    fn default() -> Limits {
+        Limits { connections: 2048, idle: Duration::from_secs(15) }
+    }
+}
+
 /// Who a server is, and where the others are.
 #[derive(Clone)]
 pub struct Options {
@@ -51,15 +70,18 @@ pub struct Options {
     pub me: ServerId,
     /// The `host:port` to listen on.
     pub listen: String,
-    /// Each server's `host:port`, resolved at every dial. This server's own is ignored.
+    /// The servers that it talks to all the time, whose connections it keeps open, each with its
+    /// first `host:port`. Names are resolved at every dial. This server's own is ignored.
     pub peers: BTreeMap<ServerId, String>,
     /// This server's certificate and key.
     pub credentials: Credentials,
     /// An artificial round trip. Each frame sent waits for half of it.
     pub delay: Duration,
+    /// The bounds on connections to all other servers.
+    pub limits: Limits,
 }
 
-/// One server's connections to all the others. Dropping it closes them.
+/// One server's connections to the others. Dropping it closes them.
 pub struct Mesh {
     shared: Arc<Shared>,
     address: SocketAddr,
@@ -70,36 +92,40 @@ pub struct Mesh {
 
 struct Shared {
     me: ServerId,
-    peers: BTreeMap<ServerId, Peer>,
+    links: Links,
+    limits: Limits,
+    /// Set by [`Mesh::start`].
+    inbox: SetOnce<Arc<dyn Inbox>>,
+    complained_at: Mutex<Option<Instant>>,
     tls: Tls,
     runtime: Handle,
     /// `None` once the mesh is closed.
     tasks: Mutex<Option<JoinSet<()>>>,
 }
 
-struct Peer {
-    address: Mutex<String>,
-    links: [Arc<Link>; LANES.len()],
-}
-
 impl Mesh {
     /// Checks the credentials and opens the port. Nothing moves until [`Mesh::start`].
     pub async fn bind(options: Options) -> Result<Arc<Mesh>, Error> {
-        let Options { me, listen, mut peers, credentials, delay } = options;
+        let Options { me, listen, mut peers, credentials, delay, limits } = options;
         let tls = Tls::new(me, &credentials)?;
         let cannot_listen = |cause| Error::Listen { address: listen.clone(), cause };
         let listener = TcpListener::bind(&listen).await.map_err(cannot_listen)?;
         let address = listener.local_addr().map_err(cannot_listen)?;
 
         peers.remove(&me);
-        let pooled_bytes = Arc::<AtomicUsize>::default();
-        let links = |id| LANES.map(|lane| Arc::new(Link::new(id, lane, pooled_bytes.clone())));
-        let peers = peers
-            .into_iter()
-            .map(|(id, address)| (id, Peer { address: address.into(), links: links(id) }));
+        let (links, inbox, complained_at) = (Links::new(peers), SetOnce::new(), Mutex::default());
         let (runtime, tasks) = (Handle::current(), Mutex::new(Some(JoinSet::new())));
         Ok(Arc::new(Mesh {
-            shared: Arc::new(Shared { me, peers: peers.collect(), tls, runtime, tasks }),
+            shared: Arc::new(Shared {
+                me,
+                links,
+                limits,
+                inbox,
+                complained_at,
+                tls,
+                runtime,
+                tasks,
+            }),
             address,
             listener: Mutex::new(Some(listener)),
             delay: (!delay.is_zero()).then(|| Delay::new(delay)),
@@ -111,37 +137,41 @@ impl Mesh {
         self.address
     }
 
+    /// How many connections are open, those that are being closed included.
+    pub fn connections(&self) -> usize {
+        self.shared.links.connections()
+    }
+
+    /// How many pairs of a server and a lane have a queue and a task at the moment.
+    pub fn links(&self) -> usize {
+        self.shared.links.count()
+    }
+
     /// Starts to accept, dial and deliver.
     ///
     /// # Panics
     /// If called twice.
     pub fn start(&self, inbox: Arc<dyn Inbox>) {
         let listener = self.listener.lock().take().expect("a mesh is started once");
-        let shared = &self.shared;
-        for link in shared.peers.values().flat_map(|peer| &peer.links) {
-            shared.spawn(shared.clone().dial_on_demand(link.clone(), inbox.clone()));
-        }
-        shared.spawn(shared.clone().listen(listener, inbox));
+        self.shared.inbox.set(inbox.clone()).ok();
+        self.shared.spawn(self.shared.clone().listen(listener, inbox));
     }
 }
 
 impl Network for Mesh {
     fn send(&self, to: ServerId, lane: Lane, frame: Frame) -> bool {
-        let (Some(peer), Some(frame)) = (self.shared.peers.get(&to), Outgoing::new(frame)) else {
-            warn!(%to, ?lane, "dropped a frame that is too large, or is for no known peer");
+        let Some(frame) = Outgoing::new(frame).filter(|_| to != self.shared.me) else {
+            warn!(%to, ?lane, "dropped a frame that is too large, or is for this server itself");
             return false;
         };
-        let link = &peer.links[lane as usize];
-        match &self.delay {
+        self.shared.with_link(to, lane, |link| match &self.delay {
             None => link.push(frame, None),
             Some(delay) => delay.push(link, frame),
-        }
+        })
     }
 
     fn locate(&self, server: ServerId, address: &str) {
-        if let Some(peer) = self.shared.peers.get(&server) {
-            address.clone_into(&mut peer.address.lock());
-        }
+        self.shared.links.locate(server, address);
     }
 }
 
@@ -158,6 +188,19 @@ impl Shared {
         let tasks = tasks.as_mut()?;
         while tasks.try_join_next().is_some() {}
         Some(tasks.spawn_on(task, &self.runtime))
+    }
+
+    fn with_link<T>(
+        self: &Arc<Self>,
+        peer: ServerId,
+        lane: Lane,
+        act: impl FnOnce(&Arc<Link>) -> T,
+    ) -> T {
+        let (result, made) = self.links.with(peer, lane, act);
+        if let Some(link) = made.filter(|link| !self.links.remove_if_unused(link)) {
+            self.spawn(self.clone().tend(link));
+        }
+        result
     }
 
     async fn listen(self: Arc<Self>, listener: TcpListener, inbox: Arc<dyn Inbox>) {
@@ -182,45 +225,88 @@ impl Shared {
     async fn greet(self: Arc<Self>, socket: TcpStream, from: SocketAddr, inbox: Arc<dyn Inbox>) {
         let handshake = async {
             tune(&socket)?;
-            timeout(HANDSHAKE_TIMEOUT, self.tls.accept(socket, self.peers.keys().copied())).await?
+            let accepted = timeout(HANDSHAKE_TIMEOUT, self.tls.accept(socket)).await;
+            accepted.map_err(io::Error::from)?
         };
         match handshake.await {
+            Ok((peer, ..)) if peer == self.me => debug!(%from, "refused a caller with our own id"),
             Ok((peer, lane, secured)) => self.adopt(peer, lane, secured, inbox),
+            Err(error @ Refusal::TheirVersion(_)) if self.may_complain() => {
+                warn!(%from, %error, "refused a server of another version");
+            }
             // Anyone can cause this, so it must not fill the log. A peer logs its own failures.
             Err(error) => debug!(%from, %error, "refused a connection"),
         }
     }
 
-    async fn dial_on_demand(self: Arc<Self>, link: Arc<Link>, inbox: Arc<dyn Inbox>) {
-        let (peer, lane) = (link.peer, link.lane);
+    fn may_complain(&self) -> bool {
+        let mut complained_at = self.complained_at.lock();
+        complained_at.take_if(|at| at.elapsed() >= COMPLAINT_PAUSE);
+        let may = complained_at.is_none();
+        complained_at.get_or_insert_with(Instant::now);
+        may
+    }
+
+    /// Dials for a link, closes its connection when idle, and at last removes it.
+    async fn tend(self: Arc<Self>, link: Arc<Link>) {
+        let inbox = self.inbox.wait().await;
+        let is_kept = self.links.is_kept(link.peer);
         loop {
-            link.dial.notified().await;
-            while link.needs_dial() {
-                // Boxed, so that the many links which are not dialling stay small.
-                match Box::pin(self.dial(peer, lane)).await {
-                    Ok(secured) => self.adopt(peer, lane, secured, inbox.clone()),
-                    Err(error) if link.dial_failed() => {
-                        info!(%peer, ?lane, %error, "a peer is unreachable");
-                        inbox.broken(peer, lane);
-                    }
-                    Err(_) => {}
+            let moved = link.moved.notified();
+            if let Some(address) = link.needs_dial() {
+                tokio::select! {
+                    biased;
+                    () = moved => {}
+                    // Boxed, so that the many links which are not dialling stay small.
+                    () = Box::pin(self.dial_and_pause(&link, &address, inbox)) => {}
                 }
-                sleep(REDIAL_PAUSE).await;
+            } else if self.links.remove_if_unused(&link) {
+                return;
+            } else if !is_kept && let Some(idle_at) = link.close_if_idle(self.limits.idle) {
+                timeout_at(idle_at.into(), link.changed.notified()).await.ok();
+            } else {
+                link.changed.notified().await;
             }
         }
     }
 
-    async fn dial(&self, peer: ServerId, lane: Lane) -> io::Result<Secured> {
-        let address = self.peers[&peer].address.lock().clone();
-        let socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
-        tune(&socket)?;
-        timeout(HANDSHAKE_TIMEOUT, self.tls.connect(socket, peer, lane)).await?
+    async fn dial_and_pause(self: &Arc<Self>, link: &Link, address: &str, inbox: &Arc<dyn Inbox>) {
+        let (peer, lane) = (link.peer, link.lane);
+        match Box::pin(self.dial(peer, lane, address)).await {
+            Ok(secured) => self.adopt(peer, lane, secured, inbox.clone()),
+            Err(error) if link.dial_failed() => {
+                if let Refusal::OurVersion = error {
+                    warn!(%peer, address, ?lane, %error, "a peer runs another version");
+                } else {
+                    info!(%peer, address, ?lane, %error, "a peer is unreachable");
+                }
+                inbox.broken(peer, lane);
+            }
+            Err(_) => {}
+        }
+        sleep(REDIAL_PAUSE).await;
     }
 
-    fn adopt(&self, peer: ServerId, lane: Lane, secured: Secured, inbox: Arc<dyn Inbox>) {
-        let links = &self.peers[&peer].links;
-        links.iter().for_each(|link| link.peer_is_back());
-        self.spawn(Connection::new(self.me, links[lane as usize].clone(), secured, inbox).run());
+    async fn dial(&self, peer: ServerId, lane: Lane, address: &str) -> Result<Secured, Refusal> {
+        let socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await;
+        let socket = socket.map_err(io::Error::from)??;
+        tune(&socket)?;
+        let secured = timeout(HANDSHAKE_TIMEOUT, self.tls.connect(socket, peer, lane)).await;
+        secured.map_err(io::Error::from)?
+    }
+
+    fn adopt(
+        self: &Arc<Self>,
+        peer: ServerId,
+        lane: Lane,
+        secured: Secured,
+        inbox: Arc<dyn Inbox>,
+    ) {
+        self.links.peer_is_back(peer);
+        let carry = |link: &Arc<Link>| Connection::new(self.me, link.clone(), secured, inbox);
+        let connection = self.with_link(peer, lane, carry);
+        self.links.trim(self.limits.connections);
+        self.spawn(connection.run());
     }
 }
 

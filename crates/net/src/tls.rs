@@ -6,22 +6,36 @@ use std::io;
 use std::sync::Arc;
 
 use rustls::client::danger::ServerCertVerifier;
-use rustls::client::{Resumption, WebPkiServerVerifier, verify_server_name};
+use rustls::client::{Resumption, WebPkiServerVerifier};
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
-use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
-use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use rustls::server::{Acceptor, WebPkiClientVerifier};
+use rustls::{AlertDescription, ClientConfig, RootCertStore, ServerConfig};
 use shardwright_core::ids::ServerId;
 use shardwright_host::Lane;
 use tokio::net::TcpStream;
-use tokio_rustls::{TlsAcceptor, TlsConnector};
+use tokio_rustls::{LazyConfigAcceptor, TlsConnector};
 
-use crate::authority::certified_name;
+use crate::authority::{certified_name, certified_server};
 use crate::{Credentials, Error};
 
 /// Every lane, each at the index `lane as usize`.
 pub(crate) const LANES: [Lane; 4] = [Lane::Order, Lane::Write, Lane::Read, Lane::Background];
+
+/// The version of the wire format.
+const VERSION: u32 = 3;
+
+/// Why a handshake failed.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum Refusal {
+    #[error("the caller speaks version {0} of the wire format, and this server version {VERSION}")]
+    TheirVersion(u32),
+    #[error("the peer does not speak version {VERSION} of the wire format, as this server does")]
+    OurVersion,
+    #[error(transparent)]
+    Other(#[from] io::Error),
+}
 
 /// A socket whose handshake is done.
 pub(crate) struct Secured {
@@ -32,7 +46,7 @@ pub(crate) struct Secured {
 /// Both ends of the handshake, for one server.
 pub(crate) struct Tls {
     connector: TlsConnector,
-    acceptor: TlsAcceptor,
+    server: Arc<ServerConfig>,
 }
 
 impl Tls {
@@ -71,10 +85,10 @@ impl Tls {
             .with_client_cert_verifier(of_clients)
             .with_single_cert(vec![cert], key)
             .map_err(bad("the server's key"))?;
-        server.alpn_protocols = LANES.map(|lane| protocol(lane).to_vec()).into();
+        server.alpn_protocols = LANES.map(protocol).into();
         server.send_tls13_tickets = 0;
 
-        Ok(Tls { connector: Arc::new(client).into(), acceptor: Arc::new(server).into() })
+        Ok(Tls { connector: Arc::new(client).into(), server: Arc::new(server) })
     }
 
     /// Succeeds only if `peer` itself answers.
@@ -83,42 +97,58 @@ impl Tls {
         socket: TcpStream,
         peer: ServerId,
         lane: Lane,
-    ) -> io::Result<Secured> {
-        let connector = self.connector.with_alpn(vec![protocol(lane).to_vec()]);
-        let (socket, tls) = connector.connect(server_name(peer), socket).await?.into_inner();
+    ) -> Result<Secured, Refusal> {
+        let connector = self.connector.with_alpn(vec![protocol(lane)]);
+        let stream = connector.connect(server_name(peer), socket).await.map_err(|error| {
+            let alert = rustls::Error::AlertReceived(AlertDescription::NoApplicationProtocol);
+            let cause = error.get_ref().and_then(|cause| cause.downcast_ref());
+            if cause == Some(&alert) { Refusal::OurVersion } else { error.into() }
+        });
+        let (socket, tls) = stream?.into_inner();
         agreed_lane(&tls)?;
         Ok(Secured { socket, tls: tls.into() })
     }
 
-    /// Succeeds only if one of `peers` is calling.
-    pub async fn accept(
-        &self,
-        socket: TcpStream,
-        mut peers: impl Iterator<Item = ServerId>,
-    ) -> io::Result<(ServerId, Lane, Secured)> {
-        let (socket, tls) = self.acceptor.accept(socket).await?.into_inner();
-        let lane = agreed_lane(&tls)?;
-        let cert = tls.peer_certificates().and_then(<[_]>::first);
-        let cert = cert.expect("the verifier demands a certificate");
-        let cert = ParsedCertificate::try_from(cert).map_err(io::Error::other)?;
-        let peer = peers.find(|&peer| verify_server_name(&cert, &server_name(peer)).is_ok());
-        let peer = peer.ok_or_else(|| io::Error::other("the certificate names no known peer"))?;
-        Ok((peer, lane, Secured { socket, tls: tls.into() }))
+    /// Succeeds only if a server of this cluster is calling, and says which.
+    pub async fn accept(&self, socket: TcpStream) -> Result<(ServerId, Lane, Secured), Refusal> {
+        let hello = LazyConfigAcceptor::new(Acceptor::default(), socket).await?;
+        let offered = hello.client_hello().alpn().into_iter().flatten().filter_map(version);
+        let nearest = offered.min_by_key(|offered| offered.abs_diff(VERSION));
+        let stream = hello.into_stream(self.server.clone()).await.map_err(|error| match nearest {
+            Some(theirs) if theirs != VERSION => Refusal::TheirVersion(theirs),
+            _ => error.into(),
+        });
+        let (socket, tls) = stream?.into_inner();
+        Ok((caller(&tls)?, agreed_lane(&tls)?, Secured { socket, tls: tls.into() }))
     }
 }
 
-/// The number is the version of the wire format. A server that speaks two will offer both.
-fn protocol(lane: Lane) -> &'static [u8] {
-    match lane {
-        Lane::Order => b"shardwright/2/order",
-        Lane::Write => b"shardwright/2/write",
-        Lane::Read => b"shardwright/2/read",
-        Lane::Background => b"shardwright/2/background",
-    }
+/// A server that speaks two versions will offer both.
+fn protocol(lane: Lane) -> Vec<u8> {
+    let lane = match lane {
+        Lane::Order => "order",
+        Lane::Write => "write",
+        Lane::Read => "read",
+        Lane::Background => "background",
+    };
+    format!("shardwright/{VERSION}/{lane}").into()
+}
+
+fn version(protocol: &[u8]) -> Option<u32> {
+    str::from_utf8(protocol).ok()?.strip_prefix("shardwright/")?.split('/').next()?.parse().ok()
+}
+
+/// The server named by a certificate that the handshake has already verified.
+fn caller(tls: &rustls::CommonState) -> io::Result<ServerId> {
+    let cert = tls.peer_certificates().and_then(<[_]>::first);
+    let cert = cert.expect("the verifier demands a certificate");
+    let cert = webpki::EndEntityCert::try_from(cert).map_err(io::Error::other)?;
+    let server = cert.valid_dns_names().find_map(certified_server);
+    server.ok_or_else(|| io::Error::other("the certificate names no server"))
 }
 
 fn agreed_lane(tls: &rustls::CommonState) -> io::Result<Lane> {
-    let lane = LANES.into_iter().find(|&lane| tls.alpn_protocol() == Some(protocol(lane)));
+    let lane = LANES.into_iter().find(|&lane| tls.alpn_protocol() == Some(&protocol(lane)));
     lane.ok_or_else(|| io::Error::other("no lane was agreed"))
 }
 

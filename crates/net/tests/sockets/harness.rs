@@ -10,7 +10,7 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use shardwright_core::ids::ServerId;
 use shardwright_host::{Inbox, Lane, Network};
-use shardwright_net::{Authority, Credentials, Mesh, Options};
+use shardwright_net::{Authority, Credentials, Limits, Mesh, Options};
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::mpsc;
@@ -55,6 +55,14 @@ impl Server {
         self.mesh.send(to, lane, vec![frame.into()])
     }
 
+    pub fn locate(&self, id: ServerId, other: &Server) {
+        self.mesh.locate(id, &other.mesh.local_addr().to_string());
+    }
+
+    pub fn has_heard_nothing(&self) -> bool {
+        self.events.is_empty()
+    }
+
     pub async fn next(&mut self) -> Event {
         soon(self.events.recv()).await.unwrap()
     }
@@ -89,7 +97,14 @@ impl Cluster {
             peers: self.addresses.iter().map(|(&id, at)| (id, at.to_string())).collect(),
             credentials: self.authority.issue(me).unwrap(),
             delay: Duration::ZERO,
+            limits: Limits::default(),
         }
+    }
+
+    /// For a server that knows nobody, at an address that nobody knows.
+    pub fn newcomer(&self, me: ServerId) -> Options {
+        let (listen, credentials) = ("127.0.0.1:0".into(), self.authority.issue(me).unwrap());
+        Options { me, listen, peers: BTreeMap::new(), credentials, ..self.options(A) }
     }
 
     pub async fn start(&self, me: ServerId) -> Server {
@@ -98,7 +113,7 @@ impl Cluster {
 
     /// A well-made connection to A's write lane, from `me`.
     pub async fn call_as(&self, me: ServerId) -> TlsStream<TcpStream> {
-        self.call(Some(self.authority.issue(me).unwrap()), "shardwright/2/write").await.unwrap()
+        self.call(Some(self.authority.issue(me).unwrap()), "shardwright/3/write").await.unwrap()
     }
 
     /// Connects to A. The names here are spelled out in order to pin them.

@@ -1,5 +1,7 @@
 //! Meshes on real sockets.
 
+mod addresses;
+mod closing;
 mod delivery;
 mod harness;
 mod strangers;

@@ -47,17 +47,17 @@ async fn silent_sockets_neither_lock_peers_out_nor_stay() {
 }
 
 #[tokio::test]
-async fn a_caller_needs_a_peers_certificate_and_a_known_protocol() {
+async fn a_caller_needs_another_servers_certificate_and_a_known_protocol() {
     let cluster = Cluster::new();
     let mut a = cluster.start(A).await;
     let ours = |id| Some(cluster.authority.issue(id).unwrap());
     let foreign = Authority::generate().unwrap().issue(B).unwrap();
     for (credentials, protocol) in [
-        (None, "shardwright/2/write"),
-        (Some(foreign), "shardwright/2/write"),
-        (ours(ServerId(9)), "shardwright/2/write"),
-        (ours(A), "shardwright/2/write"),
-        (ours(B), "shardwright/1/write"),
+        (None, "shardwright/3/write"),
+        (Some(foreign), "shardwright/3/write"),
+        (Some(Authority::generate().unwrap().issue(ServerId(9)).unwrap()), "shardwright/3/write"),
+        (ours(A), "shardwright/3/write"),
+        (ours(B), "shardwright/2/write"),
         (ours(B), ""),
     ] {
         // In TLS 1.3 a caller finishes its handshake before it has been judged.

@@ -1,0 +1,96 @@
+//! Servers that are unknown at first, or that move.
+
+use shardwright_core::ids::ServerId;
+use shardwright_host::Lane;
+use tokio::net::TcpListener;
+
+use crate::harness::*;
+
+const FAR: ServerId = ServerId(999);
+
+async fn assert_heard(sender: (ServerId, &Server), receiver: (ServerId, &mut Server)) {
+    assert!(sender.1.send(receiver.0, Lane::Order, "hi"));
+    assert_eq!(receiver.1.next().await, Event::Frame(sender.0, Lane::Order, "hi".into()));
+}
+
+#[tokio::test]
+async fn an_address_makes_no_link_and_a_server_without_one_is_refused_quietly() {
+    let cluster = Cluster::new();
+    let a = cluster.start(A).await;
+    let mut far = Server::start(cluster.newcomer(FAR)).await;
+    let metrics = tokio::runtime::Handle::current().metrics();
+    let tasks = metrics.num_alive_tasks();
+    assert!(!a.send(FAR, Lane::Order, "nowhere"));
+    (3..1000).for_each(|id| a.locate(ServerId(id), &far));
+    assert_eq!((a.mesh.links(), metrics.num_alive_tasks()), (0, tasks));
+
+    assert_heard((A, &a), (FAR, &mut far)).await;
+    assert_eq!((a.mesh.links(), a.mesh.connections()), (1, 1));
+    assert!(a.has_heard_nothing());
+}
+
+#[tokio::test]
+async fn a_server_that_was_never_heard_of_is_answered_until_it_goes() {
+    let cluster = Cluster::new();
+    let mut a = cluster.start(A).await;
+    let mut far = Server::start(cluster.newcomer(FAR)).await;
+    far.locate(A, &a);
+    assert_heard((FAR, &far), (A, &mut a)).await;
+    assert_heard((A, &a), (FAR, &mut far)).await;
+    drop(far);
+    assert_eq!(a.next().await, Event::Broken(FAR, Lane::Order));
+    assert!(!a.send(FAR, Lane::Order, "gone"));
+    until(|| a.mesh.links() == 0).await;
+}
+
+#[tokio::test]
+async fn a_replacement_is_answered_before_and_after_its_address_is_known() {
+    let cluster = Cluster::new();
+    let mut a = cluster.start(A).await;
+    assert!(a.send(B, Lane::Order, "lost"));
+    assert_eq!(a.next().await, Event::Broken(B, Lane::Order));
+
+    let mut b = Server::start(cluster.newcomer(B)).await;
+    b.locate(A, &a);
+    for _ in 0..2 {
+        assert_heard((B, &b), (A, &mut a)).await;
+        assert_heard((A, &a), (B, &mut b)).await;
+        a.locate(B, &b);
+    }
+}
+
+#[tokio::test]
+async fn a_move_ends_the_refusals_at_once() {
+    let cluster = Cluster::new();
+    let mut a = cluster.start(A).await;
+    let mut b = Server::start(cluster.newcomer(B)).await;
+    assert!(a.send(B, Lane::Order, "lost"));
+    assert_eq!(a.next().await, Event::Broken(B, Lane::Order));
+    a.locate(B, &b);
+    assert_heard((A, &a), (B, &mut b)).await;
+}
+
+/// Had the dial been left to time out, the queue would have been dropped.
+#[tokio::test]
+async fn a_move_cuts_a_hanging_dial_short_and_keeps_the_queue() {
+    let cluster = Cluster::new();
+    let paused = TcpListener::bind(cluster.addresses[&B]).await.unwrap();
+    let (a, mut b) = (cluster.start(A).await, Server::start(cluster.newcomer(B)).await);
+    assert!(a.send(B, Lane::Read, "patient"));
+    let _hanging = soon(paused.accept()).await.unwrap();
+    a.locate(B, &b);
+    assert_eq!(b.next().await, Event::Frame(A, Lane::Read, "patient".into()));
+    assert!(a.has_heard_nothing());
+}
+
+#[tokio::test]
+async fn a_move_leaves_the_old_machine_though_it_still_runs() {
+    let cluster = Cluster::new();
+    let (a, mut old) = (cluster.start(A).await, cluster.start(B).await);
+    assert_heard((A, &a), (B, &mut old)).await;
+    let mut new = Server::start(cluster.newcomer(B)).await;
+    a.locate(B, &new);
+    assert_heard((A, &a), (B, &mut new)).await;
+    until(|| old.mesh.connections() == 0).await;
+    assert!(a.has_heard_nothing() && old.has_heard_nothing());
+}
