@@ -3,11 +3,12 @@
 //! A link is made by the first frame or connection that needs it. It is used only under the
 //! table's lock, so it cannot be taken out between being found and being given a frame.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 
 use parking_lot::RwLock;
+use rustc_hash::FxHashMap;
 use shardwright_core::ids::ServerId;
 use shardwright_host::Lane;
 
@@ -23,14 +24,14 @@ pub(crate) struct Links {
 }
 
 struct Table {
-    addresses: HashMap<ServerId, Arc<str>>,
-    links: HashMap<(ServerId, Lane), Arc<Link>>,
+    addresses: FxHashMap<ServerId, Arc<str>>,
+    links: FxHashMap<(ServerId, Lane), Arc<Link>>,
 }
 
 impl Links {
     pub fn new(kept: BTreeMap<ServerId, String>) -> Links {
         let addresses = kept.iter().map(|(&id, address)| (id, address.as_str().into())).collect();
-        let table = RwLock::new(Table { addresses, links: HashMap::new() });
+        let table = RwLock::new(Table { addresses, links: FxHashMap::default() });
         Links { kept: kept.into_keys().collect(), pooled_bytes: Arc::default(), table }
     }
 
