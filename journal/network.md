@@ -87,3 +87,72 @@ Tokio's timers round up to a millisecond, too coarse for half of a 2 ms round tr
 keeps the time. The guess that this would be exact was wrong: round trips of 1, 2 and 10 ms came
 out as 1.42, 2.35 and 10.37, because two threads must wake for each frame. With 175 µs allowed for
 that they are 1.00, 2.00 and 10.07. A machine that wakes faster will come out up to 0.35 ms short.
+
+## A thousand servers
+
+**The problem.** A queue and a task for every server and lane, made at the start, would be 4,000 of
+each in every process. A caller was identified by trying each known name against its certificate,
+and a server that was not known beforehand could not call at all. Yet a server talks all the time
+only to its own set and a voter, and a new set or a replacement machine is by nature unknown.
+
+Now an address is only an entry in a table: 91 bytes, counting the table's slack and a 19-byte
+name. A link and its task are made by the first frame or connection, and go when the last
+connection has ended and nothing is queued. The caller's id is read from its certificate. A caller
+is answered over its own connection, so on that lane it needs no address.
+
+Each `send` now finds its link under a read lock. Microseconds a frame in `echo`, at 100 bytes with
+100 in flight, old and new alternately on a machine with more work than cores:
+
+| | old | new |
+|---|---|---|
+| the standard hasher | 0.21, 0.20, 0.25 | 0.25, 0.26, 0.33 |
+| **`rustc-hash`** | 0.21, 0.30, 0.27 | 0.29, 0.22, 0.22 |
+
+With the cheaper hash the difference is lost in the noise, as it is for larger frames. That is one
+thread; contention for the lock between many has not been measured.
+
+### Closing without loss
+
+A broken connection makes voters suspect their leader, so a close must not look like one. TLS's
+`close_notify` alone would not do: it already means "I have moved to a newer connection", which the
+lower id answers by dialling again. So the closer first sends a *farewell*, a frame length of all
+ones. Each end sends what it has queued, then its farewell, and reads until the other's. A frame
+that is sent a moment later finds no carrier and causes a dial. This is version 3 of the wire format.
+
+Only the end that dialled closes for idleness, after 15 s. If the other end did, a request could
+cross its farewell, and it might have no address to send the answer to. It also means that a server
+which counts another among its `peers` keeps the connection that it dialled, whatever the other
+thinks. Either end closes for room: beyond 2,048 connections to servers outside `peers`, the least
+recently used. There the answer to a crossing request can be refused, if the caller has no address.
+
+A closed connection to a paused peer stays until that peer answers or dies. Cutting it off would
+lose what the peer sends when it wakes, and a peer that is paused makes no more of them.
+
+The tests close after 3 ms, or beyond two connections, while 1,500 frames go between random servers
+at random moments. Every frame must arrive once, with no hint of a break.
+
+### Moving
+
+A new address cuts short a dial in progress and keeps the queue. A connection that was dialled to
+the old address is closed, since the old machine may still be running. One that came in could be
+from either machine, so it is kept while the new address is tried once.
+
+### Idle memory
+
+Rust's heap for one end of a connection, with its link and both tasks, after bursts of small and
+large frames (`tests/memory.rs`; the cipher's keys, which C allocates, are not counted):
+
+| | bytes |
+|---|---|
+| `rustls` left to itself | 45,043 |
+| **its read buffer shrunk after each read** | 16,380 |
+| and room for 16 frames, not 64, left in empty queues | 12,531 |
+
+The belief that an idle connection held no read buffer was wrong. `rustls` has its own, and shrinks
+it only before the next read, so we now offer it a read that has no bytes. The last row would save
+0.4 MB in a process and make every burst grow its queues again, so it was not taken.
+
+With mimalloc and one thread, 26 processes sent each other three bursts of 100 kB on every lane.
+Each had 1,000 addresses and 100 connections, and 3 s later 11.1 to 15.3 MB of anonymous memory
+(median 11.2), against 4.6 to 6.8 MB before connecting in those same three processes. A thousand
+processes at once have not been run.
