@@ -22,13 +22,16 @@ const MAX_THREADS: usize = 1024;
 pub struct Config {
     /// The cluster's random id, in hexadecimal, since TOML's integers stop at 63 bits.
     pub cluster: String,
-    /// This server's place in `peers`.
+    /// This server. With N in a set, set s has the ids from s·N on.
     pub id: ServerId,
     pub data_dir: PathBuf,
     pub s3_listen: String,
     pub peer_listen: String,
-    /// Where to reach each server, this one included, by id.
+    /// Where to reach each server of its set, this one included, in order.
     pub peers: Vec<String>,
+    /// The same for the first set, if this server is not in it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub voters: Vec<String>,
     pub access_key: String,
     pub secret_key: String,
     #[serde(default = "default_region")]
@@ -84,9 +87,10 @@ impl Config {
         self.settings()?;
         check_address(&self.s3_listen).context("s3_listen")?;
         check_address(&self.peer_listen).context("peer_listen")?;
-        for (id, address) in self.peers.iter().enumerate() {
+        let all = [&self.peers[..], &self.voters].concat();
+        for (at, address) in all.iter().enumerate() {
             check_address(address).context("peers")?;
-            ensure!(!self.peers[..id].contains(address), "peers: {address} is listed twice");
+            ensure!(!all[..at].contains(address), "peers: {address} is listed twice");
         }
         ensure!(!self.data_dir.as_os_str().is_empty(), "data_dir: must not be empty");
         ensure!(!self.access_key.is_empty(), "access_key: must not be empty");
@@ -103,8 +107,22 @@ impl Config {
             .context("cluster: must be the hexadecimal id that `cluster init` made")?;
         let shape = Shape::new(self.peers.len()).context("peers")?;
         let (me, last) = (self.id, shape.servers() - 1);
-        ensure!(usize::from(me.0) <= last, "id: is {me}, but peers lists servers 0 to {last}");
+        if self.voters.is_empty() {
+            ensure!(usize::from(me.0) <= last, "id: is {me}, but peers lists servers 0 to {last}");
+        } else {
+            ensure!(
+                self.voters.len() == shape.servers(),
+                "voters: must list as many as peers does"
+            );
+            ensure!(usize::from(me.0) > last, "voters: is only for servers outside the first set");
+            ensure!(me.set(shape).exists_in(shape), "id: is too large");
+        }
         Ok(Seat { cluster, me, shape })
+    }
+
+    /// Where the others reach this server.
+    pub fn address(&self) -> Result<&str> {
+        Ok(&self.peers[self.id.place(self.seat()?.shape)])
     }
 
     pub fn settings(&self) -> Result<Settings> {
@@ -115,10 +133,11 @@ impl Config {
 
     /// Reads the TLS files, so the configuration must have come from [`Config::load`].
     pub fn mesh_options(&self) -> Result<shardwright_net::Options> {
+        let shape = self.seat()?.shape;
         Ok(shardwright_net::Options {
             me: self.id,
             listen: self.peer_listen.clone(),
-            peers: (0..).map(ServerId).zip(self.peers.iter().cloned()).collect(),
+            peers: self.id.set(shape).servers(shape).zip(self.peers.iter().cloned()).collect(),
             credentials: Credentials {
                 ca_pem: read_text(&self.tls.ca)?,
                 cert_pem: read_text(&self.tls.cert)?,

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow};
 use shardwright_core::index::{self, Index};
 use shardwright_host::Disk;
 use shardwright_node::{IndexDir, Stop};
@@ -31,12 +31,10 @@ pub fn run(args: Args) -> Result<()> {
 /// Makes a server a founding member of its cluster.
 pub(super) fn format(config: &Config) -> Result<()> {
     let DataDir { disk, index } = DataDir::lock(&config.data_dir)?;
-    match shardwright_node::format(config.seat()?, &disk, &*index) {
-        Ok(()) => Ok(()),
-        Err(Stop::Restart(why) | Stop::Fatal(why)) => {
-            bail!("cannot format {}: {why}", config.data_dir.display())
-        }
-    }
+    shardwright_node::format(config.seat()?, &disk, &*index).map_err(|stop| {
+        let why = if let Stop::Restart(why) = stop { why } else { stop.to_string() };
+        anyhow!("cannot format {}: {why}", config.data_dir.display())
+    })
 }
 
 /// A data directory that no other process is using.

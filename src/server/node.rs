@@ -8,7 +8,8 @@ use std::time::{Duration, Instant};
 use std::{env, io};
 
 use anyhow::{Context, Result, bail};
-use shardwright_host::{Host, TokioRuntime};
+use shardwright_core::ids::ServerId;
+use shardwright_host::{Host, Network, TokioRuntime};
 use shardwright_net::Mesh;
 use shardwright_node::{Node, Stop, Surroundings};
 use tokio::net::{TcpListener, TcpSocket, lookup_host};
@@ -47,6 +48,10 @@ pub fn run(args: Args) -> Result<()> {
     let runtime = ManuallyDrop::new(runtime.enable_all().build()?);
     match runtime.block_on(serve(&config))? {
         None => Ok(()),
+        Some(stop @ Stop::Removed) => {
+            info!("{stop}");
+            Ok(())
+        }
         Some(Stop::Fatal(why)) => bail!(why),
         Some(Stop::Restart(why)) => {
             warn!("restarting: {why}");
@@ -64,10 +69,17 @@ async fn serve(config: &Config) -> Result<Option<Stop>> {
         .with_context(|| format!("cannot listen for S3 on {}", config.s3_listen))?;
     let mesh_options = config.mesh_options()?;
     let mesh = patiently(async || Mesh::bind(mesh_options.clone()).await).await?;
+    (0..).zip(&config.voters).for_each(|(id, address)| mesh.locate(ServerId(id), address));
     let DataDir { disk, index } = patiently(async || DataDir::lock(&config.data_dir)).await?;
 
     let host = Host::new(TokioRuntime::current());
-    let surroundings = Surroundings { host, disk, index, network: mesh.clone() };
+    let surroundings = Surroundings {
+        host,
+        disk,
+        index,
+        network: mesh.clone(),
+        address: config.address()?.into(),
+    };
     let node = Node::start(config.seat()?, config.settings()?, surroundings);
     mesh.start(node.clone());
     let s3 = tokio::spawn(shardwright_s3::serve(s3_listener, node.clone(), config.s3_options()));

@@ -69,3 +69,13 @@ pub enum Command {
     /// Forgets the lines and appended values before a position. Objects stay.
     Trim { before: Position },
 }
+
+/// A change to how the cluster is run. It is ordered like a write, but takes no position.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the fields are named for what they are")]
+pub enum Change {
+    /// Has a set move its values to the others. Once it is empty it is removed, for good.
+    Drain { set: u16 },
+    /// Lets a set that is being drained take values again.
+    Keep { set: u16 },
+}

@@ -48,4 +48,8 @@ pub enum Refusal {
     Trimmed { oldest: Position },
     #[error("that idempotency key was used for a different value")]
     IdempotencyMismatch,
+    #[error("the set does not exist, or has been removed")]
+    NoSuchSet,
+    #[error("the first set keeps the order, so it cannot be drained")]
+    FirstSet,
 }

@@ -11,10 +11,10 @@ mod status;
 use async_trait::async_trait;
 use bytes::Bytes;
 
-pub use command::{Attributes, Command, Condition, Etag, Key, Position};
+pub use command::{Attributes, Change, Command, Condition, Etag, Key, Position};
 pub use error::{Error, Refusal, Result};
 pub use read::{Bucket, Download, Info, Line, ListRequest, Listing, LogRequest, Name, Op, Span};
-pub use status::{NodeState, NodeStatus, Status};
+pub use status::{NodeState, NodeStatus, Phase, SetStatus, Status};
 
 /// The store, as seen through one server.
 #[async_trait]
@@ -25,6 +25,9 @@ pub trait Service: Send + Sync + 'static {
 
     /// Performs a write that carries no value.
     async fn execute(&self, command: Command) -> Result<Position>;
+
+    /// Changes how the cluster is run. This server has seen the change by the time it returns.
+    async fn change(&self, change: Change) -> Result<()>;
 
     /// Describes a value without fetching it.
     async fn head(&self, name: &Name) -> Result<Info>;
@@ -44,8 +47,11 @@ pub trait Service: Send + Sync + 'static {
     /// Returns once this server has applied `position`, which may be never.
     async fn reached(&self, position: Position);
 
-    /// The cluster as this server sees it. It needs no majority, and may be a moment old.
+    /// This server's own set, as it sees it. It asks nobody, and may be a moment old.
     fn status(&self) -> Status;
+
+    /// The same for every set, from one server of each. It needs no majority.
+    async fn survey(&self) -> Status;
 
     /// Succeeds if this server can serve now; otherwise says why it cannot.
     async fn health(&self) -> Result<()>;

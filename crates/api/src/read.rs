@@ -74,7 +74,7 @@ pub struct Bucket {
 }
 
 /// Which keys to list.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ListRequest {
     /// The bucket.
     pub bucket: String,
@@ -89,7 +89,7 @@ pub struct ListRequest {
 }
 
 /// One page of keys, in byte order.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Listing {
     /// Keys and their values.
     pub objects: Vec<(String, Info)>,
@@ -100,7 +100,7 @@ pub struct Listing {
 }
 
 /// Which lines of the log to read.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct LogRequest {
     /// The first position.
     pub from: Position,

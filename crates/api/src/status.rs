@@ -17,8 +17,38 @@ pub struct Status {
     pub settled: bool,
     /// Why this server cannot serve, if it knows that it cannot.
     pub problem: Option<String>,
-    /// Every server, by id.
+    /// The sets, by id.
+    pub sets: Vec<SetStatus>,
+    /// Their servers, by id. A set that has been removed has none.
     pub nodes: Vec<NodeStatus>,
+}
+
+/// The state of one set of servers.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SetStatus {
+    /// Its id.
+    pub id: u16,
+    /// Whether it takes values.
+    pub phase: Phase,
+    /// The bytes of the live values that it holds.
+    pub live_bytes: u64,
+    /// The packs that they lie in.
+    pub packs: u64,
+    /// Why its values cannot be read, if they cannot.
+    pub problem: Option<String>,
+}
+
+/// Where a set is in its life. This is a stored format: add variants at the end.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Phase {
+    /// It takes new values.
+    #[default]
+    Active,
+    /// Its values are being moved to other sets.
+    Draining,
+    /// It was emptied, and its servers have stopped. Its id is never used again.
+    Removed,
 }
 
 /// The state of one server. For one that is down, the figures are the last that were heard.
@@ -26,6 +56,8 @@ pub struct Status {
 pub struct NodeStatus {
     /// Its id.
     pub id: u16,
+    /// Its set.
+    pub set: u16,
     /// Whether it can be counted on.
     pub state: NodeState,
     /// 1 for a founding member, and one more each time it has lost its disk.

@@ -40,6 +40,12 @@ impl Sparse {
     }
 }
 
+/// Whether shares alone take 2.5 times their pack or more, while `absent` servers are away.
+pub fn breaks_promise(shape: Shape, absent: Level) -> bool {
+    let holders = shape.servers().saturating_sub(absent.into());
+    2 * holders >= 5 * holders.saturating_sub(shape.faults().into())
+}
+
 /// The dead bytes to tolerate, in thousandths of the live ones, while `absent` servers are away.
 /// When space `is_tight`, any copying is better than refusing writes.
 pub fn allowance_per_mille(shape: Shape, absent: Level, is_tight: bool) -> u64 {
@@ -48,7 +54,7 @@ pub fn allowance_per_mille(shape: Shape, absent: Level, is_tight: bool) -> u64 {
     if is_tight {
         return LEAST_DEAD_PER_MILLE;
     }
-    if 2 * holders >= 5 * needed {
+    if breaks_promise(shape, absent) {
         // The shares alone break the promise, and this is when copying costs most.
         return MOST_DEAD_PER_MILLE;
     }

@@ -5,8 +5,8 @@
 
 use shardwright_code::Level;
 
-use crate::head::Head;
-use crate::ids::{Serial, SetId};
+use crate::ids::Serial;
+use crate::set::Excerpt;
 
 /// A rule that is broken on purpose.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,6 +31,12 @@ pub enum Flaw {
     ApplyTwice,
     /// A move takes effect wherever its key points by then.
     MoveBlindly,
+    /// A set that is being drained is removed, whatever it still holds.
+    RemoveUnemptied,
+    /// A relay answers other servers' questions from whatever it has applied.
+    RelayStale,
+    /// A relay sends the changes that it remembers, though it has forgotten some that are needed.
+    FeedWithGaps,
 }
 
 #[cfg(feature = "flaws")]
@@ -68,10 +74,10 @@ impl Flaw {
 }
 
 /// Whether a planted flaw lets a recovering server off a pack of which it holds too little.
-pub(crate) fn excuses(head: &Head, set: SetId, serial: Serial, held: Option<Level>) -> bool {
+pub(crate) fn excuses(excerpt: &Excerpt, serial: Serial, held: Option<Level>) -> bool {
     let seems_covered = || {
-        let vouched = head.set(set).members.iter().map(|one| one.marks.at(head.shape, serial));
-        head.shape.cover(&vouched.collect::<Vec<_>>()).is_some()
+        let vouched = excerpt.set.members.iter().map(|one| one.marks.at(excerpt.shape, serial));
+        excerpt.shape.cover(&vouched.collect::<Vec<_>>()).is_some()
     };
     Flaw::RejoinWithOneFragment.is_planted() && held.is_some()
         || Flaw::RejoinOnOthersWord.is_planted() && seems_covered()

@@ -58,6 +58,14 @@ impl ServerId {
 }
 
 impl SetId {
+    /// The set whose servers vote, and keep the index.
+    pub const FIRST: SetId = SetId(0);
+
+    /// Whether there are enough server ids for this set.
+    pub fn exists_in(self, shape: Shape) -> bool {
+        (usize::from(self.0) + 1) * shape.servers() <= 1 << u16::BITS
+    }
+
     /// The server at a place in this set.
     pub fn server(self, shape: Shape, place: usize) -> ServerId {
         ServerId(self.0 * shape.servers() as u16 + place as u16)

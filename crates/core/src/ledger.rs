@@ -11,7 +11,6 @@
 //! state allows is allowed for ever.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::time::Duration;
 
 use shardwright_code::Level;
@@ -19,10 +18,10 @@ use shardwright_code::Level;
 use crate::compaction::Sparse;
 use crate::dense::DenseMap;
 use crate::flaws::{self, Flaw};
-use crate::head::{Head, Set};
-use crate::ids::{PackId, Serial, SetId};
+use crate::ids::{PackId, Serial};
 use crate::marks::Marks;
 use crate::rows::Pack;
+use crate::set::Excerpt;
 
 /// A server's shares, as far as the ledger needs them. Neither call waits for the disk.
 pub trait Shelf {
@@ -48,13 +47,12 @@ pub struct Want {
 /// One server's account of its set's packs.
 pub struct Ledger<S> {
     shelf: S,
-    set: SetId,
-    head: Arc<Head>,
+    excerpt: Excerpt,
     packs: DenseMap<Serial, (PackId, Pack)>,
     serials: DenseMap<PackId, Serial>,
     short: BTreeMap<Serial, Option<Level>>,
     sparse: BTreeSet<Serial>,
-    live_bytes: u64,
+
     /// With the time at which each was first seen to be decided.
     unclaimed: BTreeMap<PackId, Option<Duration>>,
     /// Up to here, others may have pruned on this server's word.
@@ -66,19 +64,17 @@ impl<S: Shelf> Ledger<S> {
     pub fn new(
         shelf: S,
         held: Vec<PackId>,
-        set: SetId,
-        head: Arc<Head>,
+        excerpt: Excerpt,
         table: impl IntoIterator<Item = (PackId, Pack)>,
     ) -> Ledger<S> {
         let mut ledger = Ledger {
             shelf,
-            set,
-            head,
+            excerpt,
             packs: DenseMap::default(),
             serials: DenseMap::default(),
             short: BTreeMap::new(),
             sparse: BTreeSet::new(),
-            live_bytes: 0,
+
             unclaimed: BTreeMap::new(),
             owed_through: 0,
         };
@@ -89,26 +85,26 @@ impl<S: Shelf> Ledger<S> {
     }
 
     /// The state that the ledger has followed up to.
-    pub fn head(&self) -> &Arc<Head> {
-        &self.head
+    pub fn excerpt(&self) -> &Excerpt {
+        &self.excerpt
     }
 
     /// Moves on to a later state, given the rows of the pack table that changed on the way.
     pub fn follow(
         &mut self,
-        head: Arc<Head>,
+        excerpt: Excerpt,
         changes: impl Iterator<Item = (PackId, Option<Pack>)>,
     ) {
-        let earlier = self.state().covers.clone();
-        self.head = head;
+        let earlier = self.excerpt.set.covers.clone();
+        self.excerpt = excerpt;
         for (id, pack) in changes {
             match pack {
                 Some(pack) => self.enter(id, pack),
                 None => self.forget(id),
             }
         }
-        if earlier != self.state().covers {
-            for run in self.state().covers.changed_since(&earlier) {
+        if earlier != self.excerpt.set.covers {
+            for run in self.excerpt.set.covers.changed_since(&earlier) {
                 let lowered: Vec<PackId> = self.packs.range(run).map(|(_, (id, _))| id).collect();
                 lowered.into_iter().for_each(|id| self.review(id));
             }
@@ -116,11 +112,14 @@ impl<S: Shelf> Ledger<S> {
     }
 
     /// Jumps to a later state, given its whole pack table, sorted.
-    pub fn reload(&mut self, head: Arc<Head>, table: Vec<(PackId, Pack)>) {
+    pub fn reload(&mut self, excerpt: Excerpt, table: Vec<(PackId, Pack)>) {
         let is_dead = |id: &PackId| table.binary_search_by_key(id, |&(id, _)| id).is_err();
         let dead: Vec<_> =
             self.serials.range(..).map(|(id, _)| id).filter(is_dead).map(|id| (id, None)).collect();
-        self.follow(head, dead.into_iter().chain(table.iter().map(|&(id, pack)| (id, Some(pack)))));
+        self.follow(
+            excerpt,
+            dead.into_iter().chain(table.iter().map(|&(id, pack)| (id, Some(pack)))),
+        );
     }
 
     /// Looks at a pack again, after its share or its floor has changed.
@@ -152,14 +151,14 @@ impl<S: Shelf> Ledger<S> {
     /// Notes that the ledger has caught up with the log after a start. The server cannot know what
     /// it vouched for before, so it owes everything so far.
     pub fn caught_up(&mut self) {
-        self.owed_through = self.state().last_serial;
+        self.owed_through = self.excerpt.set.last_serial;
     }
 
     /// Drops the shares of dead packs, and of packs that can no longer commit. They stay for
     /// `grace` first, for the readers who looked a value up just before it died.
     pub fn sweep(&mut self, now: Duration, grace: Duration) {
         self.unclaimed.retain(|&id, decided| {
-            let is_fenced = self.head.is_decided(id.batch) || Flaw::DropUnfenced.is_planted();
+            let is_fenced = self.excerpt.is_decided(id.batch) || Flaw::DropUnfenced.is_planted();
             if decided.is_none() && is_fenced {
                 *decided = Some(now);
             }
@@ -175,7 +174,7 @@ impl<S: Shelf> Ledger<S> {
     pub fn marks(&self) -> Marks {
         let short: Vec<_> = self.short.iter().map(|(&serial, &held)| (serial, held)).collect();
         let short = if Flaw::AnnounceBeforeSync.is_planted() { &[][..] } else { &short };
-        Marks::summarize(self.state().last_serial, short)
+        Marks::summarize(self.excerpt.set.last_serial, short)
     }
 
     /// What needs repair, oldest first, while `absent` servers can hold nothing.
@@ -200,7 +199,7 @@ impl<S: Shelf> Ledger<S> {
         due: impl Fn(&Want) -> bool,
         limit: usize,
     ) -> Vec<Want> {
-        let members = self.state().members.iter().zip(serving);
+        let members = self.excerpt.set.members.iter().zip(serving);
         let marks: Vec<&Marks> =
             members.filter_map(|(member, &up)| up.then_some(&member.marks)).collect();
         let mut edges: Vec<Serial> = marks.iter().flat_map(|marks| marks.edges()).collect();
@@ -211,7 +210,8 @@ impl<S: Shelf> Ledger<S> {
             let (run, floor) =
                 (edges.partition_point(|&edge| edge < pack.serial), self.floor(pack));
             *margins.entry((run, floor)).or_insert_with(|| {
-                let holds = |marks: &&&Marks| marks.at(self.head.shape, pack.serial) >= Some(floor);
+                let holds =
+                    |marks: &&&Marks| marks.at(self.excerpt.shape, pack.serial) >= Some(floor);
                 marks.iter().filter(holds).count() + usize::from(floor)
             })
         };
@@ -221,9 +221,9 @@ impl<S: Shelf> Ledger<S> {
         wants.into_iter().take(limit).map(|(_, want)| want).collect()
     }
 
-    /// The bytes of the set's live values.
-    pub fn live_bytes(&self) -> u64 {
-        self.live_bytes
+    /// All the live packs, oldest first.
+    pub fn packs(&self) -> impl Iterator<Item = (PackId, Pack)> {
+        self.packs.range(..).map(|(_, row)| row)
     }
 
     /// The live packs that have dead bytes.
@@ -242,7 +242,7 @@ impl<S: Shelf> Ledger<S> {
     /// Whether this server still counts as one of the tolerated failures.
     pub fn is_recovering(&self) -> bool {
         let mut owed = self.short.range(..=self.owed_through);
-        owed.any(|(&serial, &held)| !flaws::excuses(&self.head, self.set, serial, held))
+        owed.any(|(&serial, &held)| !flaws::excuses(&self.excerpt, serial, held))
     }
 
     /// Whether it holds exactly the floor of every live pack, and nothing else.
@@ -251,24 +251,19 @@ impl<S: Shelf> Ledger<S> {
     }
 
     fn enter(&mut self, id: PackId, pack: Pack) {
-        self.live_bytes += u64::from(pack.live_bytes);
         if pack.dead_bytes() > 0 {
             self.sparse.insert(pack.serial);
         }
-        match self.packs.insert(pack.serial, (id, pack)) {
-            Some((_, before)) => self.live_bytes -= u64::from(before.live_bytes),
-            None => {
-                self.serials.insert(id, pack.serial);
-                self.unclaimed.remove(&id);
-                self.review(id);
-            }
+        if self.packs.insert(pack.serial, (id, pack)).is_none() {
+            self.serials.insert(id, pack.serial);
+            self.unclaimed.remove(&id);
+            self.review(id);
         }
     }
 
     fn forget(&mut self, id: PackId) {
         if let Some(serial) = self.serials.remove(id) {
-            let (_, pack) = self.packs.remove(serial).expect("each serial has its pack");
-            self.live_bytes -= u64::from(pack.live_bytes);
+            self.packs.remove(serial);
             self.sparse.remove(&serial);
             self.short.remove(&serial);
         }
@@ -280,10 +275,6 @@ impl<S: Shelf> Ledger<S> {
     }
 
     fn floor(&self, pack: &Pack) -> Level {
-        self.state().covers.floor(pack.serial, pack.level)
-    }
-
-    fn state(&self) -> &Set {
-        self.head.set(self.set)
+        self.excerpt.set.covers.floor(pack.serial, pack.level)
     }
 }

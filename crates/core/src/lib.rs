@@ -4,16 +4,20 @@
 //!
 //! - [`dispersal`]: when a pack is covered, and what to send until it is;
 //! - [`record`], [`machine`]: what Raft orders, and what applying it does to the [`head`] and the
-//!   [`index`]; [`query`] reads the result;
+//!   [`index`]; [`query`] reads the result, and [`effect`] finds in it what came of a record;
+//! - [`set`], [`catalog`], [`question`]: what a server without an index follows, and asks;
+//! - [`placement`]: when a gateway writes to another set than its own;
 //! - [`session`]: exactly-once application, and the fences that make an orphan safe to drop;
 //! - [`marks`], [`ledger`]: how floors fall, and what one server prunes and repairs;
 //! - [`compaction`]: which sparse packs are worth rewriting;
 //! - [`strain`]: when a slow server is spared some of its work;
 //! - [`membership`], [`witness`]: lost disks and old disks.
 
+pub mod catalog;
 pub mod compaction;
 pub mod dense;
 pub mod dispersal;
+pub mod effect;
 pub mod flaws;
 pub mod head;
 pub mod ids;
@@ -22,10 +26,13 @@ pub mod ledger;
 pub mod machine;
 pub mod marks;
 pub mod membership;
+pub mod placement;
 pub mod query;
+pub mod question;
 pub mod record;
 pub mod rows;
 pub mod seal;
 pub mod session;
+pub mod set;
 pub mod strain;
 pub mod witness;

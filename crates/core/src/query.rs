@@ -3,13 +3,12 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use shardwright_api::{
-    Bucket, Line, ListRequest, Listing, LogRequest, Name, Op, Position, Refusal,
-};
+use shardwright_api::{Line, ListRequest, Listing, LogRequest, Name, Op, Position, Refusal};
 
 use crate::head::Head;
 use crate::ids::{PackId, SetId};
 use crate::index::{Result, Row, View};
+use crate::question::Located;
 use crate::rows::{self, ByPosition, Extent, Pack, Value};
 
 /// An answer or a refusal, unless the index itself fails.
@@ -30,7 +29,7 @@ impl State {
     /// The value that a name stands for.
     pub fn value(&self, name: &Name) -> Answer<Value> {
         match name {
-            Name::Key(key) if !self.head.buckets.contains_key(&key.bucket) => {
+            Name::Key(key) if !self.head.catalog.buckets.contains_key(&key.bucket) => {
                 Ok(Err(Refusal::NoSuchBucket))
             }
             Name::Key(key) => {
@@ -61,16 +60,20 @@ impl State {
         })
     }
 
-    /// All buckets, by name.
-    pub fn buckets(&self) -> Vec<Bucket> {
-        let buckets = self.head.buckets.iter();
-        buckets.map(|(name, &created_ms)| Bucket { name: name.clone(), created_ms }).collect()
+    /// The same, with the gateway that wrote it.
+    pub fn locate(&self, name: &Name) -> Answer<Located> {
+        let writer = |first: &Extent| {
+            Some(self.head.sets.get(&first.set)?.sessions.get(&first.pack.batch.session)?.server)
+        };
+        Ok(self
+            .value(name)?
+            .map(|value| Located { writer: value.extents.first().and_then(writer), value }))
     }
 
     /// One page of a bucket's keys.
     pub fn list(&self, request: &ListRequest) -> Answer<Listing> {
         let ListRequest { bucket, prefix, delimiter, after, limit } = request;
-        if !self.head.buckets.contains_key(bucket) {
+        if !self.head.catalog.buckets.contains_key(bucket) {
             return Ok(Err(Refusal::NoSuchBucket));
         }
         let (first, key_start) = (rows::object(bucket, prefix), rows::object(bucket, "").len());
@@ -127,14 +130,35 @@ impl State {
 
     /// One set's part of the pack table.
     pub fn packs(&self, set: SetId) -> Result<Vec<(PackId, Pack)>> {
-        self.scan_packs(set).collect()
+        self.packs_after(set, None, usize::MAX)
     }
 
-    /// The same, a row at a time: there may be millions.
-    pub fn scan_packs(&self, set: SetId) -> impl Iterator<Item = Result<(PackId, Pack)>> {
+    /// One page of it. There may be millions of packs.
+    pub fn packs_after(
+        &self,
+        set: SetId,
+        after: Option<PackId>,
+        limit: usize,
+    ) -> Result<Vec<(PackId, Pack)>> {
         let first = rows::packs_of(set);
+        let from = after.map_or(first.clone(), |after| [rows::pack(set, after), vec![0]].concat());
         let decode = |(key, row): Row| Ok((rows::pack_in(&key)?, rows::decode(&row)?));
-        self.view.scan(&first, &rows::after_all(&first)).map(move |row| decode(row?))
+        self.view
+            .scan(&from, &rows::after_all(&first))
+            .take(limit)
+            .map(|row| decode(row?))
+            .collect()
+    }
+
+    /// Those of these extents that are still part of their values.
+    pub fn in_place(&self, extents: &[Owned]) -> Result<Vec<Owned>> {
+        let mut found = Vec::new();
+        for owned @ (name, extent) in extents {
+            if self.get(&rows::value(name))?.is_some_and(|value| value.extents.contains(extent)) {
+                found.push(owned.clone());
+            }
+        }
+        Ok(found)
     }
 
     /// The extents that lie in these packs, with their values' names, pack by pack. It reads every

@@ -4,22 +4,24 @@
 //! sent. Each kind is harmless then. This is a stored format: add variants at the end.
 
 use serde::{Deserialize, Serialize};
-use shardwright_api::{Command, Name};
+use shardwright_api::{Change, Command, Name};
 use shardwright_code::Level;
 
 use crate::ids::{BatchId, Incarnation, PackId, ServerId, SessionId, SetId};
 use crate::marks::Marks;
 use crate::session::Release;
 
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
 
 /// One entry of the Raft log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Record {
     /// Clients' writes, whose packs are already covered.
     Batch(Batch),
-    /// Gives a gateway a new session, and closes its old one.
+    /// Gives a gateway a new session in a set, and closes its old one there.
     OpenSession {
+        /// The set that it will write to.
+        set: SetId,
         /// The gateway.
         server: ServerId,
         /// How it will recognise the session as its own.
@@ -28,15 +30,21 @@ pub enum Record {
         seen: u64,
     },
     /// Fences a gateway that has gone silent, so that its orphans can be dropped.
-    CloseSession(SessionId),
+    CloseSession(SetId, SessionId),
     /// Lets go of batches, when there is no new batch to say so.
-    Release(SessionId, Release),
+    Release(SetId, SessionId, Release),
     /// Admits a server that has lost its disk, as the next incarnation.
     Rejoin(Rejoin),
     /// What one server vouches that it holds.
     Marks(ServerId, Incarnation, Marks),
     /// Removes a bounded amount of what is trimmed or over its cap.
     Tidy(Caps),
+    /// Adds a set, whose servers are all in their first incarnation.
+    Enlist(SetId),
+    /// Removes a set that is being drained, if it is empty.
+    Remove(SetId),
+    /// The `host:port` at which one server says that it can be reached.
+    Locate(ServerId, Incarnation, String),
 }
 
 /// The writes that reached one gateway together.
@@ -44,6 +52,8 @@ pub enum Record {
 pub struct Batch {
     /// Its name.
     pub id: BatchId,
+    /// The set that its session is in, and that holds its packs.
+    pub set: SetId,
     /// The earlier batches that the gateway is done with.
     pub release: Release,
     /// The gateway's wall clock, in milliseconds since 1970.
@@ -57,8 +67,6 @@ pub struct Batch {
 /// A covered pack.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NewPack {
-    /// The set that holds it.
-    pub set: SetId,
     /// Its length.
     pub len: u32,
     /// The checksum of all its bytes.
@@ -102,6 +110,8 @@ pub enum Action {
         /// Where in that pack.
         offset: u32,
     },
+    /// What an operator asked for.
+    Change(Change),
 }
 
 /// A run of bytes in one of a batch's packs.

@@ -24,7 +24,7 @@ use crate::index::{IndexError, Result};
 /// The key of the head. It sorts after every other.
 pub const HEAD: &[u8] = b"z";
 
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
 
 /// An object or an appended value.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,6 +1,6 @@
 //! From a data directory to a state that may be trusted.
 //!
-//! The *identity* file says that the Raft log and the index beside it belong to one incarnation.
+//! The *identity* file says that what lies beside it belongs to one incarnation.
 //! Only [`format`] and a committed rejoin record ever write it. Without it, or with anything behind
 //! it damaged, the server asks the cluster for a new incarnation, and keeps only its shares. With
 //! it, the server still waits for its peers to confirm that the disk has not gone back in time.
@@ -10,8 +10,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shardwright_api::{NodeState, NodeStatus};
+use shardwright_core::effect::Effect;
 use shardwright_core::flaws::Flaw;
-use shardwright_core::ids::Incarnation;
+use shardwright_core::ids::{Incarnation, SetId};
 use shardwright_core::record::Rejoin;
 use shardwright_core::witness::{Stamp, Witness};
 use shardwright_host::{Disk, Lane};
@@ -24,8 +25,9 @@ use crate::voter::Durable;
 use crate::{IndexDir, Seat};
 
 const IDENTITY: &str = "identity";
-/// What a directory's contents mean. In version 1, upper layers were whole fragments.
-const VERSION: u8 = 2;
+/// What a directory's contents mean. In version 1, upper layers were whole fragments; in version 2
+/// there was one set.
+const VERSION: u8 = 3;
 const WITNESS: &str = "witness";
 
 /// How long a starting server waits for the peers beyond the F that it must hear from.
@@ -47,7 +49,8 @@ struct Identity {
 /// A data directory that is known to be current.
 pub(crate) struct Loaded {
     pub(crate) incarnation: Incarnation,
-    pub(crate) durable: Durable,
+    /// Only a voter has this.
+    pub(crate) durable: Option<Durable>,
     pub(crate) shares: ShareStore,
 }
 
@@ -90,7 +93,9 @@ pub(crate) async fn boot(context: &Arc<Context>) -> Result<Loaded, Stop> {
         }
         loaded => loaded?,
     };
-    let (incarnation, origin) = (loaded.incarnation, loaded.durable.progress());
+    let incarnation = loaded.incarnation;
+    let origin =
+        loaded.durable.as_ref().map_or_else(|| loaded.shares.progress(), Durable::progress);
     let run = context.host.random();
     context.peers.set_stamp(Stamp { incarnation, run, origin, progress: origin });
     context.spawn_vital(keep_witness(context.clone()));
@@ -104,14 +109,16 @@ pub(crate) async fn boot(context: &Arc<Context>) -> Result<Loaded, Stop> {
 }
 
 fn begin(identity: Identity, disk: &Arc<dyn Disk>, index: &dyn IndexDir) -> Result<(), Stop> {
-    RaftLog::create(disk.clone(), Base::default())?;
-    index.create()?;
+    if identity.seat.is_voter() {
+        RaftLog::create(disk.clone(), Base::default())?;
+        index.create()?;
+    }
     Ok(note::save(&**disk, IDENTITY, &identity)?)
 }
 
 fn load(context: &Context) -> Result<Loaded, Stop> {
     let incarnation = load_identity(context)?;
-    let durable = Durable::load(context)?;
+    let durable = context.seat.is_voter().then(|| Durable::load(context)).transpose()?;
     let options = context.settings.share_options(context.disk.space()?.total_bytes);
     let shares = ShareStore::open(context.disk.clone(), context.seat.me, options)?;
     Ok(Loaded { incarnation, durable, shares })
@@ -141,7 +148,7 @@ async fn rejoin(context: &Context) -> Incarnation {
     }
     let keep_pinging = async {
         loop {
-            context.peers.ping_all(starting(context, Incarnation::default()));
+            context.peers.ping_all(starting(Incarnation::default()));
             context.host.sleep(PING_INTERVAL).await;
         }
     };
@@ -152,18 +159,24 @@ async fn rejoin(context: &Context) -> Incarnation {
     }
 }
 
-/// Asks one peer after another to propose a rejoin record, for as long as it takes.
+/// Asks one voter after another to propose a rejoin record, for as long as it takes.
 async fn ask_to_rejoin(context: &Context) -> Incarnation {
-    let (host, peers) = (&context.host, &context.peers);
+    let (host, peers, shape) = (&context.host, &context.peers, context.seat.shape);
     let mut rejoin =
         Rejoin { server: context.seat.me, nonce: host.random(), replaces: Incarnation::FIRST };
     loop {
         host.sleep(PING_INTERVAL).await;
-        let Some(peer) = peers.any(Peers::is_serving) else { continue };
-        let reply = peers.call(peer, Lane::Order, Request::Rejoin(rejoin));
+        let voter = match context.seat.is_voter() {
+            true => peers.any(Peers::is_serving),
+            false => Some(SetId::FIRST.server(shape, host.random() as usize % shape.servers())),
+        };
+        let Some(voter) = voter else { continue };
+        let reply = peers.call(voter, Lane::Order, Request::Rejoin(rejoin));
         match host.timeout(REJOIN_WAIT, reply).await {
-            Some(Reply::Rejoin { incarnation, yours: true }) => return incarnation,
-            Some(Reply::Rejoin { incarnation, .. }) => {
+            Some(Reply::Rejoin(Effect::Seated { incarnation, is_ours: true })) => {
+                return incarnation;
+            }
+            Some(Reply::Rejoin(Effect::Seated { incarnation, .. })) => {
                 rejoin.replaces = rejoin.replaces.max(incarnation)
             }
             _ => {}
@@ -182,7 +195,7 @@ async fn await_clearance(context: &Context, incarnation: Incarnation) {
             return;
         }
         if context.host.now() >= next_ping {
-            context.peers.ping_all(starting(context, incarnation));
+            context.peers.ping_all(starting(incarnation));
             next_ping = context.host.now() + PING_INTERVAL;
         }
         context.host.sleep(CLEARANCE_POLL).await;
@@ -221,9 +234,8 @@ async fn keep_witness(context: Arc<Context>) -> Result<(), Stop> {
 }
 
 /// The report of a server that is not serving yet. One without a disk has incarnation 0.
-fn starting(context: &Context, incarnation: Incarnation) -> Report {
+fn starting(incarnation: Incarnation) -> Report {
     let status = NodeStatus {
-        id: context.seat.me.0,
         state: NodeState::Recovering,
         incarnation: incarnation.0,
         ..NodeStatus::default()

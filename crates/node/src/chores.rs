@@ -1,13 +1,16 @@
-//! Records that nobody asks for, which the leader proposes to keep the state bounded.
+//! Records that nobody asks for, and that keep the state bounded.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use shardwright_api::Phase;
+use shardwright_core::flaws::Flaw;
 use shardwright_core::head::Head;
 use shardwright_core::record::Record;
 
 use crate::context::Context;
+use crate::order::Order;
 use crate::voter::Voter;
 
 const INTERVAL: Duration = Duration::from_millis(500);
@@ -15,30 +18,64 @@ const INTERVAL: Duration = Duration::from_millis(500);
 /// A gateway that has been away for this many intervals is fenced. If it was only paused, its
 /// writes in flight get a 503, and it opens a new session.
 const FENCE_AFTER: u32 = 10;
+/// A drained set stays for this many, so that those who were reading from it can finish.
+const REMOVE_AFTER: u32 = 4;
 
-pub(crate) async fn run(context: Arc<Context>, voter: Arc<Voter>) {
-    let (host, caps) = (&context.host, context.settings.caps());
-    let mut away = BTreeMap::new();
+/// Fences the set's silent gateways. In the first set that is the leader's job; in another, that of
+/// the first server that is up, if it hears a majority and so is not itself the one cut off.
+pub(crate) async fn fence(context: Arc<Context>, order: Order) {
+    let (seat, peers, mut away) = (context.seat, &context.peers, BTreeMap::new());
+    loop {
+        context.host.sleep(INTERVAL).await;
+        let up: Vec<_> = seat.peers().filter(|&peer| peers.is_serving(peer)).collect();
+        let is_in_charge = match order.voter() {
+            Some(voter) => voter.is_leader(),
+            None => up.len() >= seat.shape.faults().into() && up.iter().all(|&peer| peer > seat.me),
+        };
+        let set = order.excerpt().set;
+        let silent = set.sessions.iter().filter(|(_, open)| {
+            is_in_charge && !seat.is_foreign(open.server) && !peers.is_serving(open.server)
+        });
+        for session in lasting(&mut away, silent.map(|(&id, _)| id), FENCE_AFTER) {
+            order.suggest(Record::CloseSession(seat.set(), session));
+        }
+    }
+}
+
+/// Has the leader remove the sets that are drained, and what the log need not remember.
+pub(crate) async fn tidy(context: Arc<Context>, voter: Arc<Voter>) {
+    let (host, caps, mut empty) = (&context.host, context.settings.caps(), BTreeMap::new());
     loop {
         host.sleep(INTERVAL).await;
         if !voter.is_leader() {
-            away.clear();
+            empty.clear();
             continue;
         }
         let head = voter.state().head;
-        let silent =
-            head.sessions.iter().filter(|(_, open)| !context.peers.is_serving(open.server));
-        away = silent.map(|(&id, _)| (id, away.get(&id).unwrap_or(&0) + 1)).collect();
-        for (&session, _) in away.iter().filter(|&(_, &intervals)| intervals >= FENCE_AFTER) {
-            voter.suggest(Record::CloseSession(session));
+        let drained = head
+            .catalog
+            .sets(Phase::Draining)
+            .filter(|set| head.sets[set].size.packs == 0 || Flaw::RemoveUnemptied.is_planted());
+        for set in lasting(&mut empty, drained, REMOVE_AFTER) {
+            voter.suggest(Record::Remove(set));
         }
         let tidy = async {
             let mut retained = head.retained;
             while retained.is_untidy(caps) {
                 let changed = |head: &Head| Some(head.retained).filter(|now| *now != retained);
-                retained = voter.propose(Record::Tidy(caps), changed).await;
+                retained = voter.propose(&Record::Tidy(caps), changed).await;
             }
         };
         host.timeout(INTERVAL, tidy).await;
     }
+}
+
+/// Counts for how many intervals on end each has been `seen`. Returns those that reach `intervals`.
+fn lasting<T: Copy + Ord>(
+    counts: &mut BTreeMap<T, u32>,
+    seen: impl Iterator<Item = T>,
+    intervals: u32,
+) -> Vec<T> {
+    *counts = seen.map(|one| (one, counts.get(&one).unwrap_or(&0) + 1)).collect();
+    counts.iter().filter(|&(_, &count)| count >= intervals).map(|(&one, _)| one).collect()
 }

@@ -5,17 +5,21 @@
 //! still lies where it was read from, so a crash, an overwrite or two servers at the same pack can
 //! only waste work. Nothing maps packs back to keys: a round finds them by reading the index, which
 //! costs nothing on the path of a write.
+//!
+//! A set is drained in the same way. Every pack is then a victim, and the copies go to other sets.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
+use shardwright_api::Phase;
 use shardwright_code::Level;
-use shardwright_core::compaction::{self, Sparse};
+use shardwright_core::compaction;
 use shardwright_core::ids::PackId;
 use shardwright_core::query::Owned;
+use shardwright_core::question::{ExtentsIn, InPlace};
+use shardwright_core::rows::Pack;
 
-use crate::context::Stop;
 use crate::message::{Purpose, Room};
 use crate::server::Server;
 
@@ -27,6 +31,8 @@ const LONGEST_REST: Duration = Duration::from_secs(20);
 /// The most live bytes and values that one round takes on.
 const ROUND_BYTES: u64 = 1 << 30;
 const ROUND_VALUES: usize = 1 << 17;
+/// A subscriber is sent their names in one message.
+const RELAYED_VALUES: usize = 1 << 14;
 const READS_IN_FLIGHT: usize = 16;
 /// While clients write, this many times as long is spent resting as copying.
 const COPYING_REST: u32 = 2;
@@ -38,15 +44,15 @@ struct Round {
     is_urgent: bool,
 }
 
-pub(crate) async fn run(server: Arc<Server>) -> Result<(), Stop> {
-    let host = &server.context.host;
-    server.voter.current().await;
+pub(crate) async fn run(server: Arc<Server>) {
+    let (host, order) = (&server.context.host, &server.order);
+    let limit = if order.voter().is_some() { ROUND_VALUES } else { RELAYED_VALUES };
+    order.current().await;
     loop {
-        let started = host.now();
-        let (Round { victims, is_urgent }, state) = (server.plan(), server.voter.state());
+        let (started, Round { victims, is_urgent }) = (host.now(), server.plan());
         let survivors = match victims.is_empty() {
             true => Vec::new(),
-            false => host.blocking(move || state.extents_in(&victims, ROUND_VALUES)).await?,
+            false => order.ask(ExtentsIn { packs: victims, limit }).await.unwrap_or_default(),
         };
         let planning = host.since(started);
         if let Err(error) = server.rewrite(&survivors, is_urgent).await {
@@ -69,6 +75,10 @@ impl Server {
         let rooms = up.iter().chain([&seat.me]).map(|&server| peers.report_of(server).0.room);
         let room = rooms.max().unwrap_or_default();
 
+        if self.order.excerpt().catalog.is(seat.set(), Phase::Draining) {
+            let packs = self.holder.oldest(|pack| pack.serial % ranks == rank, RELAYED_VALUES);
+            return Round { victims: fitting(packs.into_iter()), is_urgent: false };
+        }
         let survey = self.holder.survey(|sparse| {
             sparse.pack.serial % ranks == rank && sparse.is_worth_moving(seat.shape, absent)
         });
@@ -83,14 +93,10 @@ impl Server {
         let due_bytes: u64 = due.iter().map(|sparse| sparse.pack.dead_bytes()).sum();
         self.holder.set_compaction_due(survey.applied, due_bytes);
         // A pack that is losing values may well lose the rest, as a stream's old segments do.
-        let mut taken_bytes = 0;
-        let fits = |sparse: &Sparse| {
-            taken_bytes += u64::from(sparse.pack.live_bytes);
-            taken_bytes <= ROUND_BYTES
-        };
-        let victims = choose(survey.calm).into_iter().take_while(fits).map(|sparse| sparse.id);
         Round {
-            victims: victims.collect(),
+            victims: fitting(
+                choose(survey.calm).into_iter().map(|sparse| (sparse.id, sparse.pack)),
+            ),
             is_urgent: !room.admits(Purpose::Write) || due_bytes > live_bytes / 2,
         }
     }
@@ -98,11 +104,11 @@ impl Server {
     async fn rewrite(&self, mut rest: &[Owned], is_urgent: bool) -> shardwright_api::Result<()> {
         let host = &self.context.host;
         while !rest.is_empty() {
-            let (started, position) = (host.now(), self.voter.state().head.position);
+            let (started, position) = (host.now(), self.order.excerpt().position);
             let count = self.gateway.fitting(rest.iter().map(|(_, extent)| extent.len as usize));
             self.copy(&rest[..count]).await?;
             rest = &rest[count..];
-            if !is_urgent && self.voter.state().head.position != position {
+            if !is_urgent && self.order.excerpt().position != position {
                 host.sleep((host.since(started) * COPYING_REST).min(INTERVAL)).await;
             }
         }
@@ -112,13 +118,7 @@ impl Server {
     /// Moves these values into one new pack. One that cannot be read has probably just died.
     async fn copy(&self, survivors: &[Owned]) -> shardwright_api::Result<()> {
         // A round can take minutes, and a dead value's copy would be a hole in the new pack.
-        let (state, listed) = (self.voter.state(), survivors.to_vec());
-        let is_in_place = move |(name, extent): &Owned| match state.value(name) {
-            Ok(value) => value.is_ok_and(|value| value.extents.contains(extent)),
-            Err(_) => false,
-        };
-        let sift = move || listed.into_iter().filter(is_in_place).collect::<Vec<_>>();
-        let survivors = self.context.host.blocking(sift).await;
+        let survivors = self.order.ask(InPlace(survivors.to_vec())).await?;
 
         let read = async |(name, extent): Owned| {
             Some((name, extent, self.reader.read_in_background(&extent).await?))
@@ -132,4 +132,14 @@ impl Server {
         }
         Ok(())
     }
+}
+
+/// As many of these packs as one round takes on.
+fn fitting(packs: impl Iterator<Item = (PackId, Pack)>) -> Vec<PackId> {
+    let mut taken_bytes = 0;
+    let fits = |(_, pack): &(PackId, Pack)| {
+        taken_bytes += u64::from(pack.live_bytes);
+        taken_bytes <= ROUND_BYTES
+    };
+    packs.take_while(fits).map(|(id, _)| id).collect()
 }

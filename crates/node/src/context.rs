@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use shardwright_code::Code;
 use shardwright_core::index::IndexError;
-use shardwright_host::{Disk, Host};
+use shardwright_host::{Disk, Host, Network};
 use shardwright_store::StoreError;
 
 use crate::peers::Peers;
@@ -21,6 +21,9 @@ pub enum Stop {
     /// It needs an operator: the disk fails, or the directory is not its own.
     #[error("{0}")]
     Fatal(String),
+    /// Its set has been drained and removed, so it has nothing more to do, ever.
+    #[error("this server's set has been removed from the cluster")]
+    Removed,
 }
 
 impl From<StoreError> for Stop {
@@ -53,6 +56,8 @@ pub(crate) struct Context {
     pub(crate) host: Host,
     pub(crate) disk: Arc<dyn Disk>,
     pub(crate) index_dir: Arc<dyn IndexDir>,
+    pub(crate) network: Arc<dyn Network>,
+    pub(crate) address: String,
     pub(crate) code: Code,
     pub(crate) peers: Arc<Peers>,
     stop: Watch<Option<Stop>>,
@@ -60,8 +65,8 @@ pub(crate) struct Context {
 
 impl Context {
     pub(crate) fn new(seat: Seat, settings: Settings, surroundings: Surroundings) -> Context {
-        let Surroundings { host, disk, index, network } = surroundings;
-        let peers = Arc::new(Peers::new(seat, host.clone(), network));
+        let Surroundings { host, disk, index, network, address } = surroundings;
+        let peers = Arc::new(Peers::new(seat, &settings, host.clone(), network.clone()));
         let code = Code::new(seat.shape);
         Context {
             seat,
@@ -69,6 +74,8 @@ impl Context {
             host,
             disk,
             index_dir: index,
+            network,
+            address,
             code,
             peers,
             stop: Watch::new(None),

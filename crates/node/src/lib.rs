@@ -2,12 +2,15 @@
 //!
 //! - As a [`gateway`] it gathers clients' values into packs, gets them covered and proposes them.
 //! - As a [`holder`] it keeps shares for all gateways, and prunes and repairs them.
-//! - As a [`voter`] it runs Raft and applies the log to the index.
+//! - In the first set, as a [`voter`] it runs Raft and applies the log to the index, and as a
+//!   [`relay`] it acts for the servers of the other sets, each of which is a [`subscriber`].
+//!   Either way the rest of the server sees an [`order`].
 //! - As a [`reader`] it turns extents back into bytes.
 //!
 //! The decisions that safety rests on are in `shardwright_core`. This crate carries them out, and
 //! reaches time, disk and network only through `shardwright_host`, so the simulator runs it as is.
 
+mod addresses;
 mod backlog;
 mod boot;
 mod budget;
@@ -19,12 +22,16 @@ mod fuzz;
 mod gateway;
 mod holder;
 mod message;
+mod order;
 mod peers;
 mod reader;
+mod relay;
 mod server;
 mod service;
 mod settings;
 mod status;
+mod subscriber;
+mod survey;
 mod voter;
 mod watch;
 
@@ -60,6 +67,15 @@ impl Seat {
         self.me.set(self.shape)
     }
 
+    fn is_voter(&self) -> bool {
+        self.set() == SetId::FIRST
+    }
+
+    /// Whether a server is in another set than this one.
+    fn is_foreign(&self, server: ServerId) -> bool {
+        server.set(self.shape) != self.set()
+    }
+
     /// The other servers of this one's set.
     fn peers(&self) -> impl Iterator<Item = ServerId> + use<> {
         let me = self.me;
@@ -82,10 +98,12 @@ pub struct Surroundings {
     pub host: Host,
     /// The data directory.
     pub disk: Arc<dyn Disk>,
-    /// The index, which is part of the data directory.
+    /// The index, which is part of a voter's data directory.
     pub index: Arc<dyn IndexDir>,
     /// The other servers.
     pub network: Arc<dyn Network>,
+    /// The `host:port` at which they can reach this one.
+    pub address: String,
 }
 
 /// A running server. Clients reach it as a `shardwright_api::Service`, and peers as an [`Inbox`].

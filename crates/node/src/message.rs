@@ -4,14 +4,18 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shardwright_api::NodeStatus;
 use shardwright_code::Level;
+use shardwright_core::effect::Effect;
 use shardwright_core::ids::{Incarnation, PackId};
 use shardwright_core::index::Row;
+use shardwright_core::placement::Fitness;
 use shardwright_core::record::{Cover, Record, Rejoin};
 use shardwright_core::rows::{Extent, Pack};
 use shardwright_core::seal::Sealed;
 use shardwright_core::witness::Stamp;
 use shardwright_host::Frame;
 
+use crate::relay::{Errand, Relayed};
+use crate::status::Roll;
 use crate::voter::RaftMessage;
 
 /// One frame.
@@ -98,6 +102,8 @@ pub(crate) enum Notice {
     Propose(Record),
     /// From the leader, to those who are waiting for it. Others learn with the next entries.
     Committed(Commit),
+    /// From a subscriber to its relay: pass this on to the leader, once.
+    Suggest(Record),
 }
 
 /// A message that gets the [`Reply`] of the same name, or [`Reply::Refused`].
@@ -125,10 +131,27 @@ pub(crate) enum Request {
     ReadIndex,
     /// The rows from this key on, of the snapshot that the asker calls `transfer`.
     Snapshot { transfer: u64, from: Bytes },
-    /// Propose this for a server that has no Raft state.
+    /// To a voter: propose this for a server that has no incarnation.
     Rejoin(Rejoin),
     /// To a server of the extent's set: these bytes of the extent, through its cache.
     Extent { extent: Extent, start: u32, end: u32 },
+    /// From a subscriber to its relay.
+    Relay(Errand),
+    /// How good a place is the receiver's set for new packs?
+    Fitness,
+    /// How are the servers of the receiver's set doing?
+    Roll,
+}
+
+impl Request {
+    /// Whether a server of another set may ask this. The rest rely on its disk having been witnessed.
+    pub(crate) fn is_for_anyone(&self) -> bool {
+        use Request::{Disperse, Extent, Fitness, Recent, Rejoin, Relay, Roll};
+        matches!(
+            self,
+            Disperse { .. } | Recent { .. } | Extent { .. } | Rejoin(_) | Relay(_) | Fitness | Roll
+        )
+    }
 }
 
 /// Why a share is being stored.
@@ -159,15 +182,16 @@ pub(crate) enum Reply {
         applied: u64,
         rows: Vec<Row>,
     },
-    /// The seat's incarnation, and whether it is the asker's.
-    Rejoin {
-        incarnation: Incarnation,
-        yours: bool,
-    },
+    Rejoin(Effect),
     Extent {
         bytes: Bytes,
         was_cached: bool,
     },
+    /// The server was reached, but too few of its set were, or it had no time to try.
+    Short,
+    Relay(Relayed),
+    Fitness(Fitness),
+    Roll(Roll),
 }
 
 impl Envelope {

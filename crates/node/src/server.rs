@@ -5,7 +5,6 @@ use std::sync::{Arc, Weak};
 use shardwright_core::ids::{Incarnation, ServerId};
 use shardwright_core::record::{Record, Rejoin};
 use shardwright_host::Lane;
-
 use shardwright_store::Delivery;
 
 use crate::boot::Loaded;
@@ -13,15 +12,20 @@ use crate::context::{Context, Stop};
 use crate::gateway::Gateway;
 use crate::holder::Holder;
 use crate::message::{Notice, Reply, Request};
+use crate::order::Order;
 use crate::peers::{Handler, Responder};
 use crate::reader::Reader;
+use crate::relay::Relay;
+use crate::subscriber::Subscriber;
 use crate::voter::Voter;
-use crate::{chores, compactor, status};
+use crate::{addresses, chores, compactor, status};
 
 pub(crate) struct Server {
     pub(crate) context: Arc<Context>,
     pub(crate) incarnation: Incarnation,
-    pub(crate) voter: Arc<Voter>,
+    pub(crate) order: Order,
+    /// Only a voter is one.
+    relay: Option<Arc<Relay>>,
     pub(crate) holder: Arc<Holder>,
     pub(crate) gateway: Arc<Gateway>,
     pub(crate) reader: Arc<Reader>,
@@ -30,40 +34,50 @@ pub(crate) struct Server {
 impl Server {
     pub(crate) async fn start(context: &Arc<Context>, loaded: Loaded) -> Result<Arc<Server>, Stop> {
         let Loaded { incarnation, durable, shares } = loaded;
-        let reader = Arc::new(Reader::new(context.clone()));
-        let holder = Holder::open(context, incarnation, shares, durable.state()).await?;
-        let voter = Voter::start(context, incarnation, durable, holder.clone());
-        holder.start(&voter);
-        let gateway = Gateway::start(context, &voter);
+        let (order, holder) = match durable {
+            Some(durable) => {
+                let (excerpt, table) = durable.packs();
+                let holder = Holder::open(context, incarnation, shares, excerpt, table).await?;
+                let voter = Voter::start(context, incarnation, durable, holder.clone());
+                context.host.spawn(chores::tidy(context.clone(), voter.clone()));
+                (Order::Voter(voter), holder)
+            }
+            None => {
+                let (subscriber, table) = Subscriber::load(context).await?;
+                let (excerpt, table) = (subscriber.excerpt(), table.into_iter().map(Ok));
+                let holder = Holder::open(context, incarnation, shares, excerpt, table).await?;
+                subscriber.start(incarnation, holder.clone());
+                (Order::Subscriber(subscriber), holder)
+            }
+        };
+        holder.start(&order);
         let server = Arc::new(Server {
             context: context.clone(),
             incarnation,
-            voter,
+            relay: order.voter().map(|voter| Relay::new(context, voter)),
             holder,
-            gateway,
-            reader,
+            gateway: Gateway::start(context, &order),
+            reader: Arc::new(Reader::new(context.clone(), order.clone())),
+            order,
         });
         context.peers.serve(Arc::downgrade(&server) as Weak<dyn Handler>);
         context.host.spawn(status::report(server.clone()));
-        context.spawn_vital(compactor::run(server.clone()));
-        context.host.spawn(chores::run(context.clone(), server.voter.clone()));
+        context.host.spawn(compactor::run(server.clone()));
+        context.host.spawn(chores::fence(context.clone(), server.order.clone()));
+        context.host.spawn(addresses::learn(server.clone()));
+        context.host.spawn(addresses::announce(server.clone()));
         Ok(server)
     }
 
     /// Proposes a rejoin record for a server that cannot, and tells it the outcome.
     fn sponsor(&self, rejoin: Rejoin, responder: Responder) {
-        let (context, voter) = (self.context.clone(), self.voter.clone());
+        let (context, order) = (self.context.clone(), self.order.clone());
         self.context.host.spawn(async move {
-            let outcome = voter.propose(Record::Rejoin(rejoin), |head| {
-                let member = head.member(rejoin.server)?;
-                let (incarnation, yours) = (member.incarnation, member.nonce == rejoin.nonce);
-                (incarnation > rejoin.replaces).then_some(Reply::Rejoin { incarnation, yours })
-            });
             // Without a majority the record would lie in a log until a lost disk is found, and
             // then depose the very server whose disk had brought the majority back.
             let outcome = async {
-                voter.current().await;
-                outcome.await
+                order.current().await;
+                Reply::Rejoin(order.propose(Record::Rejoin(rejoin)).await)
             };
             let reply = context.host.timeout(context.settings.request_timeout(), outcome).await;
             responder.reply(reply.unwrap_or(Reply::Refused));
@@ -73,10 +87,12 @@ impl Server {
 
 impl Handler for Server {
     fn notice(&self, from: ServerId, notice: Notice) {
+        let Some(voter) = self.order.voter() else { return };
         match notice {
-            Notice::Raft(message) => self.voter.step(from, message),
-            Notice::Propose(record) => self.voter.order(from, record),
-            Notice::Committed(commit) => self.voter.learn(commit),
+            Notice::Raft(message) => voter.step(from, message),
+            Notice::Propose(record) => voter.order(from, record),
+            Notice::Committed(commit) => voter.learn(commit),
+            Notice::Suggest(record) => voter.suggest(record),
         }
     }
 
@@ -102,20 +118,28 @@ impl Handler for Server {
             Request::Rebuild { id, pack, first_layer, level } => {
                 self.reader.rebuild_for(id, pack, first_layer..=level, responder);
             }
-            Request::ReadIndex => self.voter.confirm_read(responder),
-            Request::Snapshot { transfer, from } => {
-                self.voter.serve_snapshot(transfer, from, responder)
+            Request::Fitness => responder.reply(Reply::Fitness(self.gateway.fitness())),
+            Request::Roll => responder.reply(Reply::Roll(status::roll(&self.context))),
+            Request::ReadIndex if let Some(voter) = self.order.voter() => {
+                voter.confirm_read(responder)
             }
+            Request::Snapshot { transfer, from } if let Some(voter) = self.order.voter() => {
+                voter.serve_snapshot(transfer, from, responder)
+            }
+            Request::Relay(errand) if let Some(relay) = &self.relay => relay.run(errand, responder),
             Request::Rejoin(rejoin) if rejoin.server == responder.asker => {
                 self.sponsor(rejoin, responder)
             }
-            Request::Store { .. } | Request::Rejoin(_) => responder.reply(Reply::Refused),
+            _ => responder.reply(Reply::Refused),
         }
     }
 
     fn broken(&self, peer: ServerId, lane: Lane) {
-        if lane == Lane::Order {
-            self.voter.lost(peer);
+        if let Some(voter) = self.order.voter()
+            && lane == Lane::Order
+            && !self.context.seat.is_foreign(peer)
+        {
+            voter.lost(peer);
         }
     }
 }

@@ -10,21 +10,23 @@ use bytes::Bytes;
 use futures::future::maybe_done;
 use futures::{StreamExt, TryStreamExt, stream};
 use shardwright_api::{
-    Bucket, Command, Download, Error, Info, Line, ListRequest, Listing, LogRequest, Name, Position,
-    Result, Service, Span, Status, Upload,
+    Bucket, Change, Command, Download, Error, Info, Line, ListRequest, Listing, LogRequest, Name,
+    Position, Result, Service, Span, Status, Upload,
 };
-use shardwright_core::flaws::Flaw;
+
 use shardwright_core::ids::ServerId;
-use shardwright_core::query::{Answer, State};
+use shardwright_core::question::Located;
 use shardwright_core::rows::{Extent, Value};
 
 use crate::gateway::RECENT;
 use crate::reader::Source;
 use crate::server::Server;
-use crate::{Node, status};
+use crate::{Node, status, survey};
 
 const TOO_FEW_FRAGMENTS: &str = "the value exists, but too few of its fragments could be read: \
     the servers that hold the rest are away, or have lost them";
+/// A download needs no majority once it has begun, so it waits only this long for one.
+const MOVED_WAIT: Duration = Duration::from_secs(1);
 const HEALTH_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Node {
@@ -39,7 +41,7 @@ impl Node {
     }
 
     fn timed_out(&self) -> Error {
-        status::timed_out(&self.context, self.server.get().as_ref().map(|server| &*server.voter))
+        status::timed_out(&self.context, self.server.get().as_ref().map(|server| &server.order))
     }
 }
 
@@ -50,11 +52,29 @@ impl Service for Node {
     }
 
     async fn execute(&self, command: Command) -> Result<Position> {
-        self.serve(async |server| server.gateway.execute(command).await).await
+        let is_of_bucket =
+            matches!(command, Command::CreateBucket { .. } | Command::DeleteBucket { .. });
+        self.serve(async |server| {
+            let position = server.gateway.execute(command).await?;
+            if is_of_bucket {
+                server.order.current().await;
+            }
+            Ok(position)
+        })
+        .await
+    }
+
+    async fn change(&self, change: Change) -> Result<()> {
+        self.serve(async |server| {
+            server.gateway.change(change).await?;
+            server.order.current().await;
+            Ok(())
+        })
+        .await
     }
 
     async fn head(&self, name: &Name) -> Result<Info> {
-        self.serve(async |server| Ok(server.look_up(name).await?.info)).await
+        self.serve(async |server| Ok(server.order.ask(name.clone()).await?.value.info)).await
     }
 
     async fn get(&self, name: &Name, span: Option<Span>) -> Result<Download> {
@@ -68,32 +88,38 @@ impl Service for Node {
     }
 
     async fn buckets(&self) -> Result<Vec<Bucket>> {
-        self.serve(async |server| Ok(server.voter.current().await.buckets())).await
+        self.serve(async |server| Ok(server.order.current().await.catalog.buckets())).await
     }
 
     async fn list(&self, request: &ListRequest) -> Result<Listing> {
-        let request = request.clone();
-        self.serve(async |server| server.scan(move |state| state.list(&request)).await).await
+        self.serve(async |server| server.order.ask(request.clone()).await).await
     }
 
     async fn log(&self, request: LogRequest) -> Result<Vec<Line>> {
-        self.serve(async |server| server.scan(move |state| state.log(request)).await).await
+        self.serve(async |server| server.order.ask(request).await).await
     }
 
     async fn reached(&self, position: Position) {
         let server = self.server.wait(Clone::clone).await;
-        server.voter.wait(|head| (head.position >= position).then_some(())).await;
+        server.order.wait(|excerpt| excerpt.position >= position).await;
     }
 
     fn status(&self) -> Status {
         status::status(&self.context, self.server.get().as_deref())
     }
 
+    async fn survey(&self) -> Status {
+        match self.server.get() {
+            Some(server) => survey::survey(&server).await,
+            None => self.status(),
+        }
+    }
+
     async fn health(&self) -> Result<()> {
-        let server = self.server.get().filter(|server| server.voter.leader().is_some());
+        let server = self.server.get().filter(|server| server.order.leader().is_some());
         let server = server.ok_or_else(|| self.timed_out())?;
         let ready = async {
-            server.voter.current().await;
+            server.order.current().await;
             server.gateway.ready().await;
         };
         self.context.host.timeout(HEALTH_TIMEOUT, ready).await.ok_or_else(|| self.timed_out())
@@ -108,33 +134,6 @@ struct Begun {
 }
 
 impl Server {
-    async fn look_up(&self, name: &Name) -> Result<Value> {
-        self.answer(self.current().await.value(name))
-    }
-
-    async fn current(&self) -> State {
-        if Flaw::SkipReadIndex.is_planted() {
-            return self.voter.state();
-        }
-        self.voter.current().await
-    }
-
-    async fn scan<T: Send + 'static>(
-        &self,
-        scan: impl FnOnce(&State) -> Answer<T> + Send + 'static,
-    ) -> Result<T> {
-        let state = self.voter.current().await;
-        self.answer(self.context.host.blocking(move || scan(&state)).await)
-    }
-
-    fn answer<T>(&self, answer: Answer<T>) -> Result<T> {
-        let answer = answer.map_err(|error| {
-            self.context.stop(error.clone().into());
-            Error::Unavailable(error.to_string())
-        });
-        Ok(answer??)
-    }
-
     /// Fetches a value's first extent before anything is promised to the client. If that fails,
     /// the value may have died since it was looked up, so it is looked up again; `fell_short`
     /// is set so that a caller who gives up can say why.
@@ -152,7 +151,8 @@ impl Server {
                 continue;
             };
             let rest = stream::iter(parts(&value.extents, range.clone()).into_iter().skip(1));
-            let rest = rest.map(move |(extent, range)| self.clone().read_on(extent, range));
+            let (name, position) = (name.clone(), value.info.position);
+            let rest = rest.map(move |part| self.clone().read_on(name.clone(), position, part));
             let body = stream::iter([Ok(first)]).chain(rest.buffered(2));
             let body = body.map_ok(|pieces| stream::iter(pieces).map(Ok)).try_flatten().boxed();
             return Ok(Download { info: value.info, range, body });
@@ -162,24 +162,17 @@ impl Server {
     /// Starts fetching what this server's own state says, while the leader is asked how current
     /// that is. Nearly always the value has not changed, and the two waits have overlapped.
     async fn begin_early(&self, name: &Name, span: Option<Span>) -> Result<Begun> {
-        let (applied, guess) = {
-            let state = self.voter.state();
-            (state.head.applied, state.value(name))
-        };
-        let Ok(Ok(guess)) = guess else {
-            return self.begin(self.look_up(name).await?, span).await;
+        let guess = self.order.voter().and_then(|voter| Some((voter, voter.guess(name)?)));
+        let Some((voter, (applied, guess))) = guess else {
+            return self.begin(self.order.ask(name.clone()).await?, span).await;
         };
         let mut early = Box::pin(maybe_done(self.begin(guess.clone(), span)));
-        let changed = async {
-            let state = self.current().await;
-            (state.head.applied != applied).then(|| self.answer(state.value(name))).transpose()
-        };
         let changed = tokio::select! {
             biased;
-            changed = changed => changed?,
+            changed = voter.check_guess(name, applied) => changed?,
             never = async { early.as_mut().await; std::future::pending().await } => never,
         };
-        if let Some(current) = changed.filter(|current| *current != guess) {
+        if let Some(current) = changed.filter(|current| current.value != guess.value) {
             // It holds memory, and other readers may be waiting in line for its fetch.
             drop(early);
             return self.begin(current, span).await;
@@ -188,53 +181,76 @@ impl Server {
         early.as_mut().take_output().expect("it has just been awaited")
     }
 
-    async fn begin(&self, value: Value, span: Option<Span>) -> Result<Begun> {
+    async fn begin(&self, Located { value, writer }: Located, span: Option<Span>) -> Result<Begun> {
         let range = span.map_or(Ok(0..value.info.size), |span| span.within(value.info.size))?;
         let first = match parts(&value.extents, range.clone()).into_iter().next() {
-            Some((extent, part)) if part.len() as u64 == value.info.size => {
-                let writer = self.recent_writer(&value.info, &extent);
+            Some(Part { extent, range: part, .. }) if part.len() as u64 == value.info.size => {
+                let writer = writer.filter(|&writer| self.is_worth_asking(writer, &value.info));
                 self.reader.read(&extent, part, Source::Value { writer }).await?
             }
-            Some((extent, part)) => self.reader.read(&extent, part, Source::Part).await?,
+            Some(Part { extent, range: part, .. }) => {
+                self.reader.read(&extent, part, Source::Part).await?
+            }
             None => Some(Vec::new()),
         };
         Ok(Begun { value, range, first })
     }
 
-    /// The gateway that probably still has a value in memory. Clocks that disagree only cost time.
-    fn recent_writer(&self, info: &Info, extent: &Extent) -> Option<ServerId> {
-        let age =
-            Duration::from_millis(self.context.host.wall_ms().saturating_sub(info.modified_ms));
-        let head = (age < RECENT).then(|| self.voter.state().head)?;
-        let writer = head.sessions.get(&extent.pack.batch.session)?.server;
-        let is_spared =
-            writer != self.context.seat.me && self.voter.is_spared(writer, extent.len as usize);
-        (!is_spared).then_some(writer)
+    /// Whether a value's writer probably still has it in memory, and time to send it. Clocks that
+    /// disagree only cost time.
+    fn is_worth_asking(&self, writer: ServerId, info: &Info) -> bool {
+        let context = &self.context;
+        Duration::from_millis(context.host.wall_ms().saturating_sub(info.modified_ms)) < RECENT
+            && (writer == context.seat.me
+                || !self.order.is_spared(context, writer, info.size as usize))
     }
 
-    /// Fetches a later extent. The response has begun, so there is nothing to do but keep trying.
-    async fn read_on(self: Arc<Self>, extent: Extent, range: Range<usize>) -> Result<Vec<Bytes>> {
+    /// Fetches a later extent. The response has begun, so there is nothing to do but keep trying,
+    /// wherever the extent has been moved meanwhile.
+    async fn read_on(
+        self: Arc<Self>,
+        name: Name,
+        position: Position,
+        mut part: Part,
+    ) -> Result<Vec<Bytes>> {
         let read = async {
             loop {
-                match self.reader.read(&extent, range.clone(), Source::Part).await {
-                    Ok(Some(pieces)) => return pieces,
-                    Ok(None) | Err(_) => self.reader.back_off().await,
+                if let Ok(Some(pieces)) =
+                    self.reader.read(&part.extent, part.range.clone(), Source::Part).await
+                {
+                    return pieces;
+                }
+                self.reader.back_off().await;
+                let found =
+                    self.context.host.timeout(MOVED_WAIT, self.order.ask(name.clone())).await;
+                if let Some(Ok(Located { value, .. })) = found
+                    && value.info.position == position
+                {
+                    part.extent = value.extents[part.number];
                 }
             }
         };
         let pieces = self.context.host.timeout(self.context.settings.request_timeout(), read).await;
-        pieces.ok_or_else(|| status::timed_out(&self.context, Some(&self.voter)))
+        pieces.ok_or_else(|| status::timed_out(&self.context, Some(&self.order)))
     }
 }
 
-/// The extents that a range of a value lies in, and its range within each.
-fn parts(extents: &[Extent], range: Range<u64>) -> Vec<(Extent, Range<usize>)> {
+/// A range of one of a value's extents.
+struct Part {
+    /// Which of them. A move changes the extent, but not this.
+    number: usize,
+    extent: Extent,
+    range: Range<usize>,
+}
+
+/// The parts that a range of a value consists of.
+fn parts(extents: &[Extent], range: Range<u64>) -> Vec<Part> {
     let mut start = 0;
-    let part = |extent: &Extent| {
+    let part = |(number, &extent): (usize, &Extent)| {
         let within = |at: u64| at.saturating_sub(start).min(extent.len.into()) as usize;
         let part = within(range.start)..within(range.end);
         start += u64::from(extent.len);
-        (!part.is_empty()).then_some((*extent, part))
+        (!part.is_empty()).then_some(Part { number, extent, range: part })
     };
-    extents.iter().filter_map(part).collect()
+    extents.iter().enumerate().filter_map(part).collect()
 }

@@ -47,6 +47,12 @@ pub struct Settings {
     /// goes on, they get `SlowDown`.
     pub backlog_ms: u64,
 
+    /// How many servers of other sets are read from directly. Values on any others take one more trip.
+    pub foreign_contacts: u64,
+    /// How many changes to each other set's pack table a voter remembers. A server that has missed
+    /// more loads the table afresh, in pages of as many rows.
+    pub feed_rows: u64,
+
     /// The most that this server's shares may take. 0 means the whole file system.
     pub capacity_bytes: u64,
     /// The free space at which new values are refused. Repair and compaction may use half of it,
@@ -106,6 +112,8 @@ impl Default for Settings {
             cache_bytes: 192 * MIB,
             recent_bytes: 96 * MIB,
             backlog_ms: 300,
+            foreign_contacts: 256,
+            feed_rows: 32_768,
             capacity_bytes: 0,
             reserve_bytes: 1024 * MIB,
             segment_bytes: 64 * MIB,
@@ -139,6 +147,7 @@ impl Settings {
             ("segment_bytes", self.segment_bytes, 1024, 1024 * MIB),
             ("repair_window_bytes", self.repair_window_bytes, 1, 1024 * MIB),
             ("compaction_calm_ms", self.compaction_calm_ms, 0, 3_600_000),
+            ("feed_rows", self.feed_rows, 1, 1 << 18),
             ("log_keep_bytes", self.log_keep_bytes, 1, 4096 * MIB),
             ("snapshot_part_bytes", self.snapshot_part_bytes, 1, 8 * MIB),
         ];

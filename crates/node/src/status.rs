@@ -3,14 +3,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use shardwright_api::{Error, NodeState, NodeStatus, Status};
+use shardwright_code::Shape;
 use shardwright_core::membership::raft_id;
 use shardwright_core::strain::Strain;
 
 use crate::context::Context;
-use crate::message::Report;
+use crate::order::Order;
 use crate::server::Server;
-use crate::voter::Voter;
 
 const PING_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -18,9 +19,11 @@ pub(crate) async fn report(server: Arc<Server>) {
     let (context, mut strain) = (&server.context, Strain::default());
     loop {
         let mut report = server.holder.report();
-        report.status.disk_bytes += server.voter.disk_bytes();
-        if !server.voter.is_seated(raft_id(context.seat.me, server.incarnation)) {
-            (report.status.state, report.settled_at) = (NodeState::Recovering, None);
+        if let Some(voter) = server.order.voter() {
+            report.status.disk_bytes += voter.disk_bytes();
+            if !voter.is_seated(raft_id(context.seat.me, server.incarnation)) {
+                (report.status.state, report.settled_at) = (NodeState::Recovering, None);
+            }
         }
         let lag = context.peers.round_trip().max(server.holder.disk_lag());
         report.lag_us = lag.as_micros().try_into().unwrap_or(u32::MAX);
@@ -39,66 +42,78 @@ fn peers_lags(context: &Context) -> Vec<(Duration, bool)> {
         .collect()
 }
 
-pub(crate) fn status(context: &Context, server: Option<&Server>) -> Status {
-    let seats = context.seat.set().servers(context.seat.shape);
-    let reports: Vec<_> = seats.map(|id| (id, context.peers.report_of(id))).collect();
-    let nodes = reports.iter().map(|(id, (report, alive))| {
-        let state = if *alive { report.status.state } else { NodeState::Down };
-        NodeStatus { id: id.0, state, ..report.status.clone() }
+/// The servers of one set, as one of them sees them.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Roll {
+    pub(crate) nodes: Vec<NodeStatus>,
+    /// For each that is alive, the Raft index at which it has nothing left to do, if there is one.
+    pub(crate) settled_at: Vec<Option<u64>>,
+}
+
+pub(crate) fn roll(context: &Context) -> Roll {
+    let (set, mut settled_at) = (context.seat.set(), Vec::new());
+    let nodes = set.servers(context.seat.shape).map(|id| {
+        let (report, alive) = context.peers.report_of(id);
+        settled_at.extend(alive.then_some(report.settled_at));
+        let state = if alive { report.status.state } else { NodeState::Down };
+        NodeStatus { id: id.0, set: set.0, state, ..report.status }
     });
-    let mut status = Status {
-        nodes: nodes.collect(),
-        problem: problem(context, server.map(|server| &*server.voter)),
-        ..Status::default()
-    };
-    if let Some(server) = server {
-        let head = server.voter.state().head;
-        let settled =
-            |(report, alive): &(Report, bool)| !alive || report.settled_at == Some(head.applied);
-        status.leader = server.voter.leader().map(|leader| leader.0);
-        status.position = head.position;
-        status.live_bytes = head.live_bytes;
-        status.settled = status.problem.is_none()
-            && !head.retained.is_untidy(context.settings.caps())
-            && reports.iter().all(|(_, report)| settled(report));
+    Roll { nodes: nodes.collect(), settled_at }
+}
+
+impl Roll {
+    pub(crate) fn is_settled_at(&self, applied: u64) -> bool {
+        self.settled_at.iter().all(|&at| at == Some(applied))
     }
-    status
+
+    /// Why the set is short of a majority, if it is.
+    pub(crate) fn problem(&self, shape: Shape) -> Option<String> {
+        let alive = self.nodes.iter().filter(|node| node.state != NodeState::Down);
+        let diskless = alive.clone().filter(|node| node.incarnation == 0).count();
+        let (servers, with_disks) = (shape.servers(), alive.count() - diskless);
+        if diskless > shape.faults().into() {
+            return Some(format!(
+                "{diskless} of {servers} servers have lost their disks, and at most {} may; the cluster \
+                 will not start afresh, since that would lose acknowledged writes",
+                shape.faults()
+            ));
+        }
+        (with_disks < shape.threshold()).then(|| format!(
+"no majority: {with_disks} of {servers} servers are reachable with their disks, and {} are needed",
+shape.threshold()
+))
+    }
+}
+
+/// The status of this server's own set.
+pub(crate) fn status(context: &Context, server: Option<&Server>) -> Status {
+    let (roll, order) = (roll(context), server.map(|server| &server.order));
+    let mut status = Status { problem: problem(context, order), ..Status::default() };
+    if let Some(order) = order {
+        let excerpt = order.excerpt();
+        status.leader = order.leader().map(|leader| leader.0);
+        status.position = excerpt.position;
+        status.live_bytes = order.sizes().values().map(|size| size.live_bytes).sum();
+        status.settled = status.problem.is_none()
+            && !excerpt.retained.is_untidy(context.settings.caps())
+            && roll.is_settled_at(excerpt.applied);
+    }
+    Status { nodes: roll.nodes, ..status }
 }
 
 /// The error for a request that ran out of time.
-pub(crate) fn timed_out(context: &Context, voter: Option<&Voter>) -> Error {
+pub(crate) fn timed_out(context: &Context, order: Option<&Order>) -> Error {
     let fallback = || "too few servers answered in time".into();
-    Error::Unavailable(problem(context, voter).unwrap_or_else(fallback))
+    Error::Unavailable(problem(context, order).unwrap_or_else(fallback))
 }
 
 /// Why this server cannot serve, as far as it can tell without asking anyone.
-fn problem(context: &Context, voter: Option<&Voter>) -> Option<String> {
-    if voter.is_some_and(|voter| voter.leader().is_some()) {
-        return None;
+fn problem(context: &Context, order: Option<&Order>) -> Option<String> {
+    let of_set = || roll(context).problem(context.seat.shape);
+    match order {
+        Some(order) if order.leader().is_some() => None,
+        Some(Order::Voter(_)) => of_set().or_else(|| Some("no leader has been elected".into())),
+        Some(Order::Subscriber(_)) => Some("no voter that knows of a leader can be reached".into()),
+        None => of_set().or_else(|| Some("this server is starting or rejoining".into())),
     }
-    let shape = context.seat.shape;
-    let reports = context.seat.set().servers(shape).map(|id| context.peers.report_of(id));
-    let alive: Vec<Report> =
-        reports.filter_map(|(report, alive)| alive.then_some(report)).collect();
-    let is_diskless = |report: &&Report| {
-        report.status.state == NodeState::Recovering && report.status.incarnation == 0
-    };
-    let (diskless, servers) = (alive.iter().filter(is_diskless).count(), shape.servers());
-    Some(if diskless > shape.faults().into() {
-        format!(
-            "{diskless} of {servers} servers have lost their disks, and at most {} may; the cluster \
-             will not start afresh, since that would lose acknowledged writes",
-            shape.faults()
-        )
-    } else if alive.len() - diskless < shape.threshold() {
-        format!(
-            "no majority: {} of {servers} servers are reachable with their disks, and {} are needed",
-            alive.len() - diskless,
-            shape.threshold()
-        )
-    } else if voter.is_none() {
-        "this server is starting or rejoining".into()
-    } else {
-        "no leader has been elected".into()
-    })
 }

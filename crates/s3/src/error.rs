@@ -40,6 +40,8 @@ fn from_refusal(refusal: Refusal, message: String) -> S3Error {
         Refusal::Gone => custom(StatusCode::GONE, "Gone"),
         Refusal::Trimmed { .. } => custom(StatusCode::GONE, "Trimmed"),
         Refusal::IdempotencyMismatch => custom(StatusCode::CONFLICT, "IdempotencyMismatch"),
+        Refusal::NoSuchSet => custom(StatusCode::NOT_FOUND, "NoSuchSet"),
+        Refusal::FirstSet => custom(StatusCode::CONFLICT, "FirstSet"),
     };
     error.set_source(Box::new(refusal));
     error

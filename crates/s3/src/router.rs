@@ -96,7 +96,7 @@ impl Router {
             Operation::Delete(key) => object::delete(service, key, &head.headers).await,
             Operation::ReadLog => log::read(self.service.clone(), &query).await,
             Operation::Trim => log::trim(service, &query).await,
-            Operation::Status => Ok(reply::json(&service.status())),
+            Operation::Status => Ok(reply::json(&service.survey().await)),
             // Boxed, so that the hot path does not carry this large future around.
             Operation::Xml => Box::pin(self.delegate(head, &query, document)).await,
             Operation::Put(_) | Operation::Append => unreachable!("answered above"),

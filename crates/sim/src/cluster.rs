@@ -157,6 +157,7 @@ impl Cluster {
             disk: shelf.disk.shared(),
             index: Arc::new(shelf),
             network: self.wires.port(id),
+            address: format!("s{id}"),
         };
         let node = Node::start(self.seat(id), self.settings.clone(), surroundings);
         self.wires.listen(id, pid, node.clone());
@@ -195,6 +196,7 @@ impl Cluster {
         let (justified, what, max_delay_ms) = match stop {
             Stop::Restart(_) => (self.is_harmed(id), "stop: to rejoin", 20),
             Stop::Fatal(_) => (self.server(id).may_stop, "stop: fatal", 1000),
+            Stop::Removed => (false, "stop: removed", 0),
         };
         assert!(justified, "stopped: nothing was done to server {id} to cause {stop:?}");
         count(what);

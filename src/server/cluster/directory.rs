@@ -141,6 +141,7 @@ pub fn new_configs(placements: &[Placement], data_base: &Path) -> Vec<Config> {
         s3_listen: placement.s3_listen(),
         peer_listen: placement.peer_listen(),
         peers: placements.iter().map(Placement::peer_address).collect(),
+        voters: Vec::new(),
         access_key: access_key.clone(),
         secret_key: secret_key.clone(),
         region: default_region(),

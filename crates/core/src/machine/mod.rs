@@ -4,6 +4,8 @@
 //! is a repeat or has come too late, does nothing.
 
 mod draft;
+mod sessions;
+mod sets;
 mod tidy;
 mod writes;
 
@@ -13,16 +15,18 @@ use std::sync::Arc;
 use shardwright_code::Shape;
 
 use self::draft::Draft;
+use crate::catalog::Catalog;
 use crate::flaws::Flaw;
-use crate::head::{Head, Member};
-use crate::ids::{Incarnation, PackId, ServerId, SessionId, SetId};
+use crate::head::Head;
+use crate::ids::{Incarnation, PackId, ServerId, SetId};
 use crate::index::{Index, Result};
 use crate::marks::Marks;
 use crate::membership::Membership;
 use crate::query::State;
 use crate::record::{Batch, Record, Rejoin};
 use crate::rows::{self, Pack};
-use crate::session::{Outcome, Session};
+use crate::session::Outcome;
+use crate::set::{Member, Set};
 
 /// The rows of the pack table that have changed. `None` means that the pack is dead.
 pub type PackChanges = BTreeMap<(SetId, PackId), Option<Pack>>;
@@ -85,23 +89,28 @@ impl Machine {
     fn apply_record(&mut self, record: Record) -> Result<()> {
         match record {
             Record::Batch(batch) => self.apply_batch(batch)?,
-            Record::OpenSession { server, nonce, seen } => self.open_session(server, nonce, seen),
-            Record::CloseSession(id) => drop(self.head.sessions.remove(&id)),
-            Record::Release(id, release) => {
-                if let Some(session) = self.session(id) {
+            Record::OpenSession { set, server, nonce, seen } => {
+                self.open_session(set, server, nonce, seen)
+            }
+            Record::CloseSession(set, id) => self.close_session(set, id),
+            Record::Release(set, id, release) => {
+                if let Some(session) = self.session(set, id) {
                     session.release(&release);
                 }
             }
             Record::Rejoin(rejoin) => self.rejoin(rejoin),
             Record::Marks(server, incarnation, marks) => self.mark(server, incarnation, marks),
             Record::Tidy(caps) => self.tidy(caps)?,
+            Record::Enlist(set) => self.enlist(set),
+            Record::Remove(set) => self.remove(set),
+            Record::Locate(server, incarnation, at) => self.locate(server, incarnation, at),
         }
         Ok(())
     }
 
     fn apply_batch(&mut self, batch: Batch) -> Result<()> {
-        let id = batch.id;
-        let Some(session) = self.session(id.session) else { return Ok(()) };
+        let (id, set) = (batch.id, batch.set);
+        let Some(session) = self.session(set, id.session) else { return Ok(()) };
         session.release(&batch.release);
         if session.is_decided(id.sequence) && !Flaw::ApplyTwice.is_planted() {
             return Ok(());
@@ -111,7 +120,7 @@ impl Machine {
         } else {
             Outcome::Uncovered
         };
-        self.session(id.session).expect("it was open above").decide(id.sequence, outcome);
+        self.session(set, id.session).expect("it was open above").decide(id.sequence, outcome);
         Ok(())
     }
 
@@ -119,7 +128,8 @@ impl Machine {
     fn is_sound(&self, batch: &Batch) -> bool {
         let mut slices = batch.writes.iter().flat_map(|write| &write.slices);
         let mut ends = vec![0; batch.packs.len()];
-        batch.packs.iter().all(|pack| self.head.is_covered(pack.set, &pack.cover))
+        let set = &self.head.sets[&batch.set];
+        batch.packs.iter().all(|pack| set.is_covered(self.head.shape, &pack.cover))
             && slices.all(|slice| {
                 let (part, start) = (slice.part as usize, u64::from(slice.offset));
                 let Some(pack) = batch.packs.get(part) else { return false };
@@ -127,16 +137,6 @@ impl Machine {
                 let previous_end = std::mem::replace(&mut ends[part], end);
                 previous_end <= start && start < end && end <= pack.len.into()
             })
-    }
-
-    fn open_session(&mut self, server: ServerId, nonce: u64, seen: u64) {
-        match self.head.session_of(server) {
-            Some((id, open)) if id.0 > seen || open.nonce == nonce => return,
-            Some((id, _)) => drop(self.head.sessions.remove(&id)),
-            None => {}
-        }
-        let id = SessionId(self.head.applied);
-        self.head.sessions.insert(id, Arc::new(Session::new(server, nonce)));
     }
 
     fn rejoin(&mut self, Rejoin { server, nonce, replaces }: Rejoin) {
@@ -151,19 +151,26 @@ impl Machine {
         let Some(member) = self.member(server, incarnation) else { return };
         member.marks = marks;
         let shape = self.head.shape;
-        let set = &mut self.head.sets[usize::from(server.set(shape).0)];
+        let set = self.set(server.set(shape)).expect("it has a member");
         let marks: Vec<_> = set.members.iter().map(|member| &member.marks).collect();
         Arc::make_mut(&mut set.covers).lower(shape, &marks);
     }
 
-    fn session(&mut self, id: SessionId) -> Option<&mut Session> {
-        self.head.sessions.get_mut(&id).map(Arc::make_mut)
+    fn set(&mut self, id: SetId) -> Option<&mut Set> {
+        self.head.sets.get_mut(&id).map(Arc::make_mut)
+    }
+
+    /// The catalog, about to be changed.
+    fn catalog(&mut self) -> &mut Catalog {
+        let catalog = Arc::make_mut(&mut self.head.catalog);
+        catalog.changed_at = self.head.applied;
+        catalog
     }
 
     /// The holder of a seat, if it is this incarnation.
     fn member(&mut self, server: ServerId, incarnation: Incarnation) -> Option<&mut Member> {
         let shape = self.head.shape;
-        let set = self.head.sets.get_mut(usize::from(server.set(shape).0))?;
+        let set = self.set(server.set(shape))?;
         let member = &mut Arc::make_mut(&mut set.members)[server.place(shape)];
         (member.incarnation == incarnation).then_some(member)
     }

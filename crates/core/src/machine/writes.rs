@@ -1,7 +1,5 @@
 //! Clients' writes: their conditions, their positions, and the life and death of packs.
 
-use std::sync::Arc;
-
 use shardwright_api::{
     Attributes, Command, Condition, Etag, Info, Key, Name, Op, Position, Refusal,
 };
@@ -14,10 +12,10 @@ use crate::record::{Action, Batch, Slice};
 use crate::rows::{self, ByPosition, Extent, Pack, Value};
 
 /// What a write comes to.
-enum Effect {
+enum Verdict {
     /// It takes the next position.
     New(Op),
-    /// It concerns the write at this position: it retries that append, or moves that value.
+    /// It takes no position: it retries the append at this one, moves its value, or follows it.
     Earlier(Position),
     Refused(Refusal),
 }
@@ -39,7 +37,7 @@ impl Machine {
             let (pack, Slice { part, offset, len, checksum }) =
                 (&batch.packs[slice.part as usize], *slice);
             let id = PackId { batch: batch.id, part };
-            Extent { set: pack.set, pack: id, pack_len: pack.len, offset, len, checksum }
+            Extent { set: batch.set, pack: id, pack_len: pack.len, offset, len, checksum }
         };
         self.add_packs(&batch);
         let (mut results, mut ops) = (Vec::with_capacity(batch.writes.len()), Vec::new());
@@ -51,15 +49,19 @@ impl Machine {
                 Action::Move { name, pack, offset } => {
                     self.relocate(&name, (pack, offset), &mut incoming)?
                 }
+                Action::Change(change) => match self.change(change) {
+                    Ok(()) => Verdict::Earlier(self.head.position),
+                    Err(refusal) => Verdict::Refused(refusal),
+                },
             };
             results.push(match effect {
-                Effect::New(op) => {
+                Verdict::New(op) => {
                     ops.push(op);
                     self.head.position += 1;
                     Ok(self.head.position)
                 }
-                Effect::Earlier(position) => Ok(position),
-                Effect::Refused(refusal) => Err(refusal),
+                Verdict::Earlier(position) => Ok(position),
+                Verdict::Refused(refusal) => Err(refusal),
             });
             self.free(&incoming.extents)?;
         }
@@ -72,7 +74,7 @@ impl Machine {
     }
 
     /// Applies a client's write. If it keeps its value, it takes the extents out of `incoming`.
-    fn apply_command(&mut self, command: Command, incoming: &mut Incoming) -> Result<Effect> {
+    fn apply_command(&mut self, command: Command, incoming: &mut Incoming) -> Result<Verdict> {
         match command {
             Command::CreateBucket { bucket } => Ok(self.create_bucket(bucket, incoming.time_ms)),
             Command::DeleteBucket { bucket } => self.delete_bucket(bucket),
@@ -87,29 +89,29 @@ impl Machine {
                 let before = before.min(self.head.position + 1);
                 let trimmed = &mut self.head.retained.trimmed_before;
                 *trimmed = before.max(*trimmed);
-                Ok(Effect::New(Op::Trim { before }))
+                Ok(Verdict::New(Op::Trim { before }))
             }
         }
     }
 
-    fn create_bucket(&mut self, bucket: String, time_ms: u64) -> Effect {
-        if self.head.buckets.contains_key(&bucket) {
-            return Effect::Refused(Refusal::BucketExists);
+    fn create_bucket(&mut self, bucket: String, time_ms: u64) -> Verdict {
+        if self.head.catalog.buckets.contains_key(&bucket) {
+            return Verdict::Refused(Refusal::BucketExists);
         }
-        Arc::make_mut(&mut self.head.buckets).insert(bucket.clone(), time_ms);
-        Effect::New(Op::CreateBucket { bucket })
+        self.catalog().buckets.insert(bucket.clone(), time_ms);
+        Verdict::New(Op::CreateBucket { bucket })
     }
 
-    fn delete_bucket(&mut self, bucket: String) -> Result<Effect> {
-        if !self.head.buckets.contains_key(&bucket) {
-            return Ok(Effect::Refused(Refusal::NoSuchBucket));
+    fn delete_bucket(&mut self, bucket: String) -> Result<Verdict> {
+        if !self.head.catalog.buckets.contains_key(&bucket) {
+            return Ok(Verdict::Refused(Refusal::NoSuchBucket));
         }
         let first = rows::object(&bucket, "");
         if !self.draft.scan(&*self.index, &first, &rows::after_all(&first), 1)?.is_empty() {
-            return Ok(Effect::Refused(Refusal::BucketNotEmpty));
+            return Ok(Verdict::Refused(Refusal::BucketNotEmpty));
         }
-        Arc::make_mut(&mut self.head.buckets).remove(&bucket);
-        Ok(Effect::New(Op::DeleteBucket { bucket }))
+        self.catalog().buckets.remove(&bucket);
+        Ok(Verdict::New(Op::DeleteBucket { bucket }))
     }
 
     /// Gives a key a new value, or none.
@@ -118,20 +120,20 @@ impl Machine {
         key: Key,
         condition: &Condition,
         new: Option<(Attributes, &mut Incoming)>,
-    ) -> Result<Effect> {
-        if !self.head.buckets.contains_key(&key.bucket) {
-            return Ok(Effect::Refused(Refusal::NoSuchBucket));
+    ) -> Result<Verdict> {
+        if !self.head.catalog.buckets.contains_key(&key.bucket) {
+            return Ok(Verdict::Refused(Refusal::NoSuchBucket));
         }
         let row = rows::object(&key.bucket, &key.key);
         let old: Option<Value> = self.draft.get(&row)?;
         if let Some(refusal) = refusal(condition, old.as_ref().map(|old| old.info.attributes.etag))
         {
-            return Ok(Effect::Refused(refusal));
+            return Ok(Verdict::Refused(refusal));
         }
         if let Some(old) = &old {
             self.free(&old.extents)?;
         }
-        Ok(Effect::New(match new {
+        Ok(Verdict::New(match new {
             Some((attributes, incoming)) => {
                 let (size, etag) = self.keep(row, attributes, incoming);
                 Op::Put { key, size, etag }
@@ -150,22 +152,22 @@ impl Machine {
         attributes: Attributes,
         idempotency_key: Option<String>,
         incoming: &mut Incoming,
-    ) -> Result<Effect> {
+    ) -> Result<Verdict> {
         let position = self.head.position + 1;
         if let Some(key) = idempotency_key {
             let row = rows::idempotency(&key);
             match self.draft.get::<(Position, Etag)>(&row)? {
                 Some((first, etag)) if etag == attributes.etag => {
-                    return Ok(Effect::Earlier(first));
+                    return Ok(Verdict::Earlier(first));
                 }
-                Some(_) => return Ok(Effect::Refused(Refusal::IdempotencyMismatch)),
+                Some(_) => return Ok(Verdict::Refused(Refusal::IdempotencyMismatch)),
                 None => self.draft.put(row, &(position, attributes.etag)),
             }
             self.draft.put(ByPosition::IdempotencyKeys.key(position), &key);
             self.head.retained.idempotency_keys += 1;
         }
         let (size, etag) = self.keep(ByPosition::Appends.key(position), attributes, incoming);
-        Ok(Effect::New(Op::Append { size, etag }))
+        Ok(Verdict::New(Op::Append { size, etag }))
     }
 
     /// Swaps an extent for its copy, so that the old one is what `incoming` is left to free.
@@ -174,7 +176,7 @@ impl Machine {
         name: &Name,
         from: (PackId, u32),
         incoming: &mut Incoming,
-    ) -> Result<Effect> {
+    ) -> Result<Verdict> {
         let row = rows::value(name);
         let is_original = |old: &Extent, copy: &Extent| {
             (old.pack, old.offset) == from && (old.len, old.checksum) == (copy.len, copy.checksum)
@@ -186,9 +188,9 @@ impl Machine {
         {
             std::mem::swap(old, copy);
             self.draft.put(row, &value);
-            return Ok(Effect::Earlier(value.info.position));
+            return Ok(Verdict::Earlier(value.info.position));
         }
-        Ok(Effect::Refused(Refusal::Gone))
+        Ok(Verdict::Refused(Refusal::Gone))
     }
 
     /// Stores the value of the write that is about to get the next position.
@@ -213,12 +215,13 @@ impl Machine {
             used[slice.part as usize] += slice.len;
         }
         for ((new, live_bytes), part) in batch.packs.iter().zip(used).zip(0..) {
-            let set = &mut self.head.sets[usize::from(new.set.0)];
+            let set = self.set(batch.set).expect("the batch's session is in it");
             set.last_serial += 1;
             let (serial, level) = (set.last_serial, new.cover.level);
             let pack = Pack { serial, len: new.len, checksum: new.checksum, level, live_bytes };
-            self.head.live_bytes += u64::from(live_bytes);
-            self.put_pack(new.set, PackId { batch: batch.id, part }, pack);
+            set.size.live_bytes += u64::from(live_bytes);
+            set.size.packs += u64::from(live_bytes > 0);
+            self.put_pack(batch.set, PackId { batch: batch.id, part }, pack);
         }
     }
 
@@ -229,11 +232,13 @@ impl Machine {
                 Some(&changed) => changed,
                 None => self.draft.get(&rows::pack(extent.set, extent.pack))?,
             };
-            let Some(mut pack) = pack.filter(|pack| pack.live_bytes >= extent.len) else {
+            let pack = pack.filter(|pack| pack.live_bytes >= extent.len);
+            let (Some(mut pack), Some(set)) = (pack, self.set(extent.set)) else {
                 return Err(IndexError::Invalid(format!("pack {} is miscounted", extent.pack)));
             };
             pack.live_bytes -= extent.len;
-            self.head.live_bytes -= u64::from(extent.len);
+            set.size.live_bytes -= u64::from(extent.len);
+            set.size.packs -= u64::from(pack.live_bytes == 0);
             self.put_pack(extent.set, extent.pack, pack);
         }
         Ok(())

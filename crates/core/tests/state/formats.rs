@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use shardwright_api::Command;
-use shardwright_core::ids::{BatchId, Incarnation, PackId, ServerId, SessionId};
+use shardwright_core::ids::{BatchId, Incarnation, PackId, ServerId, SessionId, SetId};
 use shardwright_core::marks::Marks;
 use shardwright_core::record::{Caps, Record, Rejoin};
 use shardwright_core::seal::{BLOCK_BYTES, Label, Sealed, checksum};
@@ -19,12 +19,15 @@ fn records_and_rows_are_encoded_as_they_always_were() {
     let writes = [put("k"), delete("j"), append(1, Some("x")), Command::Trim { before: 2 }];
     let records = [
         Record::Batch(story.batch(1, writes)),
-        Record::OpenSession { server: ServerId(1), nonce: 2, seen: 3 },
-        Record::CloseSession(SessionId(4)),
-        Record::Release(SessionId(1), Release { below: 3, except: vec![2] }),
+        Record::OpenSession { set: SetId::FIRST, server: ServerId(1), nonce: 2, seen: 3 },
+        Record::CloseSession(SetId::FIRST, SessionId(4)),
+        Record::Release(SetId::FIRST, SessionId(1), Release { below: 3, except: vec![2] }),
         Record::Rejoin(Rejoin { server: ServerId(1), nonce: 2, replaces: Incarnation(1) }),
         Record::Marks(ServerId(2), Incarnation(1), Marks::summarize(9, &[(4, Some(1))])),
         Record::Tidy(Caps { history_bytes: 500, idempotency_keys: 6 }),
+        Record::Enlist(SetId(2)),
+        Record::Remove(SetId(1)),
+        Record::Locate(ServerId(10), Incarnation(1), "a:1".into()),
     ];
     let log: Vec<u8> = records.iter().flat_map(Record::encode).collect();
     records.into_iter().for_each(|record| story.apply(record));
@@ -32,13 +35,13 @@ fn records_and_rows_are_encoded_as_they_always_were() {
     let index: Vec<u8> = rows.into_iter().flat_map(|(key, value)| [key, value].concat()).collect();
     assert_eq!(
         [(log.len(), checksum(&log)), (index.len(), checksum(&index))],
-        [(118, 2612383184), (280, 4262000010)]
+        [(135, 3485499349), (327, 1816282423)]
     );
 }
 
 #[test]
 fn a_record_of_a_later_version_is_not_guessed_at() {
-    let mut bytes = Record::CloseSession(SessionId(4)).encode();
+    let mut bytes = Record::CloseSession(SetId::FIRST, SessionId(4)).encode();
     bytes[0] += 1;
     assert_eq!(Record::decode(&bytes), None);
 }

@@ -39,8 +39,7 @@ impl Holder {
         let mut story = Story::new();
         let (batch, held) = (story.batch(2, [put("k")]), Held(Rc::new(Cell::new(level))));
         let packs = level.map(|_| PackId { batch: batch.id, part: 0 }).into_iter().collect();
-        let ledger =
-            Ledger::new(held.clone(), packs, SetId(0), story.state.head.clone(), Vec::new());
+        let ledger = Ledger::new(held.clone(), packs, story.excerpt(), Vec::new());
         Holder { story, batch, held, ledger }
     }
 
@@ -48,7 +47,7 @@ impl Holder {
     fn apply(&mut self, record: Record) -> Option<Level> {
         self.story.apply(record);
         let changes = self.story.changes.iter().map(|(&(_, id), &pack)| (id, pack));
-        self.ledger.follow(self.story.state.head.clone(), changes);
+        self.ledger.follow(self.story.excerpt(), changes);
         self.ledger.sweep(Duration::ZERO, Duration::ZERO);
         self.held.0.get()
     }
@@ -107,7 +106,7 @@ fn the_pack_that_the_fewest_hold_is_repaired_first() {
 fn an_orphan_stays_until_it_is_fenced() {
     let mut holder = Holder::holding(Some(2));
     assert_eq!(holder.vouch(0), Some(2));
-    assert_eq!(holder.apply(Record::CloseSession(holder.story.session)), None);
+    assert_eq!(holder.apply(Record::CloseSession(SetId::FIRST, holder.story.session)), None);
 }
 
 #[test]

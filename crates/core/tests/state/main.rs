@@ -4,4 +4,5 @@ mod formats;
 mod ledger;
 mod queries;
 mod records;
+mod sets;
 mod story;

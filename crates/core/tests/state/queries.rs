@@ -56,7 +56,7 @@ fn trimming_frees_appends_and_spares_objects() {
     assert!(!story.state.head.retained.is_untidy(ROOMY));
     assert_eq!(positions(&story, 5, false), Ok(vec![5, 6]));
     assert_eq!([4, 5].map(|at| refusal_at(&story, at)), [Some(Refusal::Gone), None]);
-    assert_eq!(story.state.head.live_bytes, 2 * u64::from(VALUE_BYTES));
+    assert_eq!(story.state.head.live_bytes(), 2 * u64::from(VALUE_BYTES));
 }
 
 #[test]

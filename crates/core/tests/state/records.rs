@@ -1,7 +1,7 @@
 //! What records do, above all when they come twice or late.
 
 use shardwright_api::{Command, Condition, Etag, Name, Refusal};
-use shardwright_core::ids::{BatchId, Incarnation, ServerId, SessionId};
+use shardwright_core::ids::{BatchId, Incarnation, ServerId, SessionId, SetId};
 use shardwright_core::record::{Action, Record, Rejoin};
 use shardwright_core::session::{Outcome, Release};
 
@@ -37,7 +37,11 @@ fn a_retried_batch_gets_its_first_answer_and_then_none() {
     story.write([delete("k")]);
     assert_eq!(story.outcome(&batch), first);
 
-    story.apply(Record::Release(story.session, Release { below: 99, except: Vec::new() }));
+    story.apply(Record::Release(
+        SetId::FIRST,
+        story.session,
+        Release { below: 99, except: Vec::new() },
+    ));
     assert_eq!(story.outcome(&batch), None);
     assert_eq!((story.state.head.position, story.live_packs()), (3, Vec::new()));
 }
@@ -46,21 +50,21 @@ fn a_retried_batch_gets_its_first_answer_and_then_none() {
 fn a_fenced_gateway_commits_nothing() {
     let mut story = Story::new();
     let batch = story.batch(1, [put("k")]);
-    assert!(!story.state.head.is_decided(batch.id));
-    story.apply(Record::CloseSession(story.session));
-    assert!(story.state.head.is_decided(batch.id));
+    assert!(!story.excerpt().is_decided(batch.id));
+    story.apply(Record::CloseSession(SetId::FIRST, story.session));
+    assert!(story.excerpt().is_decided(batch.id));
     assert_eq!(story.outcome(&batch), None);
     assert_eq!(story.live_packs(), []);
 
     let later = BatchId { session: SessionId(story.state.head.applied + 1), sequence: 0 };
-    assert!(!story.state.head.is_decided(later), "a lagging holder must keep that one");
+    assert!(!story.excerpt().is_decided(later), "a lagging holder must keep that one");
 }
 
 #[test]
 fn a_late_record_closes_no_newer_session_and_unseats_no_newer_incarnation() {
     let mut story = Story::new();
-    story.apply(Record::OpenSession { server: ServerId(0), nonce: 8, seen: 0 });
-    assert_eq!(story.state.head.session_of(ServerId(0)).unwrap().0, story.session);
+    story.apply(Record::OpenSession { set: SetId::FIRST, server: ServerId(0), nonce: 8, seen: 0 });
+    assert_eq!(story.excerpt().set.session_of(ServerId(0)).unwrap().0, story.session);
     story.apply(rejoin(3, 1));
     story.apply(rejoin(3, 1));
     assert_eq!(story.state.head.member(ServerId(3)).unwrap().incarnation, Incarnation(2));
@@ -87,13 +91,13 @@ fn a_batch_whose_values_overlap_does_nothing() {
 fn a_pack_dies_with_its_last_value() {
     let mut story = Story::new();
     story.write([put("a"), put("b"), put_if("c", 0, Condition::Present)]);
-    assert_eq!(story.state.head.live_bytes, 2 * u64::from(VALUE_BYTES));
+    assert_eq!(story.state.head.live_bytes(), 2 * u64::from(VALUE_BYTES));
     let first = story.live_packs()[0];
     story.write([put("a")]);
     assert!(story.live_packs().contains(&first));
     story.write([delete("b")]);
     assert!(!story.live_packs().contains(&first));
-    assert_eq!(story.state.head.live_bytes, u64::from(VALUE_BYTES));
+    assert_eq!(story.state.head.live_bytes(), u64::from(VALUE_BYTES));
 }
 
 #[test]
@@ -118,7 +122,7 @@ fn a_move_frees_the_old_pack_and_never_undoes_an_overwrite() {
     assert_eq!(place(Name::Position(5)), Some((5, true)));
     assert!(!story.live_packs().contains(&sparse));
     assert_eq!(
-        (story.state.head.position, story.state.head.live_bytes),
+        (story.state.head.position, story.state.head.live_bytes()),
         (7, 3 * u64::from(VALUE_BYTES))
     );
 }
@@ -142,7 +146,7 @@ fn an_idempotency_key_appends_one_value_once() {
     let mut story = Story::new();
     assert_eq!(story.write([append(1, Some("x")), append(1, Some("x"))]), [Ok(2), Ok(2)]);
     assert_eq!(story.write([append(2, Some("x"))]), [Err(Refusal::IdempotencyMismatch)]);
-    assert_eq!(story.state.head.live_bytes, u64::from(VALUE_BYTES));
+    assert_eq!(story.state.head.live_bytes(), u64::from(VALUE_BYTES));
 }
 
 #[test]
@@ -152,6 +156,7 @@ fn sessions_and_their_outcomes_do_not_pile_up() {
     let before = head_bytes(&story);
     for nonce in 100..300 {
         story.apply(Record::OpenSession {
+            set: SetId::FIRST,
             server: ServerId(1),
             nonce,
             seen: story.state.head.applied,
@@ -160,6 +165,6 @@ fn sessions_and_their_outcomes_do_not_pile_up() {
         batch.release.below = batch.id.sequence;
         assert!(matches!(story.outcome(&batch), Some(Outcome::Applied(_))));
     }
-    assert_eq!(story.state.head.sessions.len(), 2);
+    assert_eq!(story.excerpt().set.sessions.len(), 2);
     assert!(head_bytes(&story) < before + 40);
 }

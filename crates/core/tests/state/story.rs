@@ -12,6 +12,7 @@ use shardwright_core::machine::{Machine, PackChanges, Payload};
 use shardwright_core::query::State;
 use shardwright_core::record::{Action, Batch, Cover, NewPack, Record, Slice, Write};
 use shardwright_core::session::{Outcome, Release};
+use shardwright_core::set::Excerpt;
 
 pub const VALUE_BYTES: u32 = 100;
 
@@ -70,6 +71,7 @@ pub struct Story {
     machine: Machine,
     pub state: State,
     pub changes: PackChanges,
+    pub set: SetId,
     pub session: SessionId,
     sequence: u64,
 }
@@ -79,8 +81,20 @@ impl Story {
     pub fn new() -> Story {
         let mut machine = Machine::open(Arc::new(Map::default()), Shape::new(5).unwrap()).unwrap();
         let (state, changes) = machine.publish();
-        let mut story = Story { machine, state, changes, session: SessionId(1), sequence: 0 };
-        story.apply(Record::OpenSession { server: ServerId(0), nonce: 7, seen: 0 });
+        let mut story = Story {
+            machine,
+            state,
+            changes,
+            set: SetId::FIRST,
+            session: SessionId(1),
+            sequence: 0,
+        };
+        story.apply(Record::OpenSession {
+            set: SetId::FIRST,
+            server: ServerId(0),
+            nonce: 7,
+            seen: 0,
+        });
         assert_eq!(story.write([Command::CreateBucket { bucket: "b".into() }]), [Ok(1)]);
         story
     }
@@ -105,11 +119,12 @@ impl Story {
         };
         let writes = commands.into_iter().map(&mut write).collect();
         let cover = Cover { level, absent: Vec::new(), roster: self.state.head.applied };
-        let pack = (len > 0).then_some(NewPack { set: SetId(0), len, checksum: 0, cover });
+        let pack = (len > 0).then_some(NewPack { len, checksum: 0, cover });
         self.sequence += 1;
         let id = BatchId { session: self.session, sequence: self.sequence };
         Batch {
             id,
+            set: self.set,
             release: Release::default(),
             time_ms: 9,
             packs: pack.into_iter().collect(),
@@ -119,7 +134,14 @@ impl Story {
 
     pub fn outcome(&mut self, batch: &Batch) -> Option<Outcome> {
         self.apply(Record::Batch(batch.clone()));
-        self.state.head.sessions.get(&batch.id.session)?.outcome(batch.id.sequence).cloned()
+        self.state
+            .head
+            .sets
+            .get(&batch.set)?
+            .sessions
+            .get(&batch.id.session)?
+            .outcome(batch.id.sequence)
+            .cloned()
     }
 
     pub fn write(
@@ -131,8 +153,12 @@ impl Story {
         results.to_vec()
     }
 
+    pub fn excerpt(&self) -> Excerpt {
+        self.state.head.excerpt(self.set).unwrap()
+    }
+
     pub fn live_packs(&self) -> Vec<PackId> {
-        self.state.packs(SetId(0)).unwrap().into_iter().map(|(id, _)| id).collect()
+        self.state.packs(self.set).unwrap().into_iter().map(|(id, _)| id).collect()
     }
 }
 

@@ -17,6 +17,7 @@ use shardwright_code::Shape;
 use shardwright_core::ids::ServerId;
 use shardwright_core::index::{self, Index};
 use shardwright_core::membership::server_of;
+use shardwright_core::question::ExtentsIn;
 use shardwright_core::record::Rejoin;
 use shardwright_core::rows::Pack;
 use shardwright_host::{Frame, Host, Inbox, Lane, MemoryDisk, Network, TokioRuntime};
@@ -26,6 +27,7 @@ use tokio::sync::mpsc;
 
 use super::{assert_no_wild_allocation, mutate, scaled};
 use crate::message::{Body, Envelope, Notice, Request};
+use crate::relay::{Errand, Follow, Loaded};
 use crate::{IndexDir, Node, Seat, Settings, Surroundings, format};
 
 const SERVERS: u16 = 5;
@@ -69,7 +71,11 @@ fn start(me: ServerId, wire: &mpsc::UnboundedSender<Sent>) -> Arc<Node> {
     format(seat, &disk, &*index).unwrap();
     let (host, network) = (Host::new(TokioRuntime::current()), Arc::new(Port(me, wire.clone())));
     let settings = Settings { segment_bytes: 1 << 20, ..Settings::default() };
-    Node::start(seat, settings, Surroundings { host, disk, index, network })
+    Node::start(
+        seat,
+        settings,
+        Surroundings { host, disk, index, network, address: me.to_string() },
+    )
 }
 
 #[derive(Default)]
@@ -115,7 +121,14 @@ impl Meddler {
             });
             let mutant = Envelope::decode(&frame);
             let from = match &mutant {
-                Some(Envelope { body: Body::Notice(Notice::Propose(_)), .. }) => continue,
+                Some(Envelope {
+                    body: Body::Notice(Notice::Propose(_) | Notice::Suggest(_)),
+                    ..
+                }) => continue,
+                Some(Envelope {
+                    body: Body::Request(_, Request::Relay(Errand::Propose(_))),
+                    ..
+                }) => continue,
                 Some(Envelope { body: Body::Behind { run }, .. }) if Some(*run) == cleared => {
                     continue;
                 }
@@ -143,6 +156,16 @@ fn rare_requests(body: &Body) -> impl Iterator<Item = Body> + use<> {
         let pack = Pack { serial: 1, len, checksum, level: 1, live_bytes: len };
         requests = vec![
             Request::Share { pack: *id },
+            Request::Roll,
+            Request::Relay(Errand::Ask(vec![
+                Name::Position(1).into(),
+                ExtentsIn { packs: vec![*id], limit: 1 }.into(),
+            ])),
+            Request::Relay(Errand::Follow(Follow {
+                since: 1,
+                is_urgent: true,
+                loaded: Loaded::Through(*id),
+            })),
             Request::Extent { extent: pack.extent(Default::default(), *id), start: 0, end: len },
             Request::Rebuild { id: *id, pack, first_layer: 0, level: 1 },
             Request::Snapshot { transfer: 1, from: Bytes::new() },

@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use shardwright_api::{Attributes, Command, Condition, Key, ListRequest, LogRequest, Name};
+use shardwright_api::{Attributes, Change, Command, Condition, Key, ListRequest, LogRequest, Name};
 use shardwright_code::Shape;
 use shardwright_core::head::Head;
-use shardwright_core::ids::{BatchId, Incarnation, PackId, ServerId, SessionId, SetId};
+use shardwright_core::ids::{BatchId, PackId, ServerId, SessionId, SetId};
 use shardwright_core::index::Index;
 use shardwright_core::machine::{Machine, Payload};
 use shardwright_core::marks::Marks;
@@ -15,6 +15,7 @@ use shardwright_core::query::State;
 use shardwright_core::record::{Action, Batch, Caps, Cover, NewPack, Record, Rejoin, Slice, Write};
 use shardwright_core::rows;
 use shardwright_core::session::Release;
+use shardwright_core::set::Size;
 use shardwright_store::LsmIndex;
 use tempfile::TempDir;
 
@@ -45,7 +46,7 @@ fn any_command(random: &mut StdRng, head: &Head) -> Command {
     }
 }
 
-fn any_batch(random: &mut StdRng, head: &Head, session: SessionId) -> Batch {
+fn any_batch(random: &mut StdRng, head: &Head, set: SetId, session: SessionId) -> Batch {
     let mut write = |number| {
         let slice = Slice { part: 0, offset: number * VALUE_BYTES, len: VALUE_BYTES, checksum: 0 };
         let action = if random.random_ratio(1, 5) {
@@ -55,6 +56,12 @@ fn any_batch(random: &mut StdRng, head: &Head, session: SessionId) -> Batch {
             };
             let name = Name::Key(key(random.random_range(0..4)));
             Action::Move { name, pack: PackId { batch, part: 0 }, offset: slice.offset }
+        } else if random.random_ratio(1, 40) {
+            Action::Change(if random.random() {
+                Change::Drain { set: 1 }
+            } else {
+                Change::Keep { set: 1 }
+            })
         } else {
             Action::Client(any_command(random, head))
         };
@@ -63,30 +70,37 @@ fn any_batch(random: &mut StdRng, head: &Head, session: SessionId) -> Batch {
     let cover = Cover { level: 1, absent: vec![2], roster: head.applied };
     Batch {
         id: BatchId { session, sequence: head.applied },
+        set,
         release: Release { below: head.applied, except: vec![head.applied - 1] },
         time_ms: 0,
-        packs: vec![NewPack { set: SetId(0), len: 3 * VALUE_BYTES, checksum: 0, cover }],
+        packs: vec![NewPack { len: 3 * VALUE_BYTES, checksum: 0, cover }],
         writes: vec![write(0), write(1), write(2)],
     }
 }
 
 /// A record that makes sense in this state.
 fn any_record(random: &mut StdRng, head: &Head) -> Record {
-    let (server, nonce) = (ServerId(random.random_range(0..5)), random.random());
-    let Some((session, _)) = head.session_of(server) else {
-        return Record::OpenSession { server, nonce, seen: head.applied };
+    let (server, nonce) = (ServerId(random.random_range(0..7)), random.random());
+    let (home, set) = (server.set(head.shape), SetId(u16::from(random.random_ratio(1, 4))));
+    let (Some(member), Some(state)) = (head.member(server), head.sets.get(&set)) else {
+        return Record::Enlist(SetId(1));
     };
-    let incarnation: Incarnation = head.member(server).unwrap().incarnation;
-    let through = head.set(SetId(0)).last_serial;
-    match random.random_range(0..16) {
-        0 => Record::CloseSession(session),
-        1 => Record::Release(session, Release { below: head.applied, except: vec![1, 2] }),
+    let Some((session, _)) = state.session_of(server) else {
+        let set = if head.sets[&home].session_of(server).is_some() { set } else { home };
+        return Record::OpenSession { set, server, nonce, seen: head.applied };
+    };
+    let (incarnation, through) = (member.incarnation, head.sets[&home].last_serial);
+    match random.random_range(0..18) {
+        0 => Record::CloseSession(set, session),
+        1 => Record::Release(set, session, Release { below: head.applied, except: vec![1, 2] }),
+        8 => Record::Remove(set),
+        9 => Record::Locate(server, incarnation, nonce.to_string()),
         2 => Record::Rejoin(Rejoin { server, nonce, replaces: incarnation }),
         3 | 4 => Record::Tidy(Caps { history_bytes: 1000, idempotency_keys: 2 }),
         5..8 => {
             Record::Marks(server, incarnation, Marks::summarize(through, &[(through, Some(0))]))
         }
-        _ => Record::Batch(any_batch(random, head, session)),
+        _ => Record::Batch(any_batch(random, head, set, session)),
     }
 }
 
@@ -135,10 +149,13 @@ fn any_record_that_decodes_can_be_applied_and_leaves_a_sound_state() {
         let (state, decoded) = live_through(&mut StdRng::seed_from_u64(seed), &index);
         mutants += decoded;
         assert!(read_all(&state), "seed {seed}");
-        let packs = state.packs(SetId(0)).unwrap();
-        assert!(packs.iter().all(|(_, pack)| pack.live_bytes <= pack.len), "seed {seed}");
-        let live_bytes: u64 = packs.iter().map(|(_, pack)| u64::from(pack.live_bytes)).sum();
-        assert_eq!(live_bytes, state.head.live_bytes, "seed {seed}");
+        for id in (0..3).map(SetId) {
+            let packs = state.packs(id).unwrap();
+            assert!(packs.iter().all(|(_, pack)| pack.live_bytes <= pack.len), "seed {seed}");
+            let live_bytes = packs.iter().map(|(_, pack)| u64::from(pack.live_bytes)).sum();
+            let size = state.head.sizes().get(&id).copied().unwrap_or_default();
+            assert_eq!(size, Size { packs: packs.len() as u64, live_bytes }, "seed {seed}");
+        }
         assert_eq!(rows::decode_head(&rows::encode_head(&state.head)).unwrap(), *state.head);
     }
     println!("{mutants} mutated records were applied");

@@ -9,35 +9,42 @@ use futures::{FutureExt, StreamExt};
 use shardwright_api::{Error, Result};
 use shardwright_code::Level;
 use shardwright_core::dispersal::Dispersal;
-use shardwright_core::head::Head;
-use shardwright_core::ids::PackId;
+use shardwright_core::ids::{PackId, SetId};
 use shardwright_core::record::Cover;
 use shardwright_core::seal::seal_layers;
+use shardwright_core::set::Excerpt;
 use shardwright_host::Lane;
 
-use super::{Gateway, WRITE_OVERHEAD_BYTES};
+use super::{Gateway, RETRY_WAIT, WRITE_OVERHEAD_BYTES};
 use crate::budget::Reservation;
 use crate::message::{Purpose, Reply, Request};
 use crate::peers::{Peers, Responder};
+use crate::voter::Voter;
 
 /// An attempt that has taken this long has probably lost a message. The next gets twice as long.
 const FIRST_ATTEMPT: Duration = Duration::from_millis(1000);
-const RETRY_WAIT: Duration = Duration::from_millis(50);
+/// How long a server of another set has to get a pack covered, before a second is asked too.
+const FOREIGN_HEDGE: Duration = Duration::from_millis(500);
 
 impl Gateway {
     /// Has the leader disperse a pack. Repeating that is harmless, since the id fixes the bytes.
-    pub(super) async fn forward(&self, pack: PackId, bytes: &Bytes) -> Result<Cover> {
+    pub(super) async fn forward(
+        &self,
+        voter: &Voter,
+        pack: PackId,
+        bytes: &Bytes,
+    ) -> Result<Option<Cover>> {
         let (host, mut limit) = (&self.context.host, FIRST_ATTEMPT * 2);
         loop {
-            let (leader, deposed) = self.voter.await_leader().await;
+            let (leader, deposed) = voter.await_leader().await;
             let request = Request::Disperse { pack, bytes: bytes.clone() };
             let reply = host.timeout(limit, self.context.peers.call(leader, Lane::Write, request));
             tokio::select! {
                 biased;
                 reply = reply => match reply {
-                    Some(Reply::Disperse(cover)) => return Ok(cover),
+                    Some(Reply::Disperse(cover)) => return Ok(Some(cover)),
                     Some(Reply::Full) => return Err(Error::Full),
-                    Some(_) => host.sleep(RETRY_WAIT).await,
+                    Some(_) => return Ok(None),
                     None => limit *= 2,
                 },
                 () = deposed => {}
@@ -45,10 +52,20 @@ impl Gateway {
         }
     }
 
+    /// Has a server of another set disperse a pack there.
+    pub(super) async fn send_to(&self, set: SetId, pack: PackId, bytes: &Bytes) -> Option<Cover> {
+        let (peers, request) =
+            (&self.context.peers, || Request::Disperse { pack, bytes: bytes.clone() });
+        let take = |reply| if let Reply::Disperse(cover) = reply { Some(cover) } else { None };
+        let contacts = peers.contacts(set, None, self.order.leader());
+        peers.ask_any(contacts, (Lane::Write, request), FOREIGN_HEDGE, take).await
+    }
+
     /// If this server is to be spared, has another disperse a pack: it then sends under half as much.
     pub(super) async fn hand_off(&self, pack: PackId, bytes: &Bytes) -> Option<Cover> {
-        let (peers, is_spared) =
-            (&self.context.peers, |server| self.voter.is_spared(server, bytes.len()));
+        let (peers, is_spared) = (&self.context.peers, |server| {
+            self.order.is_spared(&self.context, server, bytes.len())
+        });
         let helper = is_spared(self.context.seat.me)
             .then(|| peers.any(Peers::is_fit))?
             .filter(|&helper| !is_spared(helper))?;
@@ -63,42 +80,43 @@ impl Gateway {
     pub(crate) fn disperse_for(self: &Arc<Self>, pack: PackId, bytes: Bytes, responder: Responder) {
         let permit = self.forwarded.try_reserve(bytes.len() as u64 + WRITE_OVERHEAD_BYTES);
         let Some(permit) = permit.filter(|_| !bytes.is_empty()) else {
-            return responder.reply(Reply::Refused);
+            return responder.reply(Reply::Short);
         };
         let gateway = self.clone();
         self.context.host.spawn(async move {
             responder.reply(
                 match gateway.in_time(gateway.disperse(pack, &bytes, Purpose::Write)).await {
-                    Ok(cover) => Reply::Disperse(cover),
+                    Ok(Some(cover)) => Reply::Disperse(cover),
                     Err(Error::Full) => Reply::Full,
-                    Err(_) => Reply::Refused,
+                    Ok(None) | Err(_) => Reply::Short,
                 },
             );
             drop(permit);
         });
     }
 
+    /// Gets a pack covered in this server's own set, unless too many of it are away.
     pub(super) async fn disperse(
         &self,
         pack: PackId,
         bytes: &Bytes,
         purpose: Purpose,
-    ) -> Result<Cover> {
+    ) -> Result<Option<Cover>> {
         let (context, mut limit) = (&self.context, FIRST_ATTEMPT);
         // Servers that seem well may not take their shares, and then the strained ones are needed.
         let mut may_spare = true;
         loop {
             let dispersal = self.plan(purpose, std::mem::take(&mut may_spare));
-            if dispersal.is_hopeless() && context.peers.lack_room(purpose) {
-                return Err(Error::Full);
+            if dispersal.is_hopeless() {
+                return if context.peers.lack_room(purpose) { Err(Error::Full) } else { Ok(None) };
             }
-            let head = self.voter.state().head;
+            let excerpt = self.order.excerpt();
             match context
                 .host
-                .timeout(limit, self.attempt(pack, bytes, purpose, &head, dispersal))
+                .timeout(limit, self.attempt(pack, bytes, purpose, &excerpt, dispersal))
                 .await
             {
-                Some(Some(cover)) => return Ok(cover),
+                Some(Some(cover)) => return Ok(Some(cover)),
                 Some(None) => context.host.sleep(RETRY_WAIT).await,
                 None => limit *= 2,
             }
@@ -128,14 +146,14 @@ impl Gateway {
         Dispersal::new(seat.shape, spared, left)
     }
 
-    /// Sends shares to the incarnations that `head` lists. Stragglers still get theirs afterwards,
+    /// Sends shares to the incarnations that `excerpt` lists. Stragglers still get theirs afterwards,
     /// since the messages are already on their way.
     async fn attempt(
         &self,
         pack: PackId,
         bytes: &Bytes,
         purpose: Purpose,
-        head: &Head,
+        excerpt: &Excerpt,
         mut dispersal: Dispersal,
     ) -> Option<Cover> {
         let (context, host) = (&self.context, &self.context.host);
@@ -149,7 +167,7 @@ impl Gateway {
                 for (place, layers) in sends {
                     let (server, first_layer) = (set.server(shape, place), *layers.start());
                     let layers = seal_layers(pack, server, &shares[pack.row(shape, place)], layers);
-                    let to = head.set(set).members[place].incarnation;
+                    let to = excerpt.member(server).incarnation;
                     let request = Request::Store { to, purpose, pack, first_layer, layers };
                     let reply = context.peers.call(server, Lane::Write, request);
                     replies.push(reply.map(move |reply| (place, reply)));
@@ -180,7 +198,7 @@ impl Gateway {
             }
             if let Some((level, absent)) = dispersal.cover() {
                 self.slack.covered(was_late);
-                return Some(Cover { level, absent, roster: head.applied });
+                return Some(Cover { level, absent, roster: excerpt.applied });
             }
         }
         None

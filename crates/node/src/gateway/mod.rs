@@ -2,24 +2,27 @@
 //!
 //! 1. An [`upload`] reserves memory and gathers the value.
 //! 2. A [`batcher`] joins the values that are waiting into one pack.
-//! 3. [`disperse`] codes the pack and sends shares until it is covered on disk.
-//! 4. The batch's record is proposed, and its outcome read from this server's own state.
+//! 3. [`placement`] picks a set, nearly always this server's own. [`disperse`] codes the pack and sends shares until it is covered on disk.
+//! 4. The batch's record is proposed, and its outcome read from a voter's state.
 //!
 //! Shares come first and order second, so every entry in any Raft log can already be rebuilt.
 
 mod batcher;
 mod disperse;
 mod pack;
+mod placement;
 mod recent;
 mod session;
 mod slack;
 mod upload;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
-use shardwright_api::{Command, Error, Name, Position, Refusal, Result};
-use shardwright_core::ids::PackId;
+use shardwright_api::{Change, Command, Error, Name, Position, Refusal, Result};
+use shardwright_core::effect::Effect;
+use shardwright_core::ids::{PackId, SetId};
 use shardwright_core::record::{Action, Batch, NewPack, Record, Write};
 use shardwright_core::rows::Extent;
 use shardwright_core::seal::checksum;
@@ -27,6 +30,7 @@ use shardwright_core::session::Outcome;
 
 use self::batcher::{Batcher, Turn};
 use self::pack::Packed;
+use self::placement::Placement;
 pub(crate) use self::recent::RECENT;
 use self::recent::Recent;
 use self::session::{Sessions, Ticket};
@@ -36,9 +40,10 @@ use crate::backlog::Backlog;
 use crate::budget::Budget;
 use crate::context::Context;
 use crate::message::Purpose;
-use crate::voter::Voter;
+use crate::order::Order;
 use crate::{Disperser, status};
 
+const RETRY_WAIT: Duration = Duration::from_millis(50);
 /// What a write is taken to cost in memory, apart from its value.
 const WRITE_OVERHEAD_BYTES: u64 = 2048;
 /// The memory for writes without a value.
@@ -48,7 +53,8 @@ const FORWARDED_BYTES: u64 = 32 << 20;
 
 pub(crate) struct Gateway {
     context: Arc<Context>,
-    voter: Arc<Voter>,
+    order: Order,
+    placement: Placement,
     sessions: Arc<Sessions>,
     memory: Budget,
     /// The values that are not yet covered.
@@ -65,12 +71,13 @@ pub(crate) struct Gateway {
 }
 
 impl Gateway {
-    pub(crate) fn start(context: &Arc<Context>, voter: &Arc<Voter>) -> Arc<Gateway> {
+    pub(crate) fn start(context: &Arc<Context>, order: &Order) -> Arc<Gateway> {
         let settings = &context.settings;
         let gateway = Arc::new(Gateway {
             context: context.clone(),
-            voter: voter.clone(),
-            sessions: Sessions::start(context, voter),
+            order: order.clone(),
+            placement: Placement::new(),
+            sessions: Sessions::start(context, order),
             memory: Budget::new(context.host.clone(), settings.write_memory_bytes),
             backlog: Backlog::new(context.host.clone(), settings.backlog_ms),
             recent: Recent::new(settings.recent_bytes),
@@ -83,6 +90,7 @@ impl Gateway {
         });
         context.host.spawn(batcher::run(gateway.clone(), |gateway| &gateway.values));
         context.host.spawn(batcher::run(gateway.clone(), |gateway| &gateway.bare));
+        context.host.spawn(placement::run(gateway.clone()));
         gateway
     }
 
@@ -98,6 +106,12 @@ impl Gateway {
     pub(crate) async fn execute(&self, command: Command) -> Result<Position> {
         let memory = self.bare_memory.reserve(WRITE_OVERHEAD_BYTES).await?;
         self.bare.write(command, Bytes::new(), memory, None).await
+    }
+
+    pub(crate) async fn change(&self, change: Change) -> Result<()> {
+        let packed = Packed::new(vec![(Action::Change(change), Bytes::new())]);
+        self.commit(packed, Purpose::Write, None).await?[0]?;
+        Ok(())
     }
 
     /// How many values of these lengths go into the next pack: at least one.
@@ -126,12 +140,16 @@ impl Gateway {
     ) -> Result<Arc<[Result<Position, Refusal>]>> {
         let commit = async {
             loop {
-                let ticket = self.sessions.ticket().await;
+                let set = match bytes.is_empty() {
+                    true => self.context.seat.set(),
+                    false => self.place(purpose).await,
+                };
+                let Some(ticket) = self.ticket(set).await else { continue };
                 let mut packs = Vec::new();
                 if !bytes.is_empty() {
-                    packs.push(
-                        self.cover(PackId { batch: ticket.id, part: 0 }, &bytes, purpose).await?,
-                    );
+                    let id = PackId { batch: ticket.id, part: 0 };
+                    let Some(pack) = self.cover(set, id, &bytes, purpose).await? else { continue };
+                    packs.push(pack);
                     // The next pack need not wait for Raft.
                     drop(turn.take());
                 }
@@ -145,22 +163,47 @@ impl Gateway {
         self.in_time(commit).await
     }
 
-    /// Gets one pack of a batch covered.
-    async fn cover(&self, id: PackId, bytes: &Bytes, purpose: Purpose) -> Result<NewPack> {
-        let (set, len, checksum) = (self.context.seat.set(), bytes.len() as u32, checksum(bytes));
+    /// A ticket for a batch in a set, or else a short wait.
+    async fn ticket(&self, set: SetId) -> Option<Ticket> {
+        let ticket = self.sessions.ticket(set).await;
+        if ticket.is_none() {
+            self.placement.forget(set);
+            self.context.host.sleep(RETRY_WAIT).await;
+        }
+        ticket
+    }
+
+    /// Gets one pack of a batch covered in a set; unless that cannot take it just now, and perhaps
+    /// another can.
+    async fn cover(
+        &self,
+        set: SetId,
+        id: PackId,
+        bytes: &Bytes,
+        purpose: Purpose,
+    ) -> Result<Option<NewPack>> {
+        let (seat, len, checksum) = (self.context.seat, bytes.len() as u32, checksum(bytes));
         let cover = match (self.context.settings.dispersal, purpose) {
-            (Disperser::Leader, Purpose::Write) => self.forward(id, bytes).await?,
+            _ if set != seat.set() => self.send_to(set, id, bytes).await,
+            (Disperser::Leader, Purpose::Write) if let Some(voter) = self.order.voter() => {
+                self.forward(voter, id, bytes).await?
+            }
             (Disperser::Any, Purpose::Write)
                 if let Some(cover) = self.hand_off(id, bytes).await =>
             {
-                cover
+                Some(cover)
             }
             _ => self.disperse(id, bytes, purpose).await?,
+        };
+        let Some(cover) = cover else {
+            self.placement.forget(set);
+            self.context.host.sleep(RETRY_WAIT).await;
+            return Ok(None);
         };
         if purpose == Purpose::Write {
             self.recent.add(id, bytes.clone(), self.context.host.now());
         }
-        Ok(NewPack { set, len, checksum, cover })
+        Ok(Some(NewPack { len, checksum, cover }))
     }
 
     /// Proposes a batch whose packs are covered, until its outcome is known.
@@ -170,20 +213,18 @@ impl Gateway {
         packs: Vec<NewPack>,
         writes: Vec<Write>,
     ) -> Result<Outcome> {
-        let (id, time_ms) = (ticket.id, self.context.host.wall_ms());
-        let record = Record::Batch(Batch { id, release: ticket.release(), time_ms, packs, writes });
-        let outcome = self.voter.propose(record, |head| match head.sessions.get(&id.session) {
-            Some(session) => session.outcome(id.sequence).cloned().map(Ok),
-            None => {
-                Some(Err(Error::Unavailable("this server was cut off during the write".into())))
-            }
-        });
-        outcome.await
+        let (id, set, time_ms) = (ticket.id, ticket.set, self.context.host.wall_ms());
+        let batch = Batch { id, set, release: ticket.release(), time_ms, packs, writes };
+        if let Effect::Decided(outcome) = self.order.propose(Record::Batch(batch)).await {
+            return Ok(outcome);
+        }
+        ticket.fenced();
+        Err(Error::Unavailable("this server was cut off during the write".into()))
     }
 
     /// Gives `work` as long as a request may take.
     async fn in_time<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
         let done = self.context.host.timeout(self.context.settings.request_timeout(), work).await;
-        done.unwrap_or_else(|| Err(status::timed_out(&self.context, Some(&self.voter))))
+        done.unwrap_or_else(|| Err(status::timed_out(&self.context, Some(&self.order))))
     }
 }

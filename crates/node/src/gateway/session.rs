@@ -1,27 +1,39 @@
-//! The gateway's side of its session: numbering batches, and releasing those that it is done with.
+//! The gateway's side of its sessions: numbering batches, and releasing those that it is done with.
+//!
+//! It always has a home session, in its own set. It has a guest session in another set only while
+//! it is writing there.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use shardwright_core::head::Head;
-use shardwright_core::ids::{BatchId, SessionId};
+use shardwright_core::effect::Effect;
+use shardwright_core::ids::{BatchId, SessionId, SetId};
 use shardwright_core::record::Record;
 use shardwright_core::session::Release;
 
 use crate::context::Context;
-use crate::voter::Voter;
+use crate::order::Order;
 use crate::watch::Watch;
 
 /// How often to see whether the session is still open, and whether a release is owed.
 const INTERVAL: Duration = Duration::from_millis(250);
+/// A guest session is closed after this many intervals without a batch.
+const GUEST_IDLE: u32 = 8;
+
+/// A session, once it has been opened; or the news that it cannot be.
+type Opening = Arc<Watch<Option<Option<Arc<Session>>>>>;
 
 pub(super) struct Sessions {
-    current: Watch<Option<Arc<Session>>>,
+    context: Arc<Context>,
+    order: Order,
+    home: Watch<Option<Arc<Session>>>,
+    guests: Mutex<BTreeMap<SetId, Opening>>,
 }
 
 struct Session {
+    set: SetId,
     id: SessionId,
     batches: Mutex<Batches>,
 }
@@ -30,75 +42,130 @@ struct Session {
 struct Batches {
     next: u64,
     open: BTreeSet<u64>,
+    /// It is closed, or about to be, and gives out no more tickets.
+    is_over: bool,
 }
 
 /// The right to one batch id. Dropping it releases the id: its outcome may then be forgotten, and
 /// if it has not been applied by the time the release is, it never will be.
 pub(super) struct Ticket {
+    pub(super) set: SetId,
     pub(super) id: BatchId,
     session: Arc<Session>,
 }
 
 impl Sessions {
-    pub(super) fn start(context: &Arc<Context>, voter: &Arc<Voter>) -> Arc<Sessions> {
-        let sessions = Arc::new(Sessions { current: Watch::new(None) });
-        let (kept, shared, voter) = (sessions.clone(), context.clone(), voter.clone());
-        context.host.spawn(async move {
-            loop {
-                let id = open(&shared, &voter).await;
-                let session = Arc::new(Session { id, batches: Mutex::default() });
-                kept.current.set(Some(session.clone()));
-                tend(&shared, &voter, &session).await;
-                kept.current.set(None);
-            }
-        });
+    pub(super) fn start(context: &Arc<Context>, order: &Order) -> Arc<Sessions> {
+        let (order, home, guests) = (order.clone(), Watch::new(None), Mutex::default());
+        let sessions = Arc::new(Sessions { context: context.clone(), order, home, guests });
+        context.host.spawn(sessions.clone().keep_home());
         sessions
     }
 
     pub(super) async fn ready(&self) {
-        self.current.wait(Clone::clone).await;
+        self.home.wait(Clone::clone).await;
     }
 
-    pub(super) async fn ticket(&self) -> Ticket {
-        let session = self.current.wait(Clone::clone).await;
-        let mut batches = session.batches.lock();
-        let sequence = batches.next;
-        batches.next += 1;
-        batches.open.insert(sequence);
-        Ticket { id: BatchId { session: session.id, sequence }, session: session.clone() }
+    /// A ticket for a batch in a set, unless there is no session to be had there just now.
+    pub(super) async fn ticket(self: &Arc<Self>, set: SetId) -> Option<Ticket> {
+        let home =
+            self.home.wait(|home| home.clone().filter(|home| !home.batches.lock().is_over)).await;
+        if set == home.set {
+            return home.ticket();
+        }
+        let opening = self
+            .guests
+            .lock()
+            .entry(set)
+            .or_insert_with(|| {
+                let opening = Arc::new(Watch::new(None));
+                self.context.host.spawn(self.clone().visit(set, home, opening.clone()));
+                opening
+            })
+            .clone();
+        opening.wait(Clone::clone).await?.ticket()
     }
-}
 
-async fn open(context: &Context, voter: &Voter) -> SessionId {
-    loop {
-        let (server, nonce) = (context.seat.me, context.host.random());
-        let seen = voter.current().await.head.applied;
-        let opened = |head: &Head| {
-            let (id, session) = head.session_of(server).filter(|(id, _)| id.0 > seen)?;
-            Some((session.nonce == nonce).then_some(id))
-        };
-        if let Some(id) = voter.propose(Record::OpenSession { server, nonce, seen }, opened).await {
-            return id;
+    async fn keep_home(self: Arc<Self>) {
+        loop {
+            match self.open(self.context.seat.set()).await {
+                Some(home) => {
+                    self.home.set(Some(home.clone()));
+                    self.tend(&home).await;
+                    home.batches.lock().is_over = true;
+                    self.home.set(None);
+                }
+                None => self.context.host.sleep(INTERVAL).await,
+            }
         }
     }
-}
 
-/// Releases the last batches when no new one does. Returns when the session has been closed.
-async fn tend(context: &Context, voter: &Voter, session: &Session) {
-    let mut before = Release::default();
-    loop {
-        context.host.sleep(INTERVAL).await;
-        let head = voter.state().head;
-        let Some(replicated) = head.sessions.get(&session.id) else { return };
-        let release = session.release();
-        if release == before && !replicated.released().includes(&release) {
-            voter.suggest(Record::Release(session.id, release.clone()));
+    async fn open(&self, set: SetId) -> Option<Arc<Session>> {
+        let (server, nonce) = (self.context.seat.me, self.context.host.random());
+        let seen = self.order.current().await.applied;
+        match self.order.propose(Record::OpenSession { set, server, nonce, seen }).await {
+            Effect::Opened(id) => Some(Arc::new(Session { set, id, batches: Mutex::default() })),
+            _ => None,
         }
-        before = release;
+    }
+
+    /// Releases the last batches when no new one does. Returns when the session has been closed.
+    async fn tend(&self, home: &Session) {
+        let mut before = Release::default();
+        loop {
+            self.context.host.sleep(INTERVAL).await;
+            let (excerpt, release) = (self.order.excerpt(), home.release());
+            if excerpt.is_closed(home.id) || home.batches.lock().is_over {
+                return;
+            }
+            let replicated = excerpt.set.sessions.get(&home.id);
+            if release == before
+                && replicated.is_some_and(|open| !open.released().includes(&release))
+            {
+                self.order.suggest(Record::Release(home.set, home.id, release.clone()));
+            }
+            before = release;
+        }
+    }
+
+    /// The life of a guest session. Closing it releases its last batches too.
+    async fn visit(self: Arc<Self>, set: SetId, home: Arc<Session>, opening: Opening) {
+        let guest = self.open(set).await;
+        opening.set(Some(guest.clone()));
+        if let Some(guest) = &guest {
+            let (mut next, mut idle) = (0, 0);
+            loop {
+                self.context.host.sleep(INTERVAL).await;
+                let (is_homeless, mut batches) =
+                    (home.batches.lock().is_over, guest.batches.lock());
+                idle = if batches.next == next && batches.open.is_empty() { idle + 1 } else { 0 };
+                next = batches.next;
+                batches.is_over |= is_homeless || idle == GUEST_IDLE;
+                if batches.is_over {
+                    break;
+                }
+            }
+        }
+        self.guests.lock().remove(&set);
+        if let Some(guest) = guest {
+            self.order.propose(Record::CloseSession(set, guest.id)).await;
+        }
     }
 }
 
 impl Session {
+    fn ticket(self: Arc<Self>) -> Option<Ticket> {
+        let mut batches = self.batches.lock();
+        let sequence = (!batches.is_over).then_some(batches.next)?;
+        batches.next += 1;
+        batches.open.insert(sequence);
+        Some(Ticket {
+            set: self.set,
+            id: BatchId { session: self.id, sequence },
+            session: self.clone(),
+        })
+    }
+
     fn release(&self) -> Release {
         let batches = self.batches.lock();
         Release { below: batches.next, except: batches.open.iter().copied().collect() }
@@ -108,6 +175,11 @@ impl Session {
 impl Ticket {
     pub(super) fn release(&self) -> Release {
         self.session.release()
+    }
+
+    /// Its batch has found the session closed, so later ones need not.
+    pub(super) fn fenced(&self) {
+        self.session.batches.lock().is_over = true;
     }
 }
 

@@ -95,7 +95,12 @@ impl Incoming {
         let large = match &mut self.large {
             Some(large) => large,
             none => {
-                let ticket = gateway.sessions.ticket().await;
+                let ticket = loop {
+                    if let Some(ticket) = gateway.ticket(gateway.place(Purpose::Write).await).await
+                    {
+                        break ticket;
+                    }
+                };
                 none.insert(Large { ticket, covered: Vec::new(), dispersing: VecDeque::new() })
             }
         };
@@ -104,12 +109,20 @@ impl Incoming {
         self.place = None;
         let window = gateway.enter_window(self.buffer.len()).await;
         let part = (large.covered.len() + large.dispersing.len()) as u32;
-        let id = PackId { batch: large.ticket.id, part };
+        let (set, id) = (large.ticket.set, PackId { batch: large.ticket.id, part });
         let pack = Bytes::from(std::mem::take(&mut self.buffer));
         let (done, covered) = oneshot::channel();
         large.dispersing.push_back(covered);
         self.gateway.context.host.spawn(async move {
-            let _ = done.send(gateway.in_time(gateway.cover(id, &pack, Purpose::Write)).await);
+            // The earlier parts are in this set, so it is waited for.
+            let cover = async {
+                loop {
+                    if let Some(pack) = gateway.cover(set, id, &pack, Purpose::Write).await? {
+                        return Ok(pack);
+                    }
+                }
+            };
+            let _ = done.send(gateway.in_time(cover).await);
             drop((window, queued));
         });
         Ok(())

@@ -102,6 +102,9 @@ impl Holder {
             Err(StoreError::Full) => false,
             Err(error) => return Err(Stop::Fatal(error.to_string())),
         };
+        if !self.context.seat.is_voter() {
+            self.context.peers.set_progress(self.shares.progress());
+        }
         for (Delivery { pack, .. }, (reply, _memory)) in deliveries.iter().zip(waiting) {
             reply(if stored { Reply::Store(self.shares.level(*pack)) } else { Reply::Full });
         }

@@ -14,11 +14,11 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use shardwright_api::{NodeState, NodeStatus};
 use shardwright_code::Level;
-use shardwright_core::head::Head;
 use shardwright_core::ids::{Incarnation, PackId};
+use shardwright_core::index;
 use shardwright_core::ledger::{Ledger, Shelf};
-use shardwright_core::machine::PackChanges;
-use shardwright_core::query::State;
+use shardwright_core::rows::Pack;
+use shardwright_core::set::Excerpt;
 use shardwright_host::{Host, Moment};
 use shardwright_store::ShareStore;
 use tokio::sync::Semaphore;
@@ -26,8 +26,8 @@ use tokio::sync::Semaphore;
 use self::intake::Intake;
 use crate::context::{Context, Stop};
 use crate::message::{Purpose, Reply, Report};
+use crate::order::{Changes, Follower, Order};
 use crate::peers::Responder;
-use crate::voter::{Follower, Voter};
 
 /// Reads for other servers that may wait for the disk at once. Further ones are refused.
 const READS_IN_FLIGHT: usize = 4096;
@@ -71,16 +71,15 @@ impl Holder {
         context: &Arc<Context>,
         incarnation: Incarnation,
         shares: ShareStore,
-        state: State,
+        excerpt: Excerpt,
+        table: impl Iterator<Item = index::Result<(PackId, Pack)>> + Send + 'static,
     ) -> Result<Arc<Holder>, Stop> {
-        let (shares, set) = (Arc::new(shares), context.seat.set());
+        let shares = Arc::new(shares);
         let shelf = Shares(shares.clone());
         let ledger = context.host.blocking(move || {
             let (held, mut failure) = (shelf.0.packs(), None);
-            let table = state
-                .scan_packs(set)
-                .map_while(|row| row.map_err(|error| failure = Some(error)).ok());
-            let ledger = Ledger::new(shelf, held, set, state.head.clone(), table);
+            let table = table.map_while(|row| row.map_err(|error| failure = Some(error)).ok());
+            let ledger = Ledger::new(shelf, held, excerpt, table);
             failure.map_or(Ok(ledger), Err)
         });
         Ok(Arc::new(Holder {
@@ -100,20 +99,20 @@ impl Holder {
         }))
     }
 
-    pub(crate) fn start(self: &Arc<Self>, voter: &Arc<Voter>) {
+    pub(crate) fn start(self: &Arc<Self>, order: &Order) {
         let context = &self.context;
         context.spawn_vital(intake::run(self.clone()));
         context.spawn_vital(upkeep::reclaim(self.clone()));
         context.spawn_vital(upkeep::scrub(self.clone()));
-        let (holder, voter) = (self.clone(), voter.clone());
+        let (holder, order) = (self.clone(), order.clone());
         context.host.spawn(async move {
             // An old checkpoint lists packs that have since died and floors that have since
             // fallen. Repairing by it would be safe, but wasted.
-            voter.current().await;
+            order.current().await;
             holder.ledger.lock().caught_up();
             holder.caught_up.store(true, Ordering::Relaxed);
             holder.host().spawn(repair::run(holder.clone()));
-            upkeep::announce(holder, voter).await;
+            upkeep::announce(holder, order).await;
         });
     }
 
@@ -158,7 +157,6 @@ impl Holder {
         let ledger = self.ledger.lock();
         let recovering = !self.caught_up.load(Ordering::Relaxed) || ledger.is_recovering();
         let mut status = NodeStatus {
-            id: self.context.seat.me.0,
             state: if recovering { NodeState::Recovering } else { NodeState::Up },
             incarnation: self.incarnation.0,
             disk_bytes: usage.disk_bytes,
@@ -181,10 +179,10 @@ impl Holder {
         );
         let settled = !recovering
             && status.reclaim_bytes == 0
-            && compaction.surveyed_at == ledger.head().applied
+            && compaction.surveyed_at == ledger.excerpt().applied
             && ledger.is_balanced()
             && self.unannounced(&ledger).is_none();
-        let settled_at = settled.then(|| ledger.head().applied);
+        let settled_at = settled.then(|| ledger.excerpt().applied);
         Report { status, serving: true, room, settled_at, lag_us: 0 }
     }
 
@@ -206,15 +204,12 @@ impl Holder {
 }
 
 impl Follower for Holder {
-    fn follow(&self, head: Arc<Head>, changes: PackChanges) {
+    fn follow(&self, excerpt: Excerpt, changes: Changes) {
         self.note_shrunk(&changes);
-        let ours = changes.into_iter().filter(|&((set, _), _)| set == self.context.seat.set());
-        self.ledger.lock().follow(head, ours.map(|((_, id), pack)| (id, pack)));
+        self.ledger.lock().follow(excerpt, changes.into_iter());
     }
 
-    fn reload(&self, state: &State) -> Result<(), Stop> {
-        let table = state.packs(self.context.seat.set())?;
-        self.ledger.lock().reload(state.head.clone(), table);
-        Ok(())
+    fn reload(&self, excerpt: Excerpt, table: Vec<(PackId, Pack)>) {
+        self.ledger.lock().reload(excerpt, table);
     }
 }

@@ -80,7 +80,7 @@ pub(super) async fn run(holder: Arc<Holder>) {
 
 impl Holder {
     fn last_serial(&self) -> Serial {
-        self.ledger.lock().head().set(self.context.seat.set()).last_serial
+        self.ledger.lock().excerpt().set.last_serial
     }
 
     /// A strained server puts off its repairs for the clients' sake. But strain may never end, so

@@ -5,10 +5,12 @@ use std::time::Duration;
 
 use shardwright_core::compaction::Sparse;
 use shardwright_core::ids::PackId;
-use shardwright_core::machine::PackChanges;
+
+use shardwright_core::rows::Pack;
 use shardwright_host::Moment;
 
 use super::Holder;
+use crate::order::Changes;
 
 /// Some of the set's sparse packs, at one Raft index.
 pub(crate) struct Survey {
@@ -38,7 +40,8 @@ pub(super) struct Progress {
 impl Holder {
     pub(crate) fn survey(&self, includes: impl Fn(&Sparse) -> bool) -> Survey {
         let ledger = self.ledger.lock();
-        let (applied, live_bytes) = (ledger.head().applied, ledger.live_bytes());
+        let (applied, live_bytes) =
+            (ledger.excerpt().applied, ledger.excerpt().set.size.live_bytes);
         let sparse: Vec<_> = ledger.sparse().filter(includes).collect();
         drop(ledger);
 
@@ -47,6 +50,15 @@ impl Holder {
         shrunk.retain(|_, at| now < *at + calm_after);
         let (changing, calm) = sparse.into_iter().partition(|pack| shrunk.contains_key(&pack.id));
         Survey { applied, live_bytes, calm, changing }
+    }
+
+    /// The oldest of the set's packs that pass a test.
+    pub(crate) fn oldest(
+        &self,
+        includes: impl Fn(&Pack) -> bool,
+        limit: usize,
+    ) -> Vec<(PackId, Pack)> {
+        self.ledger.lock().packs().filter(|(_, pack)| includes(pack)).take(limit).collect()
     }
 
     /// Keeps this server from calling itself settled while there is compacting to do.
@@ -59,9 +71,9 @@ impl Holder {
         self.compaction.lock().progress.compacted_bytes += bytes;
     }
 
-    pub(super) fn note_shrunk(&self, changes: &PackChanges) {
+    pub(super) fn note_shrunk(&self, changes: &Changes) {
         let (shrunk, now) = (&mut self.compaction.lock().shrunk, self.host().now());
-        for (&(_, id), pack) in changes {
+        for &(id, pack) in changes {
             match pack {
                 Some(pack) if pack.dead_bytes() > 0 => shrunk.insert(id, now),
                 _ => shrunk.remove(&id),

@@ -12,7 +12,7 @@ use shardwright_store::StoreError;
 use super::{Holder, Shares};
 use crate::context::Stop;
 use crate::message::Room;
-use crate::voter::Voter;
+use crate::order::Order;
 
 const ANNOUNCE_INTERVAL: Duration = Duration::from_millis(500);
 const RECLAIM_INTERVAL: Duration = Duration::from_millis(250);
@@ -27,16 +27,16 @@ const GRACE: Duration = Duration::from_secs(1);
 impl Holder {
     /// This server's marks, if the log has other ones.
     pub(super) fn unannounced(&self, ledger: &Ledger<Shares>) -> Option<Marks> {
-        let (marks, me) = (ledger.marks(), ledger.head().member(self.context.seat.me)?);
+        let (marks, me) = (ledger.marks(), ledger.excerpt().member(self.context.seat.me));
         (me.incarnation != self.incarnation || me.marks != marks).then_some(marks)
     }
 }
 
-pub(super) async fn announce(holder: Arc<Holder>, voter: Arc<Voter>) {
+pub(super) async fn announce(holder: Arc<Holder>, order: Order) {
     loop {
         let marks = holder.unannounced(&holder.ledger.lock());
         if let Some(marks) = marks {
-            voter.suggest(Record::Marks(holder.context.seat.me, holder.incarnation, marks));
+            order.suggest(Record::Marks(holder.context.seat.me, holder.incarnation, marks));
         }
         holder.host().sleep(ANNOUNCE_INTERVAL).await;
     }
@@ -57,8 +57,7 @@ pub(super) async fn reclaim(holder: Arc<Holder>) -> Result<(), Stop> {
                 ledger.damaged(pack);
             }
             ledger.sweep(host.now(), GRACE);
-            let head = ledger.head();
-            let now = (head.position, head.set(holder.context.seat.set()).last_serial);
+            let now = (ledger.excerpt().position, ledger.excerpt().set.last_serial);
             if std::mem::replace(&mut written, now) != now {
                 *holder.last_write.lock() = host.now();
             }

@@ -1,6 +1,7 @@
 //! Talking to the other servers: who is listened to, who is alive, and requests with replies.
 
 mod calls;
+mod contacts;
 mod pings;
 
 use std::collections::BTreeMap;
@@ -15,10 +16,11 @@ use shardwright_host::{Host, Lane, Network};
 
 use self::calls::Calls;
 pub(crate) use self::calls::Responder;
+use self::contacts::Contacts;
 use self::pings::Heard;
-use crate::Seat;
 use crate::message::{Body, Envelope, Notice, Reply, Report, Request};
 use crate::watch::Watch;
+use crate::{Seat, Settings};
 
 /// Where messages go once they are admitted. Every call returns at once.
 pub(crate) trait Handler: Send + Sync {
@@ -36,6 +38,8 @@ pub(crate) struct Peers {
     stamp: Mutex<Option<Stamp>>,
     report: Mutex<Report>,
     heard: Mutex<BTreeMap<ServerId, Heard>>,
+    contacts: Mutex<Contacts>,
+    most_contacts: usize,
     calls: Calls,
     handler: OnceLock<Weak<dyn Handler>>,
     /// The peer that has seen this server's disk get further than it is.
@@ -44,7 +48,12 @@ pub(crate) struct Peers {
 }
 
 impl Peers {
-    pub(crate) fn new(seat: Seat, host: Host, network: Arc<dyn Network>) -> Peers {
+    pub(crate) fn new(
+        seat: Seat,
+        settings: &Settings,
+        host: Host,
+        network: Arc<dyn Network>,
+    ) -> Peers {
         Peers {
             seat,
             network,
@@ -52,6 +61,8 @@ impl Peers {
             stamp: Mutex::new(None),
             report: Mutex::default(),
             heard: Mutex::default(),
+            contacts: Mutex::default(),
+            most_contacts: settings.foreign_contacts as usize,
             calls: Calls::new(host.random()),
             handler: OnceLock::new(),
             accuser: Watch::new(None),
@@ -83,10 +94,10 @@ impl Peers {
         *self.stamp.lock() = Some(stamp);
     }
 
-    /// Call this after a write to the Raft log is durable, and before anything that relies on it
-    /// is sent.
+    /// Call this after a write is durable, and before anything that relies on it is sent. A voter
+    /// counts the writes to its Raft log, and any other server those to its shares.
     pub(crate) fn set_progress(&self, progress: u64) {
-        self.stamp.lock().as_mut().expect("a voter has a stamp").progress = progress;
+        self.stamp.lock().as_mut().expect("a server that writes has a stamp").progress = progress;
     }
 
     pub(crate) async fn accuser(&self) -> ServerId {
@@ -104,6 +115,9 @@ impl Peers {
             tracing::warn!(%from, "dropped a malformed frame");
             return;
         };
+        if self.seat.is_foreign(from) {
+            return self.receive_foreign(from, lane, body);
+        }
         match (stamp, &body) {
             (Some(stamp), _) if witness.lock().admit(from, stamp) => {}
             // Two old disks must be able to tell each other so.
@@ -124,6 +138,17 @@ impl Peers {
             Body::Behind { .. } => {}
             Body::Request(id, request) => self.request(from, lane, id, request),
             Body::Notice(_) | Body::Reply(..) => self.deliver(from, body),
+        }
+    }
+
+    /// Only its own set witnesses a server's disk, and it serves nobody until they have cleared it.
+    fn receive_foreign(self: &Arc<Self>, from: ServerId, lane: Lane, body: Body) {
+        match body {
+            Body::Request(id, request) if request.is_for_anyone() => {
+                self.request(from, lane, id, request)
+            }
+            Body::Notice(Notice::Suggest(_)) | Body::Reply(..) => self.deliver(from, body),
+            _ => {}
         }
     }
 

@@ -7,7 +7,7 @@ use shardwright_core::witness::Stamp;
 use shardwright_host::{Lane, Moment};
 
 use super::Peers;
-use crate::message::{Body, Clock, Purpose, Report};
+use crate::message::{Body, Clock, Purpose, Report, Room};
 
 /// A server that has not pinged for this long is taken to be down.
 const SILENCE: Duration = Duration::from_millis(1000);
@@ -76,17 +76,29 @@ impl Peers {
         self.look(server, takes) == Some(true)
     }
 
-    /// Whether enough servers are alive for a cover, but too few of them have room. Each is looked
-    /// at once: servers that came back between two looks would seem to have been full.
+    /// How many of the set are likely to store a client's share, and how many of those have plenty of room.
+    pub(crate) fn takers(&self) -> (usize, usize) {
+        let rooms = self.rooms();
+        let count = |passes: fn(&&Room) -> bool| rooms.iter().filter(passes).count();
+        (count(|room| room.admits(Purpose::Write)), count(|&&room| room == Room::Plenty))
+    }
+
+    /// Whether enough servers are alive for a cover, but too few of them have room.
     pub(crate) fn lack_room(&self, purpose: Purpose) -> bool {
-        let has_room = |report: &Report, alive: bool| {
-            (alive && report.serving).then(|| report.room.admits(purpose))
-        };
-        let servers = self.seat.set().servers(self.seat.shape);
-        let serving: Vec<bool> =
-            servers.filter_map(|server| self.look(server, has_room)?).collect();
-        let threshold = self.seat.shape.threshold();
-        serving.len() >= threshold && serving.iter().filter(|&&room| room).count() < threshold
+        let (rooms, threshold) = (self.rooms(), self.seat.shape.threshold());
+        rooms.len() >= threshold
+            && rooms.iter().filter(|room| room.admits(purpose)).count() < threshold
+    }
+
+    /// The room of each server that is serving. Each is looked at once: servers that came back
+    /// between two looks would seem to have been full.
+    fn rooms(&self) -> Vec<Room> {
+        let room = |report: &Report, alive: bool| (alive && report.serving).then_some(report.room);
+        self.seat
+            .set()
+            .servers(self.seat.shape)
+            .filter_map(|server| self.look(server, room)?)
+            .collect()
     }
 
     /// How many peers have compared this run with what they remember, and found nothing wrong.

@@ -113,7 +113,7 @@ impl Reader {
         }
         let memory = self.backlog.has_room().then_some(());
         let Some(memory) = memory.and_then(|()| self.memory.try_reserve(range.len() as u64)) else {
-            return responder.reply(Reply::Refused);
+            return responder.reply(Reply::Short);
         };
         let (reader, queued) = (self.clone(), self.backlog.enter(range.len()));
         self.context.host.spawn(async move {
@@ -127,7 +127,7 @@ impl Reader {
             };
             let bytes = context.host.timeout(context.settings.request_timeout(), read).await;
             let reply = bytes.flatten().map(|bytes| Reply::Extent { bytes, was_cached: false });
-            responder.reply(reply.unwrap_or(Reply::Refused));
+            responder.reply(reply.unwrap_or(Reply::Short));
         });
     }
 

@@ -7,6 +7,7 @@
 //! fragments is first asked of the server that caches it for everybody ([`home`]).
 
 mod cache;
+mod foreign;
 mod home;
 mod strip;
 
@@ -32,6 +33,7 @@ use crate::backlog::Backlog;
 use crate::budget::{Budget, Reservation};
 use crate::context::Context;
 use crate::message::{Reply, Request};
+use crate::order::Order;
 use crate::peers::Responder;
 
 /// The least time for which a server that has been asked is waited for, when nobody is left to ask.
@@ -44,6 +46,7 @@ const REBUILD_BYTES: u64 = 64 << 20;
 
 pub(crate) struct Reader {
     context: Arc<Context>,
+    order: Order,
     cache: Cache,
     homes: HitRate,
     backlog: Arc<Backlog>,
@@ -76,7 +79,7 @@ impl AsRef<[u8]> for Charged {
 }
 
 impl Reader {
-    pub(crate) fn new(context: Arc<Context>) -> Reader {
+    pub(crate) fn new(context: Arc<Context>, order: Order) -> Reader {
         Reader {
             cache: Cache::new(context.settings.cache_bytes),
             homes: HitRate::default(),
@@ -86,6 +89,7 @@ impl Reader {
             decodes: Budget::new(context.host.clone(), DECODE_BYTES),
             usual_us: AtomicU64::new(0),
             context,
+            order,
         }
     }
 
@@ -194,15 +198,9 @@ impl Reader {
     }
 
     async fn fetch(&self, extent: &Extent, range: Range<usize>, lane: Lane) -> Option<Vec<Bytes>> {
-        let start = extent.offset as usize + range.start;
-        let in_pack = start..start + range.len();
-        let strips = Strip::across(self, extent, in_pack.clone(), lane);
-        let pieces = match futures::future::try_join_all(strips.into_iter().map(Strip::read)).await
-        {
-            Ok(strips) => strips.concat(),
-            Err(strip::TooFew) => {
-                vec![Bytes::copy_from_slice(&self.decode_shares(extent, lane).await?[in_pack])]
-            }
+        let pieces = match extent.set == self.context.seat.set() {
+            true => self.fetch_fragments(extent, range.clone(), lane).await?,
+            false => vec![self.fetch_foreign(extent, range.clone()).await?],
         };
         // Every block has been checked already. This guards against mistakes in putting them together.
         if range.len() == extent.len as usize && checksum_of(&pieces) != extent.checksum {
@@ -210,6 +208,23 @@ impl Reader {
             return None;
         }
         Some(pieces)
+    }
+
+    async fn fetch_fragments(
+        &self,
+        extent: &Extent,
+        range: Range<usize>,
+        lane: Lane,
+    ) -> Option<Vec<Bytes>> {
+        let start = extent.offset as usize + range.start;
+        let in_pack = start..start + range.len();
+        let strips = Strip::across(self, extent, in_pack.clone(), lane);
+        Some(match futures::future::try_join_all(strips.into_iter().map(Strip::read)).await {
+            Ok(strips) => strips.concat(),
+            Err(strip::TooFew) => {
+                vec![Bytes::copy_from_slice(&self.decode_shares(extent, lane).await?[in_pack])]
+            }
+        })
     }
 
     async fn decode_shares(&self, extent: &Extent, lane: Lane) -> Option<Bytes> {

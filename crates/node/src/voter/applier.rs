@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use shardwright_core::head::Head;
-use shardwright_core::ids::Incarnation;
+use shardwright_core::ids::{Incarnation, SetId};
 use shardwright_core::index::Staged;
 use shardwright_core::machine::{Machine, Payload};
 use shardwright_core::membership::Membership;
@@ -14,9 +14,10 @@ use shardwright_core::record::Record;
 use shardwright_host::Moment;
 use tokio::sync::{mpsc, oneshot};
 
+use super::Voter;
 use super::driver::Event;
-use super::{Follower, Voter};
 use crate::context::Stop;
+use crate::order::{self, Follower};
 
 /// The longest that applied entries wait for a checkpoint.
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(5);
@@ -89,7 +90,15 @@ impl Applier {
             }
         }
         let (state, changes) = self.machine.publish();
-        self.follower.follow(state.head.clone(), changes);
+        let (mut ours, mut backlist) = (Vec::new(), self.voter.backlist.lock());
+        for ((set, id), pack) in changes {
+            match set {
+                SetId::FIRST => ours.push((id, pack)),
+                _ => backlist.push(state.head.applied, set, id, pack),
+            }
+        }
+        drop(backlist);
+        self.follower.follow(state.head.voters_excerpt(), ours);
         self.publish(state)?;
         self.checkpoint_if_due();
         Ok(())
@@ -115,14 +124,17 @@ impl Applier {
         let (state, _) = self.machine.publish();
         tracing::info!(index = state.head.applied, "installed a snapshot");
         self.dirty = Some((0, self.voter.context.host.now()));
-        self.follower.reload(&state)
+        self.voter.backlist.lock().restart(state.head.applied);
+        self.follower.reload(state.head.voters_excerpt(), state.packs(SetId::FIRST)?);
+        Ok(())
     }
 
     fn publish(&self, state: State) -> Result<(), Stop> {
-        let me = state.head.member(self.voter.context.seat.me);
-        if me.is_some_and(|me| me.incarnation > self.incarnation) {
-            return Err(Stop::Restart("a later incarnation has taken this server's seat".into()));
-        }
+        order::check_seat(
+            &state.head.voters_excerpt(),
+            self.voter.context.seat.me,
+            self.incarnation,
+        )?;
         self.voter.state.set(state);
         Ok(())
     }

@@ -21,14 +21,19 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
+use shardwright_api::{Error, Name};
+use shardwright_core::flaws::Flaw;
 use shardwright_core::head::Head;
-use shardwright_core::ids::{Incarnation, ServerId};
-use shardwright_core::index::Index;
-use shardwright_core::machine::{Machine, PackChanges};
+use shardwright_core::ids::{Incarnation, PackId, ServerId, SetId};
+use shardwright_core::index::{self, Index};
+use shardwright_core::machine::Machine;
 use shardwright_core::membership::{RaftId, raft_id};
 use shardwright_core::query::State;
+use shardwright_core::question::{Located, Question, Reach};
 use shardwright_core::record::Record;
-use shardwright_core::strain;
+use shardwright_core::rows::Pack;
+use shardwright_core::set::Excerpt;
 use shardwright_store::{Base, LogWrite, RaftLog, Recovered};
 use tokio::sync::mpsc;
 
@@ -38,7 +43,9 @@ use self::snapshot::Transfers;
 pub(crate) use self::wire::RaftMessage;
 use crate::context::{Context, Stop};
 use crate::message::{Commit, Notice};
+use crate::order::Follower;
 use crate::peers::Responder;
+use crate::relay::Backlist;
 use crate::watch::Watch;
 
 /// Messages beyond this many are dropped, as if the network had lost them.
@@ -48,15 +55,8 @@ const EVENT_QUEUE: usize = 16_384;
 const FIRST_RETRY: Duration = Duration::from_millis(500);
 const LAST_RETRY: Duration = Duration::from_secs(4);
 
-/// Under this, a message costs more than its bytes.
-const BULK_BYTES: usize = 128 << 10;
-
-/// Whoever follows the pack table. It is told of each state before anyone can read that state.
-pub(crate) trait Follower: Send + Sync {
-    fn follow(&self, head: Arc<Head>, changes: PackChanges);
-    /// A snapshot has replaced the state. This may wait for the disk.
-    fn reload(&self, state: &State) -> Result<(), Stop>;
-}
+/// How many rows of the pack table are read at a time.
+const PAGE_ROWS: usize = 4096;
 
 /// A voter's part of the data directory.
 pub(crate) struct Durable {
@@ -103,8 +103,21 @@ impl Durable {
         self.log.progress()
     }
 
-    pub(crate) fn state(&self) -> State {
-        self.state.clone()
+    /// The first set's excerpt, and its pack table, which is read as it is used.
+    pub(crate) fn packs(
+        &self,
+    ) -> (Excerpt, impl Iterator<Item = index::Result<(PackId, Pack)>> + use<>) {
+        let (state, mut after, mut page) = (self.state.clone(), None, Vec::new().into_iter());
+        let table = std::iter::from_fn(move || {
+            if page.len() == 0 {
+                match state.packs_after(SetId::FIRST, after, PAGE_ROWS) {
+                    Ok(rows) => page = rows.into_iter(),
+                    Err(error) => return Some(Err(error)),
+                }
+            }
+            page.next().inspect(|&(id, _)| after = Some(id)).map(Ok)
+        });
+        (self.state.head.voters_excerpt(), table)
     }
 }
 
@@ -124,6 +137,7 @@ pub(crate) struct Voter {
     checkpoint: Watch<Arc<Head>>,
     leadership: Watch<Leadership>,
     reads: Reads,
+    pub(crate) backlist: Mutex<Backlist>,
     transfers: Transfers,
     log_disk_bytes: AtomicU64,
 }
@@ -141,6 +155,10 @@ impl Voter {
             context: context.clone(),
             events,
             index,
+            backlist: Mutex::new(Backlist::new(
+                state.head.applied,
+                context.settings.feed_rows as usize,
+            )),
             checkpoint: Watch::new(state.head.clone()),
             state: Watch::new(state),
             leadership: Watch::new(Leadership::default()),
@@ -166,10 +184,52 @@ impl Voter {
         self.state.wait(|state| find(&state.head)).await
     }
 
+    /// Answers a question from a state that is current.
+    pub(crate) async fn ask<Q: Question>(&self, question: Q) -> Result<Q::Found, Error> {
+        let state = self.state_for(Q::REACH).await;
+        Ok(self.read(Q::REACH, move || question.answer(&state)).await??)
+    }
+
+    /// What a name stands for in what this server has applied, and how far that is.
+    pub(crate) fn guess(&self, name: &Name) -> Option<(u64, Located)> {
+        let state = self.state();
+        Some((state.head.applied, state.locate(name).ok()?.ok()?))
+    }
+
+    /// What it stands for in a state that is current, unless that is the one it was guessed from.
+    pub(crate) async fn check_guess(
+        &self,
+        name: &Name,
+        applied: u64,
+    ) -> Result<Option<Located>, Error> {
+        let state = self.state_for(Reach::Row).await;
+        let found = (state.head.applied != applied).then(|| state.locate(name)).transpose();
+        Ok(self.read(Reach::Row, || found).await?.transpose()?)
+    }
+
+    async fn state_for(&self, reach: Reach) -> State {
+        let is_hasty = reach == Reach::Row && Flaw::SkipReadIndex.is_planted();
+        if is_hasty { self.state() } else { self.current().await }
+    }
+
+    /// Reads the index. Only a row or two are not worth a thread. A failure stops the server.
+    pub(crate) async fn read<T: Send + 'static>(
+        &self,
+        reach: Reach,
+        read: impl FnOnce() -> index::Result<T> + Send + 'static,
+    ) -> Result<T, Error> {
+        let found =
+            if reach == Reach::Row { read() } else { self.context.host.blocking(read).await };
+        found.map_err(|error| {
+            self.context.stop(error.clone().into());
+            Error::Unavailable(error.to_string())
+        })
+    }
+
     /// Sends a record to one leader after another, until `outcome` finds its effect.
     pub(crate) async fn propose<T>(
         &self,
-        record: Record,
+        record: &Record,
         outcome: impl FnMut(&Head) -> Option<T>,
     ) -> T {
         tokio::select! {
@@ -186,7 +246,7 @@ impl Voter {
         }
     }
 
-    async fn keep_proposing(&self, record: Record) -> std::convert::Infallible {
+    async fn keep_proposing(&self, record: &Record) -> std::convert::Infallible {
         let mut retry = FIRST_RETRY;
         loop {
             let (leader, deposed) = self.await_leader().await;
@@ -216,15 +276,6 @@ impl Voter {
     /// all forget that its swap is over, and go on needing the vote of the disk that it replaced.
     pub(crate) fn is_seated(&self, id: RaftId) -> bool {
         self.checkpoint.get().membership.is_settled_voter(id)
-    }
-
-    /// Whether to keep optional work on this many bytes away from a server. That goes for one that
-    /// is strained, and in a large set for the leader: every request waits for its messages, and
-    /// those would queue behind the bytes.
-    pub(crate) fn is_spared(&self, server: ServerId, bytes: usize) -> bool {
-        let is_large_set = strain::most_strained(self.context.seat.shape) > 0;
-        !self.context.peers.is_fit(server)
-            || is_large_set && bytes >= BULK_BYTES && self.leader() == Some(server)
     }
 
     pub(crate) fn disk_bytes(&self) -> u64 {

@@ -200,6 +200,14 @@ impl Service for Memory {
         Status { leader: Some(3), position: *self.position.borrow(), ..Default::default() }
     }
 
+    async fn survey(&self) -> Status {
+        self.status()
+    }
+
+    async fn change(&self, _: shardwright_api::Change) -> Result<()> {
+        self.with(|_| Ok(()))
+    }
+
     async fn health(&self) -> Result<()> {
         self.with(|_| Ok(()))
     }

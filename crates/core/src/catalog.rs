@@ -1,0 +1,48 @@
+//! The part of the replicated state that every server keeps a copy of: small, and seldom changed.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use shardwright_api::{Bucket, Phase};
+
+use crate::ids::{ServerId, SetId};
+
+/// The buckets, the sets, and where the servers are.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Catalog {
+    /// The Raft index of its last change.
+    pub changed_at: u64,
+    /// Each bucket, and when it was created.
+    pub buckets: BTreeMap<String, u64>,
+    /// Every set that there has ever been.
+    pub phases: BTreeMap<SetId, Phase>,
+    /// Where each server has last said that it is.
+    pub addresses: BTreeMap<ServerId, Address>,
+}
+
+/// Where a server is.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Address {
+    /// Its `host:port`.
+    pub at: String,
+    /// It may not be where the cluster's first configuration files say.
+    pub has_moved: bool,
+}
+
+impl Catalog {
+    /// All buckets, by name.
+    pub fn buckets(&self) -> Vec<Bucket> {
+        let buckets = self.buckets.iter();
+        buckets.map(|(name, &created_ms)| Bucket { name: name.clone(), created_ms }).collect()
+    }
+
+    /// The sets that are in a phase.
+    pub fn sets(&self, phase: Phase) -> impl Iterator<Item = SetId> {
+        self.phases.iter().filter(move |&(_, &is)| is == phase).map(|(&set, _)| set)
+    }
+
+    /// Whether a set is in a phase.
+    pub fn is(&self, set: SetId, phase: Phase) -> bool {
+        self.phases.get(&set) == Some(&phase)
+    }
+}

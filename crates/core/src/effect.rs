@@ -1,0 +1,70 @@
+//! How a proposer learns what came of its record: by looking at a state, never by being told.
+//!
+//! So it does not matter which leader ordered the record, how often, or which voter does the looking.
+
+use serde::{Deserialize, Serialize};
+use shardwright_api::Phase;
+
+use crate::head::Head;
+use crate::ids::{Incarnation, SessionId, SetId};
+use crate::record::Record;
+use crate::session::{Outcome, Session};
+
+/// What came of a record.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Effect {
+    /// The batch has this outcome.
+    Decided(Outcome),
+    /// The session is closed, or the batch released. Whether the batch was applied is forgotten.
+    Fenced,
+    /// The session is open.
+    Opened(SessionId),
+    /// It will not be: the gateway has another, or the set is gone.
+    Overtaken,
+    /// The seat has moved on to this incarnation.
+    Seated {
+        /// The seat's incarnation.
+        incarnation: Incarnation,
+        /// Whether this record was the one to admit it.
+        is_ours: bool,
+    },
+}
+
+impl Record {
+    /// What came of this record, if the state shows it yet. Some kinds are not waited for, and
+    /// never show anything.
+    pub fn effect(&self, head: &Head) -> Option<Effect> {
+        match self {
+            Record::Batch(batch) => match session(head, batch.set, batch.id.session)? {
+                Some(open) if !open.released().contains(batch.id.sequence) => {
+                    open.outcome(batch.id.sequence).cloned().map(Effect::Decided)
+                }
+                _ => Some(Effect::Fenced),
+            },
+            Record::OpenSession { set, .. } if head.catalog.is(*set, Phase::Removed) => {
+                Some(Effect::Overtaken)
+            }
+            Record::OpenSession { set, server, nonce, seen } => {
+                let (id, open) = head.sets.get(set)?.session_of(*server)?;
+                let effect =
+                    if open.nonce == *nonce { Effect::Opened(id) } else { Effect::Overtaken };
+                (id.0 > *seen).then_some(effect)
+            }
+            Record::CloseSession(set, id) => {
+                session(head, *set, *id)?.is_none().then_some(Effect::Fenced)
+            }
+            Record::Rejoin(rejoin) => {
+                let member = head.member(rejoin.server)?;
+                let (incarnation, is_ours) = (member.incarnation, member.nonce == rejoin.nonce);
+                (incarnation > rejoin.replaces).then_some(Effect::Seated { incarnation, is_ours })
+            }
+            _ => None,
+        }
+    }
+}
+
+/// A session unless it is closed; but nothing at all if the state is too old to have seen it open.
+fn session(head: &Head, set: SetId, id: SessionId) -> Option<Option<&Session>> {
+    let open = head.sets.get(&set).and_then(|set| set.sessions.get(&id));
+    (id.0 <= head.applied).then(|| open.map(|open| &**open))
+}

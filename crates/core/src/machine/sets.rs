@@ -1,0 +1,58 @@
+//! The life of a set: it enlists, may be drained, and is removed once it holds nothing.
+
+use std::sync::Arc;
+
+use shardwright_api::{Change, Phase, Refusal};
+
+use super::Machine;
+use crate::catalog::Address;
+use crate::flaws::Flaw;
+use crate::ids::{Incarnation, ServerId, SetId};
+use crate::set::Set;
+
+impl Machine {
+    pub(super) fn enlist(&mut self, set: SetId) {
+        let shape = self.head.shape;
+        if set.exists_in(shape) && !self.head.catalog.phases.contains_key(&set) {
+            self.head.sets.insert(set, Arc::new(Set::founded(shape)));
+            self.catalog().phases.insert(set, Phase::Active);
+        }
+    }
+
+    pub(super) fn change(&mut self, change: Change) -> Result<(), Refusal> {
+        match change {
+            Change::Drain { set } if SetId(set) == SetId::FIRST => Err(Refusal::FirstSet),
+            Change::Drain { set } => self.enter(SetId(set), Phase::Draining),
+            Change::Keep { set } => self.enter(SetId(set), Phase::Active),
+        }
+    }
+
+    fn enter(&mut self, set: SetId, phase: Phase) -> Result<(), Refusal> {
+        self.head.sets.get(&set).ok_or(Refusal::NoSuchSet)?;
+        self.catalog().phases.insert(set, phase);
+        Ok(())
+    }
+
+    /// Its sessions go with it, so no pack that is still on its way can commit there.
+    pub(super) fn remove(&mut self, set: SetId) {
+        let is_empty = |set: &Arc<Set>| set.size.packs == 0 || Flaw::RemoveUnemptied.is_planted();
+        if !self.head.catalog.is(set, Phase::Draining) || !is_empty(&self.head.sets[&set]) {
+            return;
+        }
+        self.head.sets.remove(&set);
+        self.catalog().phases.insert(set, Phase::Removed);
+        for server in set.servers(self.head.shape) {
+            self.catalog().addresses.remove(&server);
+            self.close_guest_sessions(server);
+        }
+    }
+
+    pub(super) fn locate(&mut self, server: ServerId, incarnation: Incarnation, at: String) {
+        let is_seated = self.head.member(server).is_some_and(|is| is.incarnation == incarnation);
+        let known = self.head.catalog.addresses.get(&server);
+        if is_seated && known.is_none_or(|known| known.at != at) {
+            let has_moved = known.is_some() || incarnation > Incarnation::FIRST;
+            self.catalog().addresses.insert(server, Address { at, has_moved });
+        }
+    }
+}

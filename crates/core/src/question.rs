@@ -1,0 +1,100 @@
+//! The queries that a server may need answered, as values, so that one without an index can send
+//! them to a voter. A voter runs its own directly, and encodes nothing.
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use shardwright_api::{Line, ListRequest, Listing, LogRequest, Name};
+
+use crate::ids::{PackId, ServerId};
+use crate::index::Result;
+use crate::query::{Answer, Owned, State};
+use crate::rows::{self, Value};
+
+/// Something to ask of the replicated state.
+pub trait Question: Into<AnyQuestion> + Send + 'static {
+    /// What is found.
+    type Found: Serialize + DeserializeOwned + Send + 'static;
+    /// How much of the index it reads.
+    const REACH: Reach;
+    /// Finds it.
+    fn answer(&self, state: &State) -> Answer<Self::Found>;
+}
+
+/// How much of the index a question reads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Reach {
+    /// A row or two.
+    Row,
+    /// A bounded number of rows.
+    Page,
+    /// All of it.
+    Whole,
+}
+
+/// A value, and where it is quickest to be had.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Located {
+    /// The value.
+    pub value: Value,
+    /// The gateway that wrote its first extent, if that is still running.
+    pub writer: Option<ServerId>,
+}
+
+/// The extents in these packs, pack by pack, and not many more than `limit`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "said above")]
+pub struct ExtentsIn {
+    pub packs: Vec<PackId>,
+    pub limit: usize,
+}
+
+/// Those of these extents that are still part of their values.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct InPlace(pub Vec<Owned>);
+
+macro_rules! questions {
+    ($($question:ident -> $found:ty, $reach:ident: $answer:expr;)*) => {
+        /// Any question, on the wire.
+        #[derive(Clone, Debug, Serialize, Deserialize)]
+        #[allow(missing_docs, reason = "each is the type of the same name")]
+        pub enum AnyQuestion { $($question($question),)* }
+
+        impl AnyQuestion {
+            /// How much of the index it reads.
+            pub fn reach(&self) -> Reach {
+                match self { $(Self::$question(_) => Reach::$reach,)* }
+            }
+
+            /// Its answer or refusal, in postcard.
+            pub fn answer(&self, state: &State) -> Result<Vec<u8>> {
+                match self {
+                    $(Self::$question(question) => Ok(rows::encode(&question.answer(state)?)),)*
+                }
+            }
+        }
+
+        $(impl From<$question> for AnyQuestion {
+            fn from(question: $question) -> AnyQuestion {
+                AnyQuestion::$question(question)
+            }
+        }
+
+        impl Question for $question {
+            type Found = $found;
+            const REACH: Reach = Reach::$reach;
+
+            fn answer(&self, state: &State) -> Answer<$found> {
+                let answer: fn(&State, &Self) -> Answer<$found> = $answer;
+                answer(state, self)
+            }
+        })*
+    };
+}
+
+questions! {
+    Name -> Located, Row: State::locate;
+    ListRequest -> Listing, Page: State::list;
+    LogRequest -> Vec<Line>, Page: |state, request| state.log(*request);
+    InPlace -> Vec<Owned>, Page: |state, asked| state.in_place(&asked.0).map(Ok);
+    ExtentsIn -> Vec<Owned>, Whole: |state, asked| state.extents_in(&asked.packs, asked.limit).map(Ok);
+}

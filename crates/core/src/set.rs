@@ -1,0 +1,123 @@
+//! One set's part of the replicated state, and the excerpt of the head that its servers act on.
+//!
+//! Every pack of a set is written under one of that set's sessions, wherever its gateway sits. So
+//! a holder can decide what to keep from its own set's part alone, and only the voters need the rest.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use shardwright_api::Position;
+use shardwright_code::Shape;
+
+use crate::catalog::Catalog;
+use crate::flaws::Flaw;
+use crate::head::Retained;
+use crate::ids::{BatchId, Incarnation, Serial, ServerId, SessionId};
+use crate::marks::{Covers, Marks};
+use crate::record::Cover;
+use crate::session::Session;
+
+/// One set of servers.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Set {
+    /// Its servers, by place.
+    pub members: Arc<Vec<Member>>,
+    /// The serial of its newest pack.
+    pub last_serial: Serial,
+    /// How far its packs may be pruned.
+    pub covers: Arc<Covers>,
+    /// The gateways that may add packs to it: its own, and *guests* from other sets.
+    pub sessions: BTreeMap<SessionId, Arc<Session>>,
+    /// How much it holds.
+    pub size: Size,
+}
+
+/// How much a set holds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Size {
+    /// Its live packs.
+    pub packs: u64,
+    /// The bytes of the live values in them.
+    pub live_bytes: u64,
+}
+
+/// The present holder of one seat.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    /// Which life of the server this is.
+    pub incarnation: Incarnation,
+    /// The nonce of the record that admitted it.
+    pub nonce: u64,
+    /// The Raft index of that record.
+    pub since: u64,
+    /// What it last vouched for.
+    pub marks: Marks,
+}
+
+impl Set {
+    pub(crate) fn founded(shape: Shape) -> Set {
+        let founder = Member { incarnation: Incarnation::FIRST, ..Member::default() };
+        Set {
+            members: Arc::new(vec![founder; shape.servers()]),
+            last_serial: 0,
+            covers: Arc::default(),
+            sessions: BTreeMap::new(),
+            size: Size::default(),
+        }
+    }
+
+    /// A gateway's open session. It has at most one in each set.
+    pub fn session_of(&self, server: ServerId) -> Option<(SessionId, &Session)> {
+        let found = self.sessions.iter().find(|(_, open)| open.server == server);
+        found.map(|(&id, open)| (id, &**open))
+    }
+
+    /// Whether a cover still stands, without the disks that have been lost since it was counted.
+    pub fn is_covered(&self, shape: Shape, cover: &Cover) -> bool {
+        let counts = |(member, place): (&Member, u8)| {
+            let is_same = member.since <= cover.roster || Flaw::CountLostDisk.is_planted();
+            let counts = is_same && !cover.absent.contains(&place);
+            counts.then_some(cover.level)
+        };
+        let held: Vec<_> = self.members.iter().zip(0..).map(counts).collect();
+        cover.level <= shape.faults() && shape.cover(&held).is_some()
+    }
+}
+
+/// What the servers of one set need of the head. It does not grow with the other sets' traffic.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Excerpt {
+    /// The size of each set.
+    pub shape: Shape,
+    /// The last Raft entry applied.
+    pub applied: u64,
+    /// The last position given out.
+    pub position: Position,
+    /// How much of the log is remembered.
+    pub retained: Retained,
+    /// The set.
+    pub set: Arc<Set>,
+    /// It seldom changes, so it travels apart.
+    #[serde(skip)]
+    pub catalog: Arc<Catalog>,
+}
+
+impl Excerpt {
+    /// The holder of one of this set's seats.
+    pub fn member(&self, server: ServerId) -> &Member {
+        &self.set.members[server.place(self.shape)]
+    }
+
+    /// Whether a session of this set can add no more packs. One that is not open is closed, or
+    /// else opens later in the log than we are.
+    pub fn is_closed(&self, session: SessionId) -> bool {
+        session.0 <= self.applied && !self.set.sessions.contains_key(&session)
+    }
+
+    /// Whether a batch can no longer add a pack to this set.
+    pub fn is_decided(&self, batch: BatchId) -> bool {
+        let session = self.set.sessions.get(&batch.session);
+        self.is_closed(batch.session) || session.is_some_and(|open| open.is_decided(batch.sequence))
+    }
+}

@@ -1,0 +1,94 @@
+//! Sets that come and go, and gateways that write to another set than their own.
+
+use shardwright_api::{Change, Command, Phase, Refusal};
+use shardwright_core::effect::Effect;
+use shardwright_core::ids::{Incarnation, ServerId, SessionId, SetId};
+use shardwright_core::record::{Action, Record};
+use shardwright_core::session::Outcome;
+
+use crate::story::{Story, delete, put};
+
+const SECOND: SetId = SetId(1);
+
+/// Server 0 is writing to the second set, as a guest.
+fn guest() -> Story {
+    let mut story = Story::new();
+    story.apply(Record::Enlist(SECOND));
+    story.apply(Record::OpenSession { set: SECOND, server: ServerId(0), nonce: 8, seen: 0 });
+    (story.set, story.session) = (SECOND, SessionId(story.state.head.applied));
+    story
+}
+
+fn change(story: &mut Story, change: Change) -> Result<(), Refusal> {
+    let mut batch = story.batch(0, [Command::Trim { before: 0 }]);
+    batch.writes[0].action = Action::Change(change);
+    let Some(Outcome::Applied(results)) = story.outcome(&batch) else { panic!("not applied") };
+    results[0].map(drop)
+}
+
+#[test]
+fn a_guests_pack_is_undecided_for_the_set_that_holds_it_until_the_guest_is_fenced_at_home() {
+    let mut story = guest();
+    let batch = story.batch(1, [put("k")]);
+    assert!(!story.excerpt().is_decided(batch.id));
+    story.apply(Record::CloseSession(SetId::FIRST, SessionId(1)));
+    assert!(story.excerpt().is_decided(batch.id));
+    assert_eq!((story.outcome(&batch), story.live_packs()), (None, Vec::new()));
+
+    story.apply(Record::OpenSession { set: SECOND, server: ServerId(0), nonce: 9, seen: 99 });
+    assert!(story.excerpt().set.sessions.is_empty(), "nobody would ever fence that one");
+}
+
+#[test]
+fn a_session_adds_packs_to_its_own_set_only() {
+    let mut story = guest();
+    let mut batch = story.batch(1, [put("k")]);
+    batch.set = SetId::FIRST;
+    assert_eq!(story.outcome(&batch), None);
+    assert_eq!(story.state.head.live_bytes(), 0);
+}
+
+#[test]
+fn a_set_is_removed_only_when_draining_and_empty_and_then_for_good() {
+    let mut story = guest();
+    let remove = |story: &mut Story| {
+        story.apply(Record::Remove(SECOND));
+        story.state.head.catalog.phases[&SECOND]
+    };
+    assert_eq!(remove(&mut story), Phase::Active);
+    assert_eq!(story.write([put("k")]), [Ok(2)]);
+    assert_eq!(change(&mut story, Change::Drain { set: 0 }), Err(Refusal::FirstSet));
+    assert_eq!(change(&mut story, Change::Drain { set: 2 }), Err(Refusal::NoSuchSet));
+    assert_eq!(change(&mut story, Change::Drain { set: 1 }), Ok(()));
+    assert_eq!(remove(&mut story), Phase::Draining);
+    assert_eq!(story.write([delete("k")]), [Ok(3)], "a change takes no position");
+
+    let late = story.batch(1, [put("late")]);
+    assert_eq!(remove(&mut story), Phase::Removed);
+    story.apply(Record::Enlist(SECOND));
+    assert_eq!((story.outcome(&late), story.state.head.excerpt(SECOND)), (None, None));
+}
+
+#[test]
+fn a_voter_that_has_not_seen_a_session_open_does_not_call_it_closed() {
+    let (stale, mut story) = (Story::new(), guest());
+    let record = Record::Batch(story.batch(1, [put("k")]));
+    assert_eq!([&stale, &story].map(|at| record.effect(&at.state.head)), [None, None]);
+    story.apply(record.clone());
+    assert!(matches!(record.effect(&story.state.head), Some(Effect::Decided(_))));
+    story.apply(Record::CloseSession(SECOND, story.session));
+    assert_eq!(record.effect(&story.state.head), Some(Effect::Fenced));
+}
+
+#[test]
+fn only_the_present_holder_of_a_seat_says_where_it_is() {
+    let mut story = Story::new();
+    let mut locate = |incarnation, at: &str| {
+        story.apply(Record::Locate(ServerId(1), Incarnation(incarnation), at.into()));
+        let address = &story.state.head.catalog.addresses[&ServerId(1)];
+        (address.at.clone(), address.has_moved)
+    };
+    assert_eq!(locate(1, "a:1"), ("a:1".into(), false));
+    assert_eq!(locate(2, "b:1"), ("a:1".into(), false));
+    assert_eq!(locate(1, "c:1"), ("c:1".into(), true));
+}

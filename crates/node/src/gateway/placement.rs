@@ -1,0 +1,140 @@
+//! Finding a fitter set than this server's own, when that is not sound.
+//!
+//! Nothing about the sets' health is replicated. A gateway that needs another set asks them, and
+//! only while it has something to write.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use shardwright_api::Phase;
+use shardwright_core::ids::SetId;
+use shardwright_core::placement::Fitness;
+use shardwright_host::Lane;
+use tokio::sync::Notify;
+
+use super::Gateway;
+use crate::message::{Purpose, Reply, Request};
+use crate::watch::Watch;
+
+const HEDGE: Duration = Duration::from_millis(100);
+/// How long a search waits for the sets that do not answer.
+const SEARCH: Duration = Duration::from_millis(1000);
+/// The rest after a search, and how many times as long if writes can go on in the meantime.
+const REST: Duration = Duration::from_millis(250);
+const CALM_RESTS: u32 = 8;
+
+pub(super) struct Placement {
+    wanted: Notify,
+    /// How many searches there have been, and the fittest other set at the last.
+    found: Watch<(u64, Option<(Fitness, SetId)>)>,
+}
+
+impl Placement {
+    pub(super) fn new() -> Placement {
+        Placement { wanted: Notify::new(), found: Watch::new((0, None)) }
+    }
+
+    /// A set has failed to take a pack.
+    pub(super) fn forget(&self, set: SetId) {
+        let (searches, found) = self.found.get();
+        self.found.set((searches, found.filter(|&(_, fittest)| fittest != set)));
+    }
+}
+
+impl Gateway {
+    /// That of this server's own set.
+    pub(crate) fn fitness(&self) -> Fitness {
+        let (seat, catalog) = (self.context.seat, self.order.excerpt().catalog);
+        let (taking, roomy) = self.context.peers.takers();
+        let phase = catalog.phases.get(&seat.set()).copied().unwrap_or(Phase::Removed);
+        Fitness::of(seat.shape, phase, taking, roomy)
+    }
+
+    /// The set for the next pack.
+    pub(super) async fn place(&self, purpose: Purpose) -> SetId {
+        let (own, catalog) = (self.context.seat.set(), self.order.excerpt().catalog);
+        let is_draining = catalog.is(own, Phase::Draining);
+        if catalog.phases.len() == 1 || purpose == Purpose::Upkeep && !is_draining {
+            return own;
+        }
+        loop {
+            let fitness = self.fitness();
+            if fitness == Fitness::Sound {
+                return own;
+            }
+            let fitter =
+                |found: Option<(Fitness, SetId)>| Some(found.filter(|found| found.0 < fitness)?.1);
+            let (searches, mut found) = self.placement.found.get();
+            self.placement.wanted.notify_one();
+            if fitter(found).is_none() && fitness >= Fitness::Draining {
+                found = self
+                    .placement
+                    .found
+                    .wait(|&(now, found)| (now > searches).then_some(found))
+                    .await;
+            }
+            match fitter(found) {
+                Some(set) => return set,
+                // A client's write had better go here than nowhere. A move would gain nothing.
+                None if purpose == Purpose::Write => return own,
+                None => {}
+            }
+        }
+    }
+
+    /// The fittest of these sets, or else one of the fittest at random.
+    async fn fittest(&self, sets: Vec<SetId>) -> Option<(Fitness, SetId)> {
+        let (host, peers) = (&self.context.host, &self.context.peers);
+        let ask = async |set| {
+            let fitness =
+                |reply| if let Reply::Fitness(fitness) = reply { Some(fitness) } else { None };
+            let contacts = peers.contacts(set, None, self.order.leader());
+            let asked =
+                peers.ask_any(contacts, (Lane::Background, || Request::Fitness), HEDGE, fitness);
+            Some((asked.await?, host.random(), set))
+        };
+        let (mut answers, mut found) =
+            (sets.into_iter().map(ask).collect::<FuturesUnordered<_>>(), Vec::new());
+        // The nearest set must not get everybody's packs, so the others have a moment to answer.
+        for wait in [HEDGE, SEARCH] {
+            let gather = async {
+                while let Some(answer) = answers.next().await {
+                    found.extend(answer);
+                    if wait == SEARCH && answer.is_some_and(|answer| answer.0 == Fitness::Sound) {
+                        break;
+                    }
+                }
+            };
+            host.timeout(wait, gather).await;
+            if found.iter().any(|answer| answer.0 == Fitness::Sound) {
+                break;
+            }
+        }
+        found.into_iter().min().map(|(fitness, _, set)| (fitness, set))
+    }
+}
+
+pub(super) async fn run(gateway: Arc<Gateway>) {
+    let (placement, host, own) =
+        (&gateway.placement, &gateway.context.host, gateway.context.seat.set());
+    loop {
+        placement.wanted.notified().await;
+        let ((searches, last), catalog) = (placement.found.get(), gateway.order.excerpt().catalog);
+        // Each change of set costs a session, so one that is still sound is kept.
+        let mut found = gateway.fittest(last.iter().map(|&(_, set)| set).collect()).await;
+        if found.is_none_or(|(fitness, _)| fitness != Fitness::Sound) {
+            found = gateway
+                .fittest(catalog.sets(Phase::Active).filter(|&set| set != own).collect())
+                .await;
+        }
+        placement.found.set((searches + 1, found));
+        for _ in 0..CALM_RESTS {
+            host.sleep(REST).await;
+            if placement.found.get().1 != found || gateway.fitness() >= Fitness::Draining {
+                break;
+            }
+        }
+    }
+}

@@ -1,0 +1,131 @@
+//! The order and its state, as the rest of a server sees them.
+//!
+//! A server of the first set is a [`Voter`], and has the whole state. Any other is a
+//! [`Subscriber`], and goes through a voter. Gateway, holder and reader cannot tell which.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use shardwright_api::Result;
+use shardwright_core::effect::Effect;
+use shardwright_core::ids::{Incarnation, PackId, ServerId, SetId};
+use shardwright_core::question::Question;
+use shardwright_core::record::Record;
+use shardwright_core::rows::Pack;
+use shardwright_core::set::{Excerpt, Size};
+
+use shardwright_core::strain;
+
+use crate::context::{Context, Stop};
+use crate::subscriber::Subscriber;
+use crate::voter::Voter;
+
+/// Under this, a message costs more than its bytes.
+const BULK_BYTES: usize = 128 << 10;
+
+/// Rows of one set's pack table that have changed. `None` means that the pack is dead.
+pub(crate) type Changes = Vec<(PackId, Option<Pack>)>;
+
+/// Whoever follows the set's pack table. It is told of each state before anyone can read that state.
+pub(crate) trait Follower: Send + Sync {
+    fn follow(&self, excerpt: Excerpt, changes: Changes);
+    /// Jumps to a later state, given its whole table, sorted. This may take a while.
+    fn reload(&self, excerpt: Excerpt, table: Vec<(PackId, Pack)>);
+}
+
+#[derive(Clone)]
+pub(crate) enum Order {
+    Voter(Arc<Voter>),
+    Subscriber(Arc<Subscriber>),
+}
+
+impl Order {
+    /// What this server knows of its own set. It may be stale; see [`Order::current`].
+    pub(crate) fn excerpt(&self) -> Excerpt {
+        match self {
+            Order::Voter(voter) => voter.state().head.voters_excerpt(),
+            Order::Subscriber(subscriber) => subscriber.excerpt(),
+        }
+    }
+
+    /// An excerpt that includes every write acknowledged, by any server, before this call.
+    pub(crate) async fn current(&self) -> Excerpt {
+        match self {
+            Order::Voter(voter) => voter.current().await.head.voters_excerpt(),
+            Order::Subscriber(subscriber) => subscriber.current().await,
+        }
+    }
+
+    /// Waits until this server's excerpt passes a test.
+    pub(crate) async fn wait(&self, passes: impl Fn(&Excerpt) -> bool) {
+        match self {
+            Order::Voter(voter) => {
+                voter.wait(|head| passes(&head.voters_excerpt()).then_some(())).await
+            }
+            Order::Subscriber(subscriber) => subscriber.wait(passes).await,
+        }
+    }
+
+    /// Answers a question from a state that is current.
+    pub(crate) async fn ask<Q: Question>(&self, question: Q) -> Result<Q::Found> {
+        match self {
+            Order::Voter(voter) => voter.ask(question).await,
+            Order::Subscriber(subscriber) => subscriber.ask(question).await,
+        }
+    }
+
+    /// Proposes a record until it has had its effect.
+    pub(crate) async fn propose(&self, record: Record) -> Effect {
+        match self {
+            Order::Voter(voter) => voter.propose(&record, |head| record.effect(head)).await,
+            Order::Subscriber(subscriber) => subscriber.propose(record).await,
+        }
+    }
+
+    /// Proposes a record once, for those who will notice by themselves if it is lost.
+    pub(crate) fn suggest(&self, record: Record) {
+        match self {
+            Order::Voter(voter) => voter.suggest(record),
+            Order::Subscriber(subscriber) => subscriber.suggest(record),
+        }
+    }
+
+    pub(crate) fn leader(&self) -> Option<ServerId> {
+        match self {
+            Order::Voter(voter) => voter.leader(),
+            Order::Subscriber(subscriber) => subscriber.leader(),
+        }
+    }
+
+    /// Whether to keep optional work on this many bytes away from a server. That goes for one that
+    /// is strained, and in a large set for the leader: every request waits for its messages, and
+    /// those would queue behind the bytes.
+    pub(crate) fn is_spared(&self, context: &Context, server: ServerId, bytes: usize) -> bool {
+        let is_large_set = strain::most_strained(context.seat.shape) > 0;
+        is_large_set && bytes >= BULK_BYTES && self.leader() == Some(server)
+            || !context.peers.is_handy(server)
+    }
+
+    /// How much each set holds, as far as this server knows.
+    pub(crate) fn sizes(&self) -> BTreeMap<SetId, Size> {
+        match self {
+            Order::Voter(voter) => voter.state().head.sizes(),
+            Order::Subscriber(subscriber) => subscriber.sizes(),
+        }
+    }
+
+    pub(crate) fn voter(&self) -> Option<&Arc<Voter>> {
+        match self {
+            Order::Voter(voter) => Some(voter),
+            Order::Subscriber(_) => None,
+        }
+    }
+}
+
+/// Fails if the seat is no longer this incarnation's.
+pub(crate) fn check_seat(excerpt: &Excerpt, me: ServerId, mine: Incarnation) -> Result<(), Stop> {
+    match excerpt.member(me).incarnation > mine {
+        true => Err(Stop::Restart("a later incarnation has taken this server's seat".into())),
+        false => Ok(()),
+    }
+}

@@ -1,0 +1,48 @@
+//! Reading a value that another set holds.
+//!
+//! One of that set's servers gathers it, and sends it on. Asking the holders directly would save
+//! that trip, but take K connections for each set, and knowledge of who in it is alive.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use shardwright_core::ids::ServerId;
+use shardwright_core::rows::Extent;
+use shardwright_host::Lane;
+
+use super::Reader;
+use crate::message::{Reply, Request};
+
+impl Reader {
+    /// The holder of an extent's first byte. Asking always that one makes a set's caches add up.
+    fn first_holder(&self, extent: &Extent) -> ServerId {
+        let (shape, start) = (self.context.seat.shape, extent.offset as usize);
+        let first = self.context.code.locate(extent.pack_len as usize, start..start + 1).next();
+        extent.set.server(shape, extent.pack.place(shape, first.map_or(0, |(row, _)| row)))
+    }
+
+    pub(super) async fn fetch_foreign(
+        &self,
+        extent: &Extent,
+        range: Range<usize>,
+    ) -> Option<Bytes> {
+        let (host, peers, started) =
+            (&self.context.host, &self.context.peers, self.context.host.now());
+        let contacts =
+            peers.contacts(extent.set, Some(self.first_holder(extent)), self.order.leader());
+        let request = || Request::Extent {
+            extent: *extent,
+            start: range.start as u32,
+            end: range.end as u32,
+        };
+        let take = |reply| match reply {
+            Reply::Extent { bytes, .. } if bytes.len() == range.len() => Some(bytes),
+            _ => None,
+        };
+        // Whoever is asked may have to hedge first.
+        let asked = peers.ask_any(contacts, (Lane::Read, request), self.hedge_after() * 2, take);
+        let bytes = host.timeout(self.patience() * 4, asked).await.flatten();
+        self.observe(host.since(started));
+        bytes
+    }
+}

@@ -1,0 +1,85 @@
+//! What a subscriber and its relay say to each other.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use shardwright_core::catalog::Catalog;
+use shardwright_core::effect::Effect;
+use shardwright_core::ids::{PackId, ServerId, SetId};
+use shardwright_core::question::AnyQuestion;
+use shardwright_core::record::Record;
+use shardwright_core::set::{Excerpt, Size};
+
+use crate::order::Changes;
+
+/// What a relay is asked to do. Each gets the [`Relayed`] of the same name, or a refusal.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Errand {
+    /// Would it make a good relay?
+    Probe,
+    /// Propose this until it has had its effect.
+    Propose(Record),
+    /// Answer these from a state that is current.
+    Ask(Vec<AnyQuestion>),
+    /// Say what has happened to the asker's set.
+    Follow(Follow),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Follow {
+    /// The Raft index that the asker has reached. The answer is never from an earlier one.
+    pub(crate) since: u64,
+    /// The answer must be from a state that is current.
+    pub(crate) is_urgent: bool,
+    pub(crate) loaded: Loaded,
+}
+
+/// How much of the pack table a subscriber has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Loaded {
+    Nothing,
+    Through(PackId),
+    All,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Relayed {
+    Probe(Standing),
+    Propose(Effect),
+    /// The answers to the first so many. The rest did not fit.
+    Ask(Vec<Bytes>),
+    Follow(Standing, News),
+}
+
+/// How a voter is placed to relay.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Standing {
+    pub(crate) leader: Option<ServerId>,
+    /// It leads, or is strained, and has no time to spare.
+    pub(crate) is_busy: bool,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum News {
+    None,
+    /// The set has not enlisted yet.
+    Unknown,
+    Removed,
+    Update(Box<Update>),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Update {
+    pub(crate) excerpt: Excerpt,
+    /// Unless the asker has it.
+    pub(crate) catalog: Option<Arc<Catalog>>,
+    pub(crate) sizes: BTreeMap<SetId, Size>,
+    /// The changes since the asker's state are not known, so the table begins again.
+    pub(crate) is_afresh: bool,
+    /// Those changes, and then the table's next page.
+    pub(crate) changes: Changes,
+    /// How much of the table the asker has with these.
+    pub(crate) loaded: Loaded,
+}

@@ -1,0 +1,158 @@
+//! A voter's work for the servers outside the first set.
+//!
+//! A relay keeps nothing about them. Every errand says all that is needed to do it, and may be
+//! repeated, so a subscriber can turn to another voter at any moment.
+
+mod backlist;
+mod message;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use shardwright_api::Phase;
+use shardwright_core::flaws::Flaw;
+use shardwright_core::ids::SetId;
+use shardwright_core::index;
+use shardwright_core::query::State;
+use shardwright_core::question::{AnyQuestion, Reach};
+use tokio::sync::Semaphore;
+
+pub(crate) use self::backlist::Backlist;
+pub(crate) use self::message::{Errand, Follow, Loaded, News, Relayed, Standing, Update};
+use crate::context::Context;
+use crate::message::Reply;
+use crate::peers::Responder;
+use crate::voter::Voter;
+
+/// Errands beyond this many are refused.
+const ERRANDS: usize = 16_384;
+/// No more answers are added to a reply of this size.
+const ANSWER_BYTES: usize = 1 << 20;
+/// How long a voter that is behind its subscriber has to catch up.
+const CATCH_UP: Duration = Duration::from_millis(250);
+/// How long a reading of the whole index may take, with its wait for the others.
+pub(crate) const WHOLE_TIMEOUT: Duration = Duration::from_secs(600);
+
+pub(crate) struct Relay {
+    context: Arc<Context>,
+    voter: Arc<Voter>,
+    errands: Arc<Semaphore>,
+    /// Readings of the whole index take turns. Their askers rest in proportion to the wait.
+    whole: Semaphore,
+}
+
+impl Relay {
+    pub(crate) fn new(context: &Arc<Context>, voter: &Arc<Voter>) -> Arc<Relay> {
+        let (context, voter) = (context.clone(), voter.clone());
+        let errands = Arc::new(Semaphore::new(ERRANDS));
+        Arc::new(Relay { context, voter, errands, whole: Semaphore::new(1) })
+    }
+
+    pub(crate) fn run(self: &Arc<Self>, errand: Errand, responder: Responder) {
+        let Ok(permit) = self.errands.clone().try_acquire_owned() else {
+            return responder.reply(Reply::Refused);
+        };
+        let (relay, set) = (self.clone(), responder.asker.set(self.context.seat.shape));
+        let limit = match &errand {
+            Errand::Ask(questions) if reach(questions) == Reach::Whole => WHOLE_TIMEOUT,
+            _ => self.context.settings.request_timeout(),
+        };
+        self.context.host.spawn(async move {
+            let done = relay.context.host.timeout(limit, relay.perform(set, errand)).await;
+            responder.reply(done.flatten().map_or(Reply::Refused, Reply::Relay));
+            drop(permit);
+        });
+    }
+
+    async fn perform(&self, set: SetId, errand: Errand) -> Option<Relayed> {
+        Some(match errand {
+            Errand::Probe => Relayed::Probe(self.standing()),
+            Errand::Propose(record) => {
+                Relayed::Propose(self.voter.propose(&record, |head| record.effect(head)).await)
+            }
+            Errand::Ask(questions) => Relayed::Ask(self.answer(questions).await?),
+            Errand::Follow(follow) => {
+                let news = self.news(set, follow).await?;
+                Relayed::Follow(self.standing(), news)
+            }
+        })
+    }
+
+    fn standing(&self) -> Standing {
+        let is_busy = self.voter.is_leader() || !self.context.peers.is_fit(self.context.seat.me);
+        Standing { leader: self.voter.leader(), is_busy }
+    }
+
+    async fn answer(&self, questions: Vec<AnyQuestion>) -> Option<Vec<Bytes>> {
+        let reach = reach(&questions);
+        let _turn = if reach == Reach::Whole { self.whole.acquire().await.ok() } else { None };
+        let state = match Flaw::RelayStale.is_planted() {
+            true => self.voter.state(),
+            false => self.voter.current().await,
+        };
+        let answer = move || {
+            let (mut answers, mut bytes) = (Vec::new(), 0);
+            for question in &questions {
+                let answer = question.answer(&state)?;
+                bytes += answer.len();
+                answers.push(answer.into());
+                if bytes >= ANSWER_BYTES {
+                    break;
+                }
+            }
+            Ok(answers)
+        };
+        self.voter.read(reach, answer).await.ok()
+    }
+
+    async fn news(&self, set: SetId, follow: Follow) -> Option<News> {
+        let voter = &self.voter;
+        if follow.is_urgent {
+            voter.current().await;
+        }
+        let caught_up = voter.wait(|head| (head.applied >= follow.since).then_some(()));
+        self.context.host.timeout(CATCH_UP, caught_up).await?;
+        let state = voter.state();
+        let Some(excerpt) = state.head.excerpt(set) else {
+            let is_removed = state.head.catalog.is(set, Phase::Removed);
+            return Some(if is_removed { News::Removed } else { News::Unknown });
+        };
+        if (follow.since, follow.loaded) == (excerpt.applied, Loaded::All) {
+            return Some(News::None);
+        }
+        let changes = (follow.loaded != Loaded::Nothing)
+            .then(|| voter.backlist.lock().between(set, follow.since, excerpt.applied))
+            .flatten();
+        let is_afresh = changes.is_none();
+        let mut update = Update {
+            catalog: (is_afresh || excerpt.catalog.changed_at > follow.since)
+                .then(|| excerpt.catalog.clone()),
+            excerpt,
+            sizes: state.head.sizes(),
+            is_afresh,
+            changes: changes.unwrap_or_default(),
+            loaded: if is_afresh { Loaded::Nothing } else { follow.loaded },
+        };
+        if update.loaded != Loaded::All {
+            let rows = self.context.settings.feed_rows as usize;
+            let add = move || add_page(&mut update, &state, set, rows).map(|()| update);
+            update = voter.read(Reach::Page, add).await.ok()?;
+        }
+        Some(News::Update(Box::new(update)))
+    }
+}
+
+/// Each page is from a later state than the last, and the changes in between come with it. So a
+/// table of any size is loaded while it changes, and nothing is held still for it.
+fn add_page(update: &mut Update, state: &State, set: SetId, rows: usize) -> index::Result<()> {
+    let after = if let Loaded::Through(last) = update.loaded { Some(last) } else { None };
+    let page = state.packs_after(set, after, rows)?;
+    update.loaded = page.get(rows - 1).map_or(Loaded::All, |&(last, _)| Loaded::Through(last));
+    update.changes.extend(page.into_iter().map(|(id, pack)| (id, Some(pack))));
+    Ok(())
+}
+
+fn reach(questions: &[AnyQuestion]) -> Reach {
+    questions.iter().map(AnyQuestion::reach).max().unwrap_or(Reach::Row)
+}

@@ -1,0 +1,143 @@
+//! Following the set's part of the state: the excerpt, and the pack table.
+//!
+//! The subscriber pulls, so a voter spends nothing on one that is slow or dead. It may lag by any
+//! amount, since a ledger may. What it must never have is a table that no state ever had.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use shardwright_core::ids::{Incarnation, PackId, SetId};
+use shardwright_core::record::Record;
+use shardwright_core::rows::Pack;
+use shardwright_core::set::{Excerpt, Size};
+use shardwright_host::Lane;
+
+use super::Subscriber;
+use super::uplink::{PATIENCE, Uplink};
+use crate::context::{Context, Stop};
+use crate::order::{self, Changes, Follower};
+use crate::relay::{Errand, Follow, Loaded, News, Relayed, Update};
+
+const INTERVAL: Duration = Duration::from_millis(200);
+
+pub(super) struct Feed {
+    context: Arc<Context>,
+    uplink: Arc<Uplink>,
+    /// The last that has come. While the table is loading, nobody else has seen it.
+    excerpt: Option<Excerpt>,
+    pub(super) sizes: BTreeMap<SetId, Size>,
+    loaded: Loaded,
+    /// The table so far, while it is loading.
+    table: BTreeMap<PackId, Pack>,
+    patience: Duration,
+}
+
+/// What one answer has brought.
+enum Step {
+    /// No answer, or only a part of the table.
+    Incomplete,
+    Nothing,
+    Changes(Excerpt, Changes),
+    Table(Excerpt, Vec<(PackId, Pack)>),
+}
+
+impl Feed {
+    /// Goes on from an excerpt whose table is known, or starts from nothing.
+    pub(super) fn new(
+        context: Arc<Context>,
+        uplink: Arc<Uplink>,
+        excerpt: Option<Excerpt>,
+    ) -> Feed {
+        let loaded = if excerpt.is_some() { Loaded::All } else { Loaded::Nothing };
+        let (sizes, table) = Default::default();
+        Feed { context, uplink, excerpt, sizes, loaded, table, patience: PATIENCE }
+    }
+
+    pub(super) async fn load(&mut self) -> Result<(Excerpt, Vec<(PackId, Pack)>), Stop> {
+        loop {
+            if let Step::Table(excerpt, table) = self.step(false).await? {
+                return Ok((excerpt, table));
+            }
+        }
+    }
+
+    async fn step(&mut self, is_urgent: bool) -> Result<Step, Stop> {
+        let (host, since) =
+            (&self.context.host, self.excerpt.as_ref().map_or(0, |last| last.applied));
+        let errand = Errand::Follow(Follow { since, is_urgent, loaded: self.loaded });
+        let asked_at = host.now();
+        let answer = self.uplink.try_once(Lane::Background, errand, &mut self.patience).await;
+        let Some(Relayed::Follow(_, news)) = answer else { return Ok(Step::Incomplete) };
+        self.patience = PATIENCE.max(host.since(asked_at) * 2).min(self.patience);
+        match news {
+            News::None => Ok(Step::Nothing),
+            News::Unknown => {
+                self.uplink.suggest(Record::Enlist(self.context.seat.set()));
+                host.sleep(INTERVAL).await;
+                Ok(Step::Incomplete)
+            }
+            News::Removed => Err(Stop::Removed),
+            News::Update(update) => Ok(self.take(*update)),
+        }
+    }
+
+    fn take(&mut self, update: Update) -> Step {
+        let Update { mut excerpt, catalog, sizes, is_afresh, changes, loaded } = update;
+        let known = self.excerpt.take().map(|last| last.catalog);
+        excerpt.catalog = catalog.or(known).unwrap_or_default();
+        (self.excerpt, self.sizes) = (Some(excerpt.clone()), sizes);
+        if std::mem::replace(&mut self.loaded, loaded) == Loaded::All && !is_afresh {
+            return Step::Changes(excerpt, changes);
+        }
+        if is_afresh {
+            self.table.clear();
+        }
+        for (id, pack) in changes {
+            match pack {
+                Some(pack) => self.table.insert(id, pack),
+                None => self.table.remove(&id),
+            };
+        }
+        match loaded {
+            Loaded::All => {
+                Step::Table(excerpt, std::mem::take(&mut self.table).into_iter().collect())
+            }
+            _ => Step::Incomplete,
+        }
+    }
+}
+
+pub(super) async fn run(
+    subscriber: Arc<Subscriber>,
+    incarnation: Incarnation,
+    follower: Arc<dyn Follower>,
+) -> Result<(), Stop> {
+    let (context, mut urgent) = (&subscriber.context, Vec::new());
+    let mut feed =
+        Feed::new(context.clone(), subscriber.uplink.clone(), Some(subscriber.excerpt()));
+    loop {
+        urgent.append(&mut subscriber.urgent.take());
+        urgent.retain(|caller| !caller.is_closed());
+        let excerpt = match feed.step(!urgent.is_empty()).await? {
+            Step::Incomplete => continue,
+            Step::Nothing => None,
+            Step::Changes(excerpt, changes) => {
+                follower.follow(excerpt.clone(), changes);
+                Some(excerpt)
+            }
+            Step::Table(excerpt, table) => {
+                let (follower, loaded) = (follower.clone(), excerpt.clone());
+                context.host.blocking(move || follower.reload(loaded, table)).await;
+                Some(excerpt)
+            }
+        };
+        if let Some(excerpt) = excerpt {
+            order::check_seat(&excerpt, context.seat.me, incarnation)?;
+            *subscriber.sizes.lock() = feed.sizes.clone();
+            subscriber.excerpt.set(excerpt);
+        }
+        urgent.drain(..).for_each(|caller| drop(caller.send(subscriber.excerpt())));
+        context.host.timeout(INTERVAL, subscriber.urgent.arrived.notified()).await;
+    }
+}

@@ -1,0 +1,127 @@
+//! The order, for a server outside the first set.
+//!
+//! It has no Raft log and no index. It proposes and asks through one voter, its *relay*, and
+//! follows its own set's part of the state through the same. So the leader has no more peers in a
+//! cluster of 1,000 than in one of 25.
+
+mod feed;
+mod lookups;
+mod uplink;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use shardwright_api::{Error, Refusal, Result};
+use shardwright_core::effect::Effect;
+use shardwright_core::ids::{Incarnation, PackId, ServerId, SetId};
+use shardwright_core::question::{AnyQuestion, Question, Reach};
+use shardwright_core::record::Record;
+use shardwright_core::rows::Pack;
+use shardwright_core::set::{Excerpt, Size};
+use shardwright_host::Lane;
+use tokio::sync::oneshot;
+
+use self::feed::Feed;
+use self::lookups::Waiting;
+use self::uplink::{PATIENCE, Uplink};
+use crate::context::{Context, Stop};
+use crate::order::Follower;
+use crate::relay::{self, Errand, Relayed};
+use crate::watch::Watch;
+
+const PAGE_PATIENCE: Duration = Duration::from_secs(2);
+
+pub(crate) struct Subscriber {
+    context: Arc<Context>,
+    uplink: Arc<Uplink>,
+    excerpt: Watch<Excerpt>,
+    sizes: Mutex<BTreeMap<SetId, Size>>,
+    /// Those who want an excerpt that is current.
+    urgent: Waiting<oneshot::Sender<Excerpt>>,
+    lookups: Waiting<(AnyQuestion, oneshot::Sender<Bytes>)>,
+}
+
+impl Subscriber {
+    /// Loads the set's pack table from a voter, for as long as that takes. Nothing more is heard
+    /// until [`Subscriber::start`].
+    pub(crate) async fn load(
+        context: &Arc<Context>,
+    ) -> Result<(Arc<Subscriber>, Vec<(PackId, Pack)>), Stop> {
+        let uplink = Uplink::start(context);
+        let mut feed = Feed::new(context.clone(), uplink.clone(), None);
+        let (excerpt, table) = feed.load().await?;
+        let subscriber = Subscriber {
+            context: context.clone(),
+            uplink,
+            excerpt: Watch::new(excerpt),
+            sizes: Mutex::new(feed.sizes),
+            urgent: Waiting::default(),
+            lookups: Waiting::default(),
+        };
+        Ok((Arc::new(subscriber), table))
+    }
+
+    pub(crate) fn start(self: &Arc<Self>, incarnation: Incarnation, follower: Arc<dyn Follower>) {
+        self.context.spawn_vital(feed::run(self.clone(), incarnation, follower));
+        self.context.host.spawn(lookups::run(self.clone()));
+    }
+
+    pub(crate) fn excerpt(&self) -> Excerpt {
+        self.excerpt.get()
+    }
+
+    pub(crate) async fn current(&self) -> Excerpt {
+        loop {
+            let (sender, excerpt) = oneshot::channel();
+            self.urgent.push(sender);
+            if let Ok(excerpt) = excerpt.await {
+                return excerpt;
+            }
+        }
+    }
+
+    pub(crate) async fn wait(&self, passes: impl Fn(&Excerpt) -> bool) {
+        self.excerpt.wait(|excerpt| passes(excerpt).then_some(())).await;
+    }
+
+    pub(crate) async fn ask<Q: Question>(&self, question: Q) -> Result<Q::Found> {
+        let answer = match Q::REACH {
+            Reach::Row => self.look_up(question.into()).await,
+            Reach::Page => self.ask_alone(question.into(), PAGE_PATIENCE).await,
+            Reach::Whole => self.ask_alone(question.into(), relay::WHOLE_TIMEOUT).await,
+        };
+        let answer = postcard::from_bytes::<Result<Q::Found, Refusal>>(&answer);
+        Ok(answer.map_err(|_| Error::Unavailable("a voter's answer made no sense".into()))??)
+    }
+
+    async fn ask_alone(&self, question: AnyQuestion, patience: Duration) -> Bytes {
+        let first = |relayed| match relayed {
+            Relayed::Ask(answers) => answers.into_iter().next(),
+            _ => None,
+        };
+        self.uplink.send(Lane::Background, Errand::Ask(vec![question]), patience, first).await
+    }
+
+    pub(crate) async fn propose(&self, record: Record) -> Effect {
+        let effect = |relayed| match relayed {
+            Relayed::Propose(effect) => Some(effect),
+            _ => None,
+        };
+        self.uplink.send(Lane::Order, Errand::Propose(record), PATIENCE, effect).await
+    }
+
+    pub(crate) fn suggest(&self, record: Record) {
+        self.uplink.suggest(record);
+    }
+
+    pub(crate) fn leader(&self) -> Option<ServerId> {
+        self.uplink.leader()
+    }
+
+    pub(crate) fn sizes(&self) -> BTreeMap<SetId, Size> {
+        self.sizes.lock().clone()
+    }
+}

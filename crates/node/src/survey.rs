@@ -1,0 +1,68 @@
+//! The status of the whole cluster, gathered when somebody wants it from one server of each set.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use shardwright_api::{NodeStatus, Phase, SetStatus, Status};
+use shardwright_core::ids::SetId;
+use shardwright_host::Lane;
+
+use crate::message::{Reply, Request};
+use crate::server::Server;
+use crate::status::{self, Roll};
+
+const HEDGE: Duration = Duration::from_millis(100);
+const WAIT: Duration = Duration::from_millis(1000);
+
+pub(crate) async fn survey(server: &Server) -> Status {
+    let (context, order) = (&server.context, &server.order);
+    let (seat, host) = (context.seat, &context.host);
+    // A subscriber hears of its own clients' writes a moment late, and would call that settled.
+    let is_current = order.voter().is_some() || host.timeout(WAIT, order.current()).await.is_some();
+    let (mut status, excerpt, sizes) =
+        (status::status(context, Some(server)), order.excerpt(), order.sizes());
+    let roll = async |(&set, &phase): (&SetId, &Phase)| match phase {
+        Phase::Removed => None,
+        _ if set == seat.set() => Some(status::roll(context)),
+        _ => {
+            let take = |reply| if let Reply::Roll(roll) = reply { Some(roll) } else { None };
+            let contacts = context.peers.contacts(set, None, order.leader());
+            let asked =
+                context.peers.ask_any(contacts, (Lane::Background, || Request::Roll), HEDGE, take);
+            Some(
+                host.timeout(WAIT, asked)
+                    .await
+                    .flatten()
+                    .unwrap_or_else(|| Roll::silent(server, set)),
+            )
+        }
+    };
+    let rolls = join_all(excerpt.catalog.phases.iter().map(roll)).await;
+    (status.sets, status.nodes) = (Vec::new(), Vec::new());
+    status.settled &= is_current;
+    for ((&set, &phase), roll) in excerpt.catalog.phases.iter().zip(rolls) {
+        let size = sizes.get(&set).copied().unwrap_or_default();
+        let problem = roll.as_ref().and_then(|roll| roll.problem(seat.shape));
+        status.sets.push(SetStatus {
+            id: set.0,
+            phase,
+            live_bytes: size.live_bytes,
+            packs: size.packs,
+            problem,
+        });
+        if let Some(roll) = roll {
+            status.settled &= phase == Phase::Active && roll.is_settled_at(excerpt.applied);
+            status.nodes.extend(roll.nodes);
+        }
+    }
+    status
+}
+
+impl Roll {
+    /// That of a set in which nobody answers.
+    fn silent(server: &Server, set: SetId) -> Roll {
+        let servers = set.servers(server.context.seat.shape);
+        let nodes = servers.map(|id| NodeStatus { id: id.0, set: set.0, ..NodeStatus::default() });
+        Roll { nodes: nodes.collect(), settled_at: Vec::new() }
+    }
+}
