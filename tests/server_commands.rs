@@ -210,7 +210,6 @@ fn mistakes_are_named_and_leave_no_cluster_behind() {
         ("--nodes 3 --port PORT", taken.as_str()),
         ("--nodes 4", "odd number"),
         ("--nodes 173", "from 1 to 171, not 173"),
-        ("--sets 2", "one set"),
         ("--port 65500", "past 65535"),
         ("--tune colour=red", "unknown field `colour`"),
         ("--delay 5000", "delay_ms"),

@@ -12,16 +12,21 @@
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
 use std::thread;
 
 use anyhow::{Context, Result, ensure};
 use rand::distr::{Alphanumeric, SampleString};
 use shardwright_client::{ClusterFile, ClusterNode};
+use shardwright_code::Shape;
 use shardwright_core::ids::ServerId;
 use shardwright_net::Authority;
 
 use super::hosts::Placement;
 use crate::server::config::{Config, TlsFiles, default_region};
+
+/// How many servers' files are written at once.
+const WRITERS: usize = 64;
 
 /// A cluster's directory, which no other `cluster` command is using.
 pub struct Directory {
@@ -106,8 +111,8 @@ impl Directory {
 
     /// Every server's configuration, as it is written.
     pub fn read_configs(&self) -> Result<Vec<Config>> {
-        let servers = Config::read(&self.config_path(ServerId(0)))?.peers.len() as u16;
-        (0..servers).map(|id| Config::read(&self.config_path(ServerId(id)))).collect()
+        let paths = (0..=u16::MAX).map(|id| self.config_path(ServerId(id)));
+        paths.take_while(|path| path.exists()).map(|path| Config::read(&path)).collect()
     }
 
     /// Writes `cluster.json`. `locate` gives a server's S3 endpoint, and its process if it has one.
@@ -116,10 +121,17 @@ impl Directory {
         configs: &[Config],
         locate: impl Fn(usize) -> (String, Option<u32>),
     ) -> Result<()> {
-        let nodes = configs.iter().map(|Config { id, data_dir, .. }| {
+        let nodes = configs.iter().map(|Config { id, data_dir, peers, .. }| {
             let (endpoint, pid) = locate(id.0.into());
             let (config, data_dir) = (self.config_path(*id), self.path.join(data_dir));
-            ClusterNode { id: id.0, set: 0, endpoint, pid, config, data_dir }
+            ClusterNode {
+                id: id.0,
+                set: id.0 / peers.len() as u16,
+                endpoint,
+                pid,
+                config,
+                data_dir,
+            }
         });
         let Config { access_key, secret_key, .. } = configs[0].clone();
         let path = self.cluster_file_path();
@@ -130,18 +142,22 @@ impl Directory {
 }
 
 /// The configurations of a new cluster, with a fresh id and S3 keys.
-pub fn new_configs(placements: &[Placement], data_base: &Path) -> Vec<Config> {
+pub fn new_configs(placements: &[Placement], shape: Shape, data_base: &Path) -> Vec<Config> {
     let cluster = format!("{:016x}", rand::random::<u64>());
     let access_key = Alphanumeric.sample_string(&mut rand::rng(), 20).to_uppercase();
     let secret_key = Alphanumeric.sample_string(&mut rand::rng(), 40);
+    let nodes = shape.servers();
+    let addresses = |set: usize| -> Vec<String> {
+        placements[set * nodes..][..nodes].iter().map(Placement::peer_address).collect()
+    };
     let config = |(id, placement): (u16, &Placement)| Config {
         cluster: cluster.clone(),
         id: ServerId(id),
         data_dir: data_base.join(format!("node-{id}")),
         s3_listen: placement.s3_listen(),
         peer_listen: placement.peer_listen(),
-        peers: placements.iter().map(Placement::peer_address).collect(),
-        voters: Vec::new(),
+        peers: addresses(usize::from(id) / nodes),
+        voters: if usize::from(id) < nodes { Vec::new() } else { addresses(0) },
         access_key: access_key.clone(),
         secret_key: secret_key.clone(),
         region: default_region(),
@@ -157,10 +173,13 @@ pub fn new_configs(placements: &[Placement], data_base: &Path) -> Vec<Config> {
     (0..).zip(placements).map(config).collect()
 }
 
-/// Works on all the servers at once, so that they share their waits for the disk.
+/// Works on many servers at once, so that they share their waits for the disk.
 pub fn in_parallel(configs: &[Config], work: impl Fn(&Config) -> Result<()> + Sync) -> Result<()> {
+    let queue = Mutex::new(configs.iter());
+    let next = || queue.lock().expect("no thread panics with the lock").next();
+    let drain = || std::iter::from_fn(next).try_for_each(&work);
     thread::scope(|scope| {
-        let threads: Vec<_> = configs.iter().map(|config| scope.spawn(|| work(config))).collect();
+        let threads: Vec<_> = (0..WRITERS.min(configs.len())).map(|_| scope.spawn(drain)).collect();
         threads.into_iter().try_for_each(|thread| thread.join().expect("a thread panicked"))
     })
 }

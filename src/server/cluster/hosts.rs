@@ -1,14 +1,41 @@
 //! Which ports each server gets.
 //!
-//! The servers of one host serve S3 on consecutive ports. In a cluster of N servers, each listens
-//! for its peers N above its S3 port. So 25 servers on one machine take 50 ports in a row.
+//! The servers of one host serve S3 on consecutive ports. With N in a set, each listens for its
+//! peers N above its S3 port, or further if some host has more than N. So 25 servers on one machine
+//! take 50 ports in a row, and 1,000 take 2,000.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
 use std::net::IpAddr;
 use std::num::NonZero;
+use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use shardwright_code::Shape;
+
+/// The machines that a command is to put servers on.
+#[derive(clap::Args)]
+pub struct Hosts {
+    /// Each server's machine, as HOST or HOST:S3_PORT. A host may repeat.
+    #[arg(long, value_delimiter = ',', value_name = "A,B,...")]
+    hosts: Vec<String>,
+    /// The same, from a file with one on each line.
+    #[arg(long, value_name = "FILE", conflicts_with = "hosts")]
+    hosts_file: Option<PathBuf>,
+}
+
+impl Hosts {
+    /// Empty if neither option was given.
+    pub fn list(&self) -> Result<Vec<String>> {
+        let Some(path) = &self.hosts_file else { return Ok(self.hosts.clone()) };
+        let text = fs::read_to_string(path);
+        let text = text.with_context(|| format!("cannot read {}", path.display()))?;
+        let lines = text.lines().map(|line| line.split('#').next().unwrap_or_default().trim());
+        let hosts: Vec<String> = lines.filter(|line| !line.is_empty()).map(String::from).collect();
+        ensure!(!hosts.is_empty(), "{} lists no hosts", path.display());
+        Ok(hosts)
+    }
+}
 
 /// Where one server is.
 pub struct Placement {
@@ -48,13 +75,18 @@ impl Placement {
 }
 
 /// Places one server on each of `hosts`, which are `host` or `host:s3_port`.
-pub fn place(hosts: &[String], first_port: NonZero<u16>) -> Result<Vec<Placement>> {
-    let servers = Shape::new(hosts.len())?.servers() as u16;
-    let (mut placements, mut taken) = (Vec::<Placement>::new(), BTreeSet::new());
+pub fn place(hosts: &[String], shape: Shape, first_port: NonZero<u16>) -> Result<Vec<Placement>> {
+    let mut counts = BTreeMap::<&str, u16>::new();
+    let mut s3_ports = Vec::new();
     for given in hosts {
         let (host, port) = split(given)?;
-        let earlier = placements.iter().filter(|placed| placed.host == host).count() as u16;
-        let s3_port = port.unwrap_or(first_port.saturating_add(earlier)).get();
+        let count = counts.entry(host).or_default();
+        s3_ports.push((host, port.unwrap_or(first_port.saturating_add(*count)).get()));
+        *count = count.saturating_add(1);
+    }
+    let servers = counts.into_values().fold(shape.servers() as u16, u16::max);
+    let (mut placements, mut taken) = (Vec::new(), BTreeSet::new());
+    for (host, s3_port) in s3_ports {
         let peer_port = s3_port.checked_add(servers).context("the ports would go past 65535")?;
         for port in [s3_port, peer_port] {
             ensure!(
@@ -88,7 +120,7 @@ mod tests {
 
     fn placed(hosts: &str) -> Result<Vec<String>> {
         let hosts: Vec<String> = hosts.split(',').map(String::from).collect();
-        let placements = place(&hosts, NonZero::new(9000).unwrap())?;
+        let placements = place(&hosts, Shape::new(hosts.len())?, NonZero::new(9000).unwrap())?;
         Ok(placements
             .iter()
             .map(|at| format!("{} {}", at.s3_address(), at.peer_listen()))

@@ -3,17 +3,22 @@
 use std::num::NonZero;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use shardwright_code::Shape;
 
 use super::directory::{Directory, new_configs};
-use super::hosts;
+use super::hosts::{self, Hosts};
 use super::overrides::Overrides;
+use super::up::DEFAULT_NODES;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Each server's machine, as HOST or HOST:S3_PORT. A host may repeat.
-    #[arg(long, required = true, value_delimiter = ',', value_name = "A,B,...")]
-    hosts: Vec<String>,
+    #[command(flatten)]
+    hosts: Hosts,
+    /// Servers in each set. The hosts are cut into sets in the order given [default: all of them if
+    /// they make a set, else 25]
+    #[arg(long)]
+    nodes: Option<usize>,
     /// Where to write the files.
     #[arg(long)]
     dir: PathBuf,
@@ -29,8 +34,18 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let placements = hosts::place(&args.hosts, args.port).context("--hosts")?;
-    let mut configs = new_configs(&placements, &args.data_dir.unwrap_or_default());
+    let hosts = args.hosts.list()?;
+    ensure!(!hosts.is_empty(), "name the machines with --hosts or --hosts-file");
+    let usual = Shape::new(hosts.len()).map_or(DEFAULT_NODES, |shape| shape.servers());
+    let shape = Shape::new(args.nodes.unwrap_or(usual)).context("--nodes")?;
+    ensure!(
+        hosts.len().is_multiple_of(shape.servers()),
+        "{} hosts do not make whole sets of {}; a set has an odd number of servers, up to 171",
+        hosts.len(),
+        shape.servers()
+    );
+    let placements = hosts::place(&hosts, shape, args.port).context("--hosts")?;
+    let mut configs = new_configs(&placements, shape, &args.data_dir.unwrap_or_default());
     configs.iter_mut().try_for_each(|config| args.overrides.apply(config))?;
 
     let dir = Directory::lock(&args.dir)?;

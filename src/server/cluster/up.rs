@@ -27,7 +27,7 @@ use super::servers::{Servers, healthy};
 use crate::server::config::Config;
 use crate::server::{data_dir, process};
 
-const DEFAULT_NODES: usize = 25;
+pub const DEFAULT_NODES: usize = 25;
 const DEFAULT_PORT: NonZero<u16> = NonZero::new(9000).unwrap();
 
 /// How often a start that drags on is reported.
@@ -39,13 +39,13 @@ pub struct Args {
     /// Servers in each set: an odd number up to 171 [default: 25]
     #[arg(long)]
     nodes: Option<usize>,
-    /// Sets of servers.
-    #[arg(long, default_value_t = 1)]
-    sets: usize,
+    /// Sets of servers [default: 1]
+    #[arg(long)]
+    sets: Option<NonZero<u16>>,
     /// Where the data, configuration and logs go. A cluster that is there is resumed.
     #[arg(long, default_value = ClusterFile::DEFAULT_DIR)]
     dir: PathBuf,
-    /// Server i serves S3 on PORT+i, and its peers on PORT+NODES+i [default: 9000]
+    /// Server i serves S3 on PORT+i, and its peers on PORT+SETS*NODES+i [default: 9000]
     #[arg(long)]
     port: Option<NonZero<u16>>,
     #[command(flatten)]
@@ -53,7 +53,6 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    ensure!(args.sets == 1, "--sets: this version runs exactly one set");
     args.nodes.map(Shape::new).transpose().context("--nodes")?;
     process::raise_open_file_limit();
     let dir = Directory::lock(&args.dir)?;
@@ -78,9 +77,10 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 fn give_birth(dir: &Directory, args: &Args) -> Result<Vec<Config>> {
-    let nodes = args.nodes.unwrap_or(DEFAULT_NODES);
-    let placements = on_loopback(nodes, args.port.unwrap_or(DEFAULT_PORT))?;
-    let mut configs = new_configs(&placements, Path::new(""));
+    let shape = Shape::new(args.nodes.unwrap_or(DEFAULT_NODES))?;
+    let nodes = shape.servers() * usize::from(args.sets.map_or(1, NonZero::get));
+    let placements = on_loopback(nodes, shape, args.port.unwrap_or(DEFAULT_PORT))?;
+    let mut configs = new_configs(&placements, shape, Path::new(""));
     // Twice a fair share of the cores, because the load on servers is uneven.
     let cores = thread::available_parallelism().map_or(1, NonZero::get);
     for config in &mut configs {
@@ -105,7 +105,8 @@ fn give_birth(dir: &Directory, args: &Args) -> Result<Vec<Config>> {
 
 fn resume(dir: &Directory, args: &Args) -> Result<Vec<Config>> {
     let saved = dir.read_configs()?;
-    let nodes = saved.len();
+    let shape = saved.first().context("node-0.toml is missing")?.seat()?.shape;
+    let nodes = shape.servers();
     ensure!(
         args.nodes.is_none_or(|asked| asked == nodes),
         "the cluster in {} has {nodes} servers; leave out --nodes, or choose a new --dir",
@@ -113,11 +114,10 @@ fn resume(dir: &Directory, args: &Args) -> Result<Vec<Config>> {
     );
     let mut configs = saved.clone();
     if let Some(port) = args.port {
-        let placements = on_loopback(nodes, port)?;
-        for (config, placement) in configs.iter_mut().zip(&placements) {
-            config.s3_listen = placement.s3_listen();
-            config.peer_listen = placement.peer_listen();
-            config.peers = placements.iter().map(Placement::peer_address).collect();
+        let placements = on_loopback(saved.len(), shape, port)?;
+        for (config, moved) in configs.iter_mut().zip(new_configs(&placements, shape, dir.path())) {
+            (config.s3_listen, config.peer_listen) = (moved.s3_listen, moved.peer_listen);
+            (config.peers, config.voters) = (moved.peers, moved.voters);
         }
     }
     configs.iter_mut().try_for_each(|config| args.overrides.apply(config))?;
@@ -129,8 +129,8 @@ fn resume(dir: &Directory, args: &Args) -> Result<Vec<Config>> {
     Ok(configs)
 }
 
-fn on_loopback(nodes: usize, port: NonZero<u16>) -> Result<Vec<Placement>> {
-    hosts::place(&vec!["127.0.0.1".to_owned(); nodes], port).context("--port")
+fn on_loopback(nodes: usize, shape: Shape, port: NonZero<u16>) -> Result<Vec<Placement>> {
+    hosts::place(&vec!["127.0.0.1".to_owned(); nodes], shape, port).context("--port")
 }
 
 /// Otherwise a stranger on one of the ports might be taken for a healthy server.
@@ -183,7 +183,7 @@ async fn wait_for(dir: &Directory, config: &Config) {
 
 fn welcome(dir: &Directory, configs: &[Config], pids: &[u32]) {
     let Config { access_key, secret_key, region, s3_listen, delay_ms, .. } = &configs[0];
-    let (nodes, faults, program) = (configs.len(), configs.len() / 2, program());
+    let (nodes, faults, program) = (configs.len(), configs[0].peers.len() / 2, program());
     let (path, cluster_file) = (dir.path().display(), dir.cluster_file_path());
     let cluster = format!("--cluster {}", cluster_file.display());
     say(format_args!(
