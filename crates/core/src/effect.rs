@@ -19,7 +19,7 @@ pub enum Effect {
     Fenced,
     /// The session is open.
     Opened(SessionId),
-    /// It will not be: the gateway has another, or the set is gone.
+    /// The gateway has another session, or the set has been removed.
     Overtaken,
     /// The seat has moved on to this incarnation.
     Seated {

@@ -86,7 +86,7 @@ pub(crate) async fn boot(context: &Arc<Context>) -> Result<Loaded, Stop> {
             let identity = Identity {
                 version: VERSION,
                 seat: context.seat,
-                incarnation: rejoin(context).await,
+                incarnation: rejoin(context).await?,
             };
             on_disk(context, |context| begin(identity, &context.disk, &*context.index_dir)).await?;
             on_disk(context, load).await?
@@ -142,9 +142,9 @@ fn load_identity(context: &Context) -> Result<Incarnation, Stop> {
 }
 
 /// Gets a new incarnation, and meanwhile lets the others know that this server has no disk.
-async fn rejoin(context: &Context) -> Incarnation {
+async fn rejoin(context: &Context) -> Result<Incarnation, Stop> {
     if Flaw::VoteAsFormerSelf.is_planted() {
-        return Incarnation::FIRST;
+        return Ok(Incarnation::FIRST);
     }
     let keep_pinging = async {
         loop {
@@ -160,7 +160,7 @@ async fn rejoin(context: &Context) -> Incarnation {
 }
 
 /// Asks one voter after another to propose a rejoin record, for as long as it takes.
-async fn ask_to_rejoin(context: &Context) -> Incarnation {
+async fn ask_to_rejoin(context: &Context) -> Result<Incarnation, Stop> {
     let (host, peers, shape) = (&context.host, &context.peers, context.seat.shape);
     let mut rejoin =
         Rejoin { server: context.seat.me, nonce: host.random(), replaces: Incarnation::FIRST };
@@ -174,8 +174,9 @@ async fn ask_to_rejoin(context: &Context) -> Incarnation {
         let reply = peers.call(voter, Lane::Order, Request::Rejoin(rejoin));
         match host.timeout(REJOIN_WAIT, reply).await {
             Some(Reply::Rejoin(Effect::Seated { incarnation, is_ours: true })) => {
-                return incarnation;
+                return Ok(incarnation);
             }
+            Some(Reply::Rejoin(Effect::Overtaken)) => return Err(Stop::Removed),
             Some(Reply::Rejoin(Effect::Seated { incarnation, .. })) => {
                 rejoin.replaces = rejoin.replaces.max(incarnation)
             }

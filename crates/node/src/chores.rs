@@ -18,13 +18,17 @@ const INTERVAL: Duration = Duration::from_millis(500);
 /// A gateway that has been away for this many intervals is fenced. If it was only paused, its
 /// writes in flight get a 503, and it opens a new session.
 const FENCE_AFTER: u32 = 10;
+/// A guest is fenced by its own set, unless that has lost its majority. So one whose session has
+/// not changed for this many is fenced by its host.
+const FENCE_GUEST_AFTER: u32 = 30;
 /// A drained set stays for this many, so that those who were reading from it can finish.
 const REMOVE_AFTER: u32 = 4;
 
 /// Fences the set's silent gateways. In the first set that is the leader's job; in another, that of
 /// the first server that is up, if it hears a majority and so is not itself the one cut off.
 pub(crate) async fn fence(context: Arc<Context>, order: Order) {
-    let (seat, peers, mut away) = (context.seat, &context.peers, BTreeMap::new());
+    let (seat, peers) = (context.seat, &context.peers);
+    let (mut away, mut unchanged) = (BTreeMap::new(), BTreeMap::new());
     loop {
         context.host.sleep(INTERVAL).await;
         let up: Vec<_> = seat.peers().filter(|&peer| peers.is_serving(peer)).collect();
@@ -33,10 +37,14 @@ pub(crate) async fn fence(context: Arc<Context>, order: Order) {
             None => up.len() >= seat.shape.faults().into() && up.iter().all(|&peer| peer > seat.me),
         };
         let set = order.excerpt().set;
-        let silent = set.sessions.iter().filter(|(_, open)| {
-            is_in_charge && !seat.is_foreign(open.server) && !peers.is_serving(open.server)
-        });
-        for session in lasting(&mut away, silent.map(|(&id, _)| id), FENCE_AFTER) {
+        let sessions = set.sessions.iter().filter(|_| is_in_charge);
+        let (guests, own): (Vec<_>, Vec<_>) =
+            sessions.partition(|(_, open)| seat.is_foreign(open.server));
+        let silent =
+            own.iter().filter(|(_, open)| !peers.is_serving(open.server)).map(|&(&id, _)| id);
+        let guests = guests.iter().map(|&(&id, open)| (id, open.released().below));
+        let idle = lasting(&mut unchanged, guests, FENCE_GUEST_AFTER).into_iter().map(|(id, _)| id);
+        for session in lasting(&mut away, silent, FENCE_AFTER).into_iter().chain(idle) {
             order.suggest(Record::CloseSession(seat.set(), session));
         }
     }

@@ -2,6 +2,8 @@
 
 use std::sync::{Arc, Weak};
 
+use shardwright_api::Phase;
+use shardwright_core::effect::Effect;
 use shardwright_core::ids::{Incarnation, ServerId};
 use shardwright_core::record::{Record, Rejoin};
 use shardwright_host::Lane;
@@ -76,8 +78,12 @@ impl Server {
             // Without a majority the record would lie in a log until a lost disk is found, and
             // then depose the very server whose disk had brought the majority back.
             let outcome = async {
-                order.current().await;
-                Reply::Rejoin(order.propose(Record::Rejoin(rejoin)).await)
+                let excerpt = order.current().await;
+                match excerpt.catalog.phases.get(&rejoin.server.set(excerpt.shape)) {
+                    None => Reply::Refused,
+                    Some(Phase::Removed) => Reply::Rejoin(Effect::Overtaken),
+                    Some(_) => Reply::Rejoin(order.propose(Record::Rejoin(rejoin)).await),
+                }
             };
             let reply = context.host.timeout(context.settings.request_timeout(), outcome).await;
             responder.reply(reply.unwrap_or(Reply::Refused));

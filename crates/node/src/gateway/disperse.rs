@@ -23,8 +23,9 @@ use crate::voter::Voter;
 
 /// An attempt that has taken this long has probably lost a message. The next gets twice as long.
 const FIRST_ATTEMPT: Duration = Duration::from_millis(1000);
-/// How long a server of another set has to get a pack covered, before a second is asked too.
-const FOREIGN_HEDGE: Duration = Duration::from_millis(500);
+/// The least time that a server of another set has to get a pack covered, before a second is asked
+/// too. After twice as long the pack is placed afresh.
+const FOREIGN_HEDGE: Duration = Duration::from_millis(300);
 
 impl Gateway {
     /// Has the leader disperse a pack. Repeating that is harmless, since the id fixes the bytes.
@@ -58,7 +59,18 @@ impl Gateway {
             (&self.context.peers, || Request::Disperse { pack, bytes: bytes.clone() });
         let take = |reply| if let Reply::Disperse(cover) = reply { Some(cover) } else { None };
         let contacts = peers.contacts(set, None, self.order.leader());
-        peers.ask_any(contacts, (Lane::Write, request), FOREIGN_HEDGE, take).await
+        let hedge = FOREIGN_HEDGE + self.usual_foreign_wait() * 2;
+        let (host, started) = (&self.context.host, self.context.host.now());
+        let cover = host
+            .timeout(hedge * 2, peers.ask_any(contacts, (Lane::Write, request), hedge, take))
+            .await;
+        let usual = (self.usual_foreign_wait() * 3 + host.since(started)) / 4;
+        *self.foreign_wait.lock() = usual.min(self.context.settings.request_timeout() / 8);
+        cover?
+    }
+
+    fn usual_foreign_wait(&self) -> Duration {
+        *self.foreign_wait.lock()
     }
 
     /// If this server is to be spared, has another disperse a pack: it then sends under half as much.

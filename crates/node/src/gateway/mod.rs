@@ -20,6 +20,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use shardwright_api::{Change, Command, Error, Name, Position, Refusal, Result};
 use shardwright_core::effect::Effect;
 use shardwright_core::ids::{PackId, SetId};
@@ -68,6 +69,8 @@ pub(crate) struct Gateway {
     window: Budget,
     forwarded: Budget,
     slack: Slack,
+    /// A moving average of the time that another set takes to cover a pack.
+    foreign_wait: Mutex<Duration>,
 }
 
 impl Gateway {
@@ -85,6 +88,7 @@ impl Gateway {
             bare: Batcher::default(),
             window: Budget::new(context.host.clone(), settings.dispersal_bytes),
             slack: Slack::default(),
+            foreign_wait: Mutex::default(),
             bare_memory: Budget::new(context.host.clone(), BARE_BYTES),
             forwarded: Budget::new(context.host.clone(), FORWARDED_BYTES),
         });

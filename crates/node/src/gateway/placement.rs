@@ -24,6 +24,9 @@ const SEARCH: Duration = Duration::from_millis(1000);
 /// The rest after a search, and how many times as long if writes can go on in the meantime.
 const REST: Duration = Duration::from_millis(250);
 const CALM_RESTS: u32 = 8;
+/// How many sets are asked at a time while writes can go on. With trouble in all of them, asking
+/// all would be a message from every server to every set.
+const SAMPLE: usize = 3;
 
 pub(super) struct Placement {
     wanted: Notify,
@@ -54,12 +57,12 @@ impl Gateway {
 
     /// The set for the next pack.
     pub(super) async fn place(&self, purpose: Purpose) -> SetId {
-        let (own, catalog) = (self.context.seat.set(), self.order.excerpt().catalog);
-        let is_draining = catalog.is(own, Phase::Draining);
-        if catalog.phases.len() == 1 || purpose == Purpose::Upkeep && !is_draining {
-            return own;
-        }
         loop {
+            let (own, catalog) = (self.context.seat.set(), self.order.excerpt().catalog);
+            let is_move_within = purpose == Purpose::Upkeep && !catalog.is(own, Phase::Draining);
+            if catalog.phases.len() == 1 || is_move_within {
+                return own;
+            }
             let fitness = self.fitness();
             if fitness == Fitness::Sound {
                 return own;
@@ -79,7 +82,7 @@ impl Gateway {
                 Some(set) => return set,
                 // A client's write had better go here than nowhere. A move would gain nothing.
                 None if purpose == Purpose::Write => return own,
-                None => {}
+                None => self.context.host.sleep(REST).await,
             }
         }
     }
@@ -125,9 +128,17 @@ pub(super) async fn run(gateway: Arc<Gateway>) {
         // Each change of set costs a session, so one that is still sound is kept.
         let mut found = gateway.fittest(last.iter().map(|&(_, set)| set).collect()).await;
         if found.is_none_or(|(fitness, _)| fitness != Fitness::Sound) {
+            let mut sets: Vec<_> = catalog.sets(Phase::Active).filter(|&set| set != own).collect();
+            if gateway.fitness() < Fitness::Draining {
+                sets.sort_by_cached_key(|_| host.random());
+                sets.truncate(SAMPLE);
+            }
             found = gateway
-                .fittest(catalog.sets(Phase::Active).filter(|&set| set != own).collect())
-                .await;
+                .fittest(sets)
+                .await
+                .into_iter()
+                .chain(found)
+                .min_by_key(|&(fitness, _)| fitness);
         }
         placement.found.set((searches + 1, found));
         for _ in 0..CALM_RESTS {

@@ -79,7 +79,7 @@ impl Sessions {
             .entry(set)
             .or_insert_with(|| {
                 let opening = Arc::new(Watch::new(None));
-                self.context.host.spawn(self.clone().visit(set, home, opening.clone()));
+                self.context.host.spawn(self.clone().visit(set, opening.clone()));
                 opening
             })
             .clone();
@@ -129,26 +129,36 @@ impl Sessions {
     }
 
     /// The life of a guest session. Closing it releases its last batches too.
-    async fn visit(self: Arc<Self>, set: SetId, home: Arc<Session>, opening: Opening) {
+    async fn visit(self: Arc<Self>, set: SetId, opening: Opening) {
         let guest = self.open(set).await;
         opening.set(Some(guest.clone()));
         if let Some(guest) = &guest {
-            let (mut next, mut idle) = (0, 0);
-            loop {
-                self.context.host.sleep(INTERVAL).await;
-                let (is_homeless, mut batches) =
-                    (home.batches.lock().is_over, guest.batches.lock());
-                idle = if batches.next == next && batches.open.is_empty() { idle + 1 } else { 0 };
-                next = batches.next;
-                batches.is_over |= is_homeless || idle == GUEST_IDLE;
-                if batches.is_over {
-                    break;
-                }
-            }
+            self.stay(guest).await;
         }
         self.guests.lock().remove(&set);
         if let Some(guest) = guest {
             self.order.propose(Record::CloseSession(set, guest.id)).await;
+        }
+    }
+
+    /// Returns when a guest session is idle or closed.
+    async fn stay(&self, guest: &Arc<Session>) {
+        let (home, mut next, mut quiet) = (self.home.wait(Clone::clone).await, 0, 0);
+        loop {
+            self.context.host.sleep(INTERVAL).await;
+            let is_homeless = home.batches.lock().is_over;
+            let mut batches = guest.batches.lock();
+            quiet = if std::mem::replace(&mut next, batches.next) == next { quiet + 1 } else { 0 };
+            batches.is_over |= is_homeless || quiet == GUEST_IDLE && batches.open.is_empty();
+            if batches.is_over {
+                return;
+            }
+            if quiet == GUEST_IDLE {
+                // A long upload is under way. Spending a number shows the host that we are alive.
+                batches.next += 1;
+                drop(batches);
+                self.order.suggest(Record::Release(guest.set, guest.id, guest.release()));
+            }
         }
     }
 }

@@ -19,7 +19,7 @@ use crate::message::{Reply, Request};
 /// A connection that has not been used for this long has been closed.
 const IDLE: Duration = Duration::from_secs(15);
 /// How long a server that has failed to answer is asked only after the others.
-const SUSPICION: Duration = Duration::from_secs(3);
+const SUSPICION: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct Contacts {
@@ -40,20 +40,17 @@ impl Peers {
             contacts.used.retain(|_, &mut at| now < at + IDLE);
             contacts.full_until = now + IDLE / 8;
         }
-        let has_room =
+        let is_handy =
             contacts.used.len() < self.most_contacts || contacts.used.contains_key(&server);
-        let is_handy = has_room && !contacts.is_suspected(server, now);
         if is_handy {
             contacts.used.insert(server, now);
         }
         is_handy
     }
 
-    /// Notes that a server has not answered, or not in time. Pings tell of one's own set.
-    pub(crate) fn suspect(&self, server: ServerId) {
-        if self.seat.is_foreign(server) {
-            self.contacts.lock().failed.insert(server, self.host.now());
-        }
+    /// Notes that a server has not answered, or not in time.
+    fn suspect(&self, server: ServerId) {
+        self.contacts.lock().failed.insert(server, self.host.now());
     }
 
     /// The servers of another set in the order in which to ask them: `first` if it is handy, then
@@ -95,6 +92,7 @@ impl Peers {
                 silent.push(server);
             }
             let Some(reply) = self.host.timeout(wait, replies.next()).await else {
+                silent.iter().for_each(|&server| self.suspect(server));
                 (more, wait) = (silent.len(), wait * 2);
                 continue;
             };
@@ -106,16 +104,12 @@ impl Peers {
                 more = 1;
                 continue;
             }
-            // Slowness counts against a server only if one that was asked later has done better.
-            silent
-                .iter()
-                .take_while(|&&other| other != server)
-                .for_each(|&slow| self.suspect(slow));
-            let taken = take(reply);
-            if taken.is_none() {
+            if let Reply::Short | Reply::Full = reply {
                 self.suspect(server);
+            } else {
+                self.contacts.lock().failed.remove(&server);
             }
-            return taken;
+            return take(reply);
         }
     }
 }

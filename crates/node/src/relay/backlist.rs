@@ -36,10 +36,15 @@ impl Backlist {
 
     pub(crate) fn push(&mut self, applied: u64, set: SetId, id: PackId, pack: Option<Pack>) {
         let recent = self.sets.entry(set).or_default();
-        recent.rows.push_back((applied, id, pack));
-        if recent.rows.len() > self.limit {
-            recent.forgotten = recent.rows.pop_front().expect("there are too many").0;
+        if recent.rows.len() == self.limit {
+            recent.forgotten = recent.rows.pop_front().expect("the limit is at least 1").0;
         }
+        recent.rows.push_back((applied, id, pack));
+    }
+
+    /// Lets go of the sets that are not `kept`.
+    pub(crate) fn retain(&mut self, kept: impl Fn(SetId) -> bool) {
+        self.sets.retain(|&set, _| kept(set));
     }
 
     /// What takes a set's table from `since` to `until`, the end of a round; unless some of it is

@@ -17,8 +17,8 @@ use crate::order::Changes;
 /// What a relay is asked to do. Each gets the [`Relayed`] of the same name, or a refusal.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Errand {
-    /// Would it make a good relay?
-    Probe,
+    /// Would it make a good relay for a server that has followed up to this Raft index?
+    Probe { since: u64 },
     /// Propose this until it has had its effect.
     Propose(Record),
     /// Answer these from a state that is current.
@@ -48,7 +48,7 @@ pub(crate) enum Loaded {
 pub(crate) enum Relayed {
     Probe(Standing),
     Propose(Effect),
-    /// The answers to the first so many. The rest did not fit.
+    /// The answers to the first so many. The rest did not fit, or there was no time for them.
     Ask(Vec<Bytes>),
     Follow(Standing, News),
 }

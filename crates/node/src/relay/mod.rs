@@ -27,6 +27,10 @@ use crate::voter::Voter;
 
 /// Errands beyond this many are refused.
 const ERRANDS: usize = 16_384;
+/// How many readings of the whole index may wait for their turn.
+const WHOLE_WAITING: usize = 4;
+/// More lookups than this get a thread.
+const INLINE_ROWS: usize = 64;
 /// No more answers are added to a reply of this size.
 const ANSWER_BYTES: usize = 1 << 20;
 /// How long a voter that is behind its subscriber has to catch up.
@@ -39,14 +43,21 @@ pub(crate) struct Relay {
     voter: Arc<Voter>,
     errands: Arc<Semaphore>,
     /// Readings of the whole index take turns. Their askers rest in proportion to the wait.
-    whole: Semaphore,
+    whole: Arc<Semaphore>,
+    waiting: Semaphore,
 }
 
 impl Relay {
     pub(crate) fn new(context: &Arc<Context>, voter: &Arc<Voter>) -> Arc<Relay> {
         let (context, voter) = (context.clone(), voter.clone());
         let errands = Arc::new(Semaphore::new(ERRANDS));
-        Arc::new(Relay { context, voter, errands, whole: Semaphore::new(1) })
+        Arc::new(Relay {
+            context,
+            voter,
+            errands,
+            whole: Arc::new(Semaphore::new(1)),
+            waiting: Semaphore::new(WHOLE_WAITING),
+        })
     }
 
     pub(crate) fn run(self: &Arc<Self>, errand: Errand, responder: Responder) {
@@ -67,7 +78,10 @@ impl Relay {
 
     async fn perform(&self, set: SetId, errand: Errand) -> Option<Relayed> {
         Some(match errand {
-            Errand::Probe => Relayed::Probe(self.standing()),
+            Errand::Probe { since } => {
+                self.catch_up(since).await?;
+                Relayed::Probe(self.standing())
+            }
             Errand::Propose(record) => {
                 Relayed::Propose(self.voter.propose(&record, |head| record.effect(head)).await)
             }
@@ -84,15 +98,24 @@ impl Relay {
         Standing { leader: self.voter.leader(), is_busy }
     }
 
+    async fn catch_up(&self, index: u64) -> Option<()> {
+        let caught_up = self.voter.wait(|head| (head.applied >= index).then_some(()));
+        self.context.host.timeout(CATCH_UP, caught_up).await
+    }
+
     async fn answer(&self, questions: Vec<AnyQuestion>) -> Option<Vec<Bytes>> {
-        let reach = reach(&questions);
-        let _turn = if reach == Reach::Whole { self.whole.acquire().await.ok() } else { None };
+        let (reach, mut turn) = (reach(&questions), None);
+        if reach == Reach::Whole {
+            let Ok(_waiting) = self.waiting.try_acquire() else { return Some(Vec::new()) };
+            turn = self.whole.clone().acquire_owned().await.ok();
+        }
+        let reach = if questions.len() > INLINE_ROWS { reach.max(Reach::Page) } else { reach };
         let state = match Flaw::RelayStale.is_planted() {
             true => self.voter.state(),
             false => self.voter.current().await,
         };
         let answer = move || {
-            let (mut answers, mut bytes) = (Vec::new(), 0);
+            let (mut answers, mut bytes, _turn) = (Vec::new(), 0, turn);
             for question in &questions {
                 let answer = question.answer(&state)?;
                 bytes += answer.len();
@@ -111,8 +134,7 @@ impl Relay {
         if follow.is_urgent {
             voter.current().await;
         }
-        let caught_up = voter.wait(|head| (head.applied >= follow.since).then_some(()));
-        self.context.host.timeout(CATCH_UP, caught_up).await?;
+        self.catch_up(follow.since).await?;
         let state = voter.state();
         let Some(excerpt) = state.head.excerpt(set) else {
             let is_removed = state.head.catalog.is(set, Phase::Removed);

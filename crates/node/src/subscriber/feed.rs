@@ -14,7 +14,7 @@ use shardwright_core::set::{Excerpt, Size};
 use shardwright_host::Lane;
 
 use super::Subscriber;
-use super::uplink::{PATIENCE, Uplink};
+use super::uplink::Uplink;
 use crate::context::{Context, Stop};
 use crate::order::{self, Changes, Follower};
 use crate::relay::{Errand, Follow, Loaded, News, Relayed, Update};
@@ -51,7 +51,7 @@ impl Feed {
     ) -> Feed {
         let loaded = if excerpt.is_some() { Loaded::All } else { Loaded::Nothing };
         let (sizes, table) = Default::default();
-        Feed { context, uplink, excerpt, sizes, loaded, table, patience: PATIENCE }
+        Feed { context, patience: uplink.patience(), uplink, excerpt, sizes, loaded, table }
     }
 
     pub(super) async fn load(&mut self) -> Result<(Excerpt, Vec<(PackId, Pack)>), Stop> {
@@ -69,7 +69,7 @@ impl Feed {
         let asked_at = host.now();
         let answer = self.uplink.try_once(Lane::Background, errand, &mut self.patience).await;
         let Some(Relayed::Follow(_, news)) = answer else { return Ok(Step::Incomplete) };
-        self.patience = PATIENCE.max(host.since(asked_at) * 2).min(self.patience);
+        self.patience = self.uplink.patience().max(host.since(asked_at) * 2);
         match news {
             News::None => Ok(Step::Nothing),
             News::Unknown => {

@@ -11,7 +11,7 @@ use shardwright_host::Lane;
 use tokio::sync::{Notify, Semaphore, oneshot};
 
 use super::Subscriber;
-use super::uplink::PATIENCE;
+
 use crate::relay::{Errand, Relayed};
 
 /// With one message in flight a read would wait for half a round more; with many, none is shared.
@@ -54,7 +54,7 @@ impl Subscriber {
 
     /// A caller who is dropped here asks again, if it is still there.
     async fn ask_together(&self, mut lookups: Vec<(AnyQuestion, oneshot::Sender<Bytes>)>) {
-        let mut patience = PATIENCE;
+        let mut patience = self.uplink.patience();
         lookups.truncate(MOST_LOOKUPS);
         while !lookups.is_empty() {
             let errand =

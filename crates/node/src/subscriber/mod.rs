@@ -26,7 +26,7 @@ use tokio::sync::oneshot;
 
 use self::feed::Feed;
 use self::lookups::Waiting;
-use self::uplink::{PATIENCE, Uplink};
+use self::uplink::Uplink;
 use crate::context::{Context, Stop};
 use crate::order::Follower;
 use crate::relay::{self, Errand, Relayed};
@@ -90,27 +90,27 @@ impl Subscriber {
     pub(crate) async fn ask<Q: Question>(&self, question: Q) -> Result<Q::Found> {
         let answer = match Q::REACH {
             Reach::Row => self.look_up(question.into()).await,
-            Reach::Page => self.ask_alone(question.into(), PAGE_PATIENCE).await,
-            Reach::Whole => self.ask_alone(question.into(), relay::WHOLE_TIMEOUT).await,
+            Reach::Page => self.ask_alone(question.into(), PAGE_PATIENCE).await?,
+            Reach::Whole => self.ask_alone(question.into(), relay::WHOLE_TIMEOUT).await?,
         };
         let answer = postcard::from_bytes::<Result<Q::Found, Refusal>>(&answer);
-        Ok(answer.map_err(|_| Error::Unavailable("a voter's answer made no sense".into()))??)
+        Ok(answer.map_err(|_| nonsense())??)
     }
 
-    async fn ask_alone(&self, question: AnyQuestion, patience: Duration) -> Bytes {
-        let first = |relayed| match relayed {
-            Relayed::Ask(answers) => answers.into_iter().next(),
-            _ => None,
-        };
-        self.uplink.send(Lane::Background, Errand::Ask(vec![question]), patience, first).await
+    async fn ask_alone(&self, question: AnyQuestion, patience: Duration) -> Result<Bytes> {
+        match self.uplink.send(Lane::Background, Errand::Ask(vec![question]), patience).await {
+            Relayed::Ask(mut answers) => answers.pop().ok_or(Error::Overloaded),
+            _ => Err(nonsense()),
+        }
     }
 
     pub(crate) async fn propose(&self, record: Record) -> Effect {
-        let effect = |relayed| match relayed {
-            Relayed::Propose(effect) => Some(effect),
-            _ => None,
-        };
-        self.uplink.send(Lane::Order, Errand::Propose(record), PATIENCE, effect).await
+        // The relay repeats it by itself, so this need only make up for a lost message.
+        let patience = self.uplink.patience() * 2;
+        match self.uplink.send(Lane::Order, Errand::Propose(record), patience).await {
+            Relayed::Propose(effect) => effect,
+            _ => Effect::Fenced,
+        }
     }
 
     pub(crate) fn suggest(&self, record: Record) {
@@ -124,4 +124,8 @@ impl Subscriber {
     pub(crate) fn sizes(&self) -> BTreeMap<SetId, Size> {
         self.sizes.lock().clone()
     }
+}
+
+fn nonsense() -> Error {
+    Error::Unavailable("a voter's answer made no sense".into())
 }

@@ -2,7 +2,8 @@
 //!
 //! A subscriber's *usual* relay is the voter at its own place, which spreads them evenly. When that
 //! one fails, or leads, a few others are probed at once and the first good one is taken. Whatever
-//! was under way is then simply sent again.
+//! was under way is then sent again. That is costly, and no cure for a cluster that is slow or has
+//! no leader, so a relay that is doubted is first given the chance to clear itself.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,27 +21,41 @@ use crate::message::{Notice, Reply, Request};
 use crate::relay::{Errand, Relayed, Standing};
 use crate::watch::Watch;
 
-/// How long a quick errand may take before it is sent again, and the relay is doubted.
-pub(super) const PATIENCE: Duration = Duration::from_millis(500);
-/// That doubles up to this, since over a slow link every answer would otherwise come too late.
+/// The least time that a quick errand may take before it is sent again.
+const LEAST_PATIENCE: Duration = Duration::from_millis(500);
 const LONGEST_PATIENCE: Duration = Duration::from_secs(4);
 const REFUSAL_WAIT: Duration = Duration::from_millis(50);
 const PROBES: usize = 4;
-const PROBE_WAIT: Duration = Duration::from_millis(250);
-/// The least time between two searches, so that trouble everywhere does not set off a stampede.
+const PROBE_WAIT: Duration = Duration::from_millis(200);
+/// The least time between two searches.
 const SEARCH_REST: Duration = Duration::from_millis(100);
+/// A relay may know no leader for this long, as in any election.
+const ELECTION: Duration = Duration::from_millis(1000);
+/// A relay that passes the probe is left all the same if it has got nothing done for this long.
+const STUCK: Duration = Duration::from_millis(1500);
 /// How often to see whether the usual relay is back.
 const RETURN_INTERVAL: Duration = Duration::from_secs(10);
-/// What a relay said of the leader is believed for this long.
-const STANDING_LIFE: Duration = Duration::from_secs(2);
 
 pub(super) struct Uplink {
     context: Arc<Context>,
     relay: Watch<ServerId>,
-    /// The relay that something has gone wrong with.
-    doubted: Mutex<Option<ServerId>>,
+    known: Mutex<Known>,
     doubt: Notify,
-    standing: Mutex<(Standing, Moment)>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Known {
+    /// The relay that something has gone wrong with.
+    doubted: Option<ServerId>,
+    /// The last leader that a relay has named, and when.
+    leader: Option<(ServerId, Moment)>,
+
+    /// When the first errand that needs a leader was sent, of those since one was last done.
+    waiting_since: Option<Moment>,
+    /// A moving average of the time that those take.
+    usual_wait: Duration,
+    /// The Raft index that this server has followed up to.
+    applied: u64,
 }
 
 impl Uplink {
@@ -48,27 +63,24 @@ impl Uplink {
         let uplink = Arc::new(Uplink {
             context: context.clone(),
             relay: Watch::new(usual_relay(context)),
-            doubted: Mutex::default(),
+            known: Mutex::default(),
             doubt: Notify::new(),
-            standing: Mutex::default(),
         });
         context.host.spawn(uplink.clone().keep());
         uplink
     }
 
-    /// Sends an errand to one relay after another, until `take` makes something of an answer.
-    pub(super) async fn send<T>(
-        &self,
-        lane: Lane,
-        errand: Errand,
-        mut patience: Duration,
-        take: impl Fn(Relayed) -> Option<T>,
-    ) -> T {
+    /// How long to wait for a quick errand at first. It follows the usual wait, or a busy cluster
+    /// would answer slowness with more load.
+    pub(super) fn patience(&self) -> Duration {
+        (self.known.lock().usual_wait * 4).clamp(LEAST_PATIENCE, LONGEST_PATIENCE)
+    }
+
+    /// Sends an errand to one relay after another, until one has done it.
+    pub(super) async fn send(&self, lane: Lane, errand: Errand, mut patience: Duration) -> Relayed {
         loop {
-            if let Some(taken) =
-                self.try_once(lane, errand.clone(), &mut patience).await.and_then(&take)
-            {
-                return taken;
+            if let Some(relayed) = self.try_once(lane, errand.clone(), &mut patience).await {
+                return relayed;
             }
         }
     }
@@ -80,24 +92,24 @@ impl Uplink {
         errand: Errand,
         patience: &mut Duration,
     ) -> Option<Relayed> {
-        let (host, relay) = (&self.context.host, self.relay.get());
+        let (host, relay, sent_at) =
+            (&self.context.host, self.relay.get(), self.context.host.now());
+        match &errand {
+            Errand::Follow(follow) => self.known.lock().applied = follow.since,
+            _ if lane == Lane::Order => _ = self.known.lock().waiting_since.get_or_insert(sent_at),
+            _ => {}
+        }
         let attempt = async {
             let reply = self.context.peers.call(relay, lane, Request::Relay(errand));
-            match host.timeout(*patience, reply).await {
-                Some(Reply::Relay(relayed)) => {
-                    if let Relayed::Follow(standing, _) = relayed {
-                        self.note(relay, standing);
-                    }
-                    return Some(relayed);
-                }
-                Some(_) => {
-                    self.doubt(relay);
-                    host.sleep(REFUSAL_WAIT).await;
-                }
-                None => {
-                    self.doubt(relay);
-                    *patience = LONGEST_PATIENCE.min(*patience * 2).max(*patience);
-                }
+            let reply = host.timeout(*patience, reply).await;
+            if let Some(Reply::Relay(relayed)) = reply {
+                self.note(relay, lane, &relayed, host.since(sent_at));
+                return Some(relayed);
+            }
+            self.doubt(relay);
+            match reply {
+                Some(_) => host.sleep(REFUSAL_WAIT).await,
+                None => *patience = LONGEST_PATIENCE.min(*patience * 2).max(*patience),
             }
             None
         };
@@ -113,85 +125,131 @@ impl Uplink {
     }
 
     pub(super) fn leader(&self) -> Option<ServerId> {
-        let (standing, at) = *self.standing.lock();
-        standing.leader.filter(|_| self.context.host.since(at) < STANDING_LIFE)
+        let (leader, at) = self.known.lock().leader?;
+        (self.context.host.since(at) < ELECTION.max(self.patience() * 2)).then_some(leader)
     }
 
-    fn note(&self, relay: ServerId, standing: Standing) {
-        *self.standing.lock() = (standing, self.context.host.now());
-        if standing.leader.is_none() || standing.is_busy {
-            self.doubt(relay);
+    fn note(&self, relay: ServerId, lane: Lane, relayed: &Relayed, waited: Duration) {
+        let (now, mut known) = (self.context.host.now(), self.known.lock());
+        if let Relayed::Follow(Standing { leader, is_busy }, _) = *relayed {
+            known.leader = leader.map(|leader| (leader, now)).or(known.leader);
+            drop(known);
+            if is_busy || self.leader().is_none() {
+                self.doubt(relay);
+            }
+        } else if lane == Lane::Order {
+            (known.waiting_since, known.usual_wait) = (None, (known.usual_wait * 7 + waited) / 8);
         }
     }
 
     fn doubt(&self, relay: ServerId) {
-        *self.doubted.lock() = Some(relay);
+        self.known.lock().doubted = Some(relay);
         self.doubt.notify_one();
     }
 
     async fn keep(self: Arc<Self>) {
         let (host, usual) = (&self.context.host, usual_relay(&self.context));
-        let mut wait = PROBE_WAIT;
+        // Searches that have found nothing, since one last did.
+        let mut misses = 0;
         loop {
             let is_idle = host.timeout(RETURN_INTERVAL, self.doubt.notified()).await.is_none();
             let relay = self.relay.get();
-            let found = if self.doubted.lock().take() == Some(relay) {
-                // A busy voter, or one that knows no leader, is still better than a silent one.
-                let is_silent = host.since(self.standing.lock().1) >= STANDING_LIFE;
-
-                wait = if is_silent { LONGEST_PATIENCE.min(wait * 2) } else { PROBE_WAIT };
-
-                self.probe(self.others(relay), wait, is_silent).await
+            let found = if self.known.lock().doubted.take() == Some(relay) {
+                let found = self.search(relay, misses).await;
+                misses = if found.is_some() { 0 } else { misses + 1 };
+                found
             } else if is_idle && relay != usual {
-                self.probe(vec![usual], PROBE_WAIT, false).await
+                self.probe(vec![usual], PROBE_WAIT)
+                    .await
+                    .filter(|(standing, _)| standing.is_good())
+                    .map(|_| usual)
             } else {
                 continue;
             };
-            if let Some(found) = found {
-                tracing::debug!(relay = %found, "turned to another relay");
-                self.relay.set(found);
+            match found {
+                Some(found) if found != relay => {
+                    tracing::debug!(relay = %found, "turned to another relay");
+                    self.known.lock().waiting_since = None;
+                    self.relay.set(found);
+                }
+                None if !is_idle => self.doubt(relay),
+                _ => {}
             }
-            host.sleep(SEARCH_REST).await;
+            host.sleep(SEARCH_REST * (1 + misses / 4).min(10)).await;
         }
     }
 
-    /// A few voters at random.
-    fn others(&self, relay: ServerId) -> Vec<ServerId> {
-        let voters = SetId::FIRST.servers(self.context.seat.shape);
-        let mut others: Vec<_> = voters.filter(|&voter| voter != relay).collect();
-        others.sort_by_cached_key(|_| self.context.host.random());
-        others.truncate(PROBES);
-        others
+    /// The voter to use from now on, which may be the present one; unless it is worth looking further.
+    async fn search(&self, relay: ServerId, misses: u32) -> Option<ServerId> {
+        // Over a slow link every answer would otherwise come too late.
+        let wait = LONGEST_PATIENCE.min(PROBE_WAIT * (1 + misses / 4));
+        let present = self.probe(vec![relay], wait).await.map(|(standing, _)| standing);
+        let is_stuck = self
+            .known
+            .lock()
+            .waiting_since
+            .is_some_and(|at| self.context.host.since(at) >= STUCK.max(self.patience()));
+        let is_electing = |standing: Standing| standing.leader.is_none() && self.leader().is_some();
+        if present.is_some_and(|standing| standing.is_good() && !is_stuck || is_electing(standing))
+        {
+            return Some(relay);
+        }
+        match (present, self.probe(self.others(relay, misses), wait).await) {
+            (None, other) => other.map(|(_, voter)| voter),
+            (Some(present), Some((other, voter)))
+                if other.is_good() || other.rank() > present.rank() =>
+            {
+                Some(voter)
+            }
+            (Some(_), _) => None,
+        }
     }
 
-    /// The first of these voters to say that it would make a good relay; or, if `any` will do and
-    /// none does, the best that answered.
-    async fn probe(&self, voters: Vec<ServerId>, wait: Duration, any: bool) -> Option<ServerId> {
+    /// The next few voters to try. Each server has its own order, and keeps to it, so that the
+    /// connections of one search serve the next.
+    fn others(&self, relay: ServerId, misses: u32) -> Vec<ServerId> {
+        let (seat, leader) = (self.context.seat, self.leader());
+        let mut voters: Vec<_> =
+            SetId::FIRST.servers(seat.shape).filter(|&voter| voter != relay).collect();
+        let start =
+            seat.me.place(seat.shape) + (usize::from(seat.set().0) + misses as usize) * PROBES;
+        let start = start % voters.len().max(1);
+        voters.rotate_left(start);
+        voters.truncate(PROBES);
+        voters.retain(|&voter| Some(voter) != leader || misses > 0);
+        voters
+    }
+
+    /// The first of these voters to say that it would make a good relay, or else the best that answers.
+    async fn probe(&self, voters: Vec<ServerId>, wait: Duration) -> Option<(Standing, ServerId)> {
         let probe = async |voter| {
-            (
-                voter,
-                self.context.peers.call(voter, Lane::Order, Request::Relay(Errand::Probe)).await,
-            )
+            let errand = Errand::Probe { since: self.known.lock().applied };
+            (voter, self.context.peers.call(voter, Lane::Order, Request::Relay(errand)).await)
         };
-        let (mut replies, mut best) =
-            (voters.into_iter().map(probe).collect::<FuturesUnordered<_>>(), None);
-        let good = async {
+        let (mut replies, mut found) =
+            (voters.into_iter().map(probe).collect::<FuturesUnordered<_>>(), Vec::new());
+        let gather = async {
             while let Some((voter, reply)) = replies.next().await {
-                let Reply::Relay(Relayed::Probe(Standing { leader, is_busy })) = reply else {
-                    continue;
-                };
-                if leader.is_some() && !is_busy {
-                    return Some(voter);
+                if let Reply::Relay(Relayed::Probe(standing)) = reply {
+                    found.push((standing, voter));
+                    if standing.is_good() {
+                        break;
+                    }
                 }
-                best = best.max(Some((leader.is_some(), voter)));
             }
-            None
         };
-        let good = self.context.host.timeout(wait, good).await.flatten();
-        let is_lost = self.leader().is_none();
-        good.or(best
-            .filter(|&(has_leader, _)| any || has_leader && is_lost)
-            .map(|(_, voter)| voter))
+        self.context.host.timeout(wait, gather).await;
+        found.into_iter().max_by_key(|(standing, _)| standing.rank())
+    }
+}
+
+impl Standing {
+    fn rank(self) -> (bool, bool) {
+        (self.leader.is_some(), !self.is_busy)
+    }
+
+    fn is_good(self) -> bool {
+        self.rank() == (true, true)
     }
 }
 

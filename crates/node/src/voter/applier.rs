@@ -97,6 +97,7 @@ impl Applier {
                 _ => backlist.push(state.head.applied, set, id, pack),
             }
         }
+        backlist.retain(|set| state.head.sets.contains_key(&set));
         drop(backlist);
         self.follower.follow(state.head.voters_excerpt(), ours);
         self.publish(state)?;
