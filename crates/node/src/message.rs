@@ -187,8 +187,10 @@ pub(crate) enum Reply {
         bytes: Bytes,
         was_cached: bool,
     },
-    /// The server was reached, but too few of its set were, or it had no time to try.
+    /// The server was reached, but too few of its set were.
     Short,
+    /// The server has too much to do.
+    Busy,
     Relay(Relayed),
     Fitness(Fitness),
     Roll(Roll),

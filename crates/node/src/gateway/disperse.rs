@@ -92,7 +92,7 @@ impl Gateway {
     pub(crate) fn disperse_for(self: &Arc<Self>, pack: PackId, bytes: Bytes, responder: Responder) {
         let permit = self.forwarded.try_reserve(bytes.len() as u64 + WRITE_OVERHEAD_BYTES);
         let Some(permit) = permit.filter(|_| !bytes.is_empty()) else {
-            return responder.reply(Reply::Short);
+            return responder.reply(Reply::Busy);
         };
         let gateway = self.clone();
         self.context.host.spawn(async move {

@@ -6,11 +6,13 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use shardwright_api::{Error, Result};
 use shardwright_core::ids::ServerId;
 use shardwright_core::rows::Extent;
+use shardwright_core::seal::checksum;
 use shardwright_host::Lane;
 
-use super::Reader;
+use super::{Reader, Source};
 use crate::message::{Reply, Request};
 
 impl Reader {
@@ -21,11 +23,28 @@ impl Reader {
         extent.set.server(shape, extent.pack.place(shape, first.map_or(0, |(row, _)| row)))
     }
 
-    pub(super) async fn fetch_foreign(
+    /// `None` if too few servers gave their fragments.
+    pub(super) async fn read_foreign(
         &self,
         extent: &Extent,
         range: Range<usize>,
-    ) -> Option<Bytes> {
+        source: Source,
+    ) -> Result<Option<Bytes>> {
+        let Source::Value { writer } = source else { return self.ask_set(extent, range).await };
+        let mut refusal = None;
+        let fetch = async {
+            match self.ask_writer(extent, writer).await {
+                None => {
+                    self.ask_set(extent, range).await.map_err(|error| refusal = Some(error)).ok()?
+                }
+                bytes => bytes,
+            }
+        };
+        let bytes = self.cache.get_or_fetch(extent, fetch).await;
+        refusal.map_or(Ok(bytes), Err)
+    }
+
+    async fn ask_set(&self, extent: &Extent, range: Range<usize>) -> Result<Option<Bytes>> {
         let (host, peers, started) =
             (&self.context.host, &self.context.peers, self.context.host.now());
         let contacts =
@@ -35,14 +54,18 @@ impl Reader {
             start: range.start as u32,
             end: range.end as u32,
         };
-        let take = |reply| match reply {
-            Reply::Extent { bytes, .. } if bytes.len() == range.len() => Some(bytes),
-            _ => None,
-        };
         // Whoever is asked may have to hedge first.
-        let asked = peers.ask_any(contacts, (Lane::Read, request), self.hedge_after() * 2, take);
-        let bytes = host.timeout(self.patience() * 4, asked).await.flatten();
+        let asked = peers.ask_any(contacts, (Lane::Read, request), self.hedge_after() * 2, Some);
+        let reply = host.timeout(self.patience() * 4, asked).await.flatten();
         self.observe(host.since(started));
-        bytes
+        let is_right = |bytes: &Bytes| {
+            bytes.len() == range.len()
+                && (range.len() < extent.len as usize || checksum(bytes) == extent.checksum)
+        };
+        match reply {
+            Some(Reply::Extent { bytes, .. }) => Ok(Some(bytes).filter(is_right)),
+            Some(Reply::Busy) => Err(Error::Overloaded),
+            _ => Ok(None),
+        }
     }
 }

@@ -113,7 +113,7 @@ impl Reader {
         }
         let memory = self.backlog.has_room().then_some(());
         let Some(memory) = memory.and_then(|()| self.memory.try_reserve(range.len() as u64)) else {
-            return responder.reply(Reply::Short);
+            return responder.reply(Reply::Busy);
         };
         let (reader, queued) = (self.clone(), self.backlog.enter(range.len()));
         self.context.host.spawn(async move {

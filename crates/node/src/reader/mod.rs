@@ -106,10 +106,14 @@ impl Reader {
             None => {
                 self.backlog.admit(range.len(), || false).await?;
                 let _queued = self.backlog.enter(range.len());
-                // Boxed, so that a hit does not carry this large future around.
-                let Some(pieces) = Box::pin(self.read_uncached(extent, range, source)).await else {
-                    return Ok(None);
+                // Boxed, so that a hit does not carry these large futures around.
+                let pieces = match extent.set == self.context.seat.set() {
+                    true => Box::pin(self.read_uncached(extent, range, source)).await,
+                    false => Box::pin(self.read_foreign(extent, range, source))
+                        .await?
+                        .map(|bytes| vec![bytes]),
                 };
+                let Some(pieces) = pieces else { return Ok(None) };
                 pieces
             }
         };
@@ -198,9 +202,15 @@ impl Reader {
     }
 
     async fn fetch(&self, extent: &Extent, range: Range<usize>, lane: Lane) -> Option<Vec<Bytes>> {
-        let pieces = match extent.set == self.context.seat.set() {
-            true => self.fetch_fragments(extent, range.clone(), lane).await?,
-            false => vec![self.fetch_foreign(extent, range.clone()).await?],
+        let start = extent.offset as usize + range.start;
+        let in_pack = start..start + range.len();
+        let strips = Strip::across(self, extent, in_pack.clone(), lane);
+        let pieces = match futures::future::try_join_all(strips.into_iter().map(Strip::read)).await
+        {
+            Ok(strips) => strips.concat(),
+            Err(strip::TooFew) => {
+                vec![Bytes::copy_from_slice(&self.decode_shares(extent, lane).await?[in_pack])]
+            }
         };
         // Every block has been checked already. This guards against mistakes in putting them together.
         if range.len() == extent.len as usize && checksum_of(&pieces) != extent.checksum {
@@ -208,23 +218,6 @@ impl Reader {
             return None;
         }
         Some(pieces)
-    }
-
-    async fn fetch_fragments(
-        &self,
-        extent: &Extent,
-        range: Range<usize>,
-        lane: Lane,
-    ) -> Option<Vec<Bytes>> {
-        let start = extent.offset as usize + range.start;
-        let in_pack = start..start + range.len();
-        let strips = Strip::across(self, extent, in_pack.clone(), lane);
-        Some(match futures::future::try_join_all(strips.into_iter().map(Strip::read)).await {
-            Ok(strips) => strips.concat(),
-            Err(strip::TooFew) => {
-                vec![Bytes::copy_from_slice(&self.decode_shares(extent, lane).await?[in_pack])]
-            }
-        })
     }
 
     async fn decode_shares(&self, extent: &Extent, lane: Lane) -> Option<Bytes> {
