@@ -85,3 +85,6 @@ What was wrong, how it was found, and the test that now guards against it.
   servers to take shares, looked again and saw a majority alive, and blamed the disks; their pings had
   arrived between the two looks. Nothing was stored. Both counts now come from one look at each server.
   It takes two threads, so the simulator cannot show it, and that test does so only by chance.
+- **A subscriber that doubted its relay while an errand was waiting froze for good** (the tests of several
+  sets: four of sixteen hung, with one server that no longer answered even `health`). It took a lock that
+  it already held. Test: `nothing_is_lost_when_every_set_is_killed_under_load`.

@@ -184,11 +184,8 @@ impl Uplink {
         // Over a slow link every answer would otherwise come too late.
         let wait = LONGEST_PATIENCE.min(PROBE_WAIT * (1 + misses / 4));
         let present = self.probe(vec![relay], wait).await.map(|(standing, _)| standing);
-        let is_stuck = self
-            .known
-            .lock()
-            .waiting_since
-            .is_some_and(|at| self.context.host.since(at) >= STUCK.max(self.patience()));
+        let (limit, waiting_since) = (STUCK.max(self.patience()), self.known.lock().waiting_since);
+        let is_stuck = waiting_since.is_some_and(|at| self.context.host.since(at) >= limit);
         let is_electing = |standing: Standing| standing.leader.is_none() && self.leader().is_some();
         if present.is_some_and(|standing| standing.is_good() && !is_stuck || is_electing(standing))
         {
