@@ -88,3 +88,7 @@ What was wrong, how it was found, and the test that now guards against it.
 - **A subscriber that doubted its relay while an errand was waiting froze for good** (the tests of several
   sets: four of sixteen hung, with one server that no longer answered even `health`). It took a lock that
   it already held. Test: `nothing_is_lost_when_every_set_is_killed_under_load`.
+- **507, "full", with one of three sets empty**
+  (`values_are_refused_for_lack_of_space_only_when_every_set_is_full`, in one run of two). A gateway
+  waits for news of other sets only if its own can take nothing. A nearly full set goes in and out of that
+  state as it prunes, so a pack could be placed at home and refused there. Such a pack is now placed again.

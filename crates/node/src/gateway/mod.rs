@@ -188,16 +188,20 @@ impl Gateway {
     ) -> Result<Option<NewPack>> {
         let (seat, len, checksum) = (self.context.seat, bytes.len() as u32, checksum(bytes));
         let cover = match (self.context.settings.dispersal, purpose) {
-            _ if set != seat.set() => self.send_to(set, id, bytes).await,
+            _ if set != seat.set() => Ok(self.send_to(set, id, bytes).await),
             (Disperser::Leader, Purpose::Write) if let Some(voter) = self.order.voter() => {
-                self.forward(voter, id, bytes).await?
+                self.forward(voter, id, bytes).await
             }
             (Disperser::Any, Purpose::Write)
                 if let Some(cover) = self.hand_off(id, bytes).await =>
             {
-                Some(cover)
+                Ok(Some(cover))
             }
-            _ => self.disperse(id, bytes, purpose).await?,
+            _ => self.disperse(id, bytes, purpose).await,
+        };
+        let cover = match cover {
+            Err(Error::Full) if purpose == Purpose::Write && self.may_find_room().await => None,
+            cover => cover?,
         };
         let Some(cover) = cover else {
             self.placement.forget(set);

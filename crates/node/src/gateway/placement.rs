@@ -87,6 +87,15 @@ impl Gateway {
         }
     }
 
+    /// Whether a pack that this server's own set had no room for is worth placing again. The set
+    /// may have filled since the pack was placed, and then the others have not been asked.
+    pub(super) async fn may_find_room(&self) -> bool {
+        let is_alone = self.order.excerpt().catalog.phases.len() == 1;
+        !is_alone
+            && (self.place(Purpose::Write).await != self.context.seat.set()
+                || self.fitness() != Fitness::Unable)
+    }
+
     /// The fittest of these sets, or else one of the fittest at random.
     async fn fittest(&self, sets: Vec<SetId>) -> Option<(Fitness, SetId)> {
         let (host, peers) = (&self.context.host, &self.context.peers);
