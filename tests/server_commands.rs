@@ -1,4 +1,4 @@
-//! `cluster up`, `cluster init`, `format` and `node`, as their users see them.
+//! The `cluster` commands, `format` and `node`, as their users see them.
 
 #![cfg(target_os = "linux")]
 
@@ -10,13 +10,15 @@ use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
-use shardwright_client::{Client, ClusterFile, Config, SingleClient};
+use shardwright_client::{Client, ClusterFile, Config, Phase, SingleClient};
 use tempfile::TempDir;
 use tokio::time::sleep;
 
 const PATIENCE: Duration = Duration::from_secs(60);
+/// Enough for four sets of three.
+const PORTS: u16 = 24;
 
-/// A directory to run commands in, and six ports in a row.
+/// A directory to run commands in, and `PORTS` ports in a row.
 struct Site {
     dir: TempDir,
     port: u16,
@@ -44,8 +46,8 @@ impl Running {
 impl Site {
     fn new() -> Site {
         let bind = |port| TcpListener::bind(("127.0.0.1", port)).ok();
-        let claim = |port| bind(port).filter(|_| (1..=6).all(|i| bind(port + i).is_some()));
-        let claim = (31_000..32_000).step_by(10).find_map(claim).expect("no ports are free");
+        let claim = |port| bind(port).filter(|_| (1..=PORTS).all(|i| bind(port + i).is_some()));
+        let claim = (31_000..32_000).step_by(30).find_map(claim).expect("no ports are free");
         let port = claim.local_addr().unwrap().port() + 1;
         Site { dir: TempDir::new().unwrap(), port, _claim: claim }
     }
@@ -76,7 +78,15 @@ impl Site {
     }
 
     async fn up(&self) -> (Running, ClusterFile) {
-        let mut up = self.start("cluster up --nodes 3 --dir c --port PORT");
+        self.up_with("--nodes 3 --port PORT").await
+    }
+
+    fn cluster_file(&self) -> ClusterFile {
+        ClusterFile::load(&self.path("c/cluster.json")).unwrap()
+    }
+
+    async fn up_with(&self, options: &str) -> (Running, ClusterFile) {
+        let mut up = self.start(&format!("cluster up --dir c {options}"));
         let file = self.path("c/cluster.json");
         until(async || file.exists() || up.0.try_wait().unwrap().is_some()).await;
         (up, ClusterFile::load(&file).expect("the cluster did not start"))
@@ -111,6 +121,11 @@ fn server(cluster: &ClusterFile, id: usize) -> SingleClient {
 
 fn client(cluster: &ClusterFile) -> Client {
     Client::new(&cluster.endpoints(), &Config::from(cluster)).unwrap()
+}
+
+fn ids(cluster: &ClusterFile) -> Vec<u16> {
+    assert!(cluster.nodes.iter().all(|node| node.set == node.id / 3));
+    cluster.nodes.iter().map(|node| node.id).collect()
 }
 
 fn is_private(path: &Path) -> bool {
@@ -201,6 +216,111 @@ async fn the_files_of_init_work_wherever_they_are_copied() {
     site.fails("format --config moved/node-0.toml", "cannot format");
 }
 
+#[tokio::test]
+async fn up_gains_and_loses_sets_and_remembers_which() {
+    let site = Site::new();
+    let (up, born) = site.up_with("--nodes 3 --sets 2 --port PORT").await;
+    assert_eq!(born.nodes[5].endpoint, format!("127.0.0.1:{}", site.port + 5));
+    let moved = server(&born, 4).append("moved".as_bytes().to_vec()).await.unwrap();
+
+    site.succeeds("cluster add-set --dir c");
+    let grown = site.cluster_file();
+    assert_eq!(ids(&grown), [0, 1, 2, 3, 4, 5, 6, 7, 8]);
+    let added = server(&grown, 7).append("added".as_bytes().to_vec()).await.unwrap();
+
+    site.fails("cluster drain 0 --dir c", "FirstSet");
+    site.fails("cluster drain 9 --dir c", "NoSuchSet");
+    site.succeeds("cluster drain 2 --cancel --dir c");
+    site.succeeds("cluster drain 1 --dir c");
+    assert_eq!(ids(&site.cluster_file()), [0, 1, 2, 6, 7, 8]);
+    until(async || pids(&born)[3..].iter().all(|&pid| state(pid).is_none())).await;
+    site.succeeds("cluster drain 1 --dir c");
+    assert!(up.stop(Signal::INT).success());
+    assert!(pids(&grown).iter().all(|&pid| state(pid).is_none()));
+    site.fails("cluster add-set --dir c", "no cluster is running");
+    site.fails("cluster up --dir c --sets 5", "--sets is 2");
+
+    let (_up, resumed) = site.up_with("--nodes 3 --sets 2 --port PORT").await;
+    assert_eq!(ids(&resumed), [0, 1, 2, 6, 7, 8]);
+    // Nobody follows this drain, so `cluster up` must notice its end for itself.
+    site.succeeds("cluster drain 2 --no-wait --dir c");
+    until(async || ids(&site.cluster_file()) == [0, 1, 2]).await;
+    site.succeeds("cluster add-set --dir c");
+    let last = site.cluster_file();
+    assert_eq!(ids(&last), [0, 1, 2, 9, 10, 11]);
+    assert_eq!(server(&last, 5).value_at(moved).await.unwrap(), "moved");
+    assert_eq!(server(&last, 5).value_at(added).await.unwrap(), "added");
+}
+
+/// After the first move the catalog's addresses count for more than the configured ones.
+#[tokio::test]
+async fn up_resumes_on_other_ports_again_and_again() {
+    let (site, elsewhere) = (Site::new(), Site::new());
+    let mut kept = None;
+    for port in [site.port, elsewhere.port, site.port + 1, site.port] {
+        let (up, cluster) = site.up_with(&format!("--nodes 3 --sets 2 --port {port}")).await;
+        if let Some(position) = kept {
+            until(async || {
+                server(&cluster, 1).value_at(position).await.is_ok_and(|it| it == "kept")
+            })
+            .await;
+        }
+        kept = Some(server(&cluster, 4).append("kept".as_bytes().to_vec()).await.unwrap());
+        assert!(up.stop(Signal::INT).success());
+    }
+}
+
+#[tokio::test]
+async fn a_set_for_other_machines_never_gets_a_used_id() {
+    let site = Site::new();
+    let start = |ids: std::ops::Range<u16>| -> Vec<Running> {
+        let start = |id| {
+            site.succeeds(&format!("format --config c/node-{id}.toml"));
+            site.start(&format!("node --config c/node-{id}.toml"))
+        };
+        ids.map(start).collect()
+    };
+    let serving = async |at| {
+        let cluster = site.cluster_file();
+        until(async || server(&cluster, at).health().await.is_ok()).await;
+    };
+    fs::write(site.path("hosts"), "# three\nlocalhost\n\nlocalhost\nlocalhost # last\n").unwrap();
+    site.fails("cluster init --dir c --hosts a,b,c,d --nodes 3", "whole sets of 3");
+    site.succeeds("cluster init --dir c --port PORT --hosts-file hosts");
+    assert!(
+        Command::new("cp")
+            .args(["-r", "c", "old"])
+            .current_dir(&site.dir)
+            .status()
+            .unwrap()
+            .success()
+    );
+    let add = "cluster add-set --port PORT --hosts-file hosts --dir";
+    site.fails(&format!("{add} c"), "cannot learn which sets");
+    site.fails("cluster add-set --dir c --hosts a", "needs 3");
+
+    let _voters = start(0..3);
+    serving(0).await;
+    site.succeeds(&format!("{add} c"));
+    let added = start(3..6);
+    for at in 3..6 {
+        serving(at).await;
+    }
+    site.succeeds("cluster drain 1 --cluster c/cluster.json");
+    assert_eq!(ids(&site.cluster_file()), [0, 1, 2]);
+    for mut node in added {
+        until(async || node.0.try_wait().unwrap().is_some_and(|status| status.success())).await;
+    }
+    let status = server(&site.cluster_file(), 0).status().await.unwrap();
+    assert_eq!(status.sets[1].phase, Phase::Removed);
+
+    // This copy has never heard of set 1, and the cluster does not hear of set 2.
+    site.succeeds(&format!("{add} old"));
+    site.succeeds(&format!("{add} old"));
+    let old = ClusterFile::load(&site.path("old/cluster.json")).unwrap();
+    assert_eq!(ids(&old), [0, 1, 2, 6, 7, 8, 9, 10, 11]);
+}
+
 #[test]
 fn mistakes_are_named_and_leave_no_cluster_behind() {
     let site = Site::new();
@@ -210,6 +330,7 @@ fn mistakes_are_named_and_leave_no_cluster_behind() {
         ("--nodes 3 --port PORT", taken.as_str()),
         ("--nodes 4", "odd number"),
         ("--nodes 173", "from 1 to 171, not 173"),
+        ("--sets 2000", "past 65535"),
         ("--port 65500", "past 65535"),
         ("--tune colour=red", "unknown field `colour`"),
         ("--delay 5000", "delay_ms"),

@@ -16,7 +16,7 @@ const PATIENCE: Duration = Duration::from_secs(12);
 #[command(next_help_heading = "Finding the cluster")]
 pub struct Connect {
     /// The cluster's cluster.json, or its directory [default: shardwright-data].
-    #[arg(long, global = true, value_name = "FILE", env = "SHARDWRIGHT_CLUSTER")]
+    #[arg(long, global = true, alias = "dir", value_name = "FILE", env = "SHARDWRIGHT_CLUSTER")]
     cluster: Option<PathBuf>,
     /// Use these servers instead, with AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_REGION.
     #[arg(long, global = true, value_name = "HOST:PORT,…", value_delimiter = ',')]
@@ -47,10 +47,19 @@ impl Connect {
         Ok(Client::with_retries(&endpoints, &config, retries)?)
     }
 
-    fn cluster_file(&self) -> Result<ClusterFile> {
+    /// Where `cluster.json` is, unless only endpoints were given.
+    pub fn cluster_file_path(&self) -> Option<PathBuf> {
+        (self.cluster.is_some() || self.endpoints.is_empty()).then(|| self.path())
+    }
+
+    fn path(&self) -> PathBuf {
         let given = self.cluster.as_deref().unwrap_or(Path::new(ClusterFile::DEFAULT_DIR));
         let is_dir = self.cluster.is_none() || given.is_dir();
-        let path = if is_dir { given.join(ClusterFile::NAME) } else { given.to_owned() };
+        if is_dir { given.join(ClusterFile::NAME) } else { given.to_owned() }
+    }
+
+    fn cluster_file(&self) -> Result<ClusterFile> {
+        let path = self.path();
         ClusterFile::load(&path).with_context(|| {
             format!(
                 "cannot read {} (start a cluster with `shardwright cluster up`, or name one with \

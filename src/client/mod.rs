@@ -1,11 +1,12 @@
 //! The commands that talk to a running cluster.
 
 mod bench;
-mod connect;
+pub mod connect;
 mod log;
 mod objects;
 mod status;
 mod streams;
+pub mod survey;
 mod units;
 
 use std::io;
@@ -15,7 +16,7 @@ use clap::Subcommand;
 
 #[derive(Subcommand)]
 pub enum Command {
-    /// Show the leader, each server's state, disk use, and what is left to repair or prune.
+    /// Show the leader, each set's and server's state, disk use, and what is left to repair or prune.
     Status(status::Status),
     /// Store a file, or standard input, as an object.
     Put(objects::Put),
@@ -50,7 +51,7 @@ impl Command {
     }
 }
 
-fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
+pub fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(command)
 }
 

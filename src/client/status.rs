@@ -2,64 +2,50 @@
 
 use std::fmt;
 use std::io::{self, Write};
-use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use clap::Args;
-use futures::stream::{FuturesUnordered, StreamExt};
-use shardwright_client::{Client, NodeState, NodeStatus};
+use shardwright_client::{NodeState, NodeStatus, Phase, SetStatus};
 
 use super::connect::Connect;
+use super::survey::survey;
 use super::units::bytes;
 
-/// A server answers from memory, so one that takes longer than this is not worth waiting for.
-const TIMEOUT: Duration = Duration::from_secs(2);
+/// Of several sets' servers, no more than this are listed unasked.
+const FEW_SERVERS: usize = 25;
 
 #[derive(Args)]
 pub struct Status {
     /// Print the server's JSON instead.
     #[arg(long)]
     json: bool,
+    /// List every server, even in a large cluster where it is well.
+    #[arg(long)]
+    all: bool,
     #[command(flatten)]
     connect: Connect,
 }
 
 impl Status {
     pub async fn run(self) -> Result<()> {
-        let status = self.fetch().await?;
+        let (endpoints, config) = self.connect.resolve()?;
+        let status = survey(&endpoints, &config).await?;
         let text = match self.json {
             true => serde_json::to_string(&status)? + "\n",
-            false => Overview(&status).to_string(),
+            false => Overview { status: &status, all: self.all }.to_string(),
         };
         Ok(io::stdout().write_all(text.as_bytes())?)
     }
-
-    /// Asks every server at once, and prefers the view of one that is able to serve: status is
-    /// wanted most when some are dead, paused or cut off.
-    async fn fetch(&self) -> Result<shardwright_client::Status> {
-        let (endpoints, config) = self.connect.resolve()?;
-        let config = config.with_timeout(TIMEOUT);
-        let ask = async |address: &String| Client::single(address, &config)?.status().await;
-        let mut answers: FuturesUnordered<_> = endpoints.iter().map(ask).collect();
-        let mut fallback = None;
-        while let Some(answer) = answers.next().await {
-            match answer {
-                Ok(status) if status.leader.is_some() && status.problem.is_none() => {
-                    return Ok(status);
-                }
-                _ if matches!(fallback, Some(Ok(_))) => {}
-                answer => fallback = Some(answer),
-            }
-        }
-        fallback.context("the cluster has no servers")?.context("no server gave its status")
-    }
 }
 
-struct Overview<'a>(&'a shardwright_client::Status);
+struct Overview<'a> {
+    status: &'a shardwright_client::Status,
+    all: bool,
+}
 
 impl Overview<'_> {
     fn count(&self, state: NodeState) -> usize {
-        self.0.nodes.iter().filter(|node| node.state == state).count()
+        self.status.nodes.iter().filter(|node| node.state == state).count()
     }
 
     fn servers(&self) -> String {
@@ -68,14 +54,19 @@ impl Overview<'_> {
             .map(
                 |(count, name)| if count > 0 { format!(", {count} {name}") } else { String::new() },
             );
-        format!("{} of {} up{}", self.count(NodeState::Up), self.0.nodes.len(), others.concat())
+        format!(
+            "{} of {} up{}",
+            self.count(NodeState::Up),
+            self.status.nodes.len(),
+            others.concat()
+        )
     }
 
     fn disk(&self) -> String {
-        let disk_bytes: u64 = self.0.nodes.iter().map(|node| node.disk_bytes).sum();
-        let (disk, live, copies) =
-            (bytes(disk_bytes), bytes(self.0.live_bytes), self.0.nodes.len());
-        match self.0.live_bytes {
+        let disk_bytes: u64 = self.status.nodes.iter().map(|node| node.disk_bytes).sum();
+        let (disk, live) = (bytes(disk_bytes), bytes(self.status.live_bytes));
+        let copies = self.status.nodes.len() / self.sets().count().max(1);
+        match self.status.live_bytes {
             0 => format!("{disk}, and no live data"),
             live_bytes => {
                 let ratio = disk_bytes as f64 / live_bytes as f64;
@@ -85,12 +76,12 @@ impl Overview<'_> {
     }
 
     fn backlog(&self) -> String {
-        let running = || self.0.nodes.iter().filter(|node| node.state != NodeState::Down);
+        let running = || self.status.nodes.iter().filter(|node| node.state != NodeState::Down);
         let repair = bytes(running().map(|node| node.repair_bytes).sum());
         let prune = bytes(running().map(|node| node.reclaim_bytes).sum());
         let seconds = running().filter_map(|node| node.repair_seconds).max();
         let left = seconds.map(|seconds| format!(" (about {seconds} s)")).unwrap_or_default();
-        match self.0.settled {
+        match self.status.settled {
             true => "settled: nothing to repair or prune".to_owned(),
             false => format!("settling: {repair} to repair{left}, {prune} to prune"),
         }
@@ -98,36 +89,95 @@ impl Overview<'_> {
 
     fn row(&self, node: &NodeStatus) -> String {
         let notes = [
-            (self.0.leader == Some(node.id), "leader".to_owned()),
+            (self.status.leader == Some(node.id), "leader".to_owned()),
             (node.full, "disk full".to_owned()),
             (node.strained, "strained".to_owned()),
             (node.incarnation > 1, format!("incarnation {}", node.incarnation)),
             (node.damaged_shares > 0, format!("{} damaged shares found", node.damaged_shares)),
         ];
-        let notes: Vec<_> =
-            notes.into_iter().filter_map(|(applies, note)| applies.then_some(note)).collect();
-        let [disk, repair, prune] = [node.disk_bytes, node.repair_bytes, node.reclaim_bytes]
-            .map(|count| if count == 0 { "-".to_owned() } else { bytes(count) });
-        let state = format!("{:?}", node.state).to_lowercase();
-        format!(
-            "{:>6}  {state:<10} {disk:>9}  {repair:>9}  {prune:>9}  {}",
-            node.id,
-            notes.join(", ")
-        )
+        let [disk, repair, prune] =
+            [node.disk_bytes, node.repair_bytes, node.reclaim_bytes].map(bytes_or_dash);
+        let (id, state, notes) = (node.id, format!("{:?}", node.state).to_lowercase(), join(notes));
+        format!("{id:>6}  {state:<10} {disk:>9}  {repair:>9}  {prune:>9}  {notes}")
     }
+
+    fn sets(&self) -> impl Iterator<Item = &SetStatus> {
+        self.status.sets.iter().filter(|set| set.phase != Phase::Removed)
+    }
+
+    fn set_row(&self, set: &SetStatus) -> String {
+        let nodes = || self.status.nodes.iter().filter(|node| node.set == set.id);
+        let running = || nodes().filter(|node| node.state != NodeState::Down);
+        let up = nodes().filter(|node| node.state == NodeState::Up).count();
+        let full = running().filter(|node| node.full).count();
+        let notes = join([
+            (set.id == 0, "votes".to_owned()),
+            (set.phase == Phase::Draining, "draining".to_owned()),
+            (full > 0, format!("{full} full")),
+            (set.problem.is_some(), set.problem.clone().unwrap_or_default()),
+        ]);
+        let [live, disk, repair, prune] = [
+            set.live_bytes,
+            nodes().map(|node| node.disk_bytes).sum(),
+            running().map(|node| node.repair_bytes).sum(),
+            running().map(|node| node.reclaim_bytes).sum(),
+        ]
+        .map(bytes_or_dash);
+        let (id, up) = (set.id, format!("{up} of {}", nodes().count()));
+        format!("{id:>6}  {up:>10}  {live:>9}  {disk:>9}  {repair:>9}  {prune:>9}  {notes}")
+    }
+
+    fn write_sets(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "   set  servers up       live       disk  to repair   to prune")?;
+        self.sets().try_for_each(|set| writeln!(f, "{}", self.set_row(set).trim_end()))?;
+        writeln!(f)
+    }
+
+    fn write_servers(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let all = self.all || self.sets().count() <= 1 || self.status.nodes.len() <= FEW_SERVERS;
+        let listed: Vec<_> =
+            self.status.nodes.iter().filter(|node| all || is_unwell(node)).collect();
+        if listed.is_empty() {
+            return Ok(());
+        }
+        let (shown, more) =
+            listed.split_at(listed.len().min(if all { usize::MAX } else { FEW_SERVERS }));
+        writeln!(f, "server  state           disk  to repair   to prune")?;
+        shown.iter().try_for_each(|node| writeln!(f, "{}", self.row(node).trim_end()))?;
+        if !more.is_empty() {
+            writeln!(f, "        and {} more that are unwell; --all lists them", more.len())?;
+        }
+        writeln!(f)
+    }
+}
+
+fn is_unwell(node: &NodeStatus) -> bool {
+    node.state != NodeState::Up || node.full || node.strained || node.damaged_shares > 0
+}
+
+fn bytes_or_dash(count: u64) -> String {
+    if count == 0 { "-".to_owned() } else { bytes(count) }
+}
+
+/// The notes that apply.
+fn join(notes: impl IntoIterator<Item = (bool, String)>) -> String {
+    let notes = notes.into_iter().filter_map(|(applies, note)| applies.then_some(note));
+    notes.collect::<Vec<_>>().join(", ")
 }
 
 impl fmt::Display for Overview<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(f, "server  state           disk  to repair   to prune")?;
-        self.0.nodes.iter().try_for_each(|node| writeln!(f, "{}", self.row(node).trim_end()))?;
-        let leader = self.0.leader.map_or("none".to_owned(), |id| format!("server {id}"));
-        writeln!(f, "\nservers   {}", self.servers())?;
+        if self.sets().count() > 1 {
+            self.write_sets(f)?;
+        }
+        self.write_servers(f)?;
+        let leader = self.status.leader.map_or("none".to_owned(), |id| format!("server {id}"));
+        writeln!(f, "servers   {}", self.servers())?;
         writeln!(f, "leader    {leader}")?;
-        writeln!(f, "position  {}", self.0.position)?;
+        writeln!(f, "position  {}", self.status.position)?;
         writeln!(f, "disk      {}", self.disk())?;
         writeln!(f, "upkeep    {}", self.backlog())?;
-        self.0.problem.iter().try_for_each(|problem| writeln!(f, "PROBLEM   {problem}"))
+        self.status.problem.iter().try_for_each(|problem| writeln!(f, "PROBLEM   {problem}"))
     }
 }
 
@@ -164,6 +214,50 @@ position  0
 disk      1.5 GB for 1.0 GB live: 1.50x (full copies would be 3x)
 upkeep    settling: 2.0 MB to repair (about 4 s), 0 B to prune
 ";
-        assert_eq!(Overview(&status).to_string(), expected);
+        assert_eq!(Overview { status: &status, all: false }.to_string(), expected);
+    }
+
+    #[test]
+    fn many_servers_are_summed_up_by_set_unless_they_are_unwell() {
+        let set = |id, phase, live_bytes| SetStatus { id, phase, live_bytes, ..Default::default() };
+        let sets = vec![
+            set(0, Phase::Active, 10_000_000),
+            set(1, Phase::Removed, 0),
+            set(2, Phase::Draining, 2_000_000),
+        ];
+        let node = |id| NodeStatus {
+            id,
+            set: id / 25,
+            state: if id == 60 { NodeState::Down } else { NodeState::Up },
+            disk_bytes: 1_000_000,
+            ..NodeStatus::default()
+        };
+        let nodes = (0..25).chain(50..75).map(node).collect();
+        let (leader, live_bytes, settled) = (Some(3), 12_000_000, true);
+        let status = shardwright_client::Status {
+            leader,
+            live_bytes,
+            settled,
+            sets,
+            nodes,
+            ..Default::default()
+        };
+        let expected = "\
+   set  servers up       live       disk  to repair   to prune
+     0    25 of 25    10.0 MB    25.0 MB          -          -  votes
+     2    24 of 25     2.0 MB    25.0 MB          -          -  draining
+
+server  state           disk  to repair   to prune
+    60  down          1.0 MB          -          -
+
+servers   49 of 50 up, 1 down
+leader    server 3
+position  0
+disk      50.0 MB for 12.0 MB live: 4.17x (full copies would be 25x)
+upkeep    settled: nothing to repair or prune
+";
+        assert_eq!(Overview { status: &status, all: false }.to_string(), expected);
+        let all = Overview { status: &status, all: true }.to_string();
+        assert_eq!(all.lines().count(), expected.lines().count() + 49);
     }
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use shardwright_code::Shape;
-use shardwright_core::ids::ServerId;
+use shardwright_core::ids::{ServerId, SetId};
 use shardwright_net::Credentials;
 use shardwright_node::{Seat, Settings};
 
@@ -120,6 +120,10 @@ impl Config {
         Ok(Seat { cluster, me, shape })
     }
 
+    pub fn set(&self) -> SetId {
+        SetId(self.id.0 / self.peers.len() as u16)
+    }
+
     /// Where the others reach this server.
     pub fn address(&self) -> Result<&str> {
         Ok(&self.peers[self.id.place(self.seat()?.shape)])
@@ -146,6 +150,13 @@ impl Config {
             delay: Duration::from_secs_f64(self.delay_ms / 1000.0),
             limits: shardwright_net::Limits::default(),
         })
+    }
+
+    /// How to sign requests to this server.
+    pub fn client_config(&self) -> shardwright_client::Config {
+        let mut config = shardwright_client::Config::new(&self.access_key, &self.secret_key);
+        config.region = self.region.clone();
+        config
     }
 
     pub fn s3_options(&self) -> shardwright_s3::Options {

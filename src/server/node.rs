@@ -9,7 +9,7 @@ use std::{env, io};
 
 use anyhow::{Context, Result, bail};
 use shardwright_core::ids::ServerId;
-use shardwright_host::{Host, Network, TokioRuntime};
+use shardwright_host::{Host, TokioRuntime};
 use shardwright_net::Mesh;
 use shardwright_node::{Node, Stop, Surroundings};
 use tokio::net::{TcpListener, TcpSocket, lookup_host};
@@ -69,7 +69,7 @@ async fn serve(config: &Config) -> Result<Option<Stop>> {
         .with_context(|| format!("cannot listen for S3 on {}", config.s3_listen))?;
     let mesh_options = config.mesh_options()?;
     let mesh = patiently(async || Mesh::bind(mesh_options.clone()).await).await?;
-    (0..).zip(&config.voters).for_each(|(id, address)| mesh.locate(ServerId(id), address));
+    (0..).zip(&config.voters).for_each(|(id, address)| mesh.introduce(ServerId(id), address));
     let DataDir { disk, index } = patiently(async || DataDir::lock(&config.data_dir)).await?;
 
     let host = Host::new(TokioRuntime::current());

@@ -2,15 +2,25 @@
 //!
 //! A server that fails an attempt is left out until it answers a probe, so a paused server costs
 //! only the requests that were sent to it before the first of them timed out.
+//!
+//! Where there are many servers, they are dealt into groups and a thread keeps to one. Otherwise
+//! the connections would number threads times servers, and each would be too seldom used to be warm.
 
 use std::cell::Cell;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
 use shardwright_client::{Config, Result, SingleClient};
 
+use crate::options::Part;
+
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
+/// Groups differ by one server at most, so at this size their servers' loads differ by 3% at most.
+const MIN_GROUP: usize = 32;
 
 pub struct Balancer {
     servers: Vec<(SingleClient, Arc<AtomicBool>)>,
@@ -58,5 +68,47 @@ impl Balancer {
             }
             suspected.store(false, Ordering::Relaxed);
         });
+    }
+}
+
+/// The servers that one thread of one shard uses, in a random order of its own. A group is a random
+/// sample, so a read lands in the writer's set no more often than behind a load balancer.
+pub fn group(endpoints: &[String], shard: Part, thread: Part) -> Vec<String> {
+    let mut group = endpoints.to_vec();
+    // Every shard must deal from the same pack.
+    group.shuffle(&mut StdRng::seed_from_u64(0));
+    for part in [shard, thread] {
+        // Only a divisor gives each group as many users as the next.
+        let divides = |count: &usize| part.count.is_multiple_of(*count);
+        let count = (1..=group.len() / MIN_GROUP).rfind(divides).unwrap_or(1);
+        group = Part { index: part.index % count, count }.select(group).collect();
+    }
+    group.shuffle(&mut rand::rng());
+    group
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn groups_load_all_servers_alike_and_span_the_sets() {
+        for (servers, shards, threads, largest) in
+            [(25, 4, 8, 25), (1000, 1, 8, 125), (1000, 10, 4, 50), (1000, 37, 6, 167)]
+        {
+            let endpoints: Vec<_> = (0..servers).map(|id: usize| id.to_string()).collect();
+            let mut loads = vec![0.0; servers];
+            for user in 0..shards * threads {
+                let shard = Part { index: user / threads, count: shards };
+                let group =
+                    group(&endpoints, shard, Part { index: user % threads, count: threads });
+                let ids: Vec<usize> = group.iter().map(|id| id.parse().unwrap()).collect();
+                let sets: std::collections::BTreeSet<_> = ids.iter().map(|id| id / 25).collect();
+                assert!(ids.len() <= largest && sets.len() * 2 >= servers / 25);
+                ids.iter().for_each(|&id| loads[id] += 1.0 / ids.len() as f64);
+            }
+            let fair = (shards * threads) as f64 / servers as f64;
+            assert!(loads.iter().all(|load| (load / fair - 1.0).abs() < 0.035));
+        }
     }
 }

@@ -10,7 +10,7 @@ use shardwright_client::{Error, SingleClient};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::balancer::Balancer;
+use crate::balancer::{self, Balancer};
 use crate::content::{Checker, generate};
 use crate::ledger::{Change, Object, State};
 use crate::options::Part;
@@ -59,7 +59,8 @@ impl Worker {
         books: Arc<Mutex<Books>>,
     ) -> anyhow::Result<Worker> {
         let config = bench.target.config.clone().with_timeout(plan.attempt_timeout);
-        let balancer = Balancer::new(&bench.target.endpoints, &config, &bench.common.bucket)?;
+        let endpoints = balancer::group(&bench.target.endpoints, bench.shard, thread);
+        let balancer = Balancer::new(&endpoints, &config, &bench.common.bucket)?;
         let place_count = plan.max_in_flight.div_ceil(thread.count).min(Semaphore::MAX_PERMITS);
         let places = Semaphore::new(place_count);
         Ok(Worker { bench, plan, thread, balancer, places, place_count, books })

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use hyper::Method;
 use parking_lot::Mutex;
+use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::answer::Answer;
@@ -14,6 +15,8 @@ use crate::{Endpoint, Error, Result};
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
+/// A pause follows once all servers have failed, or this many.
+const MAX_ROUND: usize = 25;
 /// How long a success vouches for a server, and how long it gets to answer a health check.
 const TRUST: Duration = Duration::from_secs(1);
 
@@ -27,6 +30,7 @@ const TRUST: Duration = Duration::from_secs(1);
 /// | reads | yes | they change nothing |
 /// | append | yes | its idempotency key makes a repeat return the first position |
 /// | trim | yes | a repeat trims nothing more, though it may add a line to the log |
+/// | draining or keeping a set | yes | a repeat asks for what is so already |
 /// | put, delete | only with [`Retries::repeat_overwrites`] | the first attempt may still be on its way, and land after a later write |
 /// | conditional writes, creating or deleting a bucket | no | a repeat could be refused because the first attempt succeeded |
 ///
@@ -81,7 +85,7 @@ impl Route for Failover {
                 return Err(doubt.unwrap_or(error));
             }
             failures += 1;
-            if error == Error::Overloaded || failures % self.endpoints.len() == 0 {
+            if error == Error::Overloaded || failures % self.endpoints.len().min(MAX_ROUND) == 0 {
                 sleep(backoff.mul_f64(rand::random_range(0.5..1.0))).await;
                 backoff = MAX_BACKOFF.min(backoff * 2);
             }
@@ -90,11 +94,13 @@ impl Route for Failover {
 }
 
 impl Failover {
-    pub(crate) fn new(endpoints: Vec<Endpoint>, retries: Retries) -> Result<Failover> {
+    pub(crate) fn new(mut endpoints: Vec<Endpoint>, retries: Retries) -> Result<Failover> {
         if endpoints.is_empty() {
             return Err(Error::Invalid("no endpoints were given".into()));
         }
-        let current = Current { index: rand::random_range(0..endpoints.len()), answered: None };
+        // Neighbours in the list are of one set, and may well fail together.
+        endpoints.shuffle(&mut rand::rng());
+        let current = Current { index: 0, answered: None };
         Ok(Failover { endpoints: endpoints.into(), current: Arc::new(current.into()), retries })
     }
 

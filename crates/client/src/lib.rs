@@ -34,9 +34,10 @@ mod objects;
 mod payload;
 mod request;
 mod resume;
+mod sets;
 mod sign;
 
-pub use shardwright_api::{NodeState, NodeStatus, Position, Span, Status};
+pub use shardwright_api::{NodeState, NodeStatus, Phase, Position, SetStatus, Span, Status};
 
 pub use cluster_file::{ClusterFile, ClusterNode};
 pub use config::Config;

@@ -24,14 +24,19 @@ pub(crate) struct Links {
 }
 
 struct Table {
+    /// The latest word on where each server is.
     addresses: FxHashMap<ServerId, Arc<str>>,
+    /// What the configuration says, which is never forgotten.
+    configured: FxHashMap<ServerId, Arc<str>>,
     links: FxHashMap<(ServerId, Lane), Arc<Link>>,
 }
 
 impl Links {
     pub fn new(kept: BTreeMap<ServerId, String>) -> Links {
-        let addresses = kept.iter().map(|(&id, address)| (id, address.as_str().into())).collect();
-        let table = RwLock::new(Table { addresses, links: FxHashMap::default() });
+        let addresses: FxHashMap<_, Arc<str>> =
+            kept.iter().map(|(&id, address)| (id, address.as_str().into())).collect();
+        let configured = addresses.clone();
+        let table = RwLock::new(Table { addresses, configured, links: FxHashMap::default() });
         Links { kept: kept.into_keys().collect(), pooled_bytes: Arc::default(), table }
     }
 
@@ -49,7 +54,7 @@ impl Links {
         if let Some(link) = self.table.read().links.get(&(peer, lane)) {
             return (act(link), None);
         }
-        let Table { addresses, links } = &mut *self.table.write();
+        let Table { addresses, links, .. } = &mut *self.table.write();
         let mut made = None;
         let link = links.entry((peer, lane)).or_insert_with(|| {
             let address = addresses.get(&peer).cloned();
@@ -75,6 +80,16 @@ impl Links {
         let mut table = self.table.write();
         table.of(peer).for_each(|link| link.locate(address.clone()));
         table.addresses.insert(peer, address);
+    }
+
+    pub fn introduce(&self, peer: ServerId, address: &str) {
+        self.table.write().configured.insert(peer, address.into());
+        self.locate(peer, address);
+    }
+
+    /// Where else to look for a server that is not at `tried`.
+    pub fn fallback(&self, peer: ServerId, tried: &str) -> Option<Arc<str>> {
+        self.table.read().configured.get(&peer).filter(|address| ***address != *tried).cloned()
     }
 
     pub fn peer_is_back(&self, peer: ServerId) {

@@ -71,7 +71,7 @@ pub struct Options {
     /// The `host:port` to listen on.
     pub listen: String,
     /// The servers that it talks to all the time, whose connections it keeps open, each with its
-    /// first `host:port`. Names are resolved at every dial. This server's own is ignored.
+    /// configured `host:port`. Names are resolved at every dial. This server's own is ignored.
     pub peers: BTreeMap<ServerId, String>,
     /// This server's certificate and key.
     pub credentials: Credentials,
@@ -130,6 +130,12 @@ impl Mesh {
             listener: Mutex::new(Some(listener)),
             delay: (!delay.is_zero()).then(|| Delay::new(delay)),
         }))
+    }
+
+    /// Gives the configured address of a server outside [`Options::peers`]. Like theirs, it is
+    /// tried whenever an address from [`Network::locate`] fails.
+    pub fn introduce(&self, server: ServerId, address: &str) {
+        self.shared.links.introduce(server, address);
     }
 
     /// The address that it listens on.
@@ -272,7 +278,7 @@ impl Shared {
 
     async fn dial_and_pause(self: &Arc<Self>, link: &Link, address: &str, inbox: &Arc<dyn Inbox>) {
         let (peer, lane) = (link.peer, link.lane);
-        match Box::pin(self.dial(peer, lane, address)).await {
+        match Box::pin(self.find(peer, lane, address)).await {
             Ok(secured) => self.adopt(peer, lane, secured, inbox.clone()),
             Err(error) if link.dial_failed() => {
                 if let Refusal::OurVersion = error {
@@ -285,6 +291,17 @@ impl Shared {
             Err(_) => {}
         }
         sleep(REDIAL_PAUSE).await;
+    }
+
+    /// A learned address may be older than the configuration, and only a cluster that runs can
+    /// learn better. So the two are dialled in turn.
+    async fn find(&self, peer: ServerId, lane: Lane, address: &str) -> Result<Secured, Refusal> {
+        match (self.dial(peer, lane, address).await, self.links.fallback(peer, address)) {
+            (Err(first), Some(configured)) => {
+                self.dial(peer, lane, &configured).await.or(Err(first))
+            }
+            (outcome, _) => outcome,
+        }
     }
 
     async fn dial(&self, peer: ServerId, lane: Lane, address: &str) -> Result<Secured, Refusal> {

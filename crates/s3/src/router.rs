@@ -6,7 +6,7 @@ use bytes::Bytes;
 use hyper::body::Incoming;
 use hyper::header::{CONNECTION, CONTENT_LENGTH, HeaderValue};
 use hyper::http::request::Parts;
-use hyper::{Method, Request, Uri};
+use hyper::{Method, Request, StatusCode, Uri};
 use s3s::service::{S3Service, S3ServiceBuilder};
 use s3s::{S3Error, S3ErrorCode, S3Result, s3_error};
 use serde_json::json;
@@ -97,6 +97,10 @@ impl Router {
             Operation::ReadLog => log::read(self.service.clone(), &query).await,
             Operation::Trim => log::trim(service, &query).await,
             Operation::Status => Ok(reply::json(&service.survey().await)),
+            Operation::Change(change) => {
+                service.change(change).await.map_err(error::from_service)?;
+                Ok(reply::empty(StatusCode::NO_CONTENT))
+            }
             // Boxed, so that the hot path does not carry this large future around.
             Operation::Xml => Box::pin(self.delegate(head, &query, document)).await,
             Operation::Put(_) | Operation::Append => unreachable!("answered above"),

@@ -7,7 +7,7 @@
 use hyper::{HeaderMap, Method, StatusCode};
 use s3s::path::{ParseS3PathError, S3Path, parse_path_style};
 use s3s::{S3Error, S3Result, s3_error};
-use shardwright_api::{Key, Name};
+use shardwright_api::{Change, Key, Name};
 
 use crate::error::custom;
 use crate::query::Query;
@@ -44,6 +44,7 @@ pub enum Operation {
     ReadLog,
     Trim,
     Status,
+    Change(Change),
     /// One of those in `bucket`.
     Xml,
 }
@@ -118,6 +119,9 @@ fn route(method: &Method, path: S3Path, query: &Query) -> S3Result<Route> {
 }
 
 fn own_route(method: &str, path: &str) -> S3Result<Route> {
+    if let Some(set) = path.strip_prefix("sets/").and_then(|rest| rest.strip_suffix("/drain")) {
+        return Ok((Operation::Change(drain_route(method, set)?), &[]));
+    }
     Ok(match (method, path, path.strip_prefix("log/")) {
         ("POST", "log", _) => (Operation::Append, &[]),
         ("GET", "log", _) => (Operation::ReadLog, &["from", "limit", "follow", "op"]),
@@ -135,6 +139,15 @@ fn own_route(method: &str, path: &str) -> S3Result<Route> {
         }
         _ => return Err(reserved()),
     })
+}
+
+fn drain_route(method: &str, set: &str) -> S3Result<Change> {
+    let set = set.parse().map_err(|_| s3_error!(InvalidArgument, "{set:?} is not a set's id"))?;
+    match method {
+        "PUT" => Ok(Change::Drain { set }),
+        "DELETE" => Ok(Change::Keep { set }),
+        _ => Err(s3_error!(MethodNotAllowed, "this route does not take {method}")),
+    }
 }
 
 fn parse_path(path: &str) -> S3Result<S3Path> {

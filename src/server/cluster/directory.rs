@@ -5,6 +5,7 @@
 //! node-3.toml                   one server's configuration
 //! tls/ca.pem, tls/ca.key        the authority; no server needs its key
 //! tls/node-3.pem, node-3.key    one server's certificate and key
+//! sets/                         the sets that were added or removed later
 //! node-3/                       its data, unless that is elsewhere
 //! node-3.log                    its log, under `cluster up`
 //! ```
@@ -13,37 +14,47 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
-use std::thread;
+use std::{iter, thread};
 
 use anyhow::{Context, Result, ensure};
-use rand::distr::{Alphanumeric, SampleString};
+use indicatif::ProgressBar;
 use shardwright_client::{ClusterFile, ClusterNode};
 use shardwright_code::Shape;
-use shardwright_core::ids::ServerId;
+use shardwright_core::ids::{ServerId, SetId};
 use shardwright_net::Authority;
 
-use super::hosts::Placement;
-use crate::server::config::{Config, TlsFiles, default_region};
+use super::roster;
+use super::terminal::server_bar;
+use crate::server::config::Config;
+use crate::server::data_dir;
 
 /// How many servers' files are written at once.
 const WRITERS: usize = 64;
 
-/// A cluster's directory, which no other `cluster` command is using.
 pub struct Directory {
     path: PathBuf,
-    lock: File,
+    handle: File,
 }
 
 impl Directory {
-    /// Creates it if need be.
+    pub fn open(path: &Path) -> Result<Directory> {
+        let open =
+            || io::Result::Ok(Directory { path: path.canonicalize()?, handle: File::open(path)? });
+        open().with_context(|| format!("cannot use {}", path.display()))
+    }
+
+    /// Creates it if need be, and keeps any other `cluster up` or `cluster init` out of it.
     pub fn lock(path: &Path) -> Result<Directory> {
-        let open = || {
-            fs::create_dir_all(path)?;
-            io::Result::Ok(Directory { path: path.canonicalize()?, lock: File::open(path)? })
-        };
-        let dir = open().with_context(|| format!("cannot use {}", path.display()))?;
-        ensure!(dir.lock.try_lock().is_ok(), "a cluster is already running in {}", path.display());
+        fs::create_dir_all(path).with_context(|| format!("cannot use {}", path.display()))?;
+        let dir = Directory::open(path)?;
+        let is_free = dir.handle.try_lock().is_ok();
+        ensure!(is_free, "a cluster is already running in {}", path.display());
         Ok(dir)
+    }
+
+    /// Whether a `cluster up` is running in it.
+    pub fn is_locked(&self) -> bool {
+        File::open(&self.path).is_ok_and(|other| other.try_lock_shared().is_err())
     }
 
     pub fn path(&self) -> &Path {
@@ -62,23 +73,33 @@ impl Directory {
         self.path.join(ClusterFile::NAME)
     }
 
+    /// This file exists if `cluster up` made the cluster.
+    pub fn born_path(&self) -> PathBuf {
+        self.path.join("born")
+    }
+
     /// Makes the creation, renaming and removal of its entries durable.
     pub fn sync(&self) -> io::Result<()> {
-        self.lock.sync_all()
+        self.handle.sync_all()
     }
 
     /// The entries that are, or would be overwritten by, a cluster's files.
     pub fn cluster_entries(&self) -> io::Result<Vec<PathBuf>> {
         let mut paths = Vec::new();
         for entry in fs::read_dir(&self.path)? {
-            let name = entry?.file_name();
-            let stem = name.to_str().and_then(|name| name.split('.').next()).unwrap_or_default();
-            let of_server = stem.strip_prefix("node-").is_some_and(|id| id.parse::<u16>().is_ok());
-            if of_server || name == "tls" || name == ClusterFile::NAME {
-                paths.push(self.path.join(name));
+            let path = entry?.path();
+            let is_common =
+                ["tls", roster::NAME, ClusterFile::NAME].iter().any(|name| path.ends_with(name));
+            if is_common || owner(&path).is_some() {
+                paths.push(path);
             }
         }
         Ok(paths)
+    }
+
+    /// The highest id of a server that has any file here.
+    pub fn last_server(&self) -> io::Result<Option<ServerId>> {
+        Ok(self.cluster_entries()?.iter().filter_map(|path| owner(path)).max())
     }
 
     /// New keys must never replace those that a cluster's data depends on.
@@ -91,13 +112,25 @@ impl Directory {
         Ok(())
     }
 
-    /// Writes a new cluster's configurations, with a new authority and certificates.
-    pub fn populate(&self, configs: &[Config]) -> Result<()> {
+    pub fn create_authority(&self) -> Result<Authority> {
         let authority = Authority::generate()?;
         fs::create_dir(self.path.join("tls"))?;
         write_private(&self.path.join("tls/ca.pem"), authority.cert_pem())?;
         write_private(&self.path.join("tls/ca.key"), &authority.key_pem())?;
-        in_parallel(configs, |config| {
+        Ok(authority)
+    }
+
+    pub fn read_authority(&self) -> Result<Authority> {
+        let read = |name| {
+            let path = self.path.join(name);
+            fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))
+        };
+        Ok(Authority::from_pem(&read("tls/ca.pem")?, &read("tls/ca.key")?)?)
+    }
+
+    /// Writes new servers' configurations and certificates.
+    pub fn populate(&self, authority: &Authority, configs: &[Config]) -> Result<()> {
+        in_parallel(server_bar("Writing keys", configs.len()), configs, |config| {
             let credentials = authority.issue(config.id)?;
             write_private(&self.path.join(&config.tls.cert), &credentials.cert_pem)?;
             write_private(&self.path.join(&config.tls.key), &credentials.key_pem)?;
@@ -105,79 +138,66 @@ impl Directory {
         })
     }
 
-    pub fn save(&self, config: &Config) -> Result<()> {
+    /// Formats servers that have never run.
+    pub fn format(&self, configs: &[Config]) -> Result<()> {
+        in_parallel(server_bar("Formatting", configs.len()), configs, |config| {
+            data_dir::format(&Config::load(&self.config_path(config.id))?)
+        })
+    }
+
+    pub fn save_all(&self, configs: &[Config]) -> Result<()> {
+        in_parallel(server_bar("Configuring", configs.len()), configs, |config| self.save(config))
+    }
+
+    fn save(&self, config: &Config) -> Result<()> {
         write_private(&self.config_path(config.id), &toml::to_string_pretty(config)?)
     }
 
-    /// Every server's configuration, as it is written.
-    pub fn read_configs(&self) -> Result<Vec<Config>> {
-        let paths = (0..=u16::MAX).map(|id| self.config_path(ServerId(id)));
-        paths.take_while(|path| path.exists()).map(|path| Config::read(&path)).collect()
+    /// A server's configuration, as it is written.
+    pub fn read_config(&self, id: ServerId) -> Result<Config> {
+        Config::read(&self.config_path(id))
     }
 
-    /// Writes `cluster.json`. `locate` gives a server's S3 endpoint, and its process if it has one.
-    pub fn publish(
-        &self,
-        configs: &[Config],
-        locate: impl Fn(usize) -> (String, Option<u32>),
-    ) -> Result<()> {
-        let nodes = configs.iter().map(|Config { id, data_dir, peers, .. }| {
-            let (endpoint, pid) = locate(id.0.into());
-            let (config, data_dir) = (self.config_path(*id), self.path.join(data_dir));
-            ClusterNode {
-                id: id.0,
-                set: id.0 / peers.len() as u16,
-                endpoint,
-                pid,
-                config,
-                data_dir,
-            }
-        });
-        let Config { access_key, secret_key, .. } = configs[0].clone();
+    pub fn read_set(&self, shape: Shape, set: SetId) -> Result<Vec<Config>> {
+        set.servers(shape).map(|id| self.read_config(id)).collect()
+    }
+
+    /// A server's entry in `cluster.json`.
+    pub fn describe(&self, config: &Config, endpoint: String, pid: Option<u32>) -> ClusterNode {
+        let (id, set, data_dir) = (config.id.0, config.set().0, self.path.join(&config.data_dir));
+        ClusterNode { id, set, endpoint, pid, config: self.config_path(config.id), data_dir }
+    }
+
+    pub fn read_cluster_file(&self) -> Result<ClusterFile> {
         let path = self.cluster_file_path();
-        ClusterFile { access_key, secret_key, nodes: nodes.collect() }
+        ClusterFile::load(&path).with_context(|| format!("cannot read {}", path.display()))
+    }
+
+    /// Writes `cluster.json`, with the keys that `any` server accepts.
+    pub fn publish(&self, any: &Config, nodes: Vec<ClusterNode>) -> Result<()> {
+        let Config { access_key, secret_key, .. } = any.clone();
+        let path = self.cluster_file_path();
+        ClusterFile { access_key, secret_key, nodes }
             .save(&path)
             .with_context(|| format!("cannot write {}", path.display()))
     }
 }
 
-/// The configurations of a new cluster, with a fresh id and S3 keys.
-pub fn new_configs(placements: &[Placement], shape: Shape, data_base: &Path) -> Vec<Config> {
-    let cluster = format!("{:016x}", rand::random::<u64>());
-    let access_key = Alphanumeric.sample_string(&mut rand::rng(), 20).to_uppercase();
-    let secret_key = Alphanumeric.sample_string(&mut rand::rng(), 40);
-    let nodes = shape.servers();
-    let addresses = |set: usize| -> Vec<String> {
-        placements[set * nodes..][..nodes].iter().map(Placement::peer_address).collect()
-    };
-    let config = |(id, placement): (u16, &Placement)| Config {
-        cluster: cluster.clone(),
-        id: ServerId(id),
-        data_dir: data_base.join(format!("node-{id}")),
-        s3_listen: placement.s3_listen(),
-        peer_listen: placement.peer_listen(),
-        peers: addresses(usize::from(id) / nodes),
-        voters: if usize::from(id) < nodes { Vec::new() } else { addresses(0) },
-        access_key: access_key.clone(),
-        secret_key: secret_key.clone(),
-        region: default_region(),
-        delay_ms: 0.0,
-        threads: None,
-        tls: TlsFiles {
-            ca: "tls/ca.pem".into(),
-            cert: format!("tls/node-{id}.pem").into(),
-            key: format!("tls/node-{id}.key").into(),
-        },
-        tuning: toml::Table::new(),
-    };
-    (0..).zip(placements).map(config).collect()
+/// The server that an entry belongs to.
+fn owner(path: &Path) -> Option<ServerId> {
+    let stem = path.file_name()?.to_str()?.split('.').next()?;
+    stem.strip_prefix("node-")?.parse().ok().map(ServerId)
 }
 
 /// Works on many servers at once, so that they share their waits for the disk.
-pub fn in_parallel(configs: &[Config], work: impl Fn(&Config) -> Result<()> + Sync) -> Result<()> {
+fn in_parallel(
+    bar: ProgressBar,
+    configs: &[Config],
+    work: impl Fn(&Config) -> Result<()> + Sync,
+) -> Result<()> {
     let queue = Mutex::new(configs.iter());
     let next = || queue.lock().expect("no thread panics with the lock").next();
-    let drain = || std::iter::from_fn(next).try_for_each(&work);
+    let drain = || iter::from_fn(next).try_for_each(|config| work(config).map(|()| bar.inc(1)));
     thread::scope(|scope| {
         let threads: Vec<_> = (0..WRITERS.min(configs.len())).map(|_| scope.spawn(drain)).collect();
         threads.into_iter().try_for_each(|thread| thread.join().expect("a thread panicked"))

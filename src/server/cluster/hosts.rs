@@ -46,6 +46,10 @@ pub struct Placement {
 }
 
 impl Placement {
+    pub fn new(host: &str, s3_port: u16, peer_port: u16) -> Placement {
+        Placement { host: host.to_owned(), s3_port, peer_port }
+    }
+
     pub fn s3_address(&self) -> String {
         format!("{}:{}", self.host, self.s3_port)
     }
@@ -74,30 +78,47 @@ impl Placement {
     }
 }
 
-/// Places one server on each of `hosts`, which are `host` or `host:s3_port`.
-pub fn place(hosts: &[String], shape: Shape, first_port: NonZero<u16>) -> Result<Vec<Placement>> {
-    let mut counts = BTreeMap::<&str, u16>::new();
-    let mut s3_ports = Vec::new();
+/// Places one server on each of `hosts`, which are `host` or `host:s3_port`. Unless it is given a
+/// port, a server goes above the `addresses_in_use` of its host.
+pub fn place(
+    hosts: &[String],
+    shape: Shape,
+    first_port: NonZero<u16>,
+    addresses_in_use: &[String],
+) -> Result<Vec<Placement>> {
+    ensure!(hosts.len() < usize::from(u16::MAX), "there are too many hosts");
+    let (mut taken, mut bases) = (BTreeSet::new(), BTreeMap::new());
+    for address in addresses_in_use {
+        let (host, port) = (split(address)?.0, port_of(address)?);
+        taken.insert((host, port.get()));
+        let base = bases.entry(host).or_insert(first_port);
+        *base = port.saturating_add(1).max(*base);
+    }
+    let (mut counts, mut s3_ports) = (BTreeMap::<&str, u16>::new(), Vec::new());
     for given in hosts {
         let (host, port) = split(given)?;
-        let count = counts.entry(host).or_default();
-        s3_ports.push((host, port.unwrap_or(first_port.saturating_add(*count)).get()));
-        *count = count.saturating_add(1);
+        let (base, count) =
+            (bases.get(host).unwrap_or(&first_port), counts.entry(host).or_default());
+        s3_ports.push((host, port.unwrap_or(base.saturating_add(*count)).get()));
+        *count += 1;
     }
-    let servers = counts.into_values().fold(shape.servers() as u16, u16::max);
-    let (mut placements, mut taken) = (Vec::new(), BTreeSet::new());
-    for (host, s3_port) in s3_ports {
-        let peer_port = s3_port.checked_add(servers).context("the ports would go past 65535")?;
+    let gap = counts.into_values().fold(shape.servers() as u16, u16::max);
+    let placement = |(host, s3_port): (_, u16)| {
+        let peer_port = s3_port.checked_add(gap).context("the ports would go past 65535")?;
         for port in [s3_port, peer_port] {
             ensure!(
                 taken.insert((host, port)),
-                "two servers would use {host}:{port}; each needs its own port and the one \
-                 {servers} above it"
+                "two servers would use {host}:{port}; each needs its own port and the one {gap} \
+                 above it"
             );
         }
-        placements.push(Placement { host: host.to_owned(), s3_port, peer_port });
-    }
-    Ok(placements)
+        Ok(Placement::new(host, s3_port, peer_port))
+    };
+    s3_ports.into_iter().map(placement).collect()
+}
+
+pub fn port_of(address: &str) -> Result<NonZero<u16>> {
+    split(address)?.1.with_context(|| format!("{address:?} has no port"))
 }
 
 fn split(given: &str) -> Result<(&str, Option<NonZero<u16>>)> {
@@ -120,7 +141,7 @@ mod tests {
 
     fn placed(hosts: &str) -> Result<Vec<String>> {
         let hosts: Vec<String> = hosts.split(',').map(String::from).collect();
-        let placements = place(&hosts, Shape::new(hosts.len())?, NonZero::new(9000).unwrap())?;
+        let placements = place(&hosts, Shape::new(hosts.len())?, NonZero::new(9000).unwrap(), &[])?;
         Ok(placements
             .iter()
             .map(|at| format!("{} {}", at.s3_address(), at.peer_listen()))
@@ -137,6 +158,15 @@ mod tests {
             "[::1]:7000 [::1]:7005",
         ];
         assert_eq!(placed("a,[fd00::1],a,127.0.0.2:80,[::1]:7000").unwrap(), expected);
+    }
+
+    #[test]
+    fn a_set_that_is_added_keeps_clear_of_ports_in_use() {
+        let (shape, port) = (Shape::new(3).unwrap(), NonZero::new(9000).unwrap());
+        let taken = ["a:9000", "a:9003"].map(String::from);
+        let placed = place(&["a", "b", "a"].map(String::from), shape, port, &taken).unwrap();
+        assert!(placed.iter().map(Placement::s3_address).eq(["a:9004", "b:9000", "a:9005"]));
+        assert!(place(&["a:9003", "b", "c"].map(String::from), shape, port, &taken).is_err());
     }
 
     #[test]

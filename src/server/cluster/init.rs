@@ -4,12 +4,18 @@ use std::num::NonZero;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
+use shardwright_client::ClusterNode;
 use shardwright_code::Shape;
 
-use super::directory::{Directory, new_configs};
-use super::hosts::{self, Hosts};
+use super::directory::Directory;
+use super::hosts::{self, Hosts, Placement};
 use super::overrides::Overrides;
-use super::up::DEFAULT_NODES;
+use super::terminal::say;
+use super::{DEFAULT_NODES, configs};
+use crate::server::config::Config;
+
+/// Beyond this many servers, `cluster.json` is a better list than the terminal.
+const SERVERS_LISTED: usize = 25;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -44,20 +50,39 @@ pub fn run(args: Args) -> Result<()> {
         hosts.len(),
         shape.servers()
     );
-    let placements = hosts::place(&hosts, shape, args.port).context("--hosts")?;
-    let mut configs = new_configs(&placements, shape, &args.data_dir.unwrap_or_default());
+    let placements = hosts::place(&hosts, shape, args.port, &[]).context("--hosts")?;
+    let mut configs = configs::for_cluster(&placements, shape, &args.data_dir.unwrap_or_default());
     configs.iter_mut().try_for_each(|config| args.overrides.apply(config))?;
 
     let dir = Directory::lock(&args.dir)?;
     dir.ensure_unused()?;
-    dir.populate(&configs)?;
-    dir.publish(&configs, |id| (placements[id].s3_address(), None))?;
+    dir.populate(&dir.create_authority()?, &configs)?;
+    dir.publish(&configs[0], describe(&dir, &configs, &placements))?;
 
-    println!("Wrote the files of {} servers to {}.\n", configs.len(), dir.path().display());
-    for (id, at) in placements.iter().enumerate() {
-        println!("  server {id:<2}  S3 on {}, peers on {}", at.s3_address(), at.peer_address());
+    let (sets, nodes, path) =
+        (hosts.len() / shape.servers(), shape.servers(), dir.path().display());
+    let cut = if sets > 1 { format!(", in {sets} sets of {nodes},") } else { String::new() };
+    say(format_args!("Wrote the files of {} servers{cut} to {path}.\n", configs.len()));
+    instruct(&dir, &configs, &placements);
+    Ok(())
+}
+
+/// The entries in `cluster.json` of servers on other machines.
+pub fn describe(dir: &Directory, configs: &[Config], placements: &[Placement]) -> Vec<ClusterNode> {
+    let servers = configs.iter().zip(placements);
+    servers.map(|(config, at)| dir.describe(config, at.s3_address(), None)).collect()
+}
+
+/// Says where new servers go, and how to start them.
+pub fn instruct(dir: &Directory, configs: &[Config], placements: &[Placement]) {
+    for (Config { id, .. }, at) in configs.iter().zip(placements).take(SERVERS_LISTED) {
+        let (s3, peers) = (at.s3_address(), at.peer_address());
+        say(format_args!("  server {:<2}  S3 on {s3}, peers on {peers}", id.0));
     }
-    println!(
+    if configs.len() > SERVERS_LISTED {
+        say(format_args!("  and {} more, as in cluster.json", configs.len() - SERVERS_LISTED));
+    }
+    say(format_args!(
         "
 Server i needs node-i.toml, tls/ca.pem, tls/node-i.pem and tls/node-i.key, laid out as here.
 On its machine, run:
@@ -69,6 +94,5 @@ Then, from anywhere:
 
   shardwright status --cluster {}",
         dir.cluster_file_path().display()
-    );
-    Ok(())
+    ));
 }

@@ -1,13 +1,26 @@
 //! `shardwright cluster`: the commands that deal with all of a cluster's servers at once.
 
+mod add_set;
+mod configs;
 mod directory;
+mod drain;
+mod fit;
 mod hosts;
 mod init;
+mod loopback;
 mod overrides;
+mod roster;
 mod servers;
+mod supervisor;
+mod terminal;
 mod up;
 
 use anyhow::Result;
+
+use crate::client::block_on;
+
+/// The servers in a set, unless told otherwise.
+const DEFAULT_NODES: usize = 25;
 
 /// What to do with a cluster.
 #[derive(clap::Subcommand)]
@@ -16,6 +29,10 @@ pub enum Command {
     Up(up::Args),
     /// Write the configuration, keys and certificates of a cluster on other machines.
     Init(init::Args),
+    /// Add a set of servers to a running cluster. No data moves.
+    AddSet(add_set::Args),
+    /// Move a set's values to the other sets, and remove it.
+    Drain(drain::Args),
 }
 
 /// Runs `cluster`.
@@ -23,5 +40,7 @@ pub fn run(command: Command) -> Result<()> {
     match command {
         Command::Up(args) => up::run(args),
         Command::Init(args) => init::run(args),
+        Command::AddSet(args) => block_on(add_set::run(args)),
+        Command::Drain(args) => block_on(drain::run(args)),
     }
 }

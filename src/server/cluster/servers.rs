@@ -1,41 +1,45 @@
 //! The processes of a local cluster.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::path::PathBuf;
+use std::path::Path;
 use std::process::{ExitStatus, Stdio};
 use std::time::Duration;
 use std::{env, future, io};
 
 use anyhow::{Context, Result};
-use futures::future::select_all;
+use futures::future::LocalBoxFuture;
+use futures::stream::{self, FuturesUnordered, StreamExt};
+use indicatif::ProgressBar;
+use rustix::process::{Pid, Signal, kill_process};
 use shardwright_client::SingleClient;
 use shardwright_core::ids::ServerId;
-use tokio::process::{Child, Command};
-use tokio::time::sleep;
+use tokio::process::Command;
+use tokio::time::{Instant, sleep};
 
 use super::directory::Directory;
+use super::terminal::{say, server_bar};
 use crate::server::config::Config;
 use crate::server::process::PARENT_VARIABLE;
 
+/// For each hundred servers that are still to be asked again.
 const HEALTH_PAUSE: Duration = Duration::from_millis(25);
+const HEALTH_CHECKS_AT_ONCE: usize = 32;
+/// How often a start that drags on is reported.
+const REPORT_PERIOD: Duration = Duration::from_secs(10);
 
-/// The servers that have been started and not yet seen to end, in order of id.
+/// The servers that have been started and not yet seen to end.
 #[derive(Default)]
 pub struct Servers {
-    running: Vec<Server>,
-}
-
-struct Server {
-    id: ServerId,
-    child: Child,
-    log: PathBuf,
+    /// None of these has been reaped, so no other process can have the same number.
+    pids: BTreeMap<ServerId, Pid>,
+    ends: FuturesUnordered<LocalBoxFuture<'static, (ServerId, io::Result<ExitStatus>)>>,
 }
 
 /// A server that has ended.
 pub struct Death {
     pub id: ServerId,
     pub status: ExitStatus,
-    pub log: PathBuf,
 }
 
 impl Servers {
@@ -45,7 +49,7 @@ impl Servers {
         let log = dir.log_path(id);
         let output = File::options().create(true).append(true).open(&log);
         let output = output.with_context(|| format!("cannot write {}", log.display()))?;
-        let child = Command::new(env::current_exe()?)
+        let mut child = Command::new(env::current_exe()?)
             .args(["node", "--config"])
             .arg(dir.config_path(id))
             .env(PARENT_VARIABLE, std::process::id().to_string())
@@ -55,47 +59,90 @@ impl Servers {
             .spawn()
             .with_context(|| format!("cannot start server {id}"))?;
         let pid = child.id().expect("it has not been waited for");
-        self.running.push(Server { id, child, log });
+        self.pids.insert(id, Pid::from_raw(pid as i32).expect("a pid is positive"));
+        self.ends.push(Box::pin(async move { (id, child.wait().await) }));
         Ok(pid)
     }
 
     /// Waits for a server to end, and reaps it.
     pub async fn next_death(&mut self) -> io::Result<Death> {
-        if self.running.is_empty() {
-            return future::pending().await;
-        }
-        let waits = self.running.iter_mut().map(|server| Box::pin(server.child.wait()));
-        let (status, index, _) = select_all(waits).await;
-        let Server { id, log, .. } = self.running.remove(index);
-        Ok(Death { id, status: status?, log })
+        let Some((id, status)) = self.ends.next().await else { return future::pending().await };
+        self.pids.remove(&id);
+        Ok(Death { id, status: status? })
     }
 
     /// SIGKILL costs a server nothing that it has acknowledged, and works on one that is paused.
-    pub async fn kill_all(mut self) {
-        for server in &mut self.running {
-            server.child.start_kill().ok();
+    pub fn kill(&self, id: ServerId) {
+        if let Some(&pid) = self.pids.get(&id) {
+            kill_process(pid, Signal::KILL).ok();
         }
-        for server in &mut self.running {
-            server.child.wait().await.ok();
-        }
+    }
+
+    pub async fn kill_all(self) {
+        self.pids.keys().for_each(|&id| self.kill(id));
+        self.ends.count().await;
     }
 }
 
-impl Death {
-    /// The end of its log, which is where it says why.
-    pub fn last_words(&self) -> String {
-        let log = fs::read(&self.log).unwrap_or_default();
-        let log = String::from_utf8_lossy(&log);
-        let lines: Vec<&str> = log.lines().collect();
-        lines[lines.len().saturating_sub(5)..].join("\n")
-    }
+/// The end of a server's log, which is where it says why it ended.
+pub fn last_words(log: &Path) -> String {
+    let log = fs::read(log).unwrap_or_default();
+    let log = String::from_utf8_lossy(&log);
+    let lines: Vec<&str> = log.lines().collect();
+    lines[lines.len().saturating_sub(5)..].join("\n")
 }
 
-/// Waits until a server says that it can serve.
-pub async fn healthy(config: &Config) {
-    let keys = shardwright_client::Config::new(&config.access_key, &config.secret_key);
-    let ask = async || SingleClient::single(&config.s3_listen, &keys)?.health().await;
-    while ask().await.is_err() {
-        sleep(HEALTH_PAUSE).await;
+/// Servers that have not yet said that they can serve.
+pub struct Starting {
+    clients: BTreeMap<ServerId, SingleClient>,
+    bar: ProgressBar,
+    reported_at: Instant,
+}
+
+impl Starting {
+    pub fn new(configs: &[Config]) -> Result<Starting> {
+        let client = |config: &Config| {
+            Ok((config.id, SingleClient::single(&config.s3_listen, &config.client_config())?))
+        };
+        let clients = configs.iter().map(client).collect::<Result<_>>()?;
+        let bar = server_bar("Waiting for", configs.len());
+        Ok(Starting { clients, bar, reported_at: Instant::now() })
+    }
+
+    pub fn first(&self) -> Option<ServerId> {
+        self.clients.keys().next().copied()
+    }
+
+    pub fn retain(&mut self, is_wanted: impl Fn(ServerId) -> bool) {
+        self.clients.retain(|&id, _| is_wanted(id));
+    }
+
+    /// Waits until all can serve. If it is cancelled, the next call carries on from there.
+    pub async fn wait(&mut self, dir: &Directory) {
+        while !self.clients.is_empty() {
+            let mut checks = stream::iter(self.clients.clone())
+                .map(async |(id, client)| (id, client.health().await))
+                .buffer_unordered(HEALTH_CHECKS_AT_ONCE);
+            while let Some((id, health)) = checks.next().await {
+                if health.is_ok() {
+                    self.clients.remove(&id);
+                    self.bar.inc(1);
+                }
+                self.report(dir);
+            }
+            sleep(HEALTH_PAUSE * self.clients.len().div_ceil(100) as u32).await;
+        }
+        self.bar.finish_and_clear();
+    }
+
+    fn report(&mut self, dir: &Directory) {
+        let Some(id) = self.first().filter(|_| self.reported_at.elapsed() > REPORT_PERIOD) else {
+            return;
+        };
+        let (count, log) = (self.clients.len(), dir.log_path(id));
+        let log = log.display();
+        self.bar
+            .suspend(|| say(format_args!("Still waiting for {count} of the servers; see {log}")));
+        self.reported_at = Instant::now();
     }
 }

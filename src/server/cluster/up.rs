@@ -5,33 +5,30 @@
 //! marker file tells the cases apart: `unborn` is made before anything else, and is renamed to
 //! `born` when all are formatted and none has yet run.
 
-use std::fmt::Arguments;
+use std::collections::BTreeSet;
 use std::fs::{self, File};
-use std::io::{self, Write};
-use std::net::TcpListener;
+use std::io;
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
-use std::thread;
-use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
-use futures::future::join_all;
-use shardwright_client::ClusterFile;
+use anyhow::{Context, Result, ensure};
+use shardwright_client::{ClusterFile, ClusterNode};
 use shardwright_code::Shape;
-use tokio::time::timeout;
+use shardwright_core::ids::{ServerId, SetId};
 
-use super::directory::{Directory, in_parallel, new_configs};
-use super::hosts::{self, Placement};
+use super::directory::Directory;
+use super::fit::Machine;
+use super::loopback::{Loopback, ensure_ports_free};
 use super::overrides::Overrides;
-use super::servers::{Servers, healthy};
+use super::roster::{Pen, Roster};
+use super::supervisor::Supervisor;
+use super::terminal::{program, say};
+use super::{DEFAULT_NODES, configs};
+use crate::client::block_on;
 use crate::server::config::Config;
-use crate::server::{data_dir, process};
+use crate::server::process;
 
-pub const DEFAULT_NODES: usize = 25;
 const DEFAULT_PORT: NonZero<u16> = NonZero::new(9000).unwrap();
-
-/// How often a start that drags on is reported.
-const REPORT_PERIOD: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 #[command(after_help = "A cluster that is resumed keeps its earlier options, unless given anew.")]
@@ -39,13 +36,14 @@ pub struct Args {
     /// Servers in each set: an odd number up to 171 [default: 25]
     #[arg(long)]
     nodes: Option<usize>,
-    /// Sets of servers [default: 1]
+    /// The sets of servers that a new cluster begins with [default: 1]
     #[arg(long)]
     sets: Option<NonZero<u16>>,
     /// Where the data, configuration and logs go. A cluster that is there is resumed.
     #[arg(long, default_value = ClusterFile::DEFAULT_DIR)]
     dir: PathBuf,
-    /// Server i serves S3 on PORT+i, and its peers on PORT+SETS*NODES+i [default: 9000]
+    /// Server i serves S3 on PORT+i, and its peers on PORT+SETS*NODES+i. Sets that are added later
+    /// take the ports after those [default: 9000]
     #[arg(long)]
     port: Option<NonZero<u16>>,
     #[command(flatten)]
@@ -53,38 +51,48 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    args.nodes.map(Shape::new).transpose().context("--nodes")?;
+    let shape = Shape::new(args.nodes.unwrap_or(DEFAULT_NODES)).context("--nodes")?;
     process::raise_open_file_limit();
     let dir = Directory::lock(&args.dir)?;
-    let configs = if dir.path().join("born").exists() {
-        resume(&dir, &args)?
+    let (configs, roster) = if dir.born_path().exists() {
+        let roster = Roster::read(dir.path())?;
+        (resume(&dir, &roster, &args)?, roster)
     } else {
-        give_birth(&dir, &args)?
+        (give_birth(&dir, shape, &args)?, Roster::default())
     };
-    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+    block_on(async {
         let stop_requested = process::stop_requested()?;
-        let mut servers = Servers::default();
+        let mut supervisor = Supervisor::new(&dir, &configs[0], roster)?;
+        let supervise = async {
+            supervisor.start(&configs).await?;
+            welcome(&dir, &configs[0], &supervisor.members());
+            supervisor.watch().await
+        };
         let outcome = tokio::select! {
             biased;
             () = stop_requested => Ok(()),
-            failure = supervise(&dir, &configs, &mut servers) => failure,
+            failure = supervise => failure,
         };
-        // Its pids are about to mean nothing.
+        // Its pids are about to mean nothing. A full disk may refuse the pen, but not the removal.
+        let _pen = Pen::take(dir.path());
         let removal = remove(&dir.cluster_file_path());
-        servers.kill_all().await;
+        supervisor.stop().await;
         outcome.and(removal)
     })
 }
 
-fn give_birth(dir: &Directory, args: &Args) -> Result<Vec<Config>> {
-    let shape = Shape::new(args.nodes.unwrap_or(DEFAULT_NODES))?;
-    let nodes = shape.servers() * usize::from(args.sets.map_or(1, NonZero::get));
-    let placements = on_loopback(nodes, shape, args.port.unwrap_or(DEFAULT_PORT))?;
-    let mut configs = new_configs(&placements, shape, Path::new(""));
-    // Twice a fair share of the cores, because the load on servers is uneven.
-    let cores = thread::available_parallelism().map_or(1, NonZero::get);
+fn give_birth(dir: &Directory, shape: Shape, args: &Args) -> Result<Vec<Config>> {
+    let sets = args.sets.map_or(1, NonZero::get);
+    let founders = usize::from(sets) * shape.servers();
+    let layout = Loopback { shape, port: args.port.unwrap_or(DEFAULT_PORT), founders };
+    let mut placements = Vec::new();
+    for set in 0..sets {
+        placements.extend(layout.place(SetId(set))?);
+    }
+    let mut configs = configs::for_cluster(&placements, shape, Path::new(""));
+    let machine = Machine::this();
     for config in &mut configs {
-        config.threads = NonZero::new((2 * cores / nodes).min(cores).max(2));
+        machine.fit(config, founders);
         args.overrides.apply(config)?;
     }
 
@@ -96,48 +104,51 @@ fn give_birth(dir: &Directory, args: &Args) -> Result<Vec<Config>> {
     ensure_ports_free(&configs)?;
     File::create(&unborn)?;
     dir.sync()?;
-    dir.populate(&configs)?;
-    in_parallel(&configs, |config| data_dir::format(&Config::load(&dir.config_path(config.id))?))?;
-    fs::rename(unborn, dir.path().join("born"))?;
+    dir.populate(&dir.create_authority()?, &configs)?;
+    dir.format(&configs)?;
+    fs::rename(unborn, dir.born_path())?;
     dir.sync()?;
     Ok(configs)
 }
 
-fn resume(dir: &Directory, args: &Args) -> Result<Vec<Config>> {
-    let saved = dir.read_configs()?;
-    let shape = saved.first().context("node-0.toml is missing")?.seat()?.shape;
-    let nodes = shape.servers();
+fn resume(dir: &Directory, roster: &Roster, args: &Args) -> Result<Vec<Config>> {
+    let layout = Loopback::of(&dir.read_config(ServerId(0))?)?;
+    let (nodes, path) = (layout.shape.servers(), dir.path().display());
     ensure!(
         args.nodes.is_none_or(|asked| asked == nodes),
-        "the cluster in {} has {nodes} servers; leave out --nodes, or choose a new --dir",
-        dir.path().display()
+        "the cluster in {path} has {nodes} servers in a set; leave out --nodes, or choose a new --dir"
     );
+    let founded: BTreeSet<_> = (0..(layout.founders / nodes).max(1) as u16).map(SetId).collect();
+    let sets = &(&founded | &roster.added) - &roster.removed;
+    // The command that made the cluster must always resume it.
+    ensure!(
+        args.sets.is_none_or(|asked| [founded.len(), sets.len()].contains(&asked.get().into())),
+        "--sets is {} for the cluster in {path}; leave it out, and use `cluster add-set` or \
+         `cluster drain`",
+        sets.len()
+    );
+    let mut saved = Vec::new();
+    for &set in &sets {
+        saved.extend(dir.read_set(layout.shape, set)?);
+    }
     let mut configs = saved.clone();
     if let Some(port) = args.port {
-        let placements = on_loopback(saved.len(), shape, port)?;
-        for (config, moved) in configs.iter_mut().zip(new_configs(&placements, shape, dir.path())) {
-            (config.s3_listen, config.peer_listen) = (moved.s3_listen, moved.peer_listen);
-            (config.peers, config.voters) = (moved.peers, moved.voters);
-        }
+        relocate(&mut configs, Loopback { port, ..layout })?;
     }
     configs.iter_mut().try_for_each(|config| args.overrides.apply(config))?;
     remove(&dir.cluster_file_path())?;
     ensure_ports_free(&configs)?;
     if configs != saved {
-        in_parallel(&configs, |config| dir.save(config))?;
+        dir.save_all(&configs)?;
     }
     Ok(configs)
 }
 
-fn on_loopback(nodes: usize, shape: Shape, port: NonZero<u16>) -> Result<Vec<Placement>> {
-    hosts::place(&vec!["127.0.0.1".to_owned(); nodes], shape, port).context("--port")
-}
-
-/// Otherwise a stranger on one of the ports might be taken for a healthy server.
-fn ensure_ports_free(configs: &[Config]) -> Result<()> {
-    for address in configs.iter().flat_map(|config| [&config.s3_listen, &config.peer_listen]) {
-        let complaint = || format!("cannot listen on {address} (try another --port)");
-        TcpListener::bind(address).with_context(complaint)?;
+fn relocate(configs: &mut [Config], layout: Loopback) -> Result<()> {
+    let voters = configs::addresses(&layout.place(SetId::FIRST)?);
+    for set in configs.chunks_mut(layout.shape.servers()) {
+        let placements = layout.place(set[0].set())?;
+        set.iter_mut().for_each(|config| configs::locate(config, &placements, &voters));
     }
     Ok(())
 }
@@ -149,45 +160,18 @@ fn remove(path: &Path) -> Result<()> {
     }
 }
 
-/// Starts the servers, and reports on them for ever. Returns only if the start fails.
-async fn supervise(dir: &Directory, configs: &[Config], servers: &mut Servers) -> Result<()> {
-    let pids = configs.iter().map(|config| servers.start(dir, config.id));
-    let pids = pids.collect::<Result<Vec<u32>>>()?;
-    tokio::select! {
-        _ = join_all(configs.iter().map(|config| wait_for(dir, config))) => {}
-        death = servers.next_death() => {
-            let death = death?;
-            bail!("server {} failed to start ({}):\n{}", death.id, death.status, death.last_words());
-        }
-    }
-    dir.publish(configs, |id| (configs[id].s3_listen.clone(), Some(pids[id])))?;
-    welcome(dir, configs, &pids);
-    loop {
-        let death = servers.next_death().await?;
-        say(format_args!(
-            "Server {} has ended ({}). Bring it back with: {} node --config {}",
-            death.id,
-            death.status,
-            program(),
-            dir.config_path(death.id).display()
-        ));
-    }
-}
-
-async fn wait_for(dir: &Directory, config: &Config) {
-    while timeout(REPORT_PERIOD, healthy(config)).await.is_err() {
-        let log = dir.log_path(config.id);
-        say(format_args!("Still waiting for server {}; see {}", config.id, log.display()));
-    }
-}
-
-fn welcome(dir: &Directory, configs: &[Config], pids: &[u32]) {
-    let Config { access_key, secret_key, region, s3_listen, delay_ms, .. } = &configs[0];
-    let (nodes, faults, program) = (configs.len(), configs[0].peers.len() / 2, program());
+fn welcome(dir: &Directory, first: &Config, members: &[ClusterNode]) {
+    let Config { access_key, secret_key, region, s3_listen, delay_ms, peers, .. } = first;
+    let (servers, nodes, faults, program) =
+        (members.len(), peers.len(), peers.len() / 2, program());
+    let size = match servers / nodes {
+        1 => format!("{servers}, of which any {faults} may fail"),
+        sets => format!("{servers}, in {sets} sets. Any {faults} of each set may fail"),
+    };
     let (path, cluster_file) = (dir.path().display(), dir.cluster_file_path());
     let cluster = format!("--cluster {}", cluster_file.display());
     say(format_args!(
-        "The cluster is up, in {path}. Servers: {nodes}, of which any {faults} may fail.
+        "The cluster is up, in {path}. Servers: {size}.
 
   export AWS_ACCESS_KEY_ID={access_key}
   export AWS_SECRET_ACCESS_KEY={secret_key}
@@ -198,21 +182,12 @@ fn welcome(dir: &Directory, configs: &[Config], pids: &[u32]) {
 "
     ));
     if faults > 0 {
-        let victims: Vec<String> = pids[nodes - faults..].iter().map(u32::to_string).collect();
+        let pids = members[servers - faults..].iter().filter_map(|node| node.pid);
+        let victims: Vec<String> = pids.map(|pid| pid.to_string()).collect();
         say(format_args!("To try failures:\n\n  kill -9 {}\n", victims.join(" ")));
     }
     if *delay_ms > 0.0 {
         say(format_args!("A round trip between servers takes an extra {delay_ms} ms."));
     }
     say(format_args!("Ctrl-C stops the cluster. The same command resumes it."));
-}
-
-/// This program, as it was called, so that commands can be pasted.
-fn program() -> String {
-    std::env::args_os().next().unwrap_or_default().to_string_lossy().into_owned()
-}
-
-/// The cluster runs on even if nobody reads its output any more.
-fn say(line: Arguments) {
-    writeln!(io::stdout(), "{line}").ok();
 }

@@ -1,7 +1,7 @@
 //! Servers that are unknown at first, or that move.
 
 use shardwright_core::ids::ServerId;
-use shardwright_host::Lane;
+use shardwright_host::{Lane, Network};
 use tokio::net::TcpListener;
 
 use crate::harness::*;
@@ -93,4 +93,18 @@ async fn a_move_leaves_the_old_machine_though_it_still_runs() {
     assert_heard((A, &a), (B, &mut new)).await;
     until(|| old.mesh.connections() == 0).await;
     assert!(a.has_heard_nothing() && old.has_heard_nothing());
+}
+
+#[tokio::test]
+async fn a_stale_address_does_not_lock_out_the_configured_one() {
+    let cluster = Cluster::new();
+    let (a, mut b) = (cluster.start(A).await, cluster.start(B).await);
+    let mut far = Server::start(cluster.newcomer(FAR)).await;
+    a.mesh.introduce(FAR, &far.mesh.local_addr().to_string());
+    // Nobody listens at the one, and another server at the other.
+    a.mesh.locate(B, &cluster.addresses[&C].to_string());
+    a.locate(FAR, &b);
+    assert_heard((A, &a), (B, &mut b)).await;
+    assert_heard((A, &a), (FAR, &mut far)).await;
+    assert!(a.has_heard_nothing());
 }

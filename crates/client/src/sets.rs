@@ -1,0 +1,23 @@
+//! Draining a set of servers. [`Client::status`] shows how far that has come.
+
+use hyper::Method;
+
+use crate::request::{Effect, Request, Route};
+use crate::{Client, Result};
+
+impl<R: Route> Client<R> {
+    /// Has a set move its values to the others. Once it is empty it is removed, for good.
+    pub async fn drain_set(&self, set: u16) -> Result<()> {
+        self.change_drain(Method::PUT, set).await
+    }
+
+    /// Calls off a drain, unless the set has already been removed.
+    pub async fn keep_set(&self, set: u16) -> Result<()> {
+        self.change_drain(Method::DELETE, set).await
+    }
+
+    async fn change_drain(&self, method: Method, set: u16) -> Result<()> {
+        let request = Request::new(method, &format!("/shardwright/sets/{set}/drain"));
+        self.route.exchange(&request.effect(Effect::Idempotent)).await.map(drop)
+    }
+}

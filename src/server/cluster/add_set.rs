@@ -1,0 +1,165 @@
+//! `shardwright cluster add-set`: one more set for a running cluster.
+//!
+//! A formatted server with the cluster's certificate enlists its set when it starts. So all there
+//! is to do is to find an id that no set has ever had, and to write the files.
+
+use std::num::NonZero;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use shardwright_client::{ClusterFile, Status};
+use shardwright_code::Shape;
+use shardwright_core::ids::{ServerId, SetId};
+use tokio::time::{sleep, timeout};
+
+use super::directory::Directory;
+use super::hosts::{self, Hosts};
+use super::loopback::{Loopback, ensure_ports_free};
+use super::overrides::Overrides;
+use super::roster::{Pen, Roster};
+use super::servers::{Starting, last_words};
+use super::terminal::say;
+use super::{configs, init};
+use crate::client::survey::survey;
+use crate::server::config::Config;
+
+const START_PATIENCE: Duration = Duration::from_secs(120);
+const POLL_PAUSE: Duration = Duration::from_millis(50);
+
+#[derive(clap::Args)]
+#[command(after_help = "Under `cluster up`, name no hosts: the new servers are started there too.")]
+pub struct Args {
+    /// The directory of `cluster up` or `cluster init`.
+    #[arg(long, default_value = ClusterFile::DEFAULT_DIR)]
+    dir: PathBuf,
+    #[command(flatten)]
+    hosts: Hosts,
+    /// With hosts: the lowest S3 port to use on each.
+    #[arg(long, default_value = "9000")]
+    port: NonZero<u16>,
+    /// Server i keeps its data in BASE/node-i [default: as server 0 does]
+    #[arg(long, value_name = "BASE")]
+    data_dir: Option<PathBuf>,
+    #[command(flatten)]
+    overrides: Overrides,
+}
+
+/// A set on its way in.
+struct Addition<'a> {
+    args: &'a Args,
+    dir: &'a Directory,
+    pen: Pen,
+    /// Server 0's configuration, which the new ones take after.
+    voter: Config,
+    shape: Shape,
+    set: SetId,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let (dir, hosts) = (Directory::open(&args.dir)?, args.hosts.list()?);
+    let (voter, path) = (dir.read_config(ServerId(0))?, dir.path().display());
+    let (shape, is_local) = (voter.seat()?.shape, dir.born_path().exists());
+    if is_local {
+        ensure!(hosts.is_empty(), "the cluster in {path} is on loopback, so it can have no hosts");
+        ensure!(dir.is_locked(), "no cluster is running in {path}; resume it with `cluster up`");
+    } else {
+        let (wanted, given) = (shape.servers(), hosts.len());
+        ensure!(given == wanted, "a set needs {wanted} in --hosts or --hosts-file, not {given}");
+    }
+    let status = survey(&dir.read_cluster_file()?.endpoints(), &voter.client_config()).await;
+    let status = status.context("cannot learn which sets the cluster has had")?;
+
+    let pen = Pen::take(dir.path())?;
+    let set = unused_set(&dir, shape, &status)?;
+    let addition = Addition { args: &args, dir: &dir, pen, voter, shape, set };
+    if is_local { wait_for(&dir, &addition.here()?).await } else { addition.on(&hosts) }
+}
+
+/// The directory knows of sets that have not yet started, and the cluster of those that were added
+/// from another copy of the directory.
+fn unused_set(dir: &Directory, shape: Shape, status: &Status) -> Result<SetId> {
+    if status.leader.is_none() || status.sets.is_empty() {
+        let why = status.problem.as_deref().unwrap_or("it has no leader");
+        bail!("cannot learn which sets the cluster has had: {why}");
+    }
+    let Roster { added, removed } = Roster::read(dir.path())?;
+    let on_disk =
+        added.into_iter().chain(removed).chain(dir.last_server()?.map(|id| id.set(shape)));
+    let last = on_disk.map(|set| set.0).chain(status.sets.iter().map(|set| set.id)).max();
+    let next = last.and_then(|last| last.checked_add(1)).map(SetId);
+    next.filter(|set| set.exists_in(shape)).context("the cluster has run out of server ids")
+}
+
+impl Addition<'_> {
+    /// Formats the servers, and leaves it to `cluster up` to start them.
+    fn here(self) -> Result<Vec<Config>> {
+        let configs = self.configs(&Loopback::of(&self.voter)?.place(self.set)?)?;
+        ensure_ports_free(&configs)?;
+        self.dir.populate(&self.dir.read_authority()?, &configs)?;
+        self.dir.format(&configs)?;
+        self.pen.note_added(self.set)?;
+        Ok(configs)
+    }
+
+    fn on(self, hosts: &[String]) -> Result<()> {
+        let Addition { dir, shape, set, .. } = self;
+        let mut nodes = dir.read_cluster_file()?.nodes;
+        let mut taken: Vec<_> = nodes.iter().map(|node| node.endpoint.clone()).collect();
+        for node in nodes.iter().filter(|node| ServerId(node.id).place(shape) == 0) {
+            taken.extend(dir.read_config(ServerId(node.id))?.peers);
+        }
+        let placements = hosts::place(hosts, shape, self.args.port, &taken).context("--hosts")?;
+        let configs = self.configs(&placements)?;
+        dir.populate(&dir.read_authority()?, &configs)?;
+        self.pen.note_added(set)?;
+        nodes.extend(init::describe(dir, &configs, &placements));
+        dir.publish(&self.voter, nodes)?;
+
+        say(format_args!("Wrote the files of set {} to {}.\n", set.0, dir.path().display()));
+        init::instruct(dir, &configs, &placements);
+        say(format_args!(
+            "\nThe set joins when its servers start. No other server needs a change."
+        ));
+        Ok(())
+    }
+
+    fn configs(&self, placements: &[hosts::Placement]) -> Result<Vec<Config>> {
+        let data_base = self.args.data_dir.as_deref().or(self.voter.data_dir.parent());
+        let data_base = data_base.unwrap_or(Path::new(""));
+        let mut configs =
+            configs::for_set(&self.voter, self.shape, self.set, placements, data_base);
+        configs.iter_mut().try_for_each(|config| self.args.overrides.apply(config))?;
+        Ok(configs)
+    }
+}
+
+/// Waits until `cluster up` lists the servers, and they take writes.
+async fn wait_for(dir: &Directory, configs: &[Config]) -> Result<()> {
+    let (first, last) = (&configs[0], &configs[configs.len() - 1]);
+    let (set, mut starting) = (first.set().0, Starting::new(configs)?);
+    let serving = async {
+        let is_listed = |file: ClusterFile| file.nodes.iter().any(|node| node.set == set);
+        while !dir.read_cluster_file().is_ok_and(is_listed) {
+            sleep(POLL_PAUSE).await;
+        }
+        starting.wait(dir).await;
+    };
+    let stopped = async {
+        while dir.is_locked() {
+            sleep(POLL_PAUSE).await;
+        }
+    };
+    let outcome = tokio::select! {
+        outcome = timeout(START_PATIENCE, serving) => outcome,
+        () = stopped => bail!("`cluster up` has stopped; set {set} will start when it resumes"),
+    };
+    if let (Err(_), Some(id)) = (outcome, starting.first()) {
+        bail!("server {id} of set {set} does not serve:\n{}", last_words(&dir.log_path(id)));
+    }
+    say(format_args!(
+        "Set {set} takes writes: servers {} to {}, with S3 on {} to {}.",
+        first.id, last.id, first.s3_listen, last.s3_listen
+    ));
+    Ok(())
+}

@@ -1,0 +1,70 @@
+//! Making the configurations of new servers.
+
+use std::path::Path;
+
+use rand::distr::{Alphanumeric, SampleString};
+use shardwright_code::Shape;
+use shardwright_core::ids::{ServerId, SetId};
+
+use super::hosts::Placement;
+use crate::server::config::{Config, TlsFiles, default_region};
+
+/// Those of a new cluster, with a fresh id and S3 keys.
+pub fn for_cluster(placements: &[Placement], shape: Shape, data_base: &Path) -> Vec<Config> {
+    let model = Config {
+        cluster: format!("{:016x}", rand::random::<u64>()),
+        id: ServerId(0),
+        data_dir: data_base.into(),
+        s3_listen: String::new(),
+        peer_listen: String::new(),
+        peers: addresses(&placements[..shape.servers()]),
+        voters: Vec::new(),
+        access_key: Alphanumeric.sample_string(&mut rand::rng(), 20).to_uppercase(),
+        secret_key: Alphanumeric.sample_string(&mut rand::rng(), 40),
+        region: default_region(),
+        delay_ms: 0.0,
+        threads: None,
+        tls: tls_files(ServerId(0)),
+        tuning: toml::Table::new(),
+    };
+    let sets = (0..).map(SetId).zip(placements.chunks(shape.servers()));
+    sets.flat_map(|(set, placements)| for_set(&model, shape, set, placements, data_base)).collect()
+}
+
+/// Those of one set. All but their names and addresses is as in `voter`'s.
+pub fn for_set(
+    voter: &Config,
+    shape: Shape,
+    set: SetId,
+    placements: &[Placement],
+    data_base: &Path,
+) -> Vec<Config> {
+    let config = |id| {
+        let data_dir = data_base.join(format!("node-{id}"));
+        let mut config = Config { id, data_dir, tls: tls_files(id), ..voter.clone() };
+        locate(&mut config, placements, &voter.peers);
+        config
+    };
+    set.servers(shape).map(config).collect()
+}
+
+/// Tells a server where its own set is, and where the voters are.
+pub fn locate(config: &mut Config, own_set: &[Placement], voters: &[String]) {
+    let placement = &own_set[usize::from(config.id.0) % own_set.len()];
+    config.s3_listen = placement.s3_listen();
+    config.peer_listen = placement.peer_listen();
+    config.peers = addresses(own_set);
+    config.voters = if config.set() == SetId::FIRST { Vec::new() } else { voters.to_vec() };
+}
+
+pub fn addresses(placements: &[Placement]) -> Vec<String> {
+    placements.iter().map(Placement::peer_address).collect()
+}
+
+fn tls_files(id: ServerId) -> TlsFiles {
+    TlsFiles {
+        ca: "tls/ca.pem".into(),
+        cert: format!("tls/node-{id}.pem").into(),
+        key: format!("tls/node-{id}.key").into(),
+    }
+}

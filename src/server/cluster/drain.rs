@@ -1,0 +1,109 @@
+//! `shardwright cluster drain`: empty a set and remove it.
+//!
+//! The cluster does the work, and goes on with it if this command is stopped. The command only asks
+//! for it, watches, and at the end strikes the set from the directory.
+
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use shardwright_client::{ClusterFile, Phase, SetStatus};
+use shardwright_core::ids::SetId;
+use tokio::time::sleep;
+
+use super::roster::Pen;
+use super::terminal::{bar, say};
+use crate::client::connect::Connect;
+use crate::client::survey::survey;
+
+const POLL_PAUSE: Duration = Duration::from_millis(250);
+/// A server may not yet have heard of the drain, so one word that the set is active means little.
+const DOUBT: Duration = Duration::from_secs(5);
+/// How long the cluster may be out of reach.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The set to empty and remove: any but set 0, which votes.
+    set: u16,
+    /// Stop draining it, and let it take values again.
+    #[arg(long)]
+    cancel: bool,
+    /// Return as soon as the drain has begun.
+    #[arg(long, conflicts_with = "cancel")]
+    no_wait: bool,
+    #[command(flatten)]
+    connect: Connect,
+}
+
+pub async fn run(Args { set, cancel, no_wait, connect }: Args) -> Result<()> {
+    let client = connect.client()?;
+    if cancel {
+        client.keep_set(set).await.with_context(|| format!("cannot keep set {set}"))?;
+        say(format_args!("Set {set} takes values again."));
+        return Ok(());
+    }
+    let (endpoints, config) = connect.resolve()?;
+    let look = async || {
+        let status = survey(&endpoints, &config).await.ok()?;
+        status.sets.into_iter().find(|it| it.id == set)
+    };
+    match client.drain_set(set).await {
+        Ok(()) if no_wait => {
+            say(format_args!("Set {set} is draining. Without --no-wait, this command follows it."));
+            return Ok(());
+        }
+        Ok(()) => follow(set, look).await?,
+        // An earlier drain has ended while nobody was watching.
+        Err(_) if look().await.is_some_and(|it| it.phase == Phase::Removed) => {}
+        Err(error) => return Err(error).with_context(|| format!("cannot drain set {set}")),
+    }
+    if let Some(path) = connect.cluster_file_path() {
+        let complaint = || format!("set {set} is removed, but {} still lists it", path.display());
+        strike(&path, SetId(set)).with_context(complaint)?;
+    }
+    say(format_args!("Set {set} is empty and removed. Its servers' data can be deleted."));
+    Ok(())
+}
+
+/// Returns when the set has been removed.
+async fn follow(set: u16, look: impl AsyncFn() -> Option<SetStatus>) -> Result<()> {
+    let bar = bar("{decimal_bytes} of {decimal_total_bytes} {msg}", 0);
+    bar.set_prefix(format!("Draining set {set}"));
+    let (mut heard_at, mut active_since, mut most_bytes) = (Instant::now(), None, 0);
+    loop {
+        if let Some(SetStatus { phase, live_bytes, problem, .. }) = look().await {
+            heard_at = Instant::now();
+            match phase {
+                Phase::Removed => return Ok(()),
+                Phase::Draining => active_since = None,
+                Phase::Active if active_since.get_or_insert(heard_at).elapsed() < DOUBT => {}
+                Phase::Active => bail!("the drain of set {set} was cancelled"),
+            }
+            most_bytes = live_bytes.max(most_bytes);
+            bar.set_length(most_bytes);
+            bar.set_position(most_bytes - live_bytes);
+            bar.set_message(problem.map(|why| format!("(held up: {why})")).unwrap_or_default());
+        }
+        ensure!(
+            heard_at.elapsed() < PATIENCE,
+            "the cluster is out of reach. The drain goes on; the same command follows it again"
+        );
+        sleep(POLL_PAUSE).await;
+    }
+}
+
+/// Takes a set out of `cluster.json`, and off the roster unless the file is only a client's copy.
+fn strike(path: &Path, set: SetId) -> Result<()> {
+    let path = std::path::absolute(path)?;
+    let dir = path.parent().filter(|dir| dir.join("tls/ca.pem").exists());
+    let pen = dir.map(Pen::take).transpose()?;
+    pen.iter().try_for_each(|pen| pen.note_removed(set))?;
+    // `cluster up` takes the file away when it stops.
+    if path.exists() {
+        let mut file = ClusterFile::load(&path)?;
+        file.nodes.retain(|node| node.set != set.0);
+        file.save(&path)?;
+    }
+    Ok(())
+}

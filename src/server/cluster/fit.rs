@@ -1,0 +1,76 @@
+//! Fitting many servers on one machine. The defaults suppose that each has its own.
+
+use std::num::NonZero;
+use std::{fs, thread};
+
+use shardwright_node::Settings;
+
+use crate::server::config::Config;
+
+const MIB: u64 = 1 << 20;
+/// All the servers' caches together may take this fraction of the memory.
+const CACHE_DIVISOR: u64 = 4;
+/// Beyond this many servers on one disk, each scrubs more slowly and keeps smaller files.
+const SERVERS_PER_DISK: u64 = 100;
+const MIN_SEGMENT_BYTES: u64 = 8 * MIB;
+
+/// What a machine has.
+pub struct Machine {
+    cores: usize,
+    memory_bytes: u64,
+}
+
+impl Machine {
+    pub fn this() -> Machine {
+        let number = |path: &str, word| -> Option<u64> {
+            fs::read_to_string(path).ok()?.split_whitespace().nth(word)?.parse().ok()
+        };
+        let installed = number("/proc/meminfo", 1).map_or(8192 * MIB, |kib| kib << 10);
+        let allowed = number("/sys/fs/cgroup/memory.max", 0).unwrap_or(u64::MAX);
+        let cores = thread::available_parallelism().map_or(1, NonZero::get);
+        Machine { cores, memory_bytes: installed.min(allowed) }
+    }
+
+    /// Cuts one of `servers` down to its part of the machine.
+    pub fn fit(&self, config: &mut Config, servers: usize) {
+        let has_subscribers = servers > config.peers.len();
+        // Twice a fair share of the cores, because the load on servers is uneven. Voters also work
+        // for all the other sets.
+        let least = if has_subscribers && config.voters.is_empty() { 4 } else { 2 };
+        config.threads = NonZero::new((2 * self.cores / servers).max(least).min(self.cores).max(2));
+        if has_subscribers {
+            config.tuning.extend(self.tuning(servers as u64));
+        }
+    }
+
+    fn tuning(&self, servers: u64) -> impl Iterator<Item = (String, toml::Value)> {
+        let usual = Settings::default();
+        let cached_bytes = self.memory_bytes / CACHE_DIVISOR / servers;
+        let thinned = |amount: u64| amount * SERVERS_PER_DISK / servers;
+        let segment_bytes = thinned(usual.segment_bytes).max(MIN_SEGMENT_BYTES);
+        [
+            ("cache_bytes", usual.cache_bytes, cached_bytes / 2),
+            ("recent_bytes", usual.recent_bytes, cached_bytes / 2),
+            ("scrub_bytes_per_s", usual.scrub_bytes_per_s, thinned(usual.scrub_bytes_per_s)),
+            ("segment_bytes", usual.segment_bytes, segment_bytes),
+        ]
+        .into_iter()
+        .filter(|(_, usual, fitted)| fitted < usual)
+        .map(|(name, _, fitted)| (name.to_owned(), (fitted as i64).into()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_crowd_is_cut_down() {
+        let machine = Machine { cores: 32, memory_bytes: 128_000 * MIB };
+        assert_eq!(machine.tuning(100).count(), 0);
+        let fitted: Settings = toml::Table::from_iter(machine.tuning(1000)).try_into().unwrap();
+        fitted.check().unwrap();
+        assert_eq!(fitted.cache_bytes + fitted.recent_bytes, 32 * MIB);
+        assert_eq!(fitted.segment_bytes, 8 * MIB);
+    }
+}

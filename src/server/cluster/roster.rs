@@ -1,0 +1,77 @@
+//! Which sets a cluster's directory has gained and lost since its birth: an empty file for each.
+//!
+//! `sets/3.added` is made when set 3's files are complete, and `sets/3.removed` when the cluster
+//! has said that it is gone. That is how `add-set` and `drain` tell a running `cluster up`, and how
+//! the next one knows too.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use shardwright_core::ids::SetId;
+
+pub const NAME: &str = "sets";
+
+#[derive(Default, PartialEq)]
+pub struct Roster {
+    pub added: BTreeSet<SetId>,
+    pub removed: BTreeSet<SetId>,
+}
+
+impl Roster {
+    pub fn read(cluster_dir: &Path) -> Result<Roster> {
+        let (path, mut roster) = (cluster_dir.join(NAME), Roster::default());
+        let entries = match fs::read_dir(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(roster),
+            entries => entries.with_context(|| format!("cannot read {}", path.display()))?,
+        };
+        for entry in entries {
+            let name = entry?.file_name();
+            let (set, event) =
+                name.to_str().and_then(|name| name.split_once('.')).unwrap_or_default();
+            match (set.parse(), event) {
+                (Ok(set), "added") => roster.added.insert(SetId(set)),
+                (Ok(set), "removed") => roster.removed.insert(SetId(set)),
+                _ => continue,
+            };
+        }
+        Ok(roster)
+    }
+}
+
+/// The sole right to change the roster and `cluster.json`, until it is dropped.
+pub struct Pen {
+    path: PathBuf,
+    lock: File,
+}
+
+impl Pen {
+    /// Waits for any other command that has it.
+    pub fn take(cluster_dir: &Path) -> Result<Pen> {
+        let path = cluster_dir.join(NAME);
+        let open = || {
+            fs::create_dir_all(&path)?;
+            File::open(cluster_dir)?.sync_all()?;
+            let lock = File::open(&path)?;
+            lock.lock().map(|()| lock)
+        };
+        let lock = open().with_context(|| format!("cannot lock {}", path.display()))?;
+        Ok(Pen { path, lock })
+    }
+
+    pub fn note_added(&self, set: SetId) -> Result<()> {
+        self.note(set, "added")
+    }
+
+    pub fn note_removed(&self, set: SetId) -> Result<()> {
+        self.note(set, "removed")
+    }
+
+    fn note(&self, set: SetId, event: &str) -> Result<()> {
+        let path = self.path.join(format!("{}.{event}", set.0));
+        let written = File::create(&path).and_then(|_| self.lock.sync_all());
+        written.with_context(|| format!("cannot write {}", path.display()))
+    }
+}

@@ -1,0 +1,157 @@
+//! What `cluster up` does while it runs: it keeps the processes and `cluster.json` in step with the
+//! roster, and reports deaths. It brings no server back.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use indicatif::ProgressIterator;
+use shardwright_client::{ClusterNode, Phase};
+use shardwright_code::Shape;
+use shardwright_core::ids::{ServerId, SetId};
+use tokio::time::{MissedTickBehavior, interval};
+
+use super::directory::Directory;
+use super::roster::{Pen, Roster};
+use super::servers::{Death, Servers, Starting, last_words};
+use super::terminal::{program, say, server_bar};
+use crate::client::survey::survey;
+use crate::server::config::Config;
+
+const ROSTER_PERIOD: Duration = Duration::from_millis(100);
+/// Of the deaths that come together, only so many get a line each.
+const DEATHS_TOLD: usize = 12;
+
+pub struct Supervisor<'a> {
+    dir: &'a Directory,
+    shape: Shape,
+    /// The configuration of server 0, which is never removed.
+    voter: Config,
+    /// As it was when last acted on.
+    roster: Roster,
+    /// The servers of the sets that the cluster has, dead or alive.
+    members: BTreeMap<ServerId, ClusterNode>,
+    servers: Servers,
+}
+
+impl<'a> Supervisor<'a> {
+    pub fn new(dir: &'a Directory, voter: &Config, roster: Roster) -> Result<Supervisor<'a>> {
+        let (shape, voter) = (voter.seat()?.shape, voter.clone());
+        let (members, servers) = Default::default();
+        Ok(Supervisor { dir, shape, voter, roster, members, servers })
+    }
+
+    pub fn members(&self) -> Vec<ClusterNode> {
+        self.members.values().cloned().collect()
+    }
+
+    /// Starts the servers, and publishes `cluster.json` once they all serve.
+    pub async fn start(&mut self, configs: &[Config]) -> Result<()> {
+        for config in configs.iter().progress_with(server_bar("Starting", configs.len())) {
+            self.launch(config)?;
+        }
+        let mut starting = Starting::new(configs)?;
+        loop {
+            let death = tokio::select! {
+                () = starting.wait(self.dir) => break,
+                death = self.servers.next_death() => death?,
+            };
+            if !self.is_of_removed_set(&death).await? {
+                let why = last_words(&self.dir.log_path(death.id));
+                bail!("server {} failed to start ({}):\n{why}", death.id, death.status);
+            }
+            starting.retain(|id| self.members.contains_key(&id));
+        }
+        self.dir.publish(&self.voter, self.members())
+    }
+
+    /// Returns only if the directory cannot be used.
+    pub async fn watch(&mut self) -> Result<()> {
+        let (mut ticks, mut deaths) = (interval(ROSTER_PERIOD), Vec::new());
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            tokio::select! {
+                death = self.servers.next_death() => {
+                    let death = death?;
+                    if !self.is_of_removed_set(&death).await? {
+                        deaths.push(death);
+                    }
+                }
+                _ = ticks.tick() => {
+                    if Roster::read(self.dir.path())? != self.roster {
+                        self.follow_roster()?;
+                    }
+                    self.mourn(std::mem::take(&mut deaths));
+                }
+            }
+        }
+    }
+
+    pub async fn stop(self) {
+        self.servers.kill_all().await;
+    }
+
+    fn launch(&mut self, config: &Config) -> Result<()> {
+        let pid = self.servers.start(self.dir, config.id)?;
+        let node = self.dir.describe(config, config.s3_listen.clone(), Some(pid));
+        self.members.insert(config.id, node);
+        Ok(())
+    }
+
+    fn follow_roster(&mut self) -> Result<()> {
+        let _pen = Pen::take(self.dir.path())?;
+        let roster = Roster::read(self.dir.path())?;
+        for &set in &(&roster.added - &self.roster.added) {
+            // The rest of the cluster is worth more than a set that will not start.
+            let configs = self.dir.read_set(self.shape, set);
+            match configs.and_then(|all| all.iter().try_for_each(|config| self.launch(config))) {
+                Ok(()) => say(format_args!("Set {} has been added.", set.0)),
+                Err(error) => say(format_args!("Cannot start set {}: {error:#}", set.0)),
+            }
+        }
+        roster.removed.iter().for_each(|&set| self.dismiss(set));
+        self.roster = roster;
+        self.dir.publish(&self.voter, self.members())
+    }
+
+    /// A server that is told to stop exits in the same way as one that was removed, so the cluster
+    /// is asked which it was.
+    async fn is_of_removed_set(&mut self, death: &Death) -> Result<bool> {
+        let set = death.id.set(self.shape);
+        if self.members.contains_key(&death.id) && death.status.success() && set != SetId::FIRST {
+            let endpoints: Vec<_> =
+                self.members.values().map(|node| node.endpoint.clone()).collect();
+            let status = survey(&endpoints, &self.voter.client_config()).await.unwrap_or_default();
+            if status.sets.iter().any(|it| it.id == set.0 && it.phase == Phase::Removed) {
+                Pen::take(self.dir.path())?.note_removed(set)?;
+                self.dismiss(set);
+            }
+        }
+        Ok(!self.members.contains_key(&death.id))
+    }
+
+    fn dismiss(&mut self, set: SetId) {
+        let before = self.members.len();
+        for id in set.servers(self.shape) {
+            self.members.remove(&id);
+            self.servers.kill(id);
+        }
+        if self.members.len() < before {
+            say(format_args!("Set {} has been removed, and its servers have stopped.", set.0));
+        }
+    }
+
+    fn mourn(&self, mut deaths: Vec<Death>) {
+        deaths.retain(|death| self.members.contains_key(&death.id));
+        for Death { id, status } in deaths.iter().take(DEATHS_TOLD) {
+            say(format_args!(
+                "Server {id} has ended ({status}). Bring it back with: {} node --config {}",
+                program(),
+                self.dir.config_path(*id).display()
+            ));
+        }
+        if deaths.len() > DEATHS_TOLD {
+            say(format_args!("So have {} more servers.", deaths.len() - DEATHS_TOLD));
+        }
+    }
+}
