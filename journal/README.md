@@ -33,6 +33,7 @@ The baseline is commit `d21590e`. Later versions are compared with [its figures]
 - [The S3 front end](s3-front-end.md)
 - [What the client retries](client-retries.md)
 - [The load generator](load-generator.md)
+- [The commands for many sets](cluster-commands.md)
 - [The simulator](simulator.md)
 - [Failing disks under real processes](failing-disks-in-tests.md)
 - [Failing real servers under load](fault-tests.md)

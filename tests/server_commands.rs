@@ -47,7 +47,7 @@ impl Site {
     fn new() -> Site {
         let bind = |port| TcpListener::bind(("127.0.0.1", port)).ok();
         let claim = |port| bind(port).filter(|_| (1..=PORTS).all(|i| bind(port + i).is_some()));
-        let claim = (31_000..32_000).step_by(30).find_map(claim).expect("no ports are free");
+        let claim = (30_000..31_000).step_by(30).find_map(claim).expect("no ports are free");
         let port = claim.local_addr().unwrap().port() + 1;
         Site { dir: TempDir::new().unwrap(), port, _claim: claim }
     }

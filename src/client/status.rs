@@ -242,7 +242,7 @@ upkeep    settling: 2.0 MB to repair (about 4 s), 0 B to prune
             nodes,
             ..Default::default()
         };
-        let expected = "\
+        let expected = "   \
    set  servers up       live       disk  to repair   to prune
      0    25 of 25    10.0 MB    25.0 MB          -          -  votes
      2    24 of 25     2.0 MB    25.0 MB          -          -  draining

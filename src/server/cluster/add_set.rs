@@ -8,7 +8,9 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use shardwright_client::{ClusterFile, Status};
+use rustix::io::Errno;
+use rustix::process::{Pid, test_kill_process};
+use shardwright_client::{ClusterFile, ClusterNode, Status};
 use shardwright_code::Shape;
 use shardwright_core::ids::{ServerId, SetId};
 use tokio::time::{sleep, timeout};
@@ -139,22 +141,15 @@ async fn wait_for(dir: &Directory, configs: &[Config]) -> Result<()> {
     let (first, last) = (&configs[0], &configs[configs.len() - 1]);
     let (set, mut starting) = (first.set().0, Starting::new(configs)?);
     let serving = async {
-        let is_listed = |file: ClusterFile| file.nodes.iter().any(|node| node.set == set);
-        while !dir.read_cluster_file().is_ok_and(is_listed) {
-            sleep(POLL_PAUSE).await;
-        }
-        starting.wait(dir).await;
-    };
-    let stopped = async {
-        while dir.is_locked() {
-            sleep(POLL_PAUSE).await;
+        let started = listed(dir, set).await?;
+        tokio::select! {
+            () = starting.wait(dir) => None,
+            id = first_death(&started) => Some(id),
         }
     };
-    let outcome = tokio::select! {
-        outcome = timeout(START_PATIENCE, serving) => outcome,
-        () = stopped => bail!("`cluster up` has stopped; set {set} will start when it resumes"),
-    };
-    if let (Err(_), Some(id)) = (outcome, starting.first()) {
+    let failed = timeout(START_PATIENCE, serving).await;
+    ensure!(dir.is_locked(), "`cluster up` has stopped; set {set} will start when it resumes");
+    if let Some(id) = failed.unwrap_or_else(|_| starting.first()) {
         bail!("server {id} of set {set} does not serve:\n{}", last_words(&dir.log_path(id)));
     }
     say(format_args!(
@@ -162,4 +157,30 @@ async fn wait_for(dir: &Directory, configs: &[Config]) -> Result<()> {
         first.id, last.id, first.s3_listen, last.s3_listen
     ));
     Ok(())
+}
+
+/// Waits for a set's entries in `cluster.json`. Gives up if `cluster up` stops first.
+async fn listed(dir: &Directory, set: u16) -> Option<Vec<ClusterNode>> {
+    while dir.is_locked() {
+        let mut nodes = dir.read_cluster_file().map(|file| file.nodes).unwrap_or_default();
+        nodes.retain(|node| node.set == set);
+        if !nodes.is_empty() {
+            return Some(nodes);
+        }
+        sleep(POLL_PAUSE).await;
+    }
+    None
+}
+
+async fn first_death(nodes: &[ClusterNode]) -> ServerId {
+    let is_dead = |node: &&ClusterNode| {
+        let pid = node.pid.and_then(|pid| Pid::from_raw(pid as i32));
+        pid.is_some_and(|pid| test_kill_process(pid) == Err(Errno::SRCH))
+    };
+    loop {
+        match nodes.iter().find(is_dead) {
+            Some(node) => return ServerId(node.id),
+            None => sleep(POLL_PAUSE).await,
+        }
+    }
 }

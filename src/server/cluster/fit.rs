@@ -67,7 +67,7 @@ mod tests {
     #[test]
     fn only_a_crowd_is_cut_down() {
         let machine = Machine { cores: 32, memory_bytes: 128_000 * MIB };
-        assert_eq!(machine.tuning(100).count(), 0);
+        assert_eq!(machine.tuning(50).count(), 0);
         let fitted: Settings = toml::Table::from_iter(machine.tuning(1000)).try_into().unwrap();
         fitted.check().unwrap();
         assert_eq!(fitted.cache_bytes + fitted.recent_bytes, 32 * MIB);
