@@ -37,6 +37,12 @@ pub enum Flaw {
     RelayStale,
     /// A relay sends the changes that it remembers, though it has forgotten some that are needed.
     FeedWithGaps,
+    /// A session that a server has not heard of yet, such as a new guest's, is taken to be closed.
+    DropUnheardOf,
+    /// A subscriber is believed when it starts from an old copy of its disk.
+    TrustOldShares,
+    /// A gateway's guest sessions stay open when its home session is closed.
+    ForgetGuests,
 }
 
 #[cfg(feature = "flaws")]
@@ -50,7 +56,7 @@ pub fn plant(flaw: Option<Flaw>) {
 
 impl Flaw {
     /// Every flaw.
-    pub const ALL: [Flaw; 10] = [
+    pub const ALL: [Flaw; 16] = [
         Flaw::CommitOnMajority,
         Flaw::AnnounceBeforeSync,
         Flaw::CountLostDisk,
@@ -61,6 +67,12 @@ impl Flaw {
         Flaw::VoteAsFormerSelf,
         Flaw::ApplyTwice,
         Flaw::MoveBlindly,
+        Flaw::RemoveUnemptied,
+        Flaw::RelayStale,
+        Flaw::FeedWithGaps,
+        Flaw::DropUnheardOf,
+        Flaw::TrustOldShares,
+        Flaw::ForgetGuests,
     ];
 
     /// Whether to make this mistake.

@@ -118,6 +118,7 @@ impl Excerpt {
     /// Whether a batch can no longer add a pack to this set.
     pub fn is_decided(&self, batch: BatchId) -> bool {
         let session = self.set.sessions.get(&batch.session);
-        self.is_closed(batch.session) || session.is_some_and(|open| open.is_decided(batch.sequence))
+        let is_closed = self.is_closed(batch.session) || Flaw::DropUnheardOf.is_planted();
+        session.map_or(is_closed, |open| open.is_decided(batch.sequence))
     }
 }

@@ -94,10 +94,12 @@ pub(crate) async fn boot(context: &Arc<Context>) -> Result<Loaded, Stop> {
         loaded => loaded?,
     };
     let incarnation = loaded.incarnation;
-    let origin =
+    let progress =
         loaded.durable.as_ref().map_or_else(|| loaded.shares.progress(), Durable::progress);
+    let is_trusted = Flaw::TrustOldShares.is_planted() && !context.seat.is_voter();
+    let origin = if is_trusted { u64::MAX } else { progress };
     let run = context.host.random();
-    context.peers.set_stamp(Stamp { incarnation, run, origin, progress: origin });
+    context.peers.set_stamp(Stamp { incarnation, run, origin, progress });
     context.spawn_vital(keep_witness(context.clone()));
     context.spawn_vital(await_accusation(context.clone()));
     if context.settings.scrub_bytes_per_s > 0 {

@@ -40,6 +40,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shardwright_code::Shape;
+use shardwright_core::head::Head;
 use shardwright_core::ids::{ServerId, SetId};
 use shardwright_core::index::{self, Index};
 use shardwright_host::{Disk, Host, Inbox, Lane, Network};
@@ -131,6 +132,11 @@ impl Node {
     /// Returns when the server cannot go on. The process must then end.
     pub async fn stopped(&self) -> Stop {
         self.context.stopped().await
+    }
+
+    /// The head of the replicated state as far as it is applied here, if this is a running voter.
+    pub fn applied_head(&self) -> Option<Arc<Head>> {
+        Some(self.server.get()?.order.voter()?.state().head)
     }
 }
 

@@ -3,9 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::channel::oneshot;
 use futures::future::{Either, join_all, select};
-use futures::{FutureExt, TryStreamExt};
+use futures::{FutureExt, Stream, TryStreamExt};
 use shardwright_api::{
     Command, Condition, Error, Info, Key, ListRequest, LogRequest, Name, Position, Result, Service,
     Span,
@@ -69,7 +70,7 @@ impl Workload {
         Workload {
             clients: dice.pick(&[1, 2, 3, 5]),
             keys: dice.pick(&[2, 5, 12, 30]),
-            max_value_bytes: pack_bytes * dice.pick(&[1, 1, 4]),
+            max_value_bytes: pack_bytes * dice.pick(&[1, 1, 1, 4, 4, 8]),
             max_pause_ms: dice.pick(&[100, 400, 1500]),
             burst_chance: dice.pick(&[0.0, 0.05, 0.2, 0.4]),
             mix: mix.into_iter().chain([(Put, 2), (Get, 1)]).collect(),
@@ -99,7 +100,7 @@ impl Client {
             let repeatable =
                 matches!(request, Request::Write(Command::Append { idempotency_key: Some(_), .. }));
             for _ in 0..4 {
-                let server = self.dice.below(self.cluster.size());
+                let server = self.any_server();
                 let patience = self.dice.millis(5..=3000).max(self.dice.millis(5..=3000));
                 let answer = self.ask(server, request.clone(), patience).await;
                 if !repeatable || answer.is_definite() && self.dice.chance(0.8) {
@@ -112,10 +113,16 @@ impl Client {
         }
     }
 
+    /// It may belong to a set that has been removed, as long as it has not noticed.
+    fn any_server(&mut self) -> usize {
+        let servers = self.cluster.ids().filter(|&id| !self.cluster.server(id).retired);
+        self.dice.pick(&Vec::from_iter(servers))
+    }
+
     /// Sends small values to one server at once, so that they share packs. Those packs turn sparse
     /// as the keys are written again, and are compacted among the same traffic and faults.
     async fn burst(&mut self, workload: &Workload) {
-        let server = self.dice.below(self.cluster.size());
+        let server = self.any_server();
         let writes = (0..self.dice.within(3..=8)).map(|_| {
             let size = self.dice.within(1..=self.cluster.settings.pack_bytes / 4);
             let attributes = Value { seed: self.dice.bits(), size }.attributes();
@@ -135,8 +142,21 @@ impl Client {
 
     /// Asks until it gets an answer. With no faults about, that must not take long.
     pub async fn insist(&mut self, server: usize, request: impl Fn() -> Request) {
+        self.insist_unless(server, request, || false).await;
+    }
+
+    /// The same, but it stops if there is an excuse, or if the server's set has been removed.
+    pub async fn insist_unless(
+        &mut self,
+        server: usize,
+        request: impl Fn() -> Request,
+        is_excused: impl Fn() -> bool,
+    ) {
         let deadline = self.cluster.world.now() + PROGRESS_LIMIT;
         while !self.ask(server, request(), PROGRESS_LIMIT / 6).await.is_definite() {
+            if is_excused() || self.cluster.is_removed(self.cluster.set_of(server)) {
+                return;
+            }
             let status = || self.cluster.process(server).map(|(_, node)| node.status());
             let in_time = self.cluster.world.now() < deadline;
             assert!(in_time, "no progress: server {server} says {:?}; {:?}", status(), request());
@@ -301,8 +321,7 @@ async fn serve(service: Arc<dyn Service>, request: Request, world: World) -> Res
         Request::Get(name, span) => {
             let download = service.get(&name, span).await?;
             let (version, range) = (version(&download.info), download.range);
-            // Each piece is let go at once, since it counts against the server's memory.
-            let body = download.body.map_ok(|piece| piece.to_vec()).try_concat().await;
+            let body = receive(download.body, world).await;
             // Its headers have gone out, so any error now only cuts the response short.
             let body = body.map_err(|error| Error::Unavailable(error.to_string()))?;
             let expected = version.1.bytes().slice(range.start as usize..range.end as usize);
@@ -319,6 +338,24 @@ async fn serve(service: Arc<dyn Service>, request: Request, world: World) -> Res
             service.buckets().await?.into_iter().map(|bucket| bucket.name).collect(),
         ),
     })
+}
+
+/// Reads a body, sometimes so slowly that its later extents move or die, or their set is removed.
+async fn receive(
+    mut body: impl Stream<Item = Result<Bytes>> + Unpin,
+    world: World,
+) -> Result<Vec<u8>> {
+    let (mut dice, mut received) = (world.roll(Dice::fork), Vec::new());
+    let mut is_slow = dice.chance(0.1);
+    // Each piece is let go at once, since it counts against the server's memory.
+    while let Some(piece) = body.try_next().await?.map(|piece| piece.to_vec()) {
+        received.extend(piece);
+        if std::mem::take(&mut is_slow) {
+            count("client: slow download");
+            world.sleep(Pid::HARNESS, dice.millis(100..=8000)).await;
+        }
+    }
+    Ok(received)
 }
 
 async fn upload(

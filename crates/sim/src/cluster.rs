@@ -16,6 +16,7 @@ use crate::history::Operation;
 use crate::index::Shelf;
 use crate::network::Wires;
 use crate::runtime::{ServerRuntime, Timing};
+use crate::sets::Stage;
 use crate::trace::{count, say};
 use crate::world::{Pid, World};
 
@@ -44,14 +45,25 @@ pub struct Server {
     pub may_stop: bool,
     /// The number of faults that keep it from starting.
     pub holds: u32,
+    /// It has stopped because its set was removed, and never starts again.
+    pub retired: bool,
 }
 
 impl Server {
     /// What it says of itself, if it runs.
     fn own_status(&mut self, id: usize) -> Option<NodeStatus> {
-        let status = self.process.as_ref()?.1.status().nodes.into_iter().nth(id)?;
+        let status = self
+            .process
+            .as_ref()?
+            .1
+            .status()
+            .nodes
+            .into_iter()
+            .find(|node| usize::from(node.id) == id)?;
         self.incarnation = self.incarnation.max(status.incarnation);
-        self.lost.take_if(|lost| status.incarnation > *lost && status.state == NodeState::Up);
+        // A subscriber has no vote to lose, so its word is taken whatever its incarnation.
+        let is_new = |lost| status.incarnation > lost || status.set > 0;
+        self.lost.take_if(|lost| is_new(*lost) && status.state == NodeState::Up);
         Some(status)
     }
 
@@ -68,14 +80,16 @@ pub struct Cluster {
     pub settings: Settings,
     pub oracle: Arc<Mutex<Oracle>>,
     pub history: Mutex<Vec<Operation>>,
+    /// One for each set that has been added so far.
+    pub(crate) stages: Mutex<Vec<Stage>>,
     servers: Vec<Mutex<Server>>,
 }
 
 impl Cluster {
-    /// Formats the disks of a new cluster.
-    pub fn new(world: World, shape: Shape, settings: Settings) -> Arc<Cluster> {
+    /// Formats the disks of so many sets. Only the first is part of the cluster yet.
+    pub fn new(world: World, shape: Shape, sets: usize, settings: Settings) -> Arc<Cluster> {
         let mut dice = world.roll(Dice::fork);
-        let wires = Wires::new(world.clone(), dice.fork(), shape.servers());
+        let wires = Wires::new(world.clone(), dice.fork(), shape, sets);
         let server = |_| Server {
             disk: MemoryDisk::new(dice.bits()),
             timing: Arc::default(),
@@ -85,11 +99,14 @@ impl Cluster {
             rotten: false,
             may_stop: false,
             holds: 0,
+            retired: false,
         };
-        let servers = (0..shape.servers()).map(server).map(Mutex::new).collect();
+        let servers = (0..shape.servers() * sets).map(server).map(Mutex::new).collect();
         let (oracle, history) = Default::default();
-        let cluster = Arc::new(Cluster { world, wires, shape, settings, oracle, history, servers });
-        for id in cluster.ids() {
+        let stages = Mutex::new(vec![Stage::Kept]);
+        let cluster =
+            Arc::new(Cluster { world, wires, shape, settings, oracle, history, stages, servers });
+        for id in 0..cluster.servers.len() {
             let shelf = cluster.shelf(id);
             shardwright_node::format(cluster.seat(id), &shelf.disk.shared(), &shelf)
                 .expect("a fresh disk");
@@ -97,8 +114,9 @@ impl Cluster {
         cluster
     }
 
+    /// The number of servers in the sets that have been added, whether or not they have left.
     pub fn size(&self) -> usize {
-        self.shape.servers()
+        self.shape.servers() * self.stages.lock().len()
     }
 
     pub fn ids(&self) -> std::ops::Range<usize> {
@@ -121,7 +139,7 @@ impl Cluster {
         self.server(id).own_status(id)
     }
 
-    /// Whether a server counts among the F failures that the promises allow for.
+    /// Whether a server counts among its set's F failures that the promises allow for.
     pub fn is_harmed(&self, id: usize) -> bool {
         let mut server = self.server(id);
         if server.lost.is_some() {
@@ -135,7 +153,7 @@ impl Cluster {
         let leads = |&id: &usize| {
             self.process(id).is_some_and(|(_, node)| node.status().leader == Some(id as u16))
         };
-        self.ids().find(leads)
+        self.members(0).find(leads)
     }
 
     pub fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + Send + use<> {
@@ -145,7 +163,7 @@ impl Cluster {
     /// Starts a server's process, unless it has one or is being held down.
     pub fn start(self: &Arc<Self>, id: usize) {
         let (shelf, mut server) = (self.shelf(id), self.server(id));
-        if server.process.is_some() || server.holds > 0 {
+        if server.process.is_some() || server.holds > 0 || server.retired {
             return;
         }
         say(format_args!("s{id} starts"));
@@ -196,11 +214,24 @@ impl Cluster {
         let (justified, what, max_delay_ms) = match stop {
             Stop::Restart(_) => (self.is_harmed(id), "stop: to rejoin", 20),
             Stop::Fatal(_) => (self.server(id).may_stop, "stop: fatal", 1000),
-            Stop::Removed => (false, "stop: removed", 0),
+            Stop::Removed => return self.retire(id),
         };
         assert!(justified, "stopped: nothing was done to server {id} to cause {stop:?}");
         count(what);
         self.restart(id, End::Kill, max_delay_ms);
+    }
+
+    /// A server has left with its set, and its machine is put to other uses.
+    fn retire(&self, id: usize) {
+        let set = self.set_of(id);
+        let stage = std::mem::replace(&mut self.stages.lock()[set], Stage::Removed);
+        assert!(
+            stage != Stage::Kept,
+            "stopped: server {id} left, but its set was not to be drained"
+        );
+        count("stop: removed");
+        self.stop(id, End::Kill);
+        self.server(id).retired = true;
     }
 
     fn restart(self: &Arc<Self>, id: usize, end: End, max_delay_ms: u64) {

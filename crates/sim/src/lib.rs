@@ -13,8 +13,10 @@ mod faults;
 mod history;
 mod index;
 mod network;
+mod operator;
 mod runtime;
 mod scenario;
+mod sets;
 #[cfg(test)]
 mod stories;
 mod trace;
@@ -43,8 +45,10 @@ const MAX_TURNS_PER_SERVER: u64 = 2_000_000;
 /// What is not left to the seed.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Options {
-    /// The size of the cluster.
+    /// The size of each set.
     pub shape: Option<Shape>,
+    /// The number of sets, with those that are added on the way.
+    pub sets: Option<usize>,
     /// A mistake for the servers to make.
     pub flaw: Option<Flaw>,
     /// Whether to print everything that happens.
@@ -83,10 +87,11 @@ where
     trace::begin(options.verbose);
     shardwright_core::flaws::plant(options.flaw);
     let mut dice = Dice::new(seed);
-    let scenario = Scenario::random(&mut dice, options.shape);
+    let scenario = Scenario::random(&mut dice, options);
     let world = World::new(dice);
-    let cluster = Cluster::new(world.clone(), scenario.shape, scenario.settings.clone());
-    let max_turns = MAX_TURNS_PER_SERVER * cluster.size() as u64;
+    let cluster =
+        Cluster::new(world.clone(), scenario.shape, scenario.sets, scenario.settings.clone());
+    let max_turns = MAX_TURNS_PER_SERVER * (scenario.shape.servers() * scenario.sets) as u64;
     let mut played = Box::pin(world.launch(story(scenario, cluster.clone())));
     let outcome = panic::catch_unwind(AssertUnwindSafe(|| {
         while (&mut played).now_or_never().is_none() {

@@ -1,5 +1,6 @@
 //! Runs many seeds and sums them up, or one seed with its log.
 
+use std::num::NonZeroUsize;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
@@ -22,9 +23,12 @@ struct Arguments {
     /// Runs only this seed, and prints all that happens.
     #[arg(long, conflicts_with_all = ["seeds", "from"])]
     replay: Option<u64>,
-    /// The size of every cluster. By default each seed picks its own.
+    /// The size of every set. By default each seed picks its own.
     #[arg(long, value_parser = parse_shape)]
     servers: Option<Shape>,
+    /// The number of sets in every cluster. By default each seed picks its own.
+    #[arg(long)]
+    sets: Option<NonZeroUsize>,
     /// Plants a flaw in the servers, to see it caught.
     #[arg(long, value_parser = parse_flaw)]
     flaw: Option<Flaw>,
@@ -48,8 +52,9 @@ fn parse_flaw(text: &str) -> Result<Flaw, String> {
 impl Arguments {
     fn replay_command(&self, seed: u64) -> String {
         let servers = self.servers.map(|shape| format!(" --servers {}", shape.servers()));
+        let sets = self.sets.map(|sets| format!(" --sets {sets}"));
         let flaw = self.flaw.map(|flaw| format!(" --flaw {flaw:?}"));
-        let options: String = servers.into_iter().chain(flaw).collect();
+        let options: String = servers.into_iter().chain(sets).chain(flaw).collect();
         format!("cargo run --release -p shardwright-sim -- --replay {seed}{options}")
     }
 }
@@ -62,6 +67,7 @@ fn main() -> ExitCode {
     };
     let options = Options {
         shape: arguments.servers,
+        sets: arguments.sets.map(usize::from),
         flaw: arguments.flaw,
         verbose: arguments.replay.is_some(),
     };

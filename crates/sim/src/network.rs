@@ -1,11 +1,13 @@
 //! A network that loses, delays, reorders and repeats frames, and whose links can be cut one
 //! direction at a time.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use shardwright_code::Shape;
 use shardwright_core::ids::ServerId;
 use shardwright_core::seal::checksum;
 use shardwright_host::{Frame, Inbox, Lane, MAX_FRAME_BYTES, Network};
@@ -56,6 +58,9 @@ struct State {
     /// The bytes that have been sent on any link.
     sent_bytes: usize,
     listeners: Vec<Option<(Pid, Arc<dyn Inbox>)>>,
+    /// For each process, the servers that it has been told of or has heard from. Its configuration
+    /// names only its own set and the voters.
+    located: Vec<BTreeSet<usize>>,
 }
 
 impl State {
@@ -77,11 +82,13 @@ impl State {
 /// All the links of a cluster.
 pub struct Wires {
     world: World,
+    shape: Shape,
     state: Mutex<State>,
 }
 
 impl Wires {
-    pub fn new(world: World, dice: Dice, servers: usize) -> Arc<Wires> {
+    pub fn new(world: World, dice: Dice, shape: Shape, sets: usize) -> Arc<Wires> {
+        let servers = shape.servers() * sets;
         let cuts = vec![0; servers * servers * LANES.len()];
         let state = State {
             dice,
@@ -89,8 +96,9 @@ impl Wires {
             cuts,
             sent_bytes: 0,
             listeners: vec![None; servers],
+            located: vec![BTreeSet::new(); servers],
         };
-        Arc::new(Wires { world, state: Mutex::new(state) })
+        Arc::new(Wires { world, shape, state: Mutex::new(state) })
     }
 
     /// A server's way out.
@@ -106,6 +114,7 @@ impl Wires {
     pub fn hang_up(&self, server: usize, loudly: bool) {
         let mut state = self.state.lock();
         let listener = state.listeners[server].take();
+        state.located[server].clear();
         for peer in (0..state.listeners.len()).filter(|_| loudly) {
             for lane in LANES {
                 self.hint(&mut state, Link { from: peer, to: server, lane });
@@ -144,6 +153,12 @@ impl Wires {
 
     fn send(self: &Arc<Self>, link: Link, frame: Bytes) -> bool {
         let state = &mut *self.state.lock();
+        let set = |id| id / self.shape.servers();
+        let is_configured = [0, set(link.from)].contains(&set(link.to));
+        if !is_configured && !state.located[link.from].contains(&link.to) {
+            count("network: no address for a server");
+            return false;
+        }
         state.sent_bytes += frame.len();
         let reachable = *state.cuts(link) == 0 && state.listeners[link.to].is_some();
         if !reachable || state.dice.chance(state.weather.loss) {
@@ -169,6 +184,7 @@ impl Wires {
         let wires = self.clone();
         self.world.after(Pid::HARNESS, delay, move || {
             let Some((pid, inbox)) = wires.state.lock().listeners[link.to].clone() else { return };
+            wires.state.lock().located[link.to].insert(link.from);
             let from = ServerId(link.from as u16);
             wires.world.after(pid, Duration::ZERO, move || inbox.receive(from, link.lane, frame));
         });
@@ -189,5 +205,8 @@ impl Network for Port {
         self.wires.send(Link { from: self.server, to: to.0.into(), lane }, frame)
     }
 
-    fn locate(&self, _: ServerId, _: &str) {}
+    fn locate(&self, server: ServerId, address: &str) {
+        assert_eq!(address, format!("s{server}"), "a server is looked for at another's address");
+        self.wires.state.lock().located[self.server].insert(server.0.into());
+    }
 }

@@ -8,19 +8,24 @@ use shardwright_api::Command;
 use shardwright_code::Shape;
 use shardwright_node::{Disperser, Settings};
 
+use crate::Options;
 use crate::check::{self, Auditor};
 use crate::client::{Client, STEADY_BUCKET, Workload};
 use crate::cluster::Cluster;
 use crate::dice::Dice;
 use crate::faults::{Disabled, Menace, lose_too_many_disks};
 use crate::history::Request;
+use crate::operator::Operator;
 use crate::trace::{count, say};
 
 /// The plan of one run.
 #[derive(Debug)]
 pub struct Scenario {
     pub shape: Shape,
+    /// With those that the operator adds.
+    pub sets: usize,
     pub settings: Settings,
+    operator: Operator,
     workload: Workload,
     menace: Menace,
     duration: Duration,
@@ -32,19 +37,24 @@ pub struct Scenario {
 enum Ending {
     /// All is well at once.
     Healed,
-    /// F servers stay out of action until the rest have shown that they can do without them.
+    /// F servers of each set stay out of action until the rest have shown that they can do without them.
     Maimed,
-    /// More than F disks are lost.
+    /// The same, but a set other than the first loses its majority.
+    Stranded,
+    /// More than F disks of one set are lost.
     Doomed,
 }
 
 impl Scenario {
-    pub fn random(dice: &mut Dice, shape: Option<Shape>) -> Scenario {
+    pub fn random(dice: &mut Dice, options: Options) -> Scenario {
         let servers = dice.weighted(&[(1, 2), (3, 110), (5, 80), (7, 6), (25, 2)]);
-        let shape = shape.unwrap_or(Shape::new(servers).expect("an odd size"));
+        let shape = options.shape.unwrap_or(Shape::new(servers).expect("an odd size"));
+        let sets = options.sets.unwrap_or(dice.weighted(&[(1, 10), (2, 6), (3, 3), (4, 1)]));
         let settings = settings(dice);
         Scenario {
             shape,
+            sets,
+            operator: Operator::random(dice, sets),
             workload: Workload::random(dice, settings.pack_bytes),
             settings,
             menace: Menace::random(dice),
@@ -52,14 +62,17 @@ impl Scenario {
             ending: dice.weighted(&[
                 (Ending::Healed, 12),
                 (Ending::Maimed, 20),
-                (Ending::Doomed, 1),
+                (Ending::Stranded, if sets > 1 { 10 } else { 0 }),
+                (Ending::Doomed, sets.min(2) * 2 - 1),
             ]),
         }
     }
 
     pub async fn play(self, cluster: Arc<Cluster>) {
         say(format_args!("{self:?}"));
-        count(&format!("run: {:2} servers", cluster.size()));
+        count(&format!("run: sets of {:2}", self.shape.servers()));
+        count(&format!("run: {} sets", self.sets));
+        (1..self.sets - self.operator.additions).for_each(|_| _ = cluster.add_set());
         let mut founded = Box::pin(maybe_done(cluster.world.launch(found(cluster.clone()))));
         if cluster.world.roll(|dice| dice.chance(0.9)) {
             (&mut founded).await;
@@ -69,21 +82,28 @@ impl Scenario {
         let client =
             |_| cluster.world.launch(Client::new(&cluster).work(self.workload.clone(), until));
         let clients: Vec<_> = (0..self.workload.clients).map(client).collect();
+        let operator = cluster.world.launch(self.operator.work(cluster.clone(), until));
         let ordeal = async {
             self.menace.unleash(&cluster, until).await;
+            operator.await;
             say(format_args!("the faults are over"));
             founded.await;
             match self.ending {
                 Ending::Healed => {}
-                Ending::Maimed => outlast_a_minority(&cluster).await,
+                Ending::Maimed => outlast(&cluster, None).await,
+                Ending::Stranded => {
+                    // A server that has yet to start needs F of its peers for that.
+                    check::serves(&cluster, &cluster.present()).await;
+                    let lost = cluster.sets().split_off(1);
+                    outlast(&cluster, cluster.world.roll(|dice| dice.try_pick(&lost))).await;
+                }
                 Ending::Doomed => return,
             }
             check::recovers(&cluster).await;
         };
         select(Box::pin(ordeal), Box::pin(keep_auditing(&cluster))).await;
         if self.ending == Ending::Doomed {
-            lose_too_many_disks(&cluster);
-            check::refuses(&cluster).await;
+            doom(&cluster).await;
         }
         join_all(clients).await;
         check::linearizable(&cluster);
@@ -97,10 +117,21 @@ pub async fn found(cluster: Arc<Cluster>) {
     Client::new(&cluster).insist(0, || create.clone()).await;
 }
 
-async fn outlast_a_minority(cluster: &Arc<Cluster>) {
-    let (disabled, sound) = Disabled::minority(cluster);
-    check::serves(cluster, &sound).await;
+async fn outlast(cluster: &Arc<Cluster>, lost: Option<usize>) {
+    let (disabled, sound) = Disabled::all_but_a_majority(cluster, lost);
+    check::serves_without(cluster, &sound, lost).await;
     disabled.restore(cluster);
+}
+
+/// The first set takes everything with it, and any other only its own values.
+async fn doom(cluster: &Arc<Cluster>) {
+    let sets = cluster.sets();
+    let set = cluster.world.roll(|dice| dice.pick(&sets));
+    lose_too_many_disks(cluster, set);
+    match set {
+        0 => check::refuses(cluster).await,
+        _ => check::serves_without(cluster, &cluster.present(), Some(set)).await,
+    }
 }
 
 /// Sizes so small that a few seconds reach snapshots, checkpoints, reclaiming and every cap.
@@ -129,6 +160,8 @@ fn settings(dice: &mut Dice) -> Settings {
         log_keep_bytes: dice.pick(&[1000, 8000, 32_000]),
         snapshot_part_bytes: dice.pick(&[100, 1000, 1 << 20]),
         history_bytes: dice.pick(&[300, 1 << 30, 1 << 30]),
+        foreign_contacts: dice.pick(&[0, 2, 256]),
+        feed_rows: dice.pick(&[1, 3, 10, 32_768]),
         ..Settings::default()
     }
 }

@@ -1,4 +1,4 @@
-//! Promise 1: every live value can be rebuilt from what is durable on any F+1 servers.
+//! Promise 1: every live value can be rebuilt from what is durable on any F+1 servers of its set.
 //!
 //! The audit opens the real share store on a copy of each disk without its unsynced writes. It
 //! leaves out the harmed servers, then the best stocked of the rest until F are gone, decodes each
@@ -38,7 +38,9 @@ impl Auditor {
 
     pub fn audit(&mut self, cluster: &Cluster) {
         count("check: durability audits");
-        let sound = cluster.ids().filter(|&id| !cluster.is_harmed(id));
+        let sets = cluster.sets();
+        let sound =
+            sets.iter().flat_map(|&set| cluster.members(set)).filter(|&id| !cluster.is_harmed(id));
         let stores: BTreeMap<_, _> =
             sound.map(|id| (id, open_shares(cluster.disk(id).durable_copy(), id))).collect();
         let oracle = cluster.oracle.lock();
@@ -48,6 +50,12 @@ impl Auditor {
             for extent in &oracle.extents[&position] {
                 let within_value = offset..offset + extent.len as usize;
                 offset = within_value.end;
+                let is_there = sets.contains(&extent.set.0.into());
+                assert!(
+                    is_there,
+                    "not durable: position {position} lies in set {}, which is gone",
+                    extent.set
+                );
                 if !unchanged.contains(&extent.pack) && !packs.contains_key(&extent.pack) {
                     match self.rebuild(&stores, extent) {
                         Some(pack) => drop(packs.insert(extent.pack, pack)),
@@ -70,9 +78,12 @@ impl Auditor {
     /// Decodes an extent's pack from the worst survivors, unless they are the same as last time.
     fn rebuild(&mut self, stores: &BTreeMap<usize, ShareStore>, extent: &Extent) -> Option<Bytes> {
         let (shape, pack) = (self.code.shape(), extent.pack);
-        let held: Survivors = stores.iter().map(|(&id, store)| (store.level(pack), id)).collect();
+        let holders =
+            stores.iter().filter(|&(&id, _)| ServerId(id as u16).set(shape) == extent.set);
+        let held: Survivors = holders.map(|(&id, store)| (store.level(pack), id)).collect();
+        let row = |id| pack.row(shape, id % shape.servers());
         let mut survivors = held.clone();
-        survivors.sort_by_key(|&(level, id)| (level, pack.row(shape, id).wrapping_neg()));
+        survivors.sort_by_key(|&(level, id)| (level, row(id).wrapping_neg()));
         survivors.truncate(shape.threshold());
         if self.rebuilt.get(&pack) == Some(&survivors) {
             return None;
@@ -80,7 +91,7 @@ impl Auditor {
         let share = |&(level, id): &(Option<Level>, usize)| {
             let layers =
                 (0..=level?).map_while(|layer| stores[&id].read(pack, layer, 0..usize::MAX));
-            Some((pack.row(shape, id), layers.map(|sealed| sealed.bytes).collect()))
+            Some((row(id), layers.map(|sealed| sealed.bytes).collect()))
         };
         let shares: Vec<_> = survivors.iter().filter_map(share).collect();
         let Ok(bytes) = self.code.decode(extent.pack_len as usize, &shares) else {

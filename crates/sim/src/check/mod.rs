@@ -6,11 +6,12 @@ mod model;
 mod oracle;
 mod positions;
 mod registers;
+mod settled;
 
 #[cfg(test)]
 pub use self::aftermath::put;
-pub use self::aftermath::{recovers, refuses, serves};
-pub use self::durability::Auditor;
+pub use self::aftermath::{recovers, refuses, serves, serves_without};
+pub use self::durability::{Auditor, open_shares};
 use self::model::Model;
 pub use self::oracle::Oracle;
 use crate::cluster::Cluster;

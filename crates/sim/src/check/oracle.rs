@@ -44,8 +44,15 @@ impl Oracle {
                 let is_new = |extent: &&Extent| self.places.insert((extent.pack, extent.offset));
                 let has_new = value.extents.iter().filter(is_new).count() > 0;
                 let known = self.extents.entry(value.info.position).or_default();
-                if has_new && !std::mem::replace(known, value.extents).is_empty() {
-                    count("check: values moved by compaction");
+                if has_new {
+                    let before = std::mem::replace(known, value.extents);
+                    for (from, to) in before.iter().zip(known).filter(|(from, to)| from != to) {
+                        count(match (from.set == to.set, before.len()) {
+                            (true, _) => "check: values moved by compaction",
+                            (false, 1) => "check: values moved to another set",
+                            (false, _) => "check: parts of large values moved to another set",
+                        });
+                    }
                 }
             }
             _ => {}

@@ -7,7 +7,8 @@ use shardwright_core::witness::Witness;
 use shardwright_host::{DiskImage, MemoryDisk};
 use shardwright_store::{RaftLog, note};
 
-use super::{Saboteur, tally};
+use super::Saboteur;
+use crate::check::open_shares;
 use crate::cluster::{Cluster, End};
 use crate::trace::{count, say};
 
@@ -21,7 +22,7 @@ pub fn replace_disk(cluster: &Cluster, id: usize, image: &DiskImage) {
 
 impl Saboteur {
     pub(super) async fn fill_disks(&mut self, victims: &[usize]) {
-        tally("full disk", victims);
+        self.tally("full disk", victims);
         for &id in victims {
             let mut server = self.cluster.server(id);
             server.may_stop = true;
@@ -47,7 +48,7 @@ impl Saboteur {
         self.keep_to_budget(&mut victims);
         backups.retain(|backup| victims.contains(&backup.id));
         victims = backups.iter().map(|backup| backup.id).collect();
-        tally("rolled-back disk", &victims);
+        self.tally("rolled-back disk", &victims);
         let restore = |cluster: &Cluster, id| {
             let backup = backups.iter().find(|backup| backup.id == id).expect("a victim's backup");
             say(format_args!("s{id} is rolled back to {:?}", backup.progress));
@@ -105,19 +106,28 @@ impl Backup {
             .own_status(id)
             .filter(|status| status.incarnation > 0 && !cluster.is_harmed(id))?;
         let disk = cluster.disk(id);
+        let progress = match cluster.set_of(id) {
+            0 => log_progress(&disk)?,
+            _ => open_shares(disk.copy(), id).progress(),
+        };
         Some(Backup {
             id,
             image: disk.image(),
-            progress: (Incarnation(status.incarnation), log_progress(&disk)?),
+            progress: (Incarnation(status.incarnation), progress),
         })
     }
 
     fn is_witnessed(&self, cluster: &Cluster) -> bool {
-        cluster.ids().filter(|&peer| peer != self.id && !cluster.is_harmed(peer)).all(|peer| {
-            let witness = note::load::<Witness>(&cluster.disk(peer).durable_copy(), "witness");
-            let seen =
-                witness.ok().flatten().and_then(|witness| witness.seen(ServerId(self.id as u16)));
-            seen.is_some_and(|stamp| (stamp.incarnation, stamp.progress) > self.progress)
-        })
+        cluster
+            .members(cluster.set_of(self.id))
+            .filter(|&peer| peer != self.id && !cluster.is_harmed(peer))
+            .all(|peer| {
+                let witness = note::load::<Witness>(&cluster.disk(peer).durable_copy(), "witness");
+                let seen = witness
+                    .ok()
+                    .flatten()
+                    .and_then(|witness| witness.seen(ServerId(self.id as u16)));
+                seen.is_some_and(|stamp| (stamp.incarnation, stamp.progress) > self.progress)
+            })
     }
 }

@@ -23,17 +23,32 @@ enum Affliction {
 pub struct Disabled(Vec<(usize, Affliction)>);
 
 impl Disabled {
-    /// Disables F servers: the harmed ones, since they count anyway, and as many others as that
-    /// leaves room for. Returns the F+1 that are left, too.
-    pub fn minority(cluster: &Arc<Cluster>) -> (Disabled, Vec<usize>) {
+    /// Disables F servers in every set, and more in one that is to be `lost`: the harmed ones, since
+    /// they count anyway, and as many others as it takes. Returns those that are left, too.
+    pub fn all_but_a_majority(
+        cluster: &Arc<Cluster>,
+        lost: Option<usize>,
+    ) -> (Disabled, Vec<usize>) {
         use Affliction::*;
-        count("fault: F servers out of action for good");
+        count(match lost {
+            None => "fault: F servers of each set out of action for good",
+            Some(_) => "fault: a set without a majority for good",
+        });
         let mut dice = cluster.world.roll(|dice| dice.fork());
-        let mut sound = dice.sample(cluster.ids().collect(), cluster.size());
         let leader = cluster.leader().filter(|_| dice.chance(0.5));
-        sound.sort_by_key(|&id| (cluster.is_harmed(id), Some(id) == leader));
+        let (mut sound, mut victims, majority) =
+            (Vec::new(), Vec::new(), cluster.shape.threshold());
+        for set in cluster.sets() {
+            let mut members = dice.sample(cluster.members(set).collect(), usize::MAX);
+            members.sort_by_key(|&id| (cluster.is_harmed(id), Some(id) == leader));
+            victims.extend(members.split_off(if Some(set) == lost {
+                dice.below(majority)
+            } else {
+                majority
+            }));
+            sound.extend(members);
+        }
         let all = [Down(End::Kill), Down(End::PowerCut), Paused, Deaf, Mute, Isolated, FullDisk];
-        let victims = sound.split_off(cluster.shape.threshold());
         let disabled: Vec<_> = victims.into_iter().map(|id| (id, dice.pick(&all))).collect();
         say(format_args!("out of action: {disabled:?}"));
         for &(id, affliction) in &disabled {
@@ -83,12 +98,16 @@ fn links(cluster: &Cluster, id: usize, affliction: Affliction) -> Vec<Link> {
     ends.filter(is_cut).flat_map(|(from, to)| LANES.map(|lane| Link { from, to, lane })).collect()
 }
 
-/// Wipes more than F disks at one instant.
-pub fn lose_too_many_disks(cluster: &Arc<Cluster>) {
-    count("fault: more than F disks lost");
+/// Wipes more than F disks of a set at one instant.
+pub fn lose_too_many_disks(cluster: &Arc<Cluster>, set: usize) {
+    count(if set == 0 {
+        "fault: more than F disks lost"
+    } else {
+        "fault: more than F disks lost, of subscribers"
+    });
     let victims = cluster.world.roll(|dice| {
-        let count = dice.within(cluster.shape.threshold() as u64..=cluster.size() as u64);
-        dice.sample(cluster.ids().collect(), count as usize)
+        let count = dice.within(cluster.shape.threshold() as u64..=cluster.shape.servers() as u64);
+        dice.sample(cluster.members(set).collect(), count as usize)
     });
     for id in victims {
         cluster.stop(id, End::PowerCut);

@@ -2,7 +2,7 @@
 //! an operator or the passing of time would.
 //!
 //! Crashes, pauses and partitions hit any number of servers, since they may cost only time. Wipes,
-//! rollbacks and rot are kept to F servers at once, which is what promise 1 allows.
+//! rollbacks and rot are kept to F servers of each set at once, which is what promise 1 allows.
 
 mod disks;
 mod lasting;
@@ -102,7 +102,7 @@ impl Saboteur {
         match fault {
             Fault::Crash => {
                 let end = self.dice.pick(&[End::Kill, End::PowerCut]);
-                tally(if end == End::Kill { "kill" } else { "power cut" }, &victims);
+                self.tally(if end == End::Kill { "kill" } else { "power cut" }, &victims);
                 self.outage(&victims, end, |_, _| {}).await;
             }
             Fault::Blackout => {
@@ -123,7 +123,7 @@ impl Saboteur {
             }
             Fault::ClockJump => victims.iter().for_each(|&id| self.jump_clocks(id)),
             Fault::SlowDisk => {
-                tally("slow disk", &victims);
+                self.tally("slow disk", &victims);
                 victims
                     .iter()
                     .for_each(|&id| self.cluster.server(id).timing.lock().disk_drags += 1);
@@ -141,7 +141,7 @@ impl Saboteur {
             }
             Fault::Wipe => {
                 self.keep_to_budget(&mut victims);
-                tally("wiped disk", &victims);
+                self.tally("wiped disk", &victims);
                 let wipe = |cluster: &Cluster, id| replace_disk(cluster, id, &DiskImage::default());
                 self.outage(&victims, End::PowerCut, wipe).await;
             }
@@ -153,14 +153,33 @@ impl Saboteur {
         }
     }
 
-    /// Usually one server, often F, sometimes any number; the leader first half of the time.
+    /// Servers of one set, or of every set at once.
     fn victims(&mut self) -> Vec<usize> {
-        let (size, faults) = (self.cluster.size(), usize::from(self.cluster.shape.faults()).max(1));
-        let counts =
-            [(1, 6), (faults, 2), (1 + self.dice.below(faults), 1), (1 + self.dice.below(size), 1)];
+        let mut sets = self.cluster.sets();
+        if self.dice.chance(0.7) {
+            sets = vec![self.dice.pick(&sets)];
+        }
+        let victims = sets.into_iter().flat_map(|set| self.victims_in(set)).collect();
+        self.dice.sample(victims, usize::MAX)
+    }
+
+    /// Usually one server, often F, sometimes any number; the leader nearly half of the time. A set
+    /// that the others can do without often loses its majority, or everyone.
+    fn victims_in(&mut self, set: usize) -> Vec<usize> {
+        let shape = self.cluster.shape;
+        let (size, faults) = (shape.servers(), usize::from(shape.faults()).max(1));
+        let counts = [
+            (1, 6),
+            (faults, 2),
+            (1 + self.dice.below(faults), 1),
+            (1 + self.dice.below(size), 1),
+            (shape.threshold(), set.min(1)),
+            (size, set.min(1)),
+        ];
         let count = self.dice.weighted(&counts);
-        let mut victims = self.dice.sample(self.cluster.ids().collect(), count);
-        if self.dice.chance(0.4)
+        let mut victims = self.dice.sample(self.cluster.members(set).collect(), count);
+        if set == 0
+            && self.dice.chance(0.4)
             && let Some(leader) = self.cluster.leader()
             && !victims.contains(&leader)
         {
@@ -169,15 +188,26 @@ impl Saboteur {
         victims
     }
 
-    /// Spares those victims whose harm would make more than F. Sometimes it turns on the servers
+    /// Spares those victims whose harm would make more than F in a set. Sometimes it turns on the servers
     /// that are harmed already, to catch them in the middle of recovering.
     fn keep_to_budget(&mut self, victims: &mut Vec<usize>) {
         let harmed: Vec<usize> =
             self.cluster.ids().filter(|&id| self.cluster.is_harmed(id)).collect();
-        let room = usize::from(self.cluster.shape.faults()) - harmed.len();
-        victims.retain(|id| !harmed.contains(id));
-        victims.truncate(room);
+        let (cluster, mut all) = (&self.cluster, harmed.clone());
+        victims.retain(|&id| {
+            let in_set = all.iter().filter(|&&other| cluster.set_of(other) == cluster.set_of(id));
+            let fits = !all.contains(&id) && in_set.count() < cluster.shape.faults().into();
+            all.extend(fits.then_some(id));
+            fits
+        });
         victims.extend(harmed.into_iter().filter(|_| self.dice.chance(0.3)));
+    }
+
+    fn tally(&self, what: &str, victims: &[usize]) {
+        for &id in victims {
+            let whose = if self.cluster.set_of(id) == 0 { "" } else { ", of a subscriber" };
+            count(&format!("fault: {what}{whose}"));
+        }
     }
 
     /// Lets a fault last a while, but not past the end.
@@ -205,7 +235,7 @@ impl Saboteur {
     }
 
     async fn pause(&mut self, victims: &[usize]) {
-        tally("pause", victims);
+        self.tally("pause", victims);
         let pids: Vec<Pid> =
             victims.iter().filter_map(|&id| Some(self.cluster.process(id)?.0)).collect();
         pids.iter().for_each(|&pid| self.cluster.world.pause(pid));
@@ -257,8 +287,4 @@ impl Saboteur {
             self.cluster.world.hasten(pid, leap);
         }
     }
-}
-
-fn tally(what: &str, victims: &[usize]) {
-    victims.iter().for_each(|_| count(&format!("fault: {what}")));
 }

@@ -26,7 +26,8 @@ where
 {
     for seed in 0..10 {
         let world = World::new(Dice::new(seed));
-        let cluster = Cluster::new(world.clone(), Shape::new(servers).unwrap(), settings.clone());
+        let cluster =
+            Cluster::new(world.clone(), Shape::new(servers).unwrap(), 1, settings.clone());
         let stage = cluster.clone();
         let mut told = Box::pin(world.launch(async move {
             found(stage.clone()).await;

@@ -25,7 +25,7 @@ use crate::{Options, check, simulate};
 fn tell<F: Future<Output = ()> + Send + 'static>(
     story: impl Fn(Arc<Cluster>) -> F + Copy + Send + 'static,
 ) {
-    let options = Options { shape: Shape::new(3).ok(), ..Options::default() };
+    let options = Options { shape: Shape::new(3).ok(), sets: Some(1), ..Options::default() };
     for seed in 0..40 {
         let report = simulate(seed, options, async move |_, cluster| {
             found(cluster.clone()).await;

@@ -1,0 +1,119 @@
+//! A cluster at rest: nothing is missing, and nothing is left over.
+
+use std::collections::BTreeMap;
+
+use futures::channel::oneshot;
+use shardwright_api::{NodeState, Phase, Service, Status};
+use shardwright_code::Code;
+use shardwright_core::ids::{PackId, SetId};
+use shardwright_store::RaftLog;
+
+use super::durability::open_shares;
+use crate::cluster::Cluster;
+use crate::index;
+
+/// Says why the cluster is not at rest, if it is not.
+pub async fn check(cluster: &Cluster) -> Result<(), String> {
+    all_say_so(cluster)?;
+    sets_are_in_order(cluster)?;
+    survey_says_so(cluster).await?;
+    cluster.sets().into_iter().try_for_each(|set| is_at_floor(cluster, set))
+}
+
+fn all_say_so(cluster: &Cluster) -> Result<(), String> {
+    cluster.present().into_iter().try_for_each(|id| {
+        let (_, node) = cluster.process(id).ok_or(format!("server {id} is down"))?;
+        is_settled(cluster, id, &node.status(), cluster.shape.servers())
+    })
+}
+
+async fn survey_says_so(cluster: &Cluster) -> Result<(), String> {
+    let present = cluster.present();
+    let id = cluster.world.roll(|dice| dice.pick(&present));
+    let (pid, node) = cluster.process(id).ok_or(format!("server {id} is down"))?;
+    let (reply, status) = oneshot::channel();
+    cluster.world.spawn(pid, async move { drop(reply.send(node.survey().await)) });
+    let status = status.await.map_err(|_| format!("server {id} has stopped"))?;
+    is_settled(cluster, id, &status, present.len())
+}
+
+fn is_settled(cluster: &Cluster, id: usize, status: &Status, servers: usize) -> Result<(), String> {
+    let oracle = cluster.oracle.lock();
+    let position = oracle.order.len() as u64;
+    let live_bytes = oracle.contents.live().map(|(_, (_, value))| value.size).sum();
+    let up = status.nodes.iter().filter(|node| node.state == NodeState::Up).count();
+    match status.settled
+        && (up, status.position, status.live_bytes) == (servers, position, live_bytes)
+    {
+        true => Ok(()),
+        false => Err(format!(
+            "at position {position} with {live_bytes} live, server {id} says {status:?}"
+        )),
+    }
+}
+
+/// Whether every drain is over and its servers have left, and each gateway has just its home session.
+fn sets_are_in_order(cluster: &Cluster) -> Result<(), String> {
+    let (head, present) = (cluster.head().ok_or("no voter runs")?, cluster.present());
+    if let Some(id) =
+        cluster.ids().find(|&id| !present.contains(&id) && !cluster.server(id).retired)
+    {
+        return Err(format!("server {id} has not left with its set"));
+    }
+    for set in cluster.sets().into_iter().map(|set| SetId(set as u16)) {
+        if !head.catalog.is(set, Phase::Active) {
+            return Err(format!("set {set} is {:?}", head.catalog.phases.get(&set)));
+        }
+        let sessions = &head.sets[&set].sessions;
+        if let Some((id, guest)) =
+            sessions.iter().find(|(_, open)| open.server.set(head.shape) != set)
+        {
+            return Err(format!("a guest is left in set {set}: session {id}, {guest:?}"));
+        }
+        if sessions.len() != cluster.shape.servers() {
+            return Err(format!("set {set} has the sessions {sessions:?}"));
+        }
+    }
+    Ok(())
+}
+
+/// Whether every disk of a set has one good fragment of each of its live packs, and no more than the
+/// store's allowance besides: no surplus layer, no orphan, no dead pack, and few dead values.
+fn is_at_floor(cluster: &Cluster, set: usize) -> Result<(), String> {
+    let (oracle, code) = (cluster.oracle.lock(), Code::new(cluster.shape));
+    let extents = oracle.contents.live().flat_map(|(_, (position, _))| &oracle.extents[&position]);
+    let extents: Vec<_> = extents.filter(|extent| usize::from(extent.set.0) == set).collect();
+    let packs: BTreeMap<PackId, u32> =
+        extents.iter().map(|extent| (extent.pack, extent.pack_len)).collect();
+    let floor_bytes: u64 = packs.values().map(|&len| code.layer_len(len as usize, 0) as u64).sum();
+    let live_bytes: u64 = extents.iter().map(|extent| u64::from(extent.len)).sum();
+    let pack_bytes: u64 = packs.values().copied().map(u64::from).sum();
+    let slack_bytes = cluster.settings.compaction_slack_bytes * cluster.shape.servers() as u64;
+    if pack_bytes > live_bytes * 115 / 100 + slack_bytes {
+        return Err(format!(
+            "{live_bytes} live bytes are left in packs of {pack_bytes} in set {set}"
+        ));
+    }
+    for id in cluster.members(set) {
+        let disk = cluster.disk(id).copy();
+        if set == 0 {
+            RaftLog::open(disk.shared()).map_err(|error| format!("server {id}: {error}"))?;
+            index::load(&disk).map_err(|error| format!("server {id}: {error}"))?;
+        }
+        // What must be there must be durable. What must be gone need not be, as removals are not synced.
+        let (shares, durable) =
+            (open_shares(disk, id), open_shares(cluster.disk(id).durable_copy(), id));
+        if let Some(pack) =
+            packs.keys().find(|&&pack| durable.read(pack, 0, 0..usize::MAX).is_none())
+        {
+            return Err(format!("server {id} lacks pack {pack}"));
+        }
+        let held_bytes = shares.usage().held_bytes;
+        if held_bytes > floor_bytes + floor_bytes / 100 + cluster.settings.segment_bytes / 64 {
+            return Err(format!(
+                "server {id} holds {held_bytes} bytes, and its floor is {floor_bytes}"
+            ));
+        }
+    }
+    Ok(())
+}

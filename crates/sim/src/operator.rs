@@ -1,0 +1,89 @@
+//! The operator, who adds sets, drains them and thinks better of it, whatever else is going on.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::channel::oneshot;
+use shardwright_api::{Change, Error, Service};
+
+use crate::cluster::Cluster;
+use crate::dice::Dice;
+use crate::sets::Stage;
+use crate::trace::{count, say};
+
+/// What the operator of one run does.
+#[derive(Clone, Copy, Debug)]
+pub struct Operator {
+    /// The sets that are not there from the start.
+    pub additions: usize,
+    /// The chance that a visit is to drain a set, and that the set is then kept after all.
+    drain_chance: f64,
+    regret_chance: f64,
+}
+
+impl Operator {
+    pub fn random(dice: &mut Dice, sets: usize) -> Operator {
+        Operator {
+            additions: if dice.chance(0.4) { dice.below(sets) } else { 0 },
+            drain_chance: dice.pick(&[0.0, 0.0, 0.2, 0.6]),
+            regret_chance: dice.pick(&[0.0, 0.4, 0.9]),
+        }
+    }
+
+    pub async fn work(mut self, cluster: Arc<Cluster>, until: Duration) {
+        let mut dice = cluster.world.roll(Dice::fork);
+        let wait = |dice: &mut Dice| {
+            let left = until.saturating_sub(cluster.world.now());
+            cluster.sleep(Duration::from_millis(dice.within(0..=5000)).min(left))
+        };
+        while cluster.world.now() < until {
+            wait(&mut dice).await;
+            if self.additions > 0 && dice.chance(0.7) {
+                self.additions -= 1;
+                count("operator: added a set");
+                for id in cluster.members(cluster.add_set()) {
+                    cluster.start(id);
+                    cluster.sleep(dice.millis(1..=2000 / cluster.shape.servers() as u64)).await;
+                }
+            } else if dice.chance(self.drain_chance)
+                && let Some(set) = dice.try_pick(&cluster.sets()[1..])
+            {
+                let set = set as u16;
+                change(&cluster, dice.pick(&cluster.present()), Change::Drain { set }).await;
+                if dice.chance(self.regret_chance) {
+                    wait(&mut dice).await;
+                    change(&cluster, dice.pick(&cluster.present()), Change::Keep { set }).await;
+                }
+            }
+        }
+    }
+}
+
+/// Asks a server for a change, once. Returns whether it is known to have been made.
+pub async fn change(cluster: &Cluster, server: usize, change: Change) -> bool {
+    let Some((pid, node)) = cluster.process(server) else { return false };
+    let (Change::Drain { set } | Change::Keep { set }) = change;
+    let shift = |from, to| {
+        let stage = &mut cluster.stages.lock()[usize::from(set)];
+        *stage = if *stage == from { to } else { *stage };
+    };
+    let is_drain = matches!(change, Change::Drain { .. });
+    say(format_args!("the operator asks s{server}: {change:?}"));
+    if is_drain {
+        shift(Stage::Kept, Stage::Draining);
+    }
+    let (reply, answer) = oneshot::channel();
+    cluster.world.spawn(pid, async move { drop(reply.send(node.change(change).await)) });
+    let answer = answer.await;
+    say(format_args!("the operator hears: {answer:?}"));
+    match (&answer, is_drain) {
+        (Ok(Ok(())), true) => count("operator: began to drain a set"),
+        (Ok(Ok(())), false) => {
+            count("operator: kept a set after all");
+            shift(Stage::Draining, Stage::Kept);
+        }
+        (Ok(Err(Error::Refused(_))), _) | (_, false) => {}
+        (_, true) => shift(Stage::Draining, Stage::Doubtful),
+    }
+    matches!(answer, Ok(Ok(())))
+}

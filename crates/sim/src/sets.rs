@@ -1,0 +1,65 @@
+//! The sets of a run: who is in which, and what has become of each.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use shardwright_api::Phase;
+use shardwright_core::head::Head;
+use shardwright_core::ids::SetId;
+
+use crate::cluster::Cluster;
+
+/// What the operator knows of a set.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stage {
+    /// It has no reason to leave.
+    Kept,
+    /// It is being drained.
+    Draining,
+    /// A request to drain it had no answer, and may yet overtake any later one.
+    Doubtful,
+    /// Some server knows that it has been removed.
+    Removed,
+}
+
+impl Cluster {
+    pub fn set_of(&self, id: usize) -> usize {
+        id / self.shape.servers()
+    }
+
+    pub fn members(&self, set: usize) -> Range<usize> {
+        set * self.shape.servers()..(set + 1) * self.shape.servers()
+    }
+
+    /// Makes the next set part of the run, and returns it. Its servers have yet to be started.
+    pub fn add_set(&self) -> usize {
+        let mut stages = self.stages.lock();
+        stages.push(Stage::Kept);
+        stages.len() - 1
+    }
+
+    /// The sets that have been added, and not removed.
+    pub fn sets(&self) -> Vec<usize> {
+        (0..self.set_of(self.size())).filter(|&set| !self.is_removed(set)).collect()
+    }
+
+    /// Their servers.
+    pub fn present(&self) -> Vec<usize> {
+        self.sets().into_iter().flat_map(|set| self.members(set)).collect()
+    }
+
+    pub fn is_removed(&self, set: usize) -> bool {
+        let is_gone = |head: Arc<Head>| head.catalog.is(SetId(set as u16), Phase::Removed);
+        let stage = self.stages.lock()[set];
+        if matches!(stage, Stage::Draining | Stage::Doubtful) && self.head().is_some_and(is_gone) {
+            self.stages.lock()[set] = Stage::Removed;
+        }
+        self.stages.lock()[set] == Stage::Removed
+    }
+
+    /// The latest head that any running voter has.
+    pub fn head(&self) -> Option<Arc<Head>> {
+        let heads = self.members(0).filter_map(|id| self.process(id)?.1.applied_head());
+        heads.max_by_key(|head| head.applied)
+    }
+}
