@@ -41,8 +41,8 @@ pub enum Flaw {
     DropUnheardOf,
     /// A subscriber is believed when it starts from an old copy of its disk.
     TrustOldShares,
-    /// A gateway's guest sessions stay open when its home session is closed.
-    ForgetGuests,
+    /// A guest session is closed only by its gateway, or with that one's home session.
+    KeepIdleGuests,
 }
 
 #[cfg(feature = "flaws")]
@@ -72,7 +72,7 @@ impl Flaw {
         Flaw::FeedWithGaps,
         Flaw::DropUnheardOf,
         Flaw::TrustOldShares,
-        Flaw::ForgetGuests,
+        Flaw::KeepIdleGuests,
     ];
 
     /// Whether to make this mistake.

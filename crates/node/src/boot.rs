@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use shardwright_api::{NodeState, NodeStatus};
 use shardwright_core::effect::Effect;
 use shardwright_core::flaws::Flaw;
-use shardwright_core::ids::{Incarnation, SetId};
+use shardwright_core::ids::{Incarnation, ServerId, SetId};
 use shardwright_core::record::Rejoin;
 use shardwright_core::witness::{Stamp, Witness};
 use shardwright_host::{Disk, Lane};
@@ -21,6 +21,7 @@ use shardwright_store::{Base, RaftLog, ShareStore, StoreError, note};
 use crate::context::{Context, Stop};
 use crate::message::{Reply, Report, Request};
 use crate::peers::Peers;
+use crate::relay::{Errand, Relayed};
 use crate::voter::Durable;
 use crate::{IndexDir, Seat};
 
@@ -35,6 +36,7 @@ const CLEARANCE_GRACE: Duration = Duration::from_millis(1000);
 const CLEARANCE_POLL: Duration = Duration::from_millis(20);
 const PING_INTERVAL: Duration = Duration::from_millis(100);
 const REJOIN_WAIT: Duration = Duration::from_millis(1000);
+const REMOVAL_INTERVAL: Duration = Duration::from_millis(1000);
 const WITNESS_INTERVAL: Duration = Duration::from_millis(1000);
 const SCRUB_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -73,6 +75,14 @@ pub(crate) fn disown(disk: &dyn Disk) -> Result<(), Stop> {
 }
 
 pub(crate) async fn boot(context: &Arc<Context>) -> Result<Loaded, Stop> {
+    tokio::select! {
+        biased;
+        loaded = establish(context) => loaded,
+        () = await_removal(context), if !context.seat.is_voter() => Err(Stop::Removed),
+    }
+}
+
+async fn establish(context: &Arc<Context>) -> Result<Loaded, Stop> {
     let witness = on_disk(context, |context| match note::load(&*context.disk, WITNESS) {
         Err(StoreError::Damaged(_)) => Ok(Witness::default()),
         witness => Ok(witness?.unwrap_or_default()),
@@ -163,14 +173,14 @@ async fn rejoin(context: &Context) -> Result<Incarnation, Stop> {
 
 /// Asks one voter after another to propose a rejoin record, for as long as it takes.
 async fn ask_to_rejoin(context: &Context) -> Result<Incarnation, Stop> {
-    let (host, peers, shape) = (&context.host, &context.peers, context.seat.shape);
+    let (host, peers) = (&context.host, &context.peers);
     let mut rejoin =
         Rejoin { server: context.seat.me, nonce: host.random(), replaces: Incarnation::FIRST };
     loop {
         host.sleep(PING_INTERVAL).await;
         let voter = match context.seat.is_voter() {
             true => peers.any(Peers::is_serving),
-            false => Some(SetId::FIRST.server(shape, host.random() as usize % shape.servers())),
+            false => Some(any_voter(context)),
         };
         let Some(voter) = voter else { continue };
         let reply = peers.call(voter, Lane::Order, Request::Rejoin(rejoin));
@@ -185,6 +195,25 @@ async fn ask_to_rejoin(context: &Context) -> Result<Incarnation, Stop> {
             _ => {}
         }
     }
+}
+
+/// A server that was away when its set was removed has no peers to clear it, and no seat to rejoin.
+async fn await_removal(context: &Context) {
+    loop {
+        context.host.sleep(REMOVAL_INTERVAL).await;
+        let reply =
+            context.peers.call(any_voter(context), Lane::Order, Request::Relay(Errand::IsRemoved));
+        if let Some(Reply::Relay(Relayed::IsRemoved(true))) =
+            context.host.timeout(REMOVAL_INTERVAL, reply).await
+        {
+            return;
+        }
+    }
+}
+
+fn any_voter(context: &Context) -> ServerId {
+    let shape = context.seat.shape;
+    SetId::FIRST.server(shape, context.host.random() as usize % shape.servers())
 }
 
 /// Waits for F peers, which is as many as a majority needs anyway, and a little for the rest.

@@ -42,7 +42,8 @@ pub(crate) async fn fence(context: Arc<Context>, order: Order) {
             sessions.partition(|(_, open)| seat.is_foreign(open.server));
         let silent =
             own.iter().filter(|(_, open)| !peers.is_serving(open.server)).map(|&(&id, _)| id);
-        let guests = guests.iter().map(|&(&id, open)| (id, open.released().below));
+        let guests = guests.iter().filter(|_| !Flaw::KeepIdleGuests.is_planted());
+        let guests = guests.map(|&(&id, open)| (id, open.released().below));
         let idle = lasting(&mut unchanged, guests, FENCE_GUEST_AFTER).into_iter().map(|(id, _)| id);
         for session in lasting(&mut away, silent, FENCE_AFTER).into_iter().chain(idle) {
             order.suggest(Record::CloseSession(seat.set(), session));

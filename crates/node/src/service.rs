@@ -226,6 +226,9 @@ impl Server {
                 if let Some(Ok(Located { value, .. })) = found
                     && value.info.position == position
                 {
+                    if value.extents[part.number].set != part.extent.set {
+                        tracing::debug!("a download followed its value to another set");
+                    }
                     part.extent = value.extents[part.number];
                 }
             }

@@ -127,6 +127,10 @@ async fn outlast(cluster: &Arc<Cluster>, lost: Option<usize>) {
 async fn doom(cluster: &Arc<Cluster>) {
     let sets = cluster.sets();
     let set = cluster.world.roll(|dice| dice.pick(&sets));
+    if set > 0 {
+        // A set that has yet to enlist needs most of its disks for that.
+        check::serves(cluster, &cluster.present()).await;
+    }
     lose_too_many_disks(cluster, set);
     match set {
         0 => check::refuses(cluster).await,

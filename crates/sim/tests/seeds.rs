@@ -25,11 +25,16 @@ fn passes(seeds: Range<u64>, options: Options) -> Counts {
 
 #[test]
 fn hundreds_of_seeds_pass_and_reach_every_fault_and_recovery() {
-    let totals = passes(0..500, Options::default());
+    let totals = passes(0..400, Options::default());
     let expected = [
         "answer: read",
         "answer: unknown",
         "answer: written",
+        "check: parts of large values moved to another set",
+        "check: values in a lost set",
+        "check: values moved to another set",
+        "check: writes through the survivors of a lost set",
+        "client: slow download",
         "check: packs rebuilt from the worst survivors",
         "check: values moved by compaction",
         "fault: clock jump",
@@ -40,20 +45,34 @@ fn hundreds_of_seeds_pass_and_reach_every_fault_and_recovery() {
         "fault: frame lost",
         "fault: frame repeated",
         "fault: full disk",
+        "fault: full disk, of a subscriber",
         "fault: lost file",
         "fault: more than F disks lost",
+        "fault: more than F disks lost, of subscribers",
         "fault: partition, outward",
         "fault: partition, partial",
         "fault: pause",
+        "fault: pause, of a subscriber",
+        "fault: power cut, of a subscriber",
         "fault: power cut of every server",
         "fault: rolled-back disk",
+        "fault: rolled-back disk, of a subscriber",
         "fault: wiped disk",
+        "fault: wiped disk, of a subscriber",
+        "operator: added a set",
+        "operator: kept a set after all",
         "server: a share is damaged, and will be repaired",
         "server: a round of compaction was cut short",
         "server: a value changed while it was being moved",
         "server: changing Raft's membership",
         "server: installed a snapshot",
+        "server: loaded a further page of the pack table",
+        "server: missed too many changes, and loaded the pack table afresh",
+        "server: ran out of contacts in other sets",
+        "server: turned to another relay",
+        "server: writing to another set, as a guest",
         "stop: fatal",
+        "stop: removed",
         "stop: to rejoin",
     ];
     for what in expected {
@@ -63,13 +82,16 @@ fn hundreds_of_seeds_pass_and_reach_every_fault_and_recovery() {
 
 #[test]
 fn twenty_five_servers_pass() {
-    passes(0..12, Options { shape: Shape::new(25).ok(), ..Options::default() });
+    let options =
+        |sets| Options { shape: Shape::new(25).ok(), sets: Some(sets), ..Options::default() };
+    passes(0..8, options(1));
+    passes(0..2, options(2));
 }
 
 #[test]
 fn a_seed_replays_exactly_on_any_thread() {
     let mut reports = Vec::new();
-    sweep(0..40, Options::default(), threads(), |report| {
+    sweep(0..24, Options::default(), threads(), |report| {
         reports.push(report);
         true
     });
@@ -82,7 +104,11 @@ fn a_seed_replays_exactly_on_any_thread() {
 /// Some seed must fail in the way that the flaw threatens; a mere stall does not count. The same
 /// seed must pass without the flaw.
 fn is_caught(flaw: Flaw, kind: &str) {
-    let options = Options { shape: Shape::new(3).ok(), ..Options::default() };
+    is_caught_among(1, flaw, kind);
+}
+
+fn is_caught_among(sets: usize, flaw: Flaw, kind: &str) {
+    let options = Options { shape: Shape::new(3).ok(), sets: Some(sets), ..Options::default() };
     let mut caught = None;
     sweep(0..20_000, Options { flaw: Some(flaw), ..options }, threads(), |report| {
         if report.failure.is_some_and(|failure| failure.starts_with(kind)) {
@@ -142,4 +168,34 @@ fn applying_a_retry_twice_is_caught() {
 #[test]
 fn moving_a_value_without_checking_its_old_place_is_caught() {
     is_caught(Flaw::MoveBlindly, "altered");
+}
+
+#[test]
+fn removing_a_set_that_still_holds_values_is_caught() {
+    is_caught_among(2, Flaw::RemoveUnemptied, "not durable");
+}
+
+#[test]
+fn relaying_without_a_read_index_is_caught() {
+    is_caught_among(2, Flaw::RelayStale, "not linearizable");
+}
+
+#[test]
+fn a_feed_with_gaps_is_caught() {
+    is_caught_among(2, Flaw::FeedWithGaps, "not durable");
+}
+
+#[test]
+fn dropping_the_pack_of_a_session_not_yet_heard_of_is_caught() {
+    is_caught_among(2, Flaw::DropUnheardOf, "not durable");
+}
+
+#[test]
+fn trusting_the_old_disk_of_a_subscriber_is_caught() {
+    is_caught_among(2, Flaw::TrustOldShares, "not durable");
+}
+
+#[test]
+fn leaving_a_guest_session_that_nobody_owns_is_caught() {
+    is_caught_among(2, Flaw::KeepIdleGuests, "not settled: a guest");
 }

@@ -6,7 +6,6 @@
 use std::sync::Arc;
 
 use super::Machine;
-use crate::flaws::Flaw;
 use crate::ids::{ServerId, SessionId, SetId};
 use crate::session::Session;
 
@@ -26,7 +25,7 @@ impl Machine {
 
     pub(super) fn close_session(&mut self, set: SetId, id: SessionId) {
         let Some(closed) = self.set(set).and_then(|set| set.sessions.remove(&id)) else { return };
-        if closed.server.set(self.head.shape) == set && !Flaw::ForgetGuests.is_planted() {
+        if closed.server.set(self.head.shape) == set {
             self.close_guest_sessions(closed.server);
         }
     }

@@ -133,6 +133,7 @@ impl Sessions {
         let guest = self.open(set).await;
         opening.set(Some(guest.clone()));
         if let Some(guest) = &guest {
+            tracing::debug!(%set, "writing to another set, as a guest");
             self.stay(guest).await;
         }
         self.guests.lock().remove(&set);

@@ -39,6 +39,7 @@ impl Peers {
         if contacts.used.len() >= self.most_contacts && now >= contacts.full_until {
             contacts.used.retain(|_, &mut at| now < at + IDLE);
             contacts.full_until = now + IDLE / 8;
+            tracing::debug!(left = contacts.used.len(), "ran out of contacts in other sets");
         }
         let is_handy =
             contacts.used.len() < self.most_contacts || contacts.used.contains_key(&server);

@@ -25,6 +25,8 @@ pub(crate) enum Errand {
     Ask(Vec<AnyQuestion>),
     /// Say what has happened to the asker's set.
     Follow(Follow),
+    /// Has the asker's set been removed? Even a server that cannot start may ask.
+    IsRemoved,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -51,6 +53,7 @@ pub(crate) enum Relayed {
     /// The answers to the first so many. The rest did not fit, or there was no time for them.
     Ask(Vec<Bytes>),
     Follow(Standing, News),
+    IsRemoved(bool),
 }
 
 /// How a voter is placed to relay.

@@ -90,6 +90,9 @@ impl Relay {
                 let news = self.news(set, follow).await?;
                 Relayed::Follow(self.standing(), news)
             }
+            Errand::IsRemoved => {
+                Relayed::IsRemoved(self.voter.state().head.catalog.is(set, Phase::Removed))
+            }
         })
     }
 

@@ -92,6 +92,8 @@ impl Feed {
         }
         if is_afresh {
             self.table.clear();
+        } else {
+            tracing::debug!("loaded a further page of the pack table");
         }
         for (id, pack) in changes {
             match pack {
@@ -127,6 +129,7 @@ pub(super) async fn run(
                 Some(excerpt)
             }
             Step::Table(excerpt, table) => {
+                tracing::debug!("missed too many changes, and loaded the pack table afresh");
                 let (follower, loaded) = (follower.clone(), excerpt.clone());
                 context.host.blocking(move || follower.reload(loaded, table)).await;
                 Some(excerpt)

@@ -33,6 +33,8 @@ use crate::relay::{self, Errand, Relayed};
 use crate::watch::Watch;
 
 const PAGE_PATIENCE: Duration = Duration::from_secs(2);
+/// The least patience with a reading of the whole index. It grows with the index.
+const WHOLE_PATIENCE: Duration = Duration::from_secs(4);
 
 pub(crate) struct Subscriber {
     context: Arc<Context>,
@@ -42,6 +44,7 @@ pub(crate) struct Subscriber {
     /// Those who want an excerpt that is current.
     urgent: Waiting<oneshot::Sender<Excerpt>>,
     lookups: Waiting<(AnyQuestion, oneshot::Sender<Bytes>)>,
+    whole_patience: Mutex<Duration>,
 }
 
 impl Subscriber {
@@ -60,6 +63,7 @@ impl Subscriber {
             sizes: Mutex::new(feed.sizes),
             urgent: Waiting::default(),
             lookups: Waiting::default(),
+            whole_patience: Mutex::new(WHOLE_PATIENCE),
         };
         Ok((Arc::new(subscriber), table))
     }
@@ -91,7 +95,7 @@ impl Subscriber {
         let answer = match Q::REACH {
             Reach::Row => self.look_up(question.into()).await,
             Reach::Page => self.ask_alone(question.into(), PAGE_PATIENCE).await?,
-            Reach::Whole => self.ask_alone(question.into(), relay::WHOLE_TIMEOUT).await?,
+            Reach::Whole => self.ask_of_whole(question.into()).await?,
         };
         let answer = postcard::from_bytes::<Result<Q::Found, Refusal>>(&answer);
         Ok(answer.map_err(|_| nonsense())??)
@@ -101,6 +105,22 @@ impl Subscriber {
         match self.uplink.send(Lane::Background, Errand::Ask(vec![question]), patience).await {
             Relayed::Ask(mut answers) => answers.pop().ok_or(Error::Overloaded),
             _ => Err(nonsense()),
+        }
+    }
+
+    /// A lost message must not be waited for as long as the largest index could take. Nor must a
+    /// slow reading be asked for again and again, so what was learned is kept for the next.
+    async fn ask_of_whole(&self, question: AnyQuestion) -> Result<Bytes> {
+        let host = &self.context.host;
+        loop {
+            let (started, patience) = (host.now(), *self.whole_patience.lock());
+            let asked = self.ask_alone(question.clone(), relay::WHOLE_TIMEOUT);
+            let answer = host.timeout(patience, asked).await;
+            let next = (host.since(started) * 4).min(patience * 2);
+            *self.whole_patience.lock() = next.clamp(WHOLE_PATIENCE, relay::WHOLE_TIMEOUT);
+            if let Some(answer) = answer {
+                return answer;
+            }
         }
     }
 
