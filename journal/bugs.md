@@ -92,3 +92,13 @@ What was wrong, how it was found, and the test that now guards against it.
   (`values_are_refused_for_lack_of_space_only_when_every_set_is_full`, in one run of two). A gateway
   waits for news of other sets only if its own can take nothing. A nearly full set goes in and out of that
   state as it prunes, so a pack could be placed at home and refused there. Such a pack is now placed again.
+- **A server that was down when its set was removed never left** (simulator, 19 of 300 seeds of three
+  sets). It waited for F peers to clear its disk, and they had gone. A starting subscriber now also asks
+  a voter whether its set is still there. Test:
+  `a_server_that_was_down_when_its_set_was_removed_leaves_when_it_starts`.
+- **One lost message stopped a subscriber's compaction, or a drain, for ten minutes** (simulator, 4 of
+  2,000 seeds). A reading of the whole index was waited for as long as the largest could take. The wait now
+  starts at 4 s and follows what such readings have taken. Test:
+  `a_drain_goes_on_though_its_questions_about_the_index_were_lost`.
+- **A late copy of the record that opens a guest session opened one that nobody owned** (simulator, 1 of
+  300 seeds). The host's fencing of idle guests closes it; the flaw `KeepIdleGuests` shows that it is needed.

@@ -24,10 +24,22 @@ pub(super) fn tell<F>(servers: usize, settings: Settings, story: fn(Arc<Cluster>
 where
     F: Future<Output = ()> + Send + 'static,
 {
+    tell_of_sets(1, servers, settings, story);
+}
+
+pub(super) fn tell_of_sets<F>(
+    sets: usize,
+    servers: usize,
+    settings: Settings,
+    story: fn(Arc<Cluster>) -> F,
+) where
+    F: Future<Output = ()> + Send + 'static,
+{
     for seed in 0..10 {
         let world = World::new(Dice::new(seed));
         let cluster =
-            Cluster::new(world.clone(), Shape::new(servers).unwrap(), 1, settings.clone());
+            Cluster::new(world.clone(), Shape::new(servers).unwrap(), sets, settings.clone());
+        (1..sets).for_each(|_| _ = cluster.add_set());
         let stage = cluster.clone();
         let mut told = Box::pin(world.launch(async move {
             found(stage.clone()).await;

@@ -3,6 +3,7 @@
 
 mod homes;
 mod lasting;
+mod sets;
 mod strain;
 
 use std::sync::Arc;

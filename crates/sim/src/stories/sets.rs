@@ -1,0 +1,84 @@
+//! Stories of a cluster of two sets.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::TryStreamExt;
+use shardwright_api::{Change, Command, Condition, Key, Name, Service};
+use shardwright_host::Lane;
+use shardwright_node::Settings;
+
+use super::lasting::tell_of_sets;
+use super::until;
+use crate::client::{Client, STEADY_BUCKET};
+use crate::cluster::{Cluster, End};
+use crate::history::{Request, Value};
+use crate::network::Link;
+use crate::{check, operator};
+
+const PACK_BYTES: u64 = 1024;
+const LARGE: Value = Value { seed: 1, size: 8 * PACK_BYTES };
+
+fn key() -> Key {
+    Key { bucket: STEADY_BUCKET.into(), key: "large".into() }
+}
+
+/// Servers 3 to 5 are the second set, and hold [`LARGE`].
+fn tell<F: Future<Output = ()> + Send + 'static>(story: fn(Arc<Cluster>) -> F) {
+    tell_of_sets(2, 3, Settings { pack_bytes: PACK_BYTES, ..Settings::default() }, story);
+}
+
+async fn fill_second_set(cluster: &Arc<Cluster>) {
+    check::recovers(cluster).await;
+    let (attributes, condition) = (LARGE.attributes(), Condition::Always);
+    let put = Request::Write(Command::Put { key: key(), attributes, condition });
+    Client::new(cluster).insist(3, || put.clone()).await;
+}
+
+async fn drain(cluster: &Cluster) {
+    assert!(operator::change(cluster, 0, Change::Drain { set: 1 }).await);
+}
+
+#[test]
+fn a_server_that_was_down_when_its_set_was_removed_leaves_when_it_starts() {
+    tell(|cluster| async move {
+        fill_second_set(&cluster).await;
+        cluster.stop(5, End::Kill);
+        drain(&cluster).await;
+        until(&cluster, || (3..5).all(|id| cluster.server(id).retired)).await;
+        cluster.start(5);
+        check::recovers(&cluster).await;
+    });
+}
+
+#[test]
+fn a_drain_goes_on_though_its_questions_about_the_index_were_lost() {
+    tell(|cluster| async move {
+        fill_second_set(&cluster).await;
+        drain(&cluster).await;
+        // Long enough to hear of the drain, and for most to begin no round yet.
+        cluster.sleep(Duration::from_millis(250)).await;
+        let answers = |to| (0..3).map(move |from| Link { from, to, lane: Lane::Background });
+        let links: Vec<_> = (3..6).flat_map(answers).collect();
+        cluster.wires.cut(&links);
+        cluster.sleep(Duration::from_secs(1)).await;
+        cluster.wires.mend(&links);
+        check::recovers(&cluster).await;
+    });
+}
+
+#[test]
+fn a_slow_download_outlasts_the_set_that_held_its_value() {
+    tell(|cluster| async move {
+        fill_second_set(&cluster).await;
+        let node = cluster.process(0).expect("it runs").1;
+        let mut body = node.get(&Name::Key(key()), None).await.expect("it is there").body;
+        let mut received = body.try_next().await.unwrap().expect("a first piece").to_vec();
+        drain(&cluster).await;
+        until(&cluster, || (3..6).all(|id| cluster.server(id).retired)).await;
+        while let Some(piece) = body.try_next().await.expect("the download goes on") {
+            received.extend(piece);
+        }
+        assert!(received == LARGE.bytes());
+    });
+}
