@@ -83,15 +83,23 @@ pub struct Client {
     dice: Dice,
     /// The highest position that it has heard of.
     position: Position,
+    /// The chance that it stops for a while in the middle of a download.
+    slowness: f64,
 }
 
 impl Client {
     pub fn new(cluster: &Arc<Cluster>) -> Client {
-        Client { cluster: cluster.clone(), dice: cluster.world.roll(Dice::fork), position: 0 }
+        Client {
+            cluster: cluster.clone(),
+            dice: cluster.world.roll(Dice::fork),
+            position: 0,
+            slowness: 0.0,
+        }
     }
 
     /// Makes requests until the given time.
     pub async fn work(mut self, workload: Workload, until: Duration) {
+        self.slowness = 0.1;
         while self.cluster.world.now() < until {
             if self.dice.chance(workload.burst_chance) {
                 self.burst(&workload).await;
@@ -176,7 +184,7 @@ impl Client {
         let (mut reply, answer) = oneshot::channel();
         // A server may or may not notice that its client has gone, and drop the request midway.
         let notices = self.dice.chance(0.5);
-        let work = serve(node, request.clone(), world.clone()).boxed();
+        let work = serve(node, request.clone(), self.slowness, world.clone()).boxed();
         world.spawn(pid, async move {
             let gone =
                 if notices { reply.cancellation().boxed() } else { std::future::pending().boxed() };
@@ -311,7 +319,12 @@ impl Client {
 }
 
 /// Does what the HTTP front end would do with a request.
-async fn serve(service: Arc<dyn Service>, request: Request, world: World) -> Result<Answer> {
+async fn serve(
+    service: Arc<dyn Service>,
+    request: Request,
+    slowness: f64,
+    world: World,
+) -> Result<Answer> {
     Ok(match request {
         Request::Write(command) => Answer::Written(match Value::carried_by(&command) {
             Some(value) => upload(&*service, command, value, world).await?,
@@ -321,7 +334,7 @@ async fn serve(service: Arc<dyn Service>, request: Request, world: World) -> Res
         Request::Get(name, span) => {
             let download = service.get(&name, span).await?;
             let (version, range) = (version(&download.info), download.range);
-            let body = receive(download.body, world).await;
+            let body = receive(download.body, slowness, world).await;
             // Its headers have gone out, so any error now only cuts the response short.
             let body = body.map_err(|error| Error::Unavailable(error.to_string()))?;
             let expected = version.1.bytes().slice(range.start as usize..range.end as usize);
@@ -343,10 +356,11 @@ async fn serve(service: Arc<dyn Service>, request: Request, world: World) -> Res
 /// Reads a body, sometimes so slowly that its later extents move or die, or their set is removed.
 async fn receive(
     mut body: impl Stream<Item = Result<Bytes>> + Unpin,
+    slowness: f64,
     world: World,
 ) -> Result<Vec<u8>> {
     let (mut dice, mut received) = (world.roll(Dice::fork), Vec::new());
-    let mut is_slow = dice.chance(0.1);
+    let mut is_slow = dice.chance(slowness);
     // Each piece is let go at once, since it counts against the server's memory.
     while let Some(piece) = body.try_next().await?.map(|piece| piece.to_vec()) {
         received.extend(piece);
