@@ -102,3 +102,7 @@ What was wrong, how it was found, and the test that now guards against it.
   `a_drain_goes_on_though_its_questions_about_the_index_were_lost`.
 - **A late copy of the record that opens a guest session opened one that nobody owned** (simulator, 1 of
   300 seeds). The host's fencing of idle guests closes it; the flaw `KeepIdleGuests` shows that it is needed.
+- **A subscriber stayed with a relay whose disk was full** (simulator, about 1 seed in 500). That voter
+  passes every probe, and applies nothing. The wait for a current excerpt did not count towards being stuck,
+  and a write that timed out before its errand did raised no doubt. Test:
+  `a_subscriber_that_starts_leaves_a_relay_whose_disk_is_full`.

@@ -94,15 +94,18 @@ impl Uplink {
     ) -> Option<Relayed> {
         let (host, relay, sent_at) =
             (&self.context.host, self.relay.get(), self.context.host.now());
-        match &errand {
-            Errand::Follow(follow) => self.known.lock().applied = follow.since,
-            _ if lane == Lane::Order => _ = self.known.lock().waiting_since.get_or_insert(sent_at),
-            _ => {}
+        let mut needs_leader = lane == Lane::Order;
+        if let Errand::Follow(follow) = &errand {
+            (self.known.lock().applied, needs_leader) = (follow.since, follow.is_urgent);
+        }
+        if needs_leader {
+            self.known.lock().waiting_since.get_or_insert(sent_at);
         }
         let attempt = async {
             let reply = self.context.peers.call(relay, lane, Request::Relay(errand));
             let reply = host.timeout(*patience, reply).await;
             if let Some(Reply::Relay(relayed)) = reply {
+                self.known.lock().waiting_since.take_if(|_| needs_leader);
                 self.note(relay, lane, &relayed, host.since(sent_at));
                 return Some(relayed);
             }
@@ -134,12 +137,18 @@ impl Uplink {
         if let Relayed::Follow(Standing { leader, is_busy }, _) = *relayed {
             known.leader = leader.map(|leader| (leader, now)).or(known.leader);
             drop(known);
-            if is_busy || self.leader().is_none() {
+            // An errand's caller may give up before its patience ends, and so raise no doubt.
+            if is_busy || self.leader().is_none() || self.is_stuck() {
                 self.doubt(relay);
             }
         } else if lane == Lane::Order {
-            (known.waiting_since, known.usual_wait) = (None, (known.usual_wait * 7 + waited) / 8);
+            known.usual_wait = (known.usual_wait * 7 + waited) / 8;
         }
+    }
+
+    fn is_stuck(&self) -> bool {
+        let (limit, waiting_since) = (STUCK.max(self.patience()), self.known.lock().waiting_since);
+        waiting_since.is_some_and(|at| self.context.host.since(at) >= limit)
     }
 
     fn doubt(&self, relay: ServerId) {
@@ -184,8 +193,7 @@ impl Uplink {
         // Over a slow link every answer would otherwise come too late.
         let wait = LONGEST_PATIENCE.min(PROBE_WAIT * (1 + misses / 4));
         let present = self.probe(vec![relay], wait).await.map(|(standing, _)| standing);
-        let (limit, waiting_since) = (STUCK.max(self.patience()), self.known.lock().waiting_since);
-        let is_stuck = waiting_since.is_some_and(|at| self.context.host.since(at) >= limit);
+        let is_stuck = self.is_stuck();
         let is_electing = |standing: Standing| standing.leader.is_none() && self.leader().is_some();
         if present.is_some_and(|standing| standing.is_good() && !is_stuck || is_electing(standing))
         {

@@ -8,7 +8,7 @@ use shardwright_api::{Change, Command, Condition, Key, Name, Service};
 use shardwright_host::Lane;
 use shardwright_node::Settings;
 
-use super::lasting::tell_of_sets;
+use super::lasting::{fill_disks, follower, tell_of_sets};
 use super::until;
 use crate::client::{Client, STEADY_BUCKET};
 use crate::cluster::{Cluster, End};
@@ -80,5 +80,19 @@ fn a_slow_download_outlasts_the_set_that_held_its_value() {
             received.extend(piece);
         }
         assert!(received == LARGE.bytes());
+    });
+}
+
+/// Its usual relay knows the leader and answers probes, but applies nothing more.
+#[test]
+fn a_subscriber_that_starts_leaves_a_relay_whose_disk_is_full() {
+    let settings = Settings { request_timeout_ms: 1000, ..Settings::default() };
+    tell_of_sets(2, 3, settings, |cluster| async move {
+        check::recovers(&cluster).await;
+        let (leader, full) = (cluster.leader().unwrap(), follower(&cluster));
+        cluster.stop(3 + full, End::Kill);
+        fill_disks(&cluster, &[full], leader).await;
+        cluster.start(3 + full);
+        Client::new(&cluster).insist(3 + full, || check::put(&cluster)).await;
     });
 }
