@@ -101,8 +101,9 @@ What was wrong, how it was found, and the test that now guards against it.
   starts at 4 s and follows what such readings have taken. Test:
   `a_drain_goes_on_though_its_questions_about_the_index_were_lost`.
 - **A late copy of the record that opens a guest session opened one that nobody owned** (simulator, 1 of
-  300 seeds). The host's fencing of idle guests closes it; the flaw `KeepIdleGuests` shows that it is needed.
+  300 seeds). The host's fencing of idle guests closes it. Only the seeds test this.
 - **A subscriber stayed with a relay whose disk was full** (simulator, about 1 seed in 500). That voter
   passes every probe, and applies nothing. The wait for a current excerpt did not count towards being stuck,
   and a write that timed out before its errand did raised no doubt. Test:
-  `a_subscriber_that_starts_leaves_a_relay_whose_disk_is_full`.
+  `a_subscriber_that_starts_leaves_a_relay_whose_disk_is_full`. Such a relay also kept telling a new set
+  that it had not enlisted (1 seed in 3,500); after one such answer, only a current one is taken.

@@ -41,7 +41,7 @@ pub enum Flaw {
     DropUnheardOf,
     /// A subscriber is believed when it starts from an old copy of its disk.
     TrustOldShares,
-    /// A guest session is closed only by its gateway, or with that one's home session.
+    /// A guest session is closed only by its own gateway, and so never if that crashes.
     KeepIdleGuests,
 }
 

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use super::Machine;
+use crate::flaws::Flaw;
 use crate::ids::{ServerId, SessionId, SetId};
 use crate::session::Session;
 
@@ -25,7 +26,7 @@ impl Machine {
 
     pub(super) fn close_session(&mut self, set: SetId, id: SessionId) {
         let Some(closed) = self.set(set).and_then(|set| set.sessions.remove(&id)) else { return };
-        if closed.server.set(self.head.shape) == set {
+        if closed.server.set(self.head.shape) == set && !Flaw::KeepIdleGuests.is_planted() {
             self.close_guest_sessions(closed.server);
         }
     }

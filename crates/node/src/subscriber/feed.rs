@@ -31,6 +31,8 @@ pub(super) struct Feed {
     /// The table so far, while it is loading.
     table: BTreeMap<PackId, Pack>,
     patience: Duration,
+    /// A relay has not heard of the set. If it is stuck it never will, so only a current answer counts.
+    is_enlisting: bool,
 }
 
 /// What one answer has brought.
@@ -51,12 +53,21 @@ impl Feed {
     ) -> Feed {
         let loaded = if excerpt.is_some() { Loaded::All } else { Loaded::Nothing };
         let (sizes, table) = Default::default();
-        Feed { context, patience: uplink.patience(), uplink, excerpt, sizes, loaded, table }
+        Feed {
+            context,
+            patience: uplink.patience(),
+            uplink,
+            excerpt,
+            sizes,
+            loaded,
+            table,
+            is_enlisting: false,
+        }
     }
 
     pub(super) async fn load(&mut self) -> Result<(Excerpt, Vec<(PackId, Pack)>), Stop> {
         loop {
-            if let Step::Table(excerpt, table) = self.step(false).await? {
+            if let Step::Table(excerpt, table) = self.step(self.is_enlisting).await? {
                 return Ok((excerpt, table));
             }
         }
@@ -73,6 +84,7 @@ impl Feed {
         match news {
             News::None => Ok(Step::Nothing),
             News::Unknown => {
+                self.is_enlisting = true;
                 self.uplink.suggest(Record::Enlist(self.context.seat.set()));
                 host.sleep(INTERVAL).await;
                 Ok(Step::Incomplete)
