@@ -18,7 +18,7 @@ from recorder import Target, note
 from report import report
 
 UNCACHED = ["cache_bytes=0", "recent_bytes=0"]
-WINDOW_NOTES = [f"{kind}-{edge}" for kind in ("no-majority", "minority-down") for edge in ("begin", "end")]
+WINDOW_NOTES = [f"{kind}-{edge}" for kind in ("no-majority", "minority-down", "set-down") for edge in ("begin", "end")]
 
 
 def target_of(options):
@@ -77,7 +77,8 @@ def run(options):
     with tempfile.TemporaryDirectory(prefix="shardwright-audit-", dir=options.data) as data:
         logs = Path(f"{options.record}-logs")
         tuning = UNCACHED if options.uncached else []
-        cluster = Cluster(options.binary, Path(data) / "cluster", logs, options.nodes, options.port, tuning)
+        directory = Path(data) / "cluster"
+        cluster = Cluster(options.binary, directory, logs, options.sets, options.nodes, options.port, tuning)
         try:
             cluster.start()
             workload.begin_record(cluster.target, options.record)
@@ -123,12 +124,13 @@ def parser():
     sub[record].add_argument("--no-finish", action="store_true", help="leave the final phase to `finish`")
     sub[mark].add_argument("what", choices=WINDOW_NOTES)
     sub[run].add_argument("--binary", default=Path(__file__).resolve().parents[1] / "target/release/shardwright")
-    sub[run].add_argument("--nodes", type=int, default=25)
+    sub[run].add_argument("--sets", type=int, default=1, help="each fault strikes all of them at once")
+    sub[run].add_argument("--nodes", type=int, default=25, help="in each set")
     sub[run].add_argument("--port", type=int, default=12000)
     sub[run].add_argument("--data", help="where to put the servers' directories, which are removed afterwards")
     sub[run].add_argument("--faults", nargs="+", choices=faults.NAMES, default=faults.NAMES)
     sub[run].add_argument("--uncached", action="store_true", help="so that only the disks can answer a read")
-    sub[run].add_argument("--away", type=int, default=0, help="instead of the faults, keep this many servers down")
+    sub[run].add_argument("--away", type=int, default=0, help="instead of the faults, keep this many of each set down")
     sub[run].add_argument("--away-after", type=float, default=0, help="seconds of load before they go")
     sub[run].add_argument("--with-surplus", action="store_true", help="they go after 15 s with F others down")
     return top

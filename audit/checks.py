@@ -88,8 +88,11 @@ def survives(history, finding):
         if read["phase"].startswith("probe"):
             last_attempts[read["phase"], read["op"], read.get("key") or read.get("at") or read.get("from")] = read
     for read in last_attempts.values():
-        finding.expect("reads with servers down", succeeded(read), "unreadable with a majority up", read)
-    for begin, end in history.windows("minority-down"):
+        if read["op"] == "put":
+            finding.expect("writes through a set without a majority", succeeded(read), "never taken", read)
+        else:
+            finding.expect("reads with servers down", succeeded(read), "unreadable with a majority up", read)
+    for begin, end in [*history.windows("minority-down"), *history.windows("set-down")]:
         served = any(begin < w["begin"] and w["end"] < end and succeeded(w) for w in history.writes)
         window = {"begin": begin, "end": end}
         finding.expect("windows with writes acknowledged", served, "a majority was up but took no write", window)

@@ -20,13 +20,13 @@ def _state(pid):
 
 
 class Cluster:
-    def __init__(self, binary, directory, logs, size, port, tuning):
+    def __init__(self, binary, directory, logs, sets, size, port, tuning):
         self.binary, self.directory, self.logs = binary, Path(directory), Path(logs)
-        self.size, self.port, self.tuning = size, port, tuning
+        self.sets, self.size, self.port, self.tuning = sets, size, port, tuning
         self.children, self.pids = [], {}
 
     def start(self):
-        options = ["--nodes", self.size, "--dir", self.directory, "--port", self.port]
+        options = ["--sets", self.sets, "--nodes", self.size, "--dir", self.directory, "--port", self.port]
         options += [word for setting in self.tuning for word in ("--tune", setting)]
         up = self._spawn("cluster", "cluster", "up", *options)
         description, deadline = self.directory / "cluster.json", time.monotonic() + 90

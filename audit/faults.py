@@ -2,6 +2,7 @@
 
 A wiped or rolled-back server counts among the F failures until the cluster calls it up again. A
 rotten one counts for the rest of the run, because nothing outside says when the last flip is mended.
+With several sets, a count of victims is per set, and every set is struck at once.
 """
 
 import contextlib
@@ -23,14 +24,16 @@ class Faults:
         self.cluster, self.target, self.directory = cluster, cluster.target, directory
         self.random = random.Random(seed)
         self.everyone = sorted(cluster.nodes)
-        self.tolerated = len(self.everyone) // 2
+        self.sets = [[s for s in self.everyone if cluster.nodes[s]["set"] == n] for n in range(cluster.sets)]
+        self.voters = self.sets[0]
+        self.tolerated = len(self.voters) // 2
         self.unrepaired, self.rotten = set(), set()
         self.away = []
         self.began = time.monotonic()
 
     def inject(self, seconds, names):
         """Deals the faults like a deck, so that each comes once before any comes twice."""
-        deck = []
+        deck, names = [], [name for name in names if name != "lose_a_set" or len(self.sets) > 1]
         time.sleep(3)
         while time.monotonic() < self.began + seconds:
             deck = deck or self.random.sample(names, len(names))
@@ -70,9 +73,9 @@ class Faults:
         readback.probe(self.target, self.directory, list(map(self.endpoint, present)), seconds=120, everything=True)
 
     def lose_too_many_disks(self):
-        """The last act: with F+1 disks gone the cluster must refuse, not start afresh."""
+        """The last act: with F+1 of the first set's disks gone the cluster must refuse, not start afresh."""
         self.do("kill", self.everyone)
-        victims = self.random.sample(self.everyone, self.tolerated + 1)
+        victims = self.random.sample(self.voters, self.tolerated + 1)
         with self.window("no-majority"):
             self.do("restart", [s for s in self.everyone if s not in victims])
             self.damage("wipe", victims)
@@ -113,12 +116,25 @@ class Faults:
     def lose_majority(self):
         """Spares the leader half the time: it is the likeliest to go on answering."""
         leader = self.leader()
-        pool = [s for s in self.everyone if s != leader] if self.random.random() < 0.5 else self.everyone
+        pool = [s for s in self.voters if s != leader] if self.random.random() < 0.5 else self.voters
         victims = self.random.sample(pool, self.tolerated + 1)
         stop, go_on = self.random.choice([("kill", "restart"), ("pause", "resume")])
         self.do(stop, victims)
         with self.window("no-majority"), self.asking([s for s in self.everyone if s not in victims]):
             time.sleep(3)
+        self.do(go_on, victims)
+
+    def lose_a_set(self):
+        """A set other than the first loses its majority. Writes go on, through what is left of it too."""
+        members = self.random.choice(self.sets[1:])
+        victims = self.random.sample(members, self.random.randint(self.tolerated + 1, len(members) - 1))
+        stop, go_on = self.random.choice([("kill", "restart"), ("pause", "resume")])
+        self.do(stop, victims)
+        with self.window("set-down"):
+            time.sleep(3)
+            survivors = [self.endpoint(s) for s in members if s not in victims]
+            others = [self.endpoint(s) for s in self.everyone if s not in members]
+            readback.write_through(self.target, self.directory, survivors, others)
         self.do(go_on, victims)
 
     def leave_one_holder(self):
@@ -146,12 +162,13 @@ class Faults:
     def kill_all_and_damage(self):
         """A cold start in which F servers come back with old disks or none."""
         victims = self.pick(self.tolerated)
-        old = victims[: self.random.choice([0, 3, self.tolerated])]
+        count = self.random.choice([0, 3, self.tolerated])
+        old = [s for members in self.sets for s in [v for v in victims if v in members][:count]]
         self.back_up(old)
         self.do("kill", self.everyone)
         self.do("restart", [s for s in self.everyone if s not in victims])
         self.damage("restore", old)
-        self.damage("wipe", victims[len(old) :])
+        self.damage("wipe", [s for s in victims if s not in old])
         self.await_recovery(victims)
 
     def kill_all(self):
@@ -198,13 +215,16 @@ class Faults:
         time.sleep(2)
 
     def pick(self, count, sparing=()):
-        """Up to `count` victims, the leader favoured, that with the damaged make at most F."""
-        damaged = self.unrepaired | self.rotten
-        sound = [s for s in self.everyone if s not in damaged and s not in sparing]
-        self.random.shuffle(sound)
-        if self.random.random() < 0.8:
-            sound.sort(key=self.leader().__ne__)
-        return (sound[: self.tolerated - len(damaged)] + sorted(damaged - set(sparing)))[:count]
+        """Up to `count` victims in each set, the leader favoured, that with its damaged make at most F."""
+        favoured = self.leader() if self.random.random() < 0.8 else -1
+        victims = []
+        for members in self.sets:
+            damaged = (self.unrepaired | self.rotten).intersection(members)
+            sound = [s for s in members if s not in damaged and s not in sparing]
+            self.random.shuffle(sound)
+            sound.sort(key=favoured.__ne__)
+            victims += (sound[: self.tolerated - len(damaged)] + sorted(damaged - set(sparing)))[:count]
+        return victims
 
     def leader(self):
         for server in filter(self.cluster.running, self.everyone):
@@ -302,5 +322,5 @@ class Faults:
 
 NAMES = [
     "kill_leader", "pause_leader", "kill_half_then_the_other", "lose_majority", "kill_all", "wipe", "roll_back",
-    "corrupt", "leave_one_holder", "wipe_then_rely_on_them", "kill_all_and_damage",
+    "corrupt", "leave_one_holder", "wipe_then_rely_on_them", "kill_all_and_damage", "lose_a_set",
 ]  # fmt: skip

@@ -6,6 +6,7 @@ Here a refusal is retried through other servers, each attempt a line of its own,
 import os
 import random
 import time
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
 from recorder import Recorder, note, read_meta, succeeded, undecided
@@ -75,6 +76,20 @@ def probe(target, directory, endpoints, seconds=40, everything=False):
         reader.values(lasting[-150:] + random.sample(lasting, min(50, len(lasting))))
 
 
+def write_through(target, directory, writers, readers, seconds=40):
+    """Writes a new key through each of `writers`, and reads it back through one of `readers`."""
+    reader = Reader(target, directory, f"probe-{time.monotonic_ns()}", readers, seconds)
+
+    def write(endpoint):
+        with reader.open() as recorder:
+            key = f"through/{time.monotonic_ns()}-{endpoint.rpartition(':')[2]}"
+            if succeeded(reader.insist(recorder.put, key, 100_000, endpoint=endpoint)):
+                reader.insist(recorder.get, key)
+
+    with ThreadPoolExecutor(THREADS) as pool:
+        list(pool.map(write, writers))
+
+
 def finish(target, directory, settle_s, read_s):
     """The final phase. The log is read last too, in case a write that was in doubt lands late."""
     _note_disk(target, directory, settle_s)
@@ -101,7 +116,7 @@ def _note_disk(target, directory, settle_s):
         "disk",
         settled=calm_polls == 3,
         waited_s=round(time.monotonic() - began),
-        down=sum(node["state"] != "up" for node in nodes),
+        down=max(Counter(node.get("set") for node in nodes if node["state"] != "up").values(), default=0),
         disk_bytes=sum(map(_allocated_bytes, target.data_dirs)) or reported_bytes,
         measured=bool(target.data_dirs),
         status=status,

@@ -126,6 +126,10 @@ DOCTORINGS = {
     "wrong_length": ("unaltered", lambda s: s["head"].update(got_size=1)),
     "unreadable_with_a_majority": ("survives", lambda s: s["probe"].update(status=503)),
     "unwritable_with_a_majority": ("survives", lambda s: [s[n].update(status=503) for n in ("append", "retry")]),
+    "unwritable_through_a_lost_set": (
+        "survives",
+        lambda s: s.write("through", "put", key="e", status=503, logged=False, phase="probe-2"),
+    ),
     "stale_read": ("linearizable", lambda s: s["get"].update(s.seen("a1"))),
     "read_from_the_future": ("linearizable", lambda s: s["get"].update(begin=21, end=22)),
     "writes_against_real_time": ("linearizable", lambda s: swap_times(s["a1"], s["marker"])),

@@ -14,7 +14,7 @@ use crate::harness::{
 };
 
 /// The bytes of a well-signed PUT, caught on their way.
-async fn signed_put(cluster: &Cluster, value: Value) -> Vec<u8> {
+pub async fn signed_put(cluster: &Cluster, value: Value) -> Vec<u8> {
     let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
     let address = listener.local_addr().unwrap().to_string();
     let client = SingleClient::single(&address, &cluster.credentials()).unwrap();

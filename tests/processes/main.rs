@@ -22,4 +22,6 @@ mod lost_disks;
 mod objects;
 mod order;
 mod outages;
+#[cfg(target_os = "linux")]
+mod sets;
 mod space;

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use rand::seq::SliceRandom;
 
-use super::proxy::{Link, Proxy};
+use super::proxy::{Link, Proxy, both_ways, one_way};
 use super::{FAULTS, SERVERS, allow_open_files, conclude, is_long, some_of, wait_ms};
 use crate::harness::{Cluster, KIB};
 use crate::history::{Mix, Operation, Recorder, Traffic};
@@ -147,14 +147,6 @@ impl Scene {
         wait_ms(if is_long() && rand::random_bool(0.2) { 6000..9000 } else { 500..2500 }).await;
         self.recorder.advance(20).await;
     }
-}
-
-fn one_way(from: &[usize], to: &[usize]) -> Vec<Link> {
-    from.iter().flat_map(|&from| to.iter().map(move |&to| (from, to))).collect()
-}
-
-fn both_ways(one: &[usize], other: &[usize]) -> Vec<Link> {
-    [one_way(one, other), one_way(other, one)].concat()
 }
 
 fn longest_gap(history: &[Operation]) -> Duration {

@@ -10,10 +10,10 @@
 mod churn;
 mod failover;
 mod gateways;
-mod proxy;
+pub mod proxy;
 mod pruning;
 mod raft_log;
-mod stall;
+pub mod stall;
 
 use std::time::Duration;
 
@@ -26,19 +26,19 @@ use crate::history::{Recorder, Tally};
 const SERVERS: usize = 25;
 const FAULTS: usize = 12;
 
-fn is_long() -> bool {
+pub fn is_long() -> bool {
     std::env::var_os("SHARDWRIGHT_LONG").is_some()
 }
 
-fn some_of(ids: &[usize], count: usize) -> Vec<usize> {
+pub fn some_of(ids: &[usize], count: usize) -> Vec<usize> {
     ids.choose_multiple(&mut rand::rng(), count).copied().collect()
 }
 
-async fn wait_ms(range: std::ops::Range<u64>) {
+pub async fn wait_ms(range: std::ops::Range<u64>) {
     tokio::time::sleep(Duration::from_millis(rand::random_range(range))).await;
 }
 
-fn allow_open_files(needed: usize) {
+pub fn allow_open_files(needed: usize) {
     let maximum = getrlimit(Resource::Nofile).maximum;
     assert!(maximum.is_none_or(|hard| hard >= needed as u64), "`ulimit -Hn` must be {needed}");
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();

@@ -2,6 +2,7 @@
 //!
 //! A cut link carries nothing and says nothing, as a dead cable would. When it is mended, the bytes
 //! that were held up arrive late, unless the servers have given the connection up meanwhile.
+//! Of the connections between sets, only those that a subscriber makes to a voter can be cut.
 
 use std::collections::BTreeSet;
 use std::{fs, io};
@@ -31,11 +32,15 @@ impl Proxy {
         for from in cluster.all() {
             let path = cluster.config(from);
             let mut config: toml::Table = fs::read_to_string(path).unwrap().parse().unwrap();
-            for (to, peer) in config["peers"].as_array_mut().unwrap().iter_mut().enumerate() {
-                let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-                let real = peer.as_str().unwrap().to_owned();
-                *peer = listener.local_addr().unwrap().to_string().into();
-                listeners.spawn(listen(listener, real, (from, to), cuts.subscribe()));
+            for (list, set) in [("peers", cluster.set_of(from)), ("voters", 0)] {
+                let addresses = config.get_mut(list).and_then(toml::Value::as_array_mut);
+                for (to, peer) in cluster.set(set).into_iter().zip(addresses.into_iter().flatten())
+                {
+                    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+                    let real = peer.as_str().unwrap().to_owned();
+                    *peer = listener.local_addr().unwrap().to_string().into();
+                    listeners.spawn(listen(listener, real, (from, to), cuts.subscribe()));
+                }
             }
             fs::write(path, config.to_string()).unwrap();
         }
@@ -46,6 +51,14 @@ impl Proxy {
     pub fn cut(&self, links: impl IntoIterator<Item = Link>) {
         self.cuts.send_replace(links.into_iter().collect());
     }
+}
+
+pub fn one_way(from: &[usize], to: &[usize]) -> Vec<Link> {
+    from.iter().flat_map(|&from| to.iter().map(move |&to| (from, to))).collect()
+}
+
+pub fn both_ways(one: &[usize], other: &[usize]) -> Vec<Link> {
+    [one_way(one, other), one_way(other, one)].concat()
 }
 
 async fn listen(listener: TcpListener, real: String, link: Link, cuts: Cuts) {

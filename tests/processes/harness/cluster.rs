@@ -16,6 +16,7 @@ use super::{BUCKET, PATIENCE, Process, Site, UNCACHED, eventually, files, shardw
 /// Servers are named by their ids, from 0.
 pub struct Cluster {
     servers: Vec<Server>,
+    set_size: usize,
     file: ClusterFile,
     /// Last, so that the servers are dead before their directories are removed.
     pub site: Site,
@@ -48,15 +49,37 @@ impl Cluster {
 
     /// A cluster that has never run.
     pub async fn formatted(servers: usize) -> Cluster {
-        let site = Site::new(servers).await;
-        let (hosts, port) = (vec!["127.0.0.1"; servers].join(","), site.port());
-        let init = format!("cluster init --hosts {hosts} --port {port}");
+        Cluster::formatted_sets(1, servers).await
+    }
+
+    /// The same with several sets, of `set_size` servers each.
+    pub async fn formatted_sets(sets: usize, set_size: usize) -> Cluster {
+        let site = Site::new(sets * set_size).await;
+        let (hosts, port) = (vec!["127.0.0.1"; sets * set_size].join(","), site.port());
+        let init = format!("cluster init --hosts {hosts} --nodes {set_size} --port {port}");
         succeeds(shardwright(&init).arg("--dir").arg(site.dir())).await;
         let file = ClusterFile::load(&site.path(ClusterFile::NAME)).unwrap();
-        let cluster = Cluster { servers: (0..servers).map(|_| Server::Dead).collect(), file, site };
-        let format = async |id| succeeds(&mut cluster.command("format", id)).await;
-        futures::future::join_all((0..servers).map(format)).await;
+        let mut cluster = Cluster { servers: Vec::new(), set_size, file, site };
+        cluster.format_new_servers().await;
         cluster
+    }
+
+    /// Configures and formats one more set. It joins when the servers that this returns are started.
+    pub async fn add_set(&mut self) -> Vec<usize> {
+        let hosts = vec!["127.0.0.1"; self.set_size].join(",");
+        let port = self.site.more_ports(2 * self.servers.len(), 2 * self.set_size);
+        let add = format!("cluster add-set --hosts {hosts} --port {port}");
+        succeeds(shardwright(&add).arg("--dir").arg(self.site.dir())).await;
+        self.file = ClusterFile::load(&self.site.path(ClusterFile::NAME)).unwrap();
+        self.format_new_servers().await
+    }
+
+    async fn format_new_servers(&mut self) -> Vec<usize> {
+        let new: Vec<_> = (self.servers.len()..self.file.nodes.len()).collect();
+        self.servers.resize_with(self.file.nodes.len(), || Server::Dead);
+        let format = async |&id: &usize| succeeds(&mut self.command("format", id)).await;
+        futures::future::join_all(new.iter().map(format)).await;
+        new
     }
 
     /// Starts the servers of a formatted cluster that are not running yet, and creates [`BUCKET`].
@@ -94,6 +117,30 @@ impl Cluster {
         self.all().into_iter().filter(is_running).collect()
     }
 
+    pub fn set(&self, set: usize) -> Vec<usize> {
+        (set * self.set_size..(set + 1) * self.set_size).collect()
+    }
+
+    pub fn set_of(&self, id: usize) -> usize {
+        id / self.set_size
+    }
+
+    pub fn running_in(&self, set: usize) -> Vec<usize> {
+        self.running().into_iter().filter(|&id| self.set_of(id) == set).collect()
+    }
+
+    /// As many running servers of each set as it can bear to lose, the leader first, and none of
+    /// those to spare.
+    pub async fn minorities(&mut self, sparing: &[usize]) -> Vec<usize> {
+        let ids = self.leader_and_others(self.running().len()).await;
+        let minority = |set| {
+            let members = self.set(set);
+            let may_go = move |id: &usize| members.contains(id) && !sparing.contains(id);
+            ids.iter().copied().filter(may_go).take(self.set_size / 2)
+        };
+        (0..self.servers.len() / self.set_size).flat_map(minority).collect()
+    }
+
     /// The leader, and then other running servers at random: `count` in all.
     pub async fn leader_and_others(&mut self, count: usize) -> Vec<usize> {
         let (leader, mut ids) = (self.leader().await, self.running());
@@ -104,6 +151,13 @@ impl Cluster {
 
     pub fn endpoint(&self, id: usize) -> &str {
         &self.file.nodes[id].endpoint
+    }
+
+    pub fn pid(&self, id: usize) -> u32 {
+        match &self.servers[id] {
+            Server::Running(process) | Server::Paused(process) => process.pid(),
+            Server::Dead => panic!("server {id} is dead"),
+        }
     }
 
     pub fn config(&self, id: usize) -> &Path {
@@ -134,7 +188,7 @@ impl Cluster {
         let ratio = self.disk_bytes() as f64 / live_bytes as f64;
         println!("{live_bytes} live bytes take {ratio:.3} times as much disk");
         assert!(ratio < limit, "the disks hold {ratio:.3} times the live bytes");
-        let least = self.servers.len() as f64 / self.servers.len().div_ceil(2) as f64;
+        let least = self.set_size as f64 / self.set_size.div_ceil(2) as f64;
         assert!(ratio > least, "{ratio:.3} is too little to survive a minority's failure");
     }
 
@@ -223,6 +277,11 @@ impl Cluster {
         self.take(id).exit().await
     }
 
+    /// Hands over servers that may end by themselves at any moment. Here they count as dead.
+    pub fn release(&mut self, ids: &[usize]) -> Vec<Process> {
+        ids.iter().map(|&id| self.take(id)).collect()
+    }
+
     fn take(&mut self, id: usize) -> Process {
         match std::mem::replace(&mut self.servers[id], Server::Dead) {
             Server::Running(process) | Server::Paused(process) => process,
@@ -289,7 +348,8 @@ impl Cluster {
     pub async fn recovered(&mut self) {
         self.serving().await;
         for id in self.running() {
-            self.until(id, "recovery", |status| status.nodes[id].state == NodeState::Up).await;
+            let is_up = |node: &NodeStatus| (node.id, node.state) == (id as u16, NodeState::Up);
+            self.until(id, "recovery", |status| status.nodes.iter().any(is_up)).await;
         }
     }
 

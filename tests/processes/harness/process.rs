@@ -57,6 +57,10 @@ impl Process {
         Process(command.spawn().unwrap_or_else(|error| panic!("cannot run {command:?}: {error}")))
     }
 
+    pub fn pid(&self) -> u32 {
+        self.0.id()
+    }
+
     pub fn signal(&self, signal: Signal) {
         kill_process(Pid::from_child(&self.0), signal).unwrap();
     }

@@ -36,7 +36,7 @@ pub struct Site {
     dir: TempDir,
     first_port: u16,
     /// A port for each block. Holding it keeps other tests, in any process, out of that block.
-    _claims: Vec<TcpListener>,
+    claims: Vec<TcpListener>,
     _share: SemaphorePermit<'static>,
 }
 
@@ -54,8 +54,8 @@ impl Site {
         };
         let found =
             (start..start + BLOCKS).find_map(|block| claim_from(block % (BLOCKS + 1 - count)));
-        let (first_port, _claims) = found.expect("no block of ports is free");
-        Site { dir, first_port, _claims, _share }
+        let (first_port, claims) = found.expect("no block of ports is free");
+        Site { dir, first_port, claims, _share }
     }
 
     pub fn dir(&self) -> &Path {
@@ -70,6 +70,12 @@ impl Site {
     /// The first of its ports. A cluster of N serves S3 on N of them, and its peers on the next N.
     pub fn port(&self) -> u16 {
         self.first_port
+    }
+
+    /// The first of `count` ports after those that are `used`, if its blocks have that many left.
+    pub fn more_ports(&self, used: usize, count: usize) -> u16 {
+        assert!(used + count <= self.claims.len() * usize::from(BLOCK_PORTS), "too few ports");
+        self.first_port + used as u16
     }
 }
 

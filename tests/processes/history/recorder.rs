@@ -54,6 +54,11 @@ impl Recorder {
         }
     }
 
+    /// The same history, for requests that are given up after another `timeout`.
+    pub fn hurried(&self, cluster: &Cluster, timeout: Duration) -> Recorder {
+        Recorder { notes: self.notes.clone(), ..Recorder::new(cluster, timeout) }
+    }
+
     pub fn any_server(&self) -> usize {
         rand::random_range(0..self.servers.len())
     }

@@ -1,0 +1,67 @@
+//! Subscribers that come back with an empty disk, or with an old copy of their own.
+//!
+//! They have no Raft log by which to be found out, and no snapshot to be refilled from.
+
+use shardwright_client::Status;
+
+use super::{FAULTS, MIX, Scene};
+use crate::faults::{some_of, wait_ms};
+use crate::harness::{KIB, MIB, UNCACHED, files};
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn subscribers_with_empty_and_old_disks_are_refilled_under_load() {
+    let mut scene = Scene::new(&[&UNCACHED[..], &[("feed_rows", 64)]].concat()).await;
+    scene.put_in(1, 5 * MIB).await;
+    scene.put_in(2, 5 * MIB).await;
+    let [emptied, old] = [1, 2].map(|set| some_of(&scene.cluster.set(set), FAULTS));
+    let backup = |scene: &Scene, id: usize| scene.cluster.site.path(&format!("backup-{id}"));
+    let traffic = scene.traffic(MIX).await;
+    for &id in &old {
+        scene.cluster.pause(&[id]);
+        files::copy(scene.cluster.data_dir(id), &backup(&scene, id));
+        scene.cluster.resume(&[id]);
+    }
+    // The others prune on the word of disks that are about to forget it.
+    scene.recorder.advance(200).await;
+    traffic.finish().await;
+    scene.put_in(2, 500 * KIB).await;
+    scene.cluster.settled().await;
+
+    let traffic = scene.traffic(MIX).await;
+    let mut victims = [emptied, old.clone()].concat();
+    victims.sort_unstable();
+    scene.cluster.kill(&victims);
+    scene.cluster.wipe(&victims);
+    old.iter().for_each(|&id| files::copy(&backup(&scene, id), scene.cluster.data_dir(id)));
+    scene.cluster.start(&victims);
+    scene.cluster.recovered().await;
+    let are_reborn = |status: &Status| {
+        let reborn = status.nodes.iter().filter(|node| node.incarnation > 1);
+        reborn.map(|node| usize::from(node.id)).eq(victims.iter().copied())
+    };
+    scene.cluster.until(0, "new incarnations", are_reborn).await;
+
+    // Their own word that they are up must be enough: there is no waiting for things to settle.
+    let others = scene.cluster.minorities(&victims).await;
+    scene.cluster.kill(&others);
+    scene.all_serve(&victims).await;
+    traffic.finish().await;
+    scene.check().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn nothing_is_lost_when_every_set_is_killed_under_load() {
+    let mut scene = Scene::new(&UNCACHED).await;
+    let (traffic, voters) = (scene.traffic(MIX).await, scene.cluster.set(0));
+    let subscribers = scene.cluster.all_but(&voters);
+    for (first, second) in [(&voters, &subscribers), (&subscribers, &voters)] {
+        scene.cluster.kill(&scene.cluster.all());
+        scene.cluster.start(first);
+        wait_ms(500..1500).await;
+        scene.cluster.start(second);
+        scene.all_serve(&scene.cluster.all()).await;
+        scene.recorder.advance(200).await;
+    }
+    traffic.finish().await;
+    scene.conclude().await;
+}

@@ -1,0 +1,87 @@
+//! New packs avoid a set that is degraded or full.
+
+use std::time::Duration;
+
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+use super::{FAULTS, SERVERS, SETS, Scene};
+use crate::bad_input::signed_put;
+use crate::harness::{BUCKET, Cluster, KIB, MIB, Value, Values};
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn new_packs_avoid_a_degraded_set_until_its_servers_are_back() {
+    let mut scene = Scene::new(&[]).await;
+    // The first set is no exception, though its servers are the voters.
+    for set in [1, 0] {
+        scene.put_in(set, 64 * KIB).await;
+        let away = &scene.cluster.set(set)[..FAULTS];
+        scene.cluster.kill(away);
+        for server in scene.cluster.running_in(set) {
+            scene.await_guest(server, 64 * KIB).await;
+            for len in [1, 64 * KIB, 5 * MIB] {
+                assert_ne!(scene.put_and_locate(server, len).await.1, set);
+            }
+        }
+        scene.cluster.start(away);
+        scene.cluster.settled().await;
+        scene.put_in(set, 64 * KIB).await;
+    }
+    scene.conclude().await;
+}
+
+/// Its session shows nothing for all that time, which is longer than a dead guest's is kept.
+#[tokio::test]
+async fn a_guest_is_not_fenced_in_the_middle_of_a_slow_upload() {
+    const SECONDS: usize = 20;
+    let mut scene = Scene::new(&[("pack_bytes", 32 * KIB)]).await;
+    scene.cluster.kill(&[1, 2]);
+    let value = Value::fresh(SECONDS * 100 * KIB);
+    let request = signed_put(&scene.cluster, value).await;
+    scene.await_guest(0, KIB).await;
+
+    let mut socket = TcpStream::connect(scene.cluster.endpoint(0)).await.unwrap();
+    for part in request.chunks(request.len().div_ceil(SECONDS)) {
+        socket.write_all(part).await.unwrap();
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+    let mut status_line = [0; 12];
+    socket.read_exact(&mut status_line).await.unwrap();
+    assert_eq!(String::from_utf8_lossy(&status_line), "HTTP/1.1 200");
+    assert!(scene.bytes_by_set().await[1..].iter().any(|&bytes| bytes >= value.len as u64));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn values_are_refused_for_lack_of_space_only_when_every_set_is_full() {
+    const CAPACITY: usize = 8 * MIB;
+    let mut cluster = Cluster::formatted_sets(SETS, SERVERS).await;
+    cluster.tune(&cluster.all(), &[("capacity_bytes", CAPACITY)]);
+    cluster.open().await;
+    // All through one server, whose own set is the first to fill.
+    let client = cluster.client_of(&[SERVERS]);
+    for round in 0..2 {
+        let mut values = Values::default();
+        let error = loop {
+            assert!(values.live_bytes() < (SETS * SERVERS * CAPACITY) as u64, "it never fills");
+            let (key, value) = (format!("{round}/{}", values.live_bytes()), Value::fresh(MIB / 4));
+            match client.put(BUCKET, &key, value.bytes()).await {
+                Ok(_) => values.acknowledged(&key, Some(value)),
+                Err(error) => {
+                    values.acknowledged(&key, None);
+                    break error;
+                }
+            }
+        };
+        assert_eq!(error.status(), Some(507), "{error}");
+        // With one slow moment after another, every server may have been sent the whole of each.
+        let (least_bytes, sets) = (CAPACITY as u64 * 3 / 4, client.status().await.unwrap().sets);
+        assert!(sets.iter().all(|set| set.live_bytes >= least_bytes), "507 with {sets:?}");
+        values.check(&cluster.client()).await;
+
+        values.delete_all(&client).await;
+        values.check(&client).await;
+        cluster
+            .until(0, "room", |status| status.settled && status.nodes.iter().all(|node| !node.full))
+            .await;
+    }
+}
