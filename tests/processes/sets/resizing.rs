@@ -85,7 +85,7 @@ async fn a_set_is_drained_under_load_crashes_and_long_downloads_and_its_servers_
 }
 
 /// Two of the set's servers and the leader crash once values have begun to move. One of the two
-/// stays away for good.
+/// comes back only when its set has gone.
 async fn drain_through_crashes(scene: &mut Scene, leaving: &[usize]) {
     let (full_bytes, leader) = (scene.bytes_by_set().await[1], scene.cluster.leader().await);
     let crashing = [some_of(leaving, FAULTS), vec![leader]].concat();
@@ -103,6 +103,8 @@ async fn drain_through_crashes(scene: &mut Scene, leaving: &[usize]) {
         let exit = server.exit().await;
         assert!(exit.success(), "a drained server ended with {exit}");
     }
+    scene.cluster.start(&crashing[..1]);
+    assert!(scene.cluster.exit(crashing[0]).await.success());
 }
 
 /// Reads just enough to keep a download alive until the set has gone, and then the rest.
