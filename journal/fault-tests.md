@@ -217,3 +217,25 @@ partitions, 20 ms of delay, 1% and 5% loss, a power cut of a server whose disk w
 replaced. There were 374,460 requests. The same ten checks passed, on 131,573 acknowledged writes, 2,211
 in doubt and 20,926 live values read at the end; disk settled at 2.14 times 2,394 MB. The same two were not
 exercised, though each of the 27,280 answers of 404 or 410 was checked against the history.
+
+## Several sets
+
+The tests in `tests/processes/sets` use the same recorder and checkers, mostly on three sets of five: the
+voters, a set that something happens to, and one that looks on. One has sets of 25, with 12 down in each
+and then 12 of each set's 13 holders wiped. Which set took a value is told from the sets' live bytes in
+`status`, so the tests need nothing that an operator lacks.
+
+Together they took 56 s on the 32-core machine, at a load average of about 100, and 423 s on two of its
+cores, which others were using too. They found a subscriber that locked itself up and a 507 while a set was
+empty ([bugs](bugs.md)), and showed the orphans of a dead guest whose own set had no majority left to fence
+it. We expected the cure for the last to fence a guest in the middle of a slow upload. It does not, and the
+test that was to show it has stayed.
+
+The proxy cannot cut every connection between sets, since most addresses come from the catalog. It cuts
+those within a set and those from a subscriber to a voter. Partitions between two other sets are not tested here.
+
+The audit ran once with `--sets 2 --seconds 360 --mb-per-s 15`: 50 servers on that machine, at load averages
+of 90 to 280, with all twelve kinds of fault. Rot was dealt first, to two servers of each set, and those counted
+among the 12 from then on. There were 416,682 requests, and all twelve checks passed: 129,915 acknowledged
+writes, 9,300 in doubt, 22,422 live values read at the end, 22 writes through a set without a majority, and
+308 recoveries. Disk settled at 2.07 times 2,309 MB.
