@@ -25,7 +25,7 @@ fn passes(seeds: Range<u64>, options: Options) -> Counts {
 
 #[test]
 fn hundreds_of_seeds_pass_and_reach_every_fault_and_recovery() {
-    let totals = passes(0..400, Options::default());
+    let totals = passes(0..500, Options::default());
     let expected = [
         "answer: read",
         "answer: unknown",
@@ -84,14 +84,14 @@ fn hundreds_of_seeds_pass_and_reach_every_fault_and_recovery() {
 fn twenty_five_servers_pass() {
     let options =
         |sets| Options { shape: Shape::new(25).ok(), sets: Some(sets), ..Options::default() };
-    passes(0..8, options(1));
+    passes(0..12, options(1));
     passes(0..2, options(2));
 }
 
 #[test]
 fn a_seed_replays_exactly_on_any_thread() {
     let mut reports = Vec::new();
-    sweep(0..24, Options::default(), threads(), |report| {
+    sweep(0..40, Options::default(), threads(), |report| {
         reports.push(report);
         true
     });
