@@ -24,8 +24,8 @@ const SEARCH: Duration = Duration::from_millis(1000);
 /// The rest after a search, and how many times as long if writes can go on in the meantime.
 const REST: Duration = Duration::from_millis(250);
 const CALM_RESTS: u32 = 8;
-/// How many sets are asked at a time while writes can go on. With trouble in all of them, asking
-/// all would be a message from every server to every set.
+/// How many sets are asked at a time. More are asked only if a write has nowhere to go: with trouble
+/// everywhere, asking all would take a connection from every server to every set.
 const SAMPLE: usize = 3;
 
 pub(super) struct Placement {
@@ -138,16 +138,15 @@ pub(super) async fn run(gateway: Arc<Gateway>) {
         let mut found = gateway.fittest(last.iter().map(|&(_, set)| set).collect()).await;
         if found.is_none_or(|(fitness, _)| fitness != Fitness::Sound) {
             let mut sets: Vec<_> = catalog.sets(Phase::Active).filter(|&set| set != own).collect();
-            if gateway.fitness() < Fitness::Draining {
-                sets.sort_by_cached_key(|_| host.random());
-                sets.truncate(SAMPLE);
+            sets.sort_by_cached_key(|_| host.random());
+            for sample in sets.chunks(SAMPLE) {
+                // Silence more likely means trouble here, which more connections would add to.
+                let Some(fittest) = gateway.fittest(sample.to_vec()).await else { break };
+                found = found.filter(|found| found.0 <= fittest.0).or(Some(fittest));
+                if fittest.0.min(gateway.fitness()) < Fitness::Draining {
+                    break;
+                }
             }
-            found = gateway
-                .fittest(sets)
-                .await
-                .into_iter()
-                .chain(found)
-                .min_by_key(|&(fitness, _)| fitness);
         }
         placement.found.set((searches + 1, found));
         for _ in 0..CALM_RESTS {
