@@ -4,8 +4,11 @@
 //! for another. So the backlog is measured against the rate at which it has been clearing.
 //!
 //! A burst is not overload. When the backlog first grows too long, new requests wait in line, with
-//! their bodies unread. Only if it stays so are they refused, and then at once, which holds the
-//! backlog at its limit until the load has clearly fallen.
+//! their bodies unread. If it stays so they are refused at once, which holds the backlog at its
+//! limit until the load has clearly fallen.
+//!
+//! All the waits together must be well under a client's patience. One that hangs up has wasted its
+//! turn, and comes back for another.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -17,20 +20,22 @@ use shardwright_host::{Host, Moment};
 
 /// What a request weighs beyond its bytes.
 const REQUEST_BYTES: u64 = 16 << 10;
-/// A backlog under this is never too long: it is what keeps the disks and links busy.
-const LEAST_BYTES: u64 = 8 << 20;
+/// A backlog under this is never too long: it is what keeps the disks and links busy. Every
+/// gateway's goes to the same disks, so if those turn slow this is what clients wait for.
+const LEAST_BYTES: u64 = 4 << 20;
 const SAMPLE: Duration = Duration::from_millis(100);
-/// Crowding that lasts longer than this is overload. Nothing waits in line for longer, either.
+/// Crowding that lasts longer than this is overload.
 const BURST: Duration = Duration::from_millis(1500);
 /// Crowding has ended when every request for this long has found room.
 const CALM: Duration = Duration::from_millis(500);
-/// The line holds this many times what the backlog does.
+/// The line holds this many times what the backlog does, but nothing for longer than the limit.
 const LINE_BACKLOGS: u64 = 4;
 /// How often the first in line looks for room.
 const GLANCE: Duration = Duration::from_millis(2);
 
 pub(crate) struct Backlog {
     host: Host,
+    limit: Duration,
     gauge: Mutex<Gauge>,
     /// Held by the first in line. It is fair.
     front: tokio::sync::Mutex<()>,
@@ -80,8 +85,9 @@ enum Verdict {
 
 impl Backlog {
     pub(crate) fn new(host: Host, limit_ms: u64) -> Arc<Backlog> {
-        let gauge = Gauge { limit: Duration::from_millis(limit_ms), ..Gauge::default() };
-        Arc::new(Backlog { host, gauge: Mutex::new(gauge), front: Default::default() })
+        let limit = Duration::from_millis(limit_ms);
+        let gauge = Gauge { limit, ..Gauge::default() };
+        Arc::new(Backlog { host, limit, gauge: Mutex::new(gauge), front: Default::default() })
     }
 
     /// Keeps a place for work that is about to [`enter`](Self::enter), or turns it away. While
@@ -104,7 +110,7 @@ impl Backlog {
                     }
                     self.count(Stage::Expected, bytes)
                 };
-                self.host.timeout(BURST, wait).await.ok_or(Error::Overloaded)
+                self.host.timeout(self.limit, wait).await.ok_or(Error::Overloaded)
             }
         }
     }
@@ -115,6 +121,19 @@ impl Backlog {
 
     pub(crate) fn enter(self: &Arc<Self>, bytes: usize) -> Queued {
         self.count(Stage::Entered, bytes)
+    }
+
+    /// Goes on counting `queued` during `work`, but for only half the limit. So a stall in `work`
+    /// does not look like overload, and slowness does.
+    pub(crate) async fn linger<T>(&self, queued: Vec<Queued>, work: impl Future<Output = T>) -> T {
+        let mut work = std::pin::pin!(work);
+        if !queued.is_empty()
+            && let Some(done) = self.host.timeout(self.limit / 2, &mut work).await
+        {
+            return done;
+        }
+        drop(queued);
+        work.await
     }
 
     fn count(self: &Arc<Self>, stage: Stage, bytes: usize) -> Queued {
@@ -227,6 +246,10 @@ mod tests {
                 while gauge.has_room(now) && take_oldest(&mut gauge, Stage::InLine, now).is_some() {
                     gauge.add(Stage::Entered, now, BYTES);
                 }
+                while let Some(number) = gauge.late(Stage::InLine, now) {
+                    gauge.remove(Stage::InLine, now, number);
+                    outcome.0 += 1;
+                }
                 due += load;
                 while due >= 1.0 {
                     due -= 1.0;
@@ -246,8 +269,7 @@ mod tests {
     #[test]
     fn a_burst_is_not_refused() {
         assert_eq!(offer(&[(0.5, 2000), (4.0, 150)]).0, 0);
-        let (refused, wait_ms) = offer(&[(0.5, 2000), (2.0, 1500)]);
-        assert_eq!((refused, wait_ms / 100), (0, 15));
+        assert_eq!(offer(&[(0.5, 2000), (2.0, 1000)]).0, 0);
     }
 
     #[test]
@@ -261,7 +283,7 @@ mod tests {
 
     #[test]
     fn after_overload_bursts_are_welcome_again() {
-        assert_eq!(offer(&[(2.0, 5000), (0.5, 2000), (2.0, 1500)]).0, 0);
+        assert_eq!(offer(&[(2.0, 5000), (0.5, 2000), (2.0, 1000)]).0, 0);
     }
 
     #[test]

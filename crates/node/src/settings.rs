@@ -43,8 +43,8 @@ pub struct Settings {
     pub cache_bytes: u64,
     /// The memory for the packs that this server has just written, which are about to be read.
     pub recent_bytes: u64,
-    /// While the requests under way would take longer than this to clear, new ones wait. If that
-    /// goes on, they get `SlowDown`.
+    /// While the requests under way would take longer than this to clear, new ones wait for as
+    /// long again at most, and then get `SlowDown`.
     pub backlog_ms: u64,
 
     /// How many servers of other sets are read from directly. Values on any others take one more trip.
@@ -111,7 +111,7 @@ impl Default for Settings {
             read_memory_bytes: 128 * MIB,
             cache_bytes: 192 * MIB,
             recent_bytes: 96 * MIB,
-            backlog_ms: 300,
+            backlog_ms: 250,
             foreign_contacts: 256,
             feed_rows: 32_768,
             capacity_bytes: 0,

@@ -23,8 +23,15 @@ use crate::message::Purpose;
 /// A batch's part of the gateway's window. Dropping it also tells the batcher to go on.
 pub(super) struct Turn {
     _window: Option<Reservation>,
-    _queued: Vec<Queued>,
+    queued: Vec<Queued>,
     _ended: oneshot::Sender<()>,
+}
+
+impl Turn {
+    /// Ends the turn, and returns the batch's places in the backlog.
+    pub(super) fn end(self) -> Vec<Queued> {
+        self.queued
+    }
 }
 
 #[derive(Default)]
@@ -84,7 +91,7 @@ pub(super) async fn run(gateway: Arc<Gateway>, which: fn(&Gateway) -> &Batcher) 
         context.host.spawn(perform(
             gateway.clone(),
             batch,
-            Turn { _window: window, _queued: queued, _ended: ended },
+            Turn { _window: window, queued, _ended: ended },
         ));
         if !left_behind {
             context

@@ -58,7 +58,7 @@ pub(crate) struct Gateway {
     placement: Placement,
     sessions: Arc<Sessions>,
     memory: Budget,
-    /// The values that are not yet covered.
+    /// The values that are not yet covered and ordered.
     backlog: Arc<Backlog>,
     pub(crate) recent: Recent,
     values: Batcher,
@@ -149,17 +149,17 @@ impl Gateway {
                     false => self.place(purpose).await,
                 };
                 let Some(ticket) = self.ticket(set).await else { continue };
-                let mut packs = Vec::new();
+                let (mut packs, mut queued) = (Vec::new(), Vec::new());
                 if !bytes.is_empty() {
                     let id = PackId { batch: ticket.id, part: 0 };
                     let Some(pack) = self.cover(set, id, &bytes, purpose).await? else { continue };
                     packs.push(pack);
                     // The next pack need not wait for Raft.
-                    drop(turn.take());
+                    queued = turn.take().map(Turn::end).unwrap_or_default();
                 }
-                if let Outcome::Applied(results) =
-                    self.order(&ticket, packs, writes.clone()).await?
-                {
+                // Raft's rounds slow down with load, but an election is not overload.
+                let order = self.order(&ticket, packs, writes.clone());
+                if let Outcome::Applied(results) = self.backlog.linger(queued, order).await? {
                     return Ok(results);
                 }
             }
