@@ -80,7 +80,7 @@ A stall of 300 ms with 8 MiB waiting, which is two large segments, was enough fo
 that find no room wait in line with their bodies unread, up to four times the backlog's limit and at least
 32 MiB. Refusals begin when the line is full or the crowding has lasted 1.5 s. A test of the gauge pins that
 twice the capacity for 1.5 s loses nothing. The price is at the onset of real overload, when the line makes
-a second or two of writes slow enough for impatient clients to hang up.
+a second or two of writes slow enough for impatient clients to hang up. That proved [too high](#the-cliff).
 
 ## What the runs show
 
@@ -100,7 +100,48 @@ of 100 and on six cores its figures were useless: one closed loop gave 5,986 and
 goodput at twice the peak ranged from nothing to 104% of it. When servers get so little processor time that
 every write takes a second, clients hang up on what was admitted, and shedding does not save goodput.
 
-With 25 servers on a quiet machine and one disk, [three cases of four miss 80%](../docs/performance.md#one-machine),
-and `live` offered 650 MB/s delivered 191, where 500 delivered 486 with no refusal. We have no profile of this yet.
-The first suspect is the limit on a crowded server. It follows the measured rate down to 8 MiB, the places kept
-count against it, and nothing lifts it while refusals go on; so a dip may sustain itself, and then bring on the brake.
+## The cliff
+
+With 25 servers on a quiet machine and one disk, three cases of four missed 80%, and `live` offered 650 MB/s
+delivered 191. We guessed that a crowded server's limit followed its rate down to the floor and starved it. That
+was backwards. We counted, each second, the bytes of packs, shares and fragments, the time in each stage, and what
+the disk wrote. There were three causes.
+
+**The disk has a cliff of its own.** Every collapse began when the virtual disk fell from about 1,800 MB/s to
+between 400 and 600. It does that without us. With 25 plain writers that sync every MiB, for 20 s:
+
+| | MB/s in the first six seconds | afterwards |
+|---|---|---|
+| appending | 1,645 to 2,820, which is 13 GB | 410 to 712 |
+| writing over 128 MiB each | 1,573 to 2,952 | 2,587 to 3,013 |
+
+Presumably the host's cache fills. Shares are 2.3 times the values, so a cluster that is growing can then take
+about 220 MB/s, whatever it refuses. `live` at 650 MB/s needs 9 GB for the six seconds that it retains, and more as soon as
+deletes are late. Clients that resend probably get there sooner because the generator's deletes wait behind its puts.
+
+**The waits added up to more than a client's patience**, which is a second here. The line allowed 1.5 s. Raft was
+not counted, and took 180 to 260 ms. So clients hung up on writes that were then performed (2,042 a second in one
+run, against 7,126 delivered), and came back. Single runs, at 26,000 writes a second from clients that give up:
+
+| line | Raft counted | goodput | write p99, ms | retries |
+|---|---|---|---|---|
+| 1.5 s | no | 7,126 | 3,571 | 117,202 |
+| none | no | 12,254 | 1,671 | 5,413 |
+| 300 ms | no | 11,169 | 1,753 | 119,601 |
+| 300 ms | yes | 11,211 | 528 | 0 |
+| 200 ms, and a limit of 200 ms and floor of 4 MiB | yes | 11,775 | 317 | 0 |
+
+**The floor was too high.** 8 MiB on each of 25 gateways is a second's work for that slow disk. On it `live`
+delivered 40 to 70 MB/s, and with 4 MiB mostly 120 to 250 to clients that resend.
+
+So the limit is now 250 ms, nothing waits in line for longer than that, and the floor is 4 MiB. The wait for Raft counts, but
+only up to half the limit, so that an election still does not look like overload. The price is that a burst of twice the
+capacity is absorbed for about 0.6 s (projected from the gauge's test), not 1.5.
+
+The other suspects were small. Reads gave up on the writer's memory for under 2% of their bytes. Shares were 2.3 to 2.4
+times the packs, against 2.2 to 2.3 with a wait for stragglers of 200 ms, and 2.6 to 2.8 only in a collapse. Hedges added
+about a tenth to the bytes read. The generator took 2 to 5 cores of the 32.
+
+[Old against new](../docs/performance.md#overload): small writes from clients that give up are cured. The other
+cases are better, but meet the disk's cliff, and miss. For a second or two after it, goodput is still far below what the
+slow disk could do, since what was admitted at the old rate takes longer than clients wait. We have not fixed that.
