@@ -5,6 +5,8 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::Step;
+
 /// A write's place in the one total order: 1, 2, 3… without gaps.
 pub type Position = u64;
 
@@ -17,13 +19,26 @@ pub struct Key {
     pub key: String,
 }
 
-/// The MD5 of a value. It displays as hexadecimal, without quotes.
+/// A value's entity tag. It displays as S3's do, but without quotes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Etag(pub [u8; 16]);
+pub struct Etag {
+    /// The MD5 of the value; or, if it has parts, of their MD5s.
+    pub md5: [u8; 16],
+    /// How many parts it has: none if it was put whole.
+    pub parts: u16,
+}
+
+impl Etag {
+    /// The tag of a value that was put whole.
+    pub fn of(md5: [u8; 16]) -> Etag {
+        Etag { md5, parts: 0 }
+    }
+}
 
 impl fmt::Display for Etag {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{:032x}", u128::from_be_bytes(self.0))
+        write!(f, "{:032x}", u128::from_be_bytes(self.md5))?;
+        if self.parts > 0 { write!(f, "-{}", self.parts) } else { Ok(()) }
     }
 }
 
@@ -51,7 +66,7 @@ pub enum Condition {
     Matches(Vec<Etag>),
 }
 
-/// A write. Each one that takes effect gets the next position.
+/// A write. Each one that takes effect gets the next position, unless it says otherwise.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the fields are named for what they are")]
 pub enum Command {
@@ -68,6 +83,8 @@ pub enum Command {
     Append { attributes: Attributes, idempotency_key: Option<String> },
     /// Forgets the lines and appended values before a position. Objects stay.
     Trim { before: Position },
+    /// A step of a multipart upload to a key. Only the one that completes it takes a position.
+    Multipart { key: Key, step: Box<Step> },
 }
 
 /// A change to how the cluster is run. It is ordered like a write, but takes no position.

@@ -52,4 +52,8 @@ pub enum Refusal {
     NoSuchSet,
     #[error("the first set keeps the order, so it cannot be drained")]
     FirstSet,
+    #[error("the upload does not exist: it may have been completed or aborted")]
+    NoSuchUpload,
+    #[error("a part was replaced while its upload was being completed")]
+    PartsChanged,
 }

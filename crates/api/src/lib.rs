@@ -5,6 +5,7 @@
 
 mod command;
 mod error;
+mod multipart;
 mod read;
 mod status;
 
@@ -13,6 +14,10 @@ use bytes::Bytes;
 
 pub use command::{Attributes, Change, Command, Condition, Etag, Key, Position};
 pub use error::{Error, Refusal, Result};
+pub use multipart::{
+    Layout, PartListing, PartsRequest, Pending, Pieces, PiecesRequest, Step, UploadId,
+    UploadListing, UploadsRequest,
+};
 pub use read::{Bucket, Download, Info, Line, ListRequest, Listing, LogRequest, Name, Op, Span};
 pub use status::{NodeState, NodeStatus, Phase, SetStatus, Status};
 
@@ -41,6 +46,15 @@ pub trait Service: Send + Sync + 'static {
     /// One page of a bucket's keys.
     async fn list(&self, request: &ListRequest) -> Result<Listing>;
 
+    /// One page of a bucket's pending multipart uploads.
+    async fn uploads(&self, request: UploadsRequest) -> Result<UploadListing>;
+
+    /// A pending upload, and one page of its parts.
+    async fn parts(&self, request: PartsRequest) -> Result<PartListing>;
+
+    /// An object, and one page of the parts that it was uploaded in.
+    async fn pieces(&self, request: PiecesRequest) -> Result<Pieces>;
+
     /// One page of the log. It is short only if the log has no more lines.
     async fn log(&self, request: LogRequest) -> Result<Vec<Line>>;
 
@@ -63,6 +77,6 @@ pub trait Upload: Send {
     /// Adds the next bytes. Waits while earlier ones are dispersed, so memory stays bounded.
     async fn push(&mut self, bytes: Bytes) -> Result<()>;
 
-    /// Orders `command` (a put or an append) with the bytes pushed so far as its value.
+    /// Orders `command` (a put, an append or a part) with the bytes pushed so far as its value.
     async fn finish(self: Box<Self>, command: Command) -> Result<Position>;
 }

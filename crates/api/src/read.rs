@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
 
-use crate::{Attributes, Etag, Key, Position, Refusal, Result};
+use crate::{Attributes, Etag, Key, Position, Refusal, Result, UploadId};
 
 /// A way to name a value.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,6 +15,9 @@ pub enum Name {
     Key(Key),
     /// What was put or appended at a position.
     Position(Position),
+    /// A part of an upload, or of the object that the upload became. Clients cannot name these.
+    #[allow(missing_docs, reason = "said above")]
+    Part { upload: UploadId, number: u16 },
 }
 
 /// A value, without its bytes.

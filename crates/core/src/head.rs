@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use shardwright_api::{Phase, Position};
+use shardwright_api::{Phase, Position, UploadId};
 use shardwright_code::Shape;
 
 use crate::catalog::Catalog;
@@ -29,6 +29,8 @@ pub struct Head {
     pub membership: Arc<Membership>,
     /// The last position given out.
     pub position: Position,
+    /// The last multipart upload begun.
+    pub last_upload: UploadId,
     /// What every server keeps a copy of.
     pub catalog: Arc<Catalog>,
     /// The sets, other than those that have been removed.
@@ -52,6 +54,12 @@ pub struct Retained {
     pub idempotency_from: Position,
     /// The number that are left.
     pub idempotency_keys: u64,
+    /// The first [`Sweep`](crate::rows::Sweep) that is not done.
+    pub sweeps_from: u64,
+    /// It has dealt with the parts whose numbers are below this.
+    pub swept_parts: u32,
+    /// The number of the next one to be queued.
+    pub sweeps_to: u64,
 }
 
 impl Retained {
@@ -60,12 +68,18 @@ impl Retained {
         self.trimmed_before.max(self.history_from)
     }
 
+    /// Whether there are parts that nobody wants, and that have not been freed yet.
+    pub fn has_sweeps(&self) -> bool {
+        self.sweeps_from < self.sweeps_to
+    }
+
     /// Whether a [`crate::record::Record::Tidy`] would have anything to do.
     pub fn is_untidy(&self, caps: Caps) -> bool {
         self.appends_from < self.trimmed_before
             || self.history_from < self.trimmed_before
             || self.history_bytes > caps.history_bytes
             || self.idempotency_keys > caps.idempotency_keys
+            || self.has_sweeps()
     }
 }
 
@@ -80,6 +94,7 @@ impl Head {
             term: 0,
             membership: Arc::new(Membership { voters: voters.collect(), ..Membership::default() }),
             position: 0,
+            last_upload: 0,
             catalog: Arc::new(Catalog { phases, ..Catalog::default() }),
             sets: [(SetId::FIRST, Arc::new(Set::founded(shape)))].into(),
             retained: Retained {
@@ -89,6 +104,9 @@ impl Head {
                 history_bytes: 0,
                 idempotency_from: 1,
                 idempotency_keys: 0,
+                sweeps_from: 0,
+                swept_parts: 0,
+                sweeps_to: 0,
             },
         }
     }

@@ -35,4 +35,5 @@ pub mod seal;
 pub mod session;
 pub mod set;
 pub mod strain;
+mod uploads;
 pub mod witness;

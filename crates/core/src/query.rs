@@ -36,6 +36,7 @@ impl State {
                 Ok(self.get(&rows::object(&key.bucket, &key.key))?.ok_or(Refusal::NoSuchKey))
             }
             Name::Position(position) => self.value_at(*position),
+            Name::Part { .. } => Ok(self.get(&rows::value(name))?.ok_or(Refusal::Gone)),
         }
     }
 
@@ -98,7 +99,7 @@ impl State {
                     from = rows::after_all(&rows::object(bucket, common));
                     continue 'scans;
                 }
-                listing.objects.push((key, rows::decode::<Value>(&row)?.info));
+                listing.objects.push((key, rows::info_in(&row)?));
             }
             break;
         }
@@ -201,7 +202,7 @@ impl State {
         Ok(part)
     }
 
-    fn get(&self, key: &[u8]) -> Result<Option<Value>> {
+    pub(crate) fn get(&self, key: &[u8]) -> Result<Option<Value>> {
         self.view.get(key)?.as_deref().map(rows::decode).transpose()
     }
 }
@@ -212,7 +213,7 @@ fn appended(row: &[u8]) -> Result<Op> {
 }
 
 /// The key up to and including the first delimiter after the prefix, if there is one.
-fn common_prefix<'a>(key: &'a str, prefix: &str, delimiter: &str) -> Option<&'a str> {
+pub(crate) fn common_prefix<'a>(key: &'a str, prefix: &str, delimiter: &str) -> Option<&'a str> {
     let at = key.strip_prefix(prefix)?.find(delimiter).filter(|_| !delimiter.is_empty())?;
     Some(&key[..prefix.len() + at + delimiter.len()])
 }

@@ -3,7 +3,10 @@
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use shardwright_api::{Line, ListRequest, Listing, LogRequest, Name};
+use shardwright_api::{
+    Line, ListRequest, Listing, LogRequest, Name, PartListing, PartsRequest, Pieces, PiecesRequest,
+    UploadId, UploadListing, UploadsRequest,
+};
 
 use crate::ids::{PackId, ServerId};
 use crate::index::Result;
@@ -52,6 +55,14 @@ pub struct ExtentsIn {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct InPlace(pub Vec<Owned>);
 
+/// These parts of an upload, or as many of the first as fit in one answer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "said above")]
+pub struct PartValues {
+    pub upload: UploadId,
+    pub numbers: Vec<u16>,
+}
+
 macro_rules! questions {
     ($($question:ident -> $found:ty, $reach:ident: $answer:expr;)*) => {
         /// Any question, on the wire.
@@ -97,4 +108,8 @@ questions! {
     LogRequest -> Vec<Line>, Page: |state, request| state.log(*request);
     InPlace -> Vec<Owned>, Page: |state, asked| state.in_place(&asked.0).map(Ok);
     ExtentsIn -> Vec<Owned>, Whole: |state, asked| state.extents_in(&asked.packs, asked.limit).map(Ok);
+    UploadsRequest -> UploadListing, Page: State::uploads;
+    PartsRequest -> PartListing, Page: State::parts;
+    PiecesRequest -> Pieces, Page: State::pieces;
+    PartValues -> Vec<Value>, Page: |state, asked| state.part_values(asked.upload, &asked.numbers);
 }

@@ -37,7 +37,7 @@ pub enum Record {
     Rejoin(Rejoin),
     /// What one server vouches that it holds.
     Marks(ServerId, Incarnation, Marks),
-    /// Removes a bounded amount of what is trimmed or over its cap.
+    /// Removes a bounded amount of what is trimmed, over its cap, or left of an upload.
     Tidy(Caps),
     /// Adds a set, whose servers are all in their first incarnation.
     Enlist(SetId),
@@ -103,7 +103,7 @@ pub enum Action {
     /// Points one extent of a value at a copy of its bytes, if it has not changed since they were
     /// read. Clients see nothing of this, and it takes no position.
     Move {
-        /// An object, or an appended value.
+        /// An object, an appended value or a part.
         name: Name,
         /// The pack that the bytes were read from.
         pack: PackId,

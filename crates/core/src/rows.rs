@@ -4,17 +4,20 @@
 //! |---|---|
 //! | `a` position | an appended [`Value`] |
 //! | `h` last position | the [`Op`](shardwright_api::Op)s of one batch: history |
-//! | `i` idempotency key | the position and tag of its append |
+//! | `i` idempotency key | the position and tag of its append, or of a completed upload |
 //! | `j` position | that idempotency key again, so that the oldest can be found |
+//! | `m` upload, number | a part's [`Value`], from its upload until its object's death |
 //! | `o` bucket, 0, key | an object's [`Value`] |
 //! | `p` set, pack | a live [`Pack`]: the pack table |
+//! | `s` number | a [`Sweep`] |
+//! | `u` bucket, 0, key, 0, upload | a [`Pending`](shardwright_api::Pending) upload |
 //! | `z` | a version and the [`Head`], as of the last checkpoint |
 //!
 //! Numbers in keys are big-endian, so that rows sort by them. Values are postcard.
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use shardwright_api::{Info, Key, Name, Position};
+use shardwright_api::{Info, Key, Layout, Name, Position, UploadId};
 use shardwright_code::Level;
 
 use crate::head::Head;
@@ -26,13 +29,22 @@ pub const HEAD: &[u8] = b"z";
 
 const VERSION: u8 = 3;
 
-/// An object or an appended value.
+/// An object, an appended value or a part.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Value {
     /// What clients see of it.
     pub info: Info,
     /// Where its bytes are, end to end.
     pub extents: Vec<Extent>,
+    /// An object that was uploaded in parts has this instead of extents.
+    pub layout: Option<Box<Layout>>,
+}
+
+/// An upload whose parts are to be freed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sweep {
+    /// The upload, and those of its parts that stay.
+    pub kept: Layout,
 }
 
 /// A run of bytes in a pack, with all that a reader needs to find them.
@@ -110,19 +122,53 @@ pub(crate) fn object(bucket: &str, key: &str) -> Vec<u8> {
     [b"o", bucket.as_bytes(), b"\0", key.as_bytes()].concat()
 }
 
-/// The row of an object, or of an appended value.
+/// Where the uploads of the keys that start with `prefix` begin.
+pub(crate) fn uploads(bucket: &str, prefix: &str) -> Vec<u8> {
+    [b"u", bucket.as_bytes(), b"\0", prefix.as_bytes()].concat()
+}
+
+pub(crate) fn upload(key: &Key, upload: UploadId) -> Vec<u8> {
+    [&uploads(&key.bucket, &key.key), &[0][..], &upload.to_be_bytes()].concat()
+}
+
+pub(crate) fn part(upload: UploadId, number: u16) -> Vec<u8> {
+    [b"m", &upload.to_be_bytes()[..], &number.to_be_bytes()].concat()
+}
+
+pub(crate) fn after_parts(upload: UploadId) -> Vec<u8> {
+    [part(upload, u16::MAX), vec![0]].concat()
+}
+
+pub(crate) fn number_in(key: &[u8]) -> Result<u16> {
+    Ok(u16::from_be_bytes(tail(key)?))
+}
+
+pub(crate) fn sweep(number: u64) -> Vec<u8> {
+    [b"s", &number.to_be_bytes()[..]].concat()
+}
+
+/// The front of a value's row. The rest can be long, and is not decoded.
+pub(crate) fn info_in(row: &[u8]) -> Result<Info> {
+    decode(row)
+}
+
+/// The row of a value.
 pub(crate) fn value(name: &Name) -> Vec<u8> {
     match name {
         Name::Key(key) => object(&key.bucket, &key.key),
         Name::Position(position) => ByPosition::Appends.key(*position),
+        Name::Part { upload, number } => part(*upload, *number),
     }
 }
 
 /// The runs of keys whose rows are values.
-pub(crate) const VALUES: [(&[u8], &[u8]); 2] = [(b"a", b"b"), (b"o", b"p")];
+pub(crate) const VALUES: [(&[u8], &[u8]); 3] = [(b"a", b"b"), (b"m", b"n"), (b"o", b"p")];
 
 /// The reverse of [`value`].
 pub(crate) fn name_in(row: &[u8]) -> Result<Name> {
+    if let [b'm', upload @ .., _, _] = row {
+        return Ok(Name::Part { upload: position_in(upload)?, number: number_in(row)? });
+    }
     let Some(name) = row.strip_prefix(b"o") else { return Ok(Name::Position(position_in(row)?)) };
     let name = String::from_utf8_lossy(name);
     let (bucket, key) = name.split_once('\0').unwrap_or((&name, ""));

@@ -11,6 +11,7 @@
 //! reaches time, disk and network only through `shardwright_host`, so the simulator runs it as is.
 
 mod addresses;
+mod assembly;
 mod backlog;
 mod boot;
 mod budget;

@@ -11,7 +11,8 @@ use futures::future::maybe_done;
 use futures::{StreamExt, TryStreamExt, stream};
 use shardwright_api::{
     Bucket, Change, Command, Download, Error, Info, Line, ListRequest, Listing, LogRequest, Name,
-    Position, Result, Service, Span, Status, Upload,
+    PartListing, PartsRequest, Pieces, PiecesRequest, Position, Result, Service, Span, Status,
+    Upload, UploadListing, UploadsRequest,
 };
 
 use shardwright_core::ids::ServerId;
@@ -95,6 +96,18 @@ impl Service for Node {
         self.serve(async |server| server.order.ask(request.clone()).await).await
     }
 
+    async fn uploads(&self, request: UploadsRequest) -> Result<UploadListing> {
+        self.serve(async |server| server.order.ask(request).await).await
+    }
+
+    async fn parts(&self, request: PartsRequest) -> Result<PartListing> {
+        self.serve(async |server| server.order.ask(request).await).await
+    }
+
+    async fn pieces(&self, request: PiecesRequest) -> Result<Pieces> {
+        self.serve(async |server| server.order.ask(request).await).await
+    }
+
     async fn log(&self, request: LogRequest) -> Result<Vec<Line>> {
         self.serve(async |server| server.order.ask(request).await).await
     }
@@ -145,7 +158,13 @@ impl Server {
     ) -> Result<Download> {
         loop {
             let Begun { value, range, first } = self.begin_early(name, span).await?;
-            let Some(first) = first else {
+            // Boxed, so that other downloads do not carry this future around.
+            if let Some(layout) = &value.layout
+                && let Some(body) = Box::pin(self.assemble(layout, range.clone())).await?
+            {
+                return Ok(Download { info: value.info, range, body });
+            }
+            let Some(first) = first.filter(|_| value.layout.is_none()) else {
                 fell_short.store(true, Ordering::Relaxed);
                 self.reader.back_off().await;
                 continue;
@@ -207,7 +226,7 @@ impl Server {
 
     /// Fetches a later extent. The response has begun, so there is nothing to do but keep trying,
     /// wherever the extent has been moved meanwhile.
-    async fn read_on(
+    pub(crate) async fn read_on(
         self: Arc<Self>,
         name: Name,
         position: Position,
@@ -239,15 +258,15 @@ impl Server {
 }
 
 /// A range of one of a value's extents.
-struct Part {
+pub(crate) struct Part {
     /// Which of them. A move changes the extent, but not this.
     number: usize,
-    extent: Extent,
-    range: Range<usize>,
+    pub(crate) extent: Extent,
+    pub(crate) range: Range<usize>,
 }
 
 /// The parts that a range of a value consists of.
-fn parts(extents: &[Extent], range: Range<u64>) -> Vec<Part> {
+pub(crate) fn parts(extents: &[Extent], range: Range<u64>) -> Vec<Part> {
     let mut start = 0;
     let part = |(number, &extent): (usize, &Extent)| {
         let within = |at: u64| at.saturating_sub(start).min(extent.len.into()) as usize;

@@ -88,8 +88,8 @@ impl Checksums {
     }
 
     pub fn verify(self, trailers: &[(String, String)]) -> S3Result<Verified> {
-        let etag = Etag(self.md5.finalize());
-        if self.content_md5.is_some_and(|md5| md5 != etag.0) {
+        let etag = Etag::of(self.md5.finalize());
+        if self.content_md5.is_some_and(|md5| md5 != etag.md5) {
             return Err(s3_error!(BadDigest, "Content-MD5 does not match the body"));
         }
         if let Some((name, _)) =
@@ -136,7 +136,7 @@ mod tests {
             let value: Vec<u8> = rng.random_iter().take(length).collect();
             let mut checksums = Checksums::expected_by(&HeaderMap::new()).unwrap();
             value.chunks(rng.random_range(1..=length + 1)).for_each(|part| checksums.update(part));
-            assert_eq!(checksums.verify(&[]).unwrap().etag.0, s3s::crypto::Md5::checksum(&value));
+            assert_eq!(checksums.verify(&[]).unwrap().etag.md5, s3s::crypto::Md5::checksum(&value));
         }
     }
 }

@@ -90,8 +90,13 @@ fn tags(list: &str) -> impl Iterator<Item = &str> {
 }
 
 /// `None` for a tag that is weak or not one of ours, which matches nothing.
-fn parse_tag(tag: &str) -> Option<Etag> {
-    hex_simd::decode_to_vec(tag.trim_matches('"')).ok()?.try_into().ok().map(Etag)
+pub fn parse_tag(tag: &str) -> Option<Etag> {
+    let tag = tag.trim_matches('"');
+    let (md5, parts) = match tag.split_once('-') {
+        Some((md5, parts)) => (md5, parts.parse().ok().filter(|&parts| parts > 0)?),
+        None => (tag, 0),
+    };
+    Some(Etag { md5: hex_simd::decode_to_vec(md5).ok()?.try_into().ok()?, parts })
 }
 
 fn parse_span(range: &str) -> Option<Span> {

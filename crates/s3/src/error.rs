@@ -42,6 +42,8 @@ fn from_refusal(refusal: Refusal, message: String) -> S3Error {
         Refusal::IdempotencyMismatch => custom(StatusCode::CONFLICT, "IdempotencyMismatch"),
         Refusal::NoSuchSet => custom(StatusCode::NOT_FOUND, "NoSuchSet"),
         Refusal::FirstSet => custom(StatusCode::CONFLICT, "FirstSet"),
+        Refusal::NoSuchUpload => standard(S3ErrorCode::NoSuchUpload),
+        Refusal::PartsChanged => standard(S3ErrorCode::OperationAborted),
     };
     error.set_source(Box::new(refusal));
     error

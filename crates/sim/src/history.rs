@@ -19,7 +19,7 @@ pub struct Value {
 
 impl Value {
     pub fn of(etag: Etag) -> Value {
-        let bits = u128::from_be_bytes(etag.0);
+        let bits = u128::from_be_bytes(etag.md5);
         Value { seed: (bits >> 64) as u64, size: bits as u64 }
     }
 
@@ -34,7 +34,7 @@ impl Value {
     }
 
     pub fn etag(self) -> Etag {
-        Etag((u128::from(self.seed) << 64 | u128::from(self.size)).to_be_bytes())
+        Etag::of((u128::from(self.seed) << 64 | u128::from(self.size)).to_be_bytes())
     }
 
     pub fn attributes(self) -> Attributes {

@@ -7,6 +7,7 @@ mod draft;
 mod sessions;
 mod sets;
 mod tidy;
+mod uploads;
 mod writes;
 
 use std::collections::BTreeMap;

@@ -12,6 +12,7 @@ const ROWS: usize = 1024;
 
 impl Machine {
     pub(super) fn tidy(&mut self, caps: Caps) -> Result<()> {
+        self.sweep()?;
         self.tidy_appends()?;
         self.tidy_history(caps.history_bytes)?;
         self.tidy_idempotency_keys(caps.idempotency_keys)

@@ -8,22 +8,24 @@ use super::Machine;
 use crate::flaws::Flaw;
 use crate::ids::{PackId, SetId};
 use crate::index::{IndexError, Result};
+use crate::query::Answer;
 use crate::record::{Action, Batch, Slice};
 use crate::rows::{self, ByPosition, Extent, Pack, Value};
 
 /// What a write comes to.
-enum Verdict {
+pub(super) enum Verdict {
     /// It takes the next position.
     New(Op),
     /// It takes no position: it retries the append at this one, moves its value, or follows it.
+    /// For the step that begins an upload, this is the upload's id.
     Earlier(Position),
     Refused(Refusal),
 }
 
 /// A write's value, before it has a position.
-struct Incoming {
+pub(super) struct Incoming {
     extents: Vec<Extent>,
-    time_ms: u64,
+    pub(super) time_ms: u64,
 }
 
 impl Machine {
@@ -91,6 +93,7 @@ impl Machine {
                 *trimmed = before.max(*trimmed);
                 Ok(Verdict::New(Op::Trim { before }))
             }
+            Command::Multipart { key, step } => self.step(key, *step, incoming),
         }
     }
 
@@ -107,7 +110,9 @@ impl Machine {
             return Ok(Verdict::Refused(Refusal::NoSuchBucket));
         }
         let first = rows::object(&bucket, "");
-        if !self.draft.scan(&*self.index, &first, &rows::after_all(&first), 1)?.is_empty() {
+        if !self.draft.scan(&*self.index, &first, &rows::after_all(&first), 1)?.is_empty()
+            || !self.abort_all(&bucket)?
+        {
             return Ok(Verdict::Refused(Refusal::BucketNotEmpty));
         }
         self.catalog().buckets.remove(&bucket);
@@ -125,26 +130,38 @@ impl Machine {
             return Ok(Verdict::Refused(Refusal::NoSuchBucket));
         }
         let row = rows::object(&key.bucket, &key.key);
-        let old: Option<Value> = self.draft.get(&row)?;
-        if let Some(refusal) = refusal(condition, old.as_ref().map(|old| old.info.attributes.etag))
-        {
-            return Ok(Verdict::Refused(refusal));
-        }
-        if let Some(old) = &old {
-            self.free(&old.extents)?;
-        }
+        let was_held = match self.vacate(&row, condition)? {
+            Ok(was_held) => was_held,
+            Err(refusal) => return Ok(Verdict::Refused(refusal)),
+        };
         Ok(Verdict::New(match new {
             Some((attributes, incoming)) => {
                 let (size, etag) = self.keep(row, attributes, incoming);
                 Op::Put { key, size, etag }
             }
             None => {
-                if old.is_some() {
+                if was_held {
                     self.draft.remove(row);
                 }
                 Op::Delete { key }
             }
         }))
+    }
+
+    /// Frees the object in a row if a condition holds, and says whether there was one. The caller
+    /// must then write or remove the row.
+    pub(super) fn vacate(&mut self, row: &[u8], condition: &Condition) -> Answer<bool> {
+        let old: Option<Value> = self.draft.get(row)?;
+        if let Some(refusal) = refusal(condition, old.as_ref().map(|old| old.info.attributes.etag))
+        {
+            return Ok(Err(refusal));
+        }
+        let Some(old) = old else { return Ok(Ok(false)) };
+        self.free(&old.extents)?;
+        if let Some(layout) = old.layout {
+            self.free_parts(layout.upload);
+        }
+        Ok(Ok(true))
     }
 
     fn append(
@@ -155,19 +172,29 @@ impl Machine {
     ) -> Result<Verdict> {
         let position = self.head.position + 1;
         if let Some(key) = idempotency_key {
-            let row = rows::idempotency(&key);
-            match self.draft.get::<(Position, Etag)>(&row)? {
+            match self.recall(&key)? {
                 Some((first, etag)) if etag == attributes.etag => {
                     return Ok(Verdict::Earlier(first));
                 }
                 Some(_) => return Ok(Verdict::Refused(Refusal::IdempotencyMismatch)),
-                None => self.draft.put(row, &(position, attributes.etag)),
+                None => self.remember(key, attributes.etag),
             }
-            self.draft.put(ByPosition::IdempotencyKeys.key(position), &key);
-            self.head.retained.idempotency_keys += 1;
         }
         let (size, etag) = self.keep(ByPosition::Appends.key(position), attributes, incoming);
         Ok(Verdict::New(Op::Append { size, etag }))
+    }
+
+    /// The position and tag of the write that used an idempotency key.
+    pub(super) fn recall(&self, key: &str) -> Result<Option<(Position, Etag)>> {
+        self.draft.get(&rows::idempotency(key))
+    }
+
+    /// Gives an idempotency key to the write that is about to get the next position.
+    pub(super) fn remember(&mut self, key: String, etag: Etag) {
+        let position = self.head.position + 1;
+        self.draft.put(rows::idempotency(&key), &(position, etag));
+        self.draft.put(ByPosition::IdempotencyKeys.key(position), &key);
+        self.head.retained.idempotency_keys += 1;
     }
 
     /// Swaps an extent for its copy, so that the old one is what `incoming` is left to free.
@@ -194,7 +221,7 @@ impl Machine {
     }
 
     /// Stores the value of the write that is about to get the next position.
-    fn keep(
+    pub(super) fn keep(
         &mut self,
         row: Vec<u8>,
         attributes: Attributes,
@@ -205,7 +232,7 @@ impl Machine {
             (extents.iter().map(|extent| u64::from(extent.len)).sum(), attributes.etag);
         let position = self.head.position + 1;
         let info = Info { position, size, modified_ms: incoming.time_ms, attributes };
-        self.draft.put(row, &Value { info, extents });
+        self.draft.put(row, &Value { info, extents, layout: None });
         (size, etag)
     }
 

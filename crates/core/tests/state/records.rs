@@ -13,7 +13,7 @@ fn rejoin(server: u16, replaces: u32) -> Record {
 
 #[test]
 fn conditions_are_decided_in_order_and_refusals_take_no_position() {
-    let matches = |tag| Condition::Matches(vec![Etag([tag; 16])]);
+    let matches = |tag| Condition::Matches(vec![Etag::of([tag; 16])]);
     let results = Story::new().write([
         put_if("k", 1, matches(1)),
         put_if("k", 1, Condition::Absent),

@@ -109,6 +109,11 @@ impl Gateway {
 
     pub(crate) async fn execute(&self, command: Command) -> Result<Position> {
         let memory = self.bare_memory.reserve(WRITE_OVERHEAD_BYTES).await?;
+        // A layout can be tens of kilobytes, and a record must not hold hundreds of those.
+        if let Command::Multipart { .. } = command {
+            let packed = Packed::new(vec![(Action::Client(command), Bytes::new())]);
+            return Ok(Box::pin(self.commit(packed, Purpose::Write, None)).await?[0]?);
+        }
         self.bare.write(command, Bytes::new(), memory, None).await
     }
 

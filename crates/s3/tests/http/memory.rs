@@ -87,6 +87,7 @@ impl State {
                 self.oldest = self.oldest.max(before.min(position));
                 Op::Trim { before }
             }
+            Command::Multipart { .. } => return Err(Refusal::NoSuchUpload),
         };
         self.lines.push(Line { position, op });
         Ok(position)
@@ -113,6 +114,7 @@ impl State {
             Name::Key(key) => *self.bucket(&key.bucket)?.get(&key.key).ok_or(Refusal::NoSuchKey)?,
             Name::Position(at) if *at > self.lines.len() as u64 => Err(Refusal::NoSuchPosition)?,
             Name::Position(at) => *at,
+            Name::Part { .. } => return Err(Refusal::Gone),
         };
         self.values.get(&position).cloned().ok_or(Refusal::Gone)
     }
@@ -177,6 +179,19 @@ impl Service for Memory {
 
     async fn list(&self, request: &ListRequest) -> Result<Listing> {
         self.with(|state| state.list(request))
+    }
+
+    // Multipart uploads are tested against real servers. Here there never are any.
+    async fn uploads(&self, _: UploadsRequest) -> Result<UploadListing> {
+        self.with(|_| Ok(UploadListing::default()))
+    }
+
+    async fn parts(&self, _: PartsRequest) -> Result<PartListing> {
+        self.with(|_| Err(Refusal::NoSuchUpload))
+    }
+
+    async fn pieces(&self, request: PiecesRequest) -> Result<Pieces> {
+        Ok(Pieces { info: self.head(&Name::Key(request.key)).await?, parts: Vec::new() })
     }
 
     async fn log(&self, request: LogRequest) -> Result<Vec<Line>> {

@@ -148,6 +148,7 @@ impl<'a> Model<'a> {
                 first.map_or(Verdict::Takes(op), Verdict::Repeats)
             }
             Command::Trim { before } => Verdict::Takes(Op::Trim { before }),
+            Command::Multipart { .. } => unreachable!("the clients send none"),
         }
     }
 
@@ -199,6 +200,7 @@ impl<'a> Model<'a> {
         let position = match name {
             Name::Key(key) => return contents.object(key),
             Name::Position(position) => *position,
+            Name::Part { .. } => unreachable!("clients cannot name parts"),
         };
         match self.op(position).filter(|_| position <= at) {
             Some(_) if position < contents.trimmed_before => Err(Refusal::Gone),
