@@ -2,6 +2,7 @@
 
 mod bench;
 pub mod connect;
+mod keys;
 mod log;
 mod objects;
 mod status;
@@ -28,6 +29,10 @@ pub enum Command {
     Rm(objects::Rm),
     /// Append to, read, follow or trim the log.
     Log(log::Log),
+    /// Create, list or revoke access keys.
+    Key(keys::Key),
+    /// Create, list or revoke tokens, for clients that cannot sign.
+    Token(keys::Token),
     /// Put load on any S3 endpoints, verifying every answer.
     Bench(Box<bench::Bench>),
 }
@@ -41,6 +46,8 @@ impl Command {
             Command::Ls(ls) => block_on(ls.run()),
             Command::Rm(rm) => block_on(rm.run()),
             Command::Log(log) => block_on(log.run()),
+            Command::Key(key) => block_on(key.run()),
+            Command::Token(token) => block_on(token.run()),
             Command::Bench(bench) => return bench.run(),
         };
         // As in `shardwright ls video | head`: the reader has all that it wants.

@@ -2,8 +2,11 @@
 //! stored format: add variants at the end.
 
 use std::fmt;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+
+use crate::Credential;
 
 use crate::Step;
 
@@ -95,4 +98,8 @@ pub enum Change {
     Drain { set: u16 },
     /// Lets a set that is being drained take values again.
     Keep { set: u16 },
+    /// Adds an access key or a token.
+    Issue(Arc<Credential>),
+    /// Revokes one. `founder` is the founding key's id, which only configuration files hold.
+    Revoke { id: String, founder: String },
 }

@@ -52,6 +52,12 @@ pub enum Refusal {
     NoSuchSet,
     #[error("the first set keeps the order, so it cannot be drained")]
     FirstSet,
+    #[error("there is no key or token with that id")]
+    NoSuchCredential,
+    #[error("that is the last admin key: create another first")]
+    LastAdmin,
+    #[error("the cluster has as many keys and tokens as it can hold: revoke some")]
+    TooManyCredentials,
     #[error("the upload does not exist: it may have been completed or aborted")]
     NoSuchUpload,
     #[error("a part was replaced while its upload was being completed")]

@@ -3,15 +3,22 @@
 //! Nothing here mentions a pack or a share. Every read through [`Service`] is linearizable, and
 //! every write is durable and ordered by the time it returns.
 
+mod access;
 mod command;
 mod error;
 mod multipart;
 mod read;
 mod status;
 
+use std::sync::Arc;
+
 use async_trait::async_trait;
 use bytes::Bytes;
 
+pub use access::{
+    Credential, CredentialKind, Grant, HeldKeyring, IssuedCredential, Keyring, ListedCredential,
+    MOST_CREDENTIALS, NewCredential, Proof, Right, Secret,
+};
 pub use command::{Attributes, Change, Command, Condition, Etag, Key, Position};
 pub use error::{Error, Refusal, Result};
 pub use multipart::{
@@ -33,6 +40,13 @@ pub trait Service: Send + Sync + 'static {
 
     /// Changes how the cluster is run. This server has seen the change by the time it returns.
     async fn change(&self, change: Change) -> Result<()>;
+
+    /// This server's copy of the keys and tokens. It asks nobody.
+    fn keyring(&self) -> HeldKeyring;
+
+    /// The same, with every change acknowledged before this call. Callers share their round
+    /// trips, which are rationed, so a stranger may cause one.
+    async fn current_keyring(&self) -> Result<Arc<Keyring>>;
 
     /// Describes a value without fetching it.
     async fn head(&self, name: &Name) -> Result<Info>;

@@ -28,6 +28,7 @@ mod config;
 mod endpoint;
 mod error;
 mod failover;
+mod keys;
 mod listing;
 mod log;
 mod objects;
@@ -37,7 +38,10 @@ mod resume;
 mod sets;
 mod sign;
 
-pub use shardwright_api::{NodeState, NodeStatus, Phase, Position, SetStatus, Span, Status};
+pub use shardwright_api::{
+    CredentialKind, Grant, IssuedCredential, ListedCredential, NewCredential, NodeState,
+    NodeStatus, Phase, Position, Right, SetStatus, Span, Status,
+};
 
 pub use cluster_file::{ClusterFile, ClusterNode};
 pub use config::Config;

@@ -1,9 +1,10 @@
 //! The part of the replicated state that every server keeps a copy of: small, and seldom changed.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use shardwright_api::{Bucket, Phase};
+use shardwright_api::{Bucket, Keyring, Phase};
 
 use crate::ids::{ServerId, SetId};
 
@@ -18,6 +19,8 @@ pub struct Catalog {
     pub phases: BTreeMap<SetId, Phase>,
     /// Where each server has last said that it is.
     pub addresses: BTreeMap<ServerId, Address>,
+    /// The access keys and tokens.
+    pub keyring: Arc<Keyring>,
 }
 
 /// Where a server is.

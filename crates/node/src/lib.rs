@@ -22,6 +22,7 @@ mod context;
 mod fuzz;
 mod gateway;
 mod holder;
+mod keyring;
 mod message;
 mod order;
 mod peers;
@@ -49,6 +50,7 @@ use shardwright_host::{Disk, Host, Inbox, Lane, Network};
 pub use crate::boot::format;
 use crate::context::Context;
 pub use crate::context::Stop;
+use crate::keyring::Keeper;
 use crate::server::Server;
 pub use crate::settings::{Disperser, Settings};
 use crate::watch::Watch;
@@ -113,17 +115,20 @@ pub struct Node {
     context: Arc<Context>,
     /// There is none until the disk has been loaded and found to be current.
     server: Watch<Option<Arc<Server>>>,
+    keeper: Arc<Keeper>,
 }
 
 impl Node {
     /// Starts a server. It loads its disk, or rejoins without one, in the background.
     pub fn start(seat: Seat, settings: Settings, surroundings: Surroundings) -> Arc<Node> {
         let context = Arc::new(Context::new(seat, settings, surroundings));
-        let node = Arc::new(Node { context: context.clone(), server: Watch::new(None) });
+        let keeper = Keeper::new(context.host.clone());
+        let node = Arc::new(Node { context: context.clone(), server: Watch::new(None), keeper });
         let booting = node.clone();
         context.spawn_vital(async move {
             let context = &booting.context;
             let server = Server::start(context, boot::boot(context).await?).await?;
+            booting.keeper.start(&server.order);
             booting.server.set(Some(server));
             Ok(())
         });

@@ -10,9 +10,9 @@ use bytes::Bytes;
 use futures::future::maybe_done;
 use futures::{StreamExt, TryStreamExt, stream};
 use shardwright_api::{
-    Bucket, Change, Command, Download, Error, Info, Line, ListRequest, Listing, LogRequest, Name,
-    PartListing, PartsRequest, Pieces, PiecesRequest, Position, Result, Service, Span, Status,
-    Upload, UploadListing, UploadsRequest,
+    Bucket, Change, Command, Download, Error, HeldKeyring, Info, Keyring, Line, ListRequest,
+    Listing, LogRequest, Name, PartListing, PartsRequest, Pieces, PiecesRequest, Position, Result,
+    Service, Span, Status, Upload, UploadListing, UploadsRequest,
 };
 
 use shardwright_core::ids::ServerId;
@@ -68,10 +68,18 @@ impl Service for Node {
     async fn change(&self, change: Change) -> Result<()> {
         self.serve(async |server| {
             server.gateway.change(change).await?;
-            server.order.current().await;
+            self.keeper.adopt(&server.order.current().await.catalog.keyring);
             Ok(())
         })
         .await
+    }
+
+    fn keyring(&self) -> HeldKeyring {
+        self.keeper.held()
+    }
+
+    async fn current_keyring(&self) -> Result<Arc<Keyring>> {
+        self.serve(async |_| Ok(self.keeper.current().await)).await
     }
 
     async fn head(&self, name: &Name) -> Result<Info> {

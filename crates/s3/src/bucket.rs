@@ -11,6 +11,7 @@ use s3s::dto::*;
 use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
 use shardwright_api::{Command, Error, Info, ListRequest, Listing, Position, Refusal, Service};
 
+use crate::caller::Caller;
 use crate::error::from_service;
 use crate::query::ESCAPED_IN_PATH;
 use crate::reply;
@@ -80,6 +81,8 @@ impl S3 for Buckets {
             _ => return Err(s3_error!(InvalidArgument, "max-buckets must be at least 1")),
         };
         let mut buckets = self.service.buckets().await.map_err(from_service)?;
+        let caller = request.extensions.get::<Caller>().unwrap_or(&Caller::Anyone);
+        buckets.retain(|bucket| caller.may_read(&bucket.name));
         buckets.retain(|b| b.name > after && b.name.starts_with(prefix.as_deref().unwrap_or("")));
         let next =
             (buckets.len() > limit).then(|| TOKEN.encode_to_string(&buckets[limit - 1].name));

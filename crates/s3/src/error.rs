@@ -42,6 +42,9 @@ fn from_refusal(refusal: Refusal, message: String) -> S3Error {
         Refusal::IdempotencyMismatch => custom(StatusCode::CONFLICT, "IdempotencyMismatch"),
         Refusal::NoSuchSet => custom(StatusCode::NOT_FOUND, "NoSuchSet"),
         Refusal::FirstSet => custom(StatusCode::CONFLICT, "FirstSet"),
+        Refusal::NoSuchCredential => custom(StatusCode::NOT_FOUND, "NoSuchCredential"),
+        Refusal::LastAdmin => custom(StatusCode::CONFLICT, "LastAdmin"),
+        Refusal::TooManyCredentials => custom(StatusCode::CONFLICT, "TooManyCredentials"),
         Refusal::NoSuchUpload => standard(S3ErrorCode::NoSuchUpload),
         Refusal::PartsChanged => standard(S3ErrorCode::OperationAborted),
     };

@@ -3,7 +3,8 @@
 //! A request passes through the modules in this order:
 //!
 //! 1. `server` accepts its connection, and bounds what a slow client can hold.
-//! 2. `router` has `sigv4` check its signature, and `supported` refuse what would be ignored.
+//! 2. `router` has `caller` find out who sent it (with `sigv4`, if it is signed), `access` decide
+//!    whether they may, and `supported` refuse what would be ignored.
 //! 3. `payload` yields its body, and ends without an error only if the body was whole and right.
 //! 4. `object`, `log` or `bucket` calls the service. `bucket` holds the operations that speak XML,
 //!    which the `s3s` library routes, parses and answers.
@@ -11,12 +12,15 @@
 //! The service is asked to write only after every check has passed, so a 4xx answer means that
 //! nothing was written. `docs/http.md` describes the routes.
 
+mod access;
 mod brake;
 mod bucket;
+mod caller;
 mod checksum;
 mod chunked;
 mod conditions;
 mod error;
+mod keys;
 mod log;
 mod object;
 mod payload;
@@ -39,7 +43,7 @@ use tokio::net::TcpListener;
 /// Who may send requests.
 #[derive(Clone)]
 pub struct Options {
-    /// The one access key.
+    /// The id of the founding key. All others are in the service's keyring.
     pub access_key: String,
     /// Its secret.
     pub secret_key: String,

@@ -6,16 +6,18 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use hyper::HeaderMap;
 use hyper::header::ETAG;
-use s3s::{S3Result, s3_error};
+use s3s::{S3Error, S3Result, s3_error};
 use serde::Serialize;
 use serde_json::json;
-use shardwright_api::{Attributes, Command, Line, LogRequest, Op, Position, Result, Service};
+use shardwright_api::{Attributes, Command, Line, LogRequest, Op, Position, Service};
+use tokio::time::timeout;
 
+use crate::caller::{Caller, RECHECK};
 use crate::error::from_service;
 use crate::payload::Payload;
 use crate::query::{Query, header};
 use crate::reply::{self, Reply};
-use crate::stored;
+use crate::{access, stored};
 
 const DEFAULT_LIMIT: u64 = 1000;
 const PAGE_LINES: u64 = 1000;
@@ -55,18 +57,18 @@ fn written(position: Position) -> Reply {
 
 /// The first page is fetched before the status is sent, so that its failure is a proper error.
 /// A later failure cuts the answer short; the client learns why when it resumes.
-pub async fn read(service: Arc<dyn Service>, query: &Query<'_>) -> S3Result<Reply> {
-    let mut reader = Reader::new(service, query)?;
-    let first = reader.page().await.map_err(from_service)?;
+pub async fn read(service: Arc<dyn Service>, caller: Caller, query: &Query<'_>) -> S3Result<Reply> {
+    let mut reader = Reader::new(service, caller, query)?;
+    let first = reader.page().await?;
     let body = if reader.lines_left == 0 {
         first.into()
     } else {
         let rest = stream::try_unfold(reader, |mut reader| async move {
             if reader.lines_left == 0 {
-                return Ok(None);
+                return Ok::<_, S3Error>(None);
             }
             if reader.follow {
-                reader.service.reached(reader.from).await;
+                reader.wait().await?;
             }
             Ok(Some((reader.page().await?, reader)))
         });
@@ -77,6 +79,7 @@ pub async fn read(service: Arc<dyn Service>, query: &Query<'_>) -> S3Result<Repl
 
 struct Reader {
     service: Arc<dyn Service>,
+    caller: Caller,
     from: Position,
     lines_left: u64,
     appends_only: bool,
@@ -84,7 +87,7 @@ struct Reader {
 }
 
 impl Reader {
-    fn new(service: Arc<dyn Service>, query: &Query) -> S3Result<Reader> {
+    fn new(service: Arc<dyn Service>, caller: Caller, query: &Query) -> S3Result<Reader> {
         let follow = query.parsed("follow")?.unwrap_or(false);
         let lines_left = match query.parsed("limit")? {
             Some(0) => return Err(s3_error!(InvalidArgument, "limit must be at least 1")),
@@ -96,21 +99,35 @@ impl Reader {
             Some(_) => return Err(s3_error!(NotImplemented, "the only filter is op=append")),
         };
         let from = query.parsed("from")?.unwrap_or(1).max(1);
-        Ok(Reader { service, from, lines_left, appends_only, follow })
+        Ok(Reader { service, caller, from, lines_left, appends_only, follow })
     }
 
-    async fn page(&mut self) -> Result<Bytes> {
+    /// Waits for the next line to be written, unless the reader's key is revoked first.
+    async fn wait(&self) -> S3Result<()> {
+        while timeout(RECHECK, self.service.reached(self.from)).await.is_err() {
+            self.caller.check_in(&self.service.keyring().keyring)?;
+        }
+        Ok(())
+    }
+
+    async fn page(&mut self) -> S3Result<Bytes> {
         // A short page proves that no other append lies at or before what was applied when it
         // began. Without that, a follower of appends would spin on any other kind of write.
         let skips = self.follow && self.appends_only;
         let applied = if skips { self.service.status().position } else { 0 };
-        let limit = self.lines_left.min(PAGE_LINES) as usize;
+        // Most of a page may be hidden from a reader who is limited to some buckets.
+        let wanted = if self.caller.may_read_all() { self.lines_left } else { PAGE_LINES };
+        let limit = wanted.min(PAGE_LINES) as usize;
         let request = LogRequest { from: self.from, limit, appends_only: self.appends_only };
-        let lines = self.service.log(request).await?;
+        let mut lines = self.service.log(request).await.map_err(from_service)?;
+        self.caller.confirm(&*self.service).await?;
 
-        self.lines_left -= lines.len() as u64;
+        let is_short = lines.len() < limit;
         self.from = lines.last().map_or(self.from, |last| last.position + 1);
-        if lines.len() < limit {
+        lines.retain(|line| access::shows(&self.caller, line));
+        lines.truncate(self.lines_left.min(PAGE_LINES) as usize);
+        self.lines_left -= lines.len() as u64;
+        if is_short {
             self.from = self.from.max(applied + 1);
             if !self.follow {
                 self.lines_left = 0;

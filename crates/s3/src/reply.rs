@@ -40,7 +40,10 @@ pub fn push_json_line(text: &mut Vec<u8>, value: &impl Serialize) {
 }
 
 /// A body that an error cuts short, so that the client cannot take it for whole.
-pub fn stream(pieces: impl Stream<Item = shardwright_api::Result<Bytes>> + Send + 'static) -> Body {
+pub fn stream<E>(pieces: impl Stream<Item = Result<Bytes, E>> + Send + 'static) -> Body
+where
+    E: std::error::Error + Send + Sync + 'static,
+{
     Body::http_body_unsync(StreamBody::new(pieces.map_ok(Frame::data)))
 }
 

@@ -15,17 +15,17 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::brake::Brake;
 use crate::bucket::Buckets;
+use crate::caller::{Caller, Identified, Identifier};
 use crate::payload::Payload;
 use crate::query::{self, Query};
 use crate::reply::{self, Reply};
-use crate::sigv4::{self, Verifier};
 use crate::supported::Operation;
 use crate::wire::Wire;
-use crate::{Limits, Options, error, log, object};
+use crate::{Limits, Options, access, error, keys, log, object, sigv4};
 
 pub struct Router {
     service: Arc<dyn Service>,
-    verifier: Verifier,
+    identifier: Identifier,
     xml: S3Service,
     brake: Brake,
     limits: Limits,
@@ -37,7 +37,7 @@ impl Router {
         let xml = S3ServiceBuilder::new(buckets).build();
         Router {
             service,
-            verifier: Verifier::new(options, limits),
+            identifier: Identifier::new(&options, limits),
             xml,
             brake: Brake::new(),
             limits,
@@ -82,7 +82,10 @@ impl Router {
             return health(service).await;
         }
         let query = Query::parse(&head.uri)?;
-        let claim = self.verifier.verify(head, &path, &query, wire).await?;
+        let Identified { caller, claim, is_confirmed } =
+            self.identifier.identify(service, head, &path, &query, wire).await?;
+        access::authorise(service, &caller, is_confirmed, head, &path, &query).await?;
+        wire.expect_from(&self.service, &caller);
         let operation = Operation::of(&head.method, &path, &query, &head.headers)?;
         let payload = Payload::new(&head.headers, wire, claim, self.limits.value_bytes)?;
 
@@ -94,21 +97,30 @@ impl Router {
         match operation {
             Operation::Read(name) => object::read(service, name, head, &query).await,
             Operation::Delete(key) => object::delete(service, key, &head.headers).await,
-            Operation::ReadLog => log::read(self.service.clone(), &query).await,
+            Operation::ReadLog => log::read(self.service.clone(), caller, &query).await,
             Operation::Trim => log::trim(service, &query).await,
             Operation::Status => Ok(reply::json(&service.survey().await)),
             Operation::Change(change) => {
                 service.change(change).await.map_err(error::from_service)?;
                 Ok(reply::empty(StatusCode::NO_CONTENT))
             }
+            Operation::Keys(operation) => {
+                keys::answer(service, self.identifier.founder(), operation, &document).await
+            }
             // Boxed, so that the hot path does not carry this large future around.
-            Operation::Xml => Box::pin(self.delegate(head, &query, document)).await,
+            Operation::Xml => Box::pin(self.delegate(caller, head, &query, document)).await,
             Operation::Put(_) | Operation::Append => unreachable!("answered above"),
         }
     }
 
     /// Hands a request to `s3s` without its signature, which is not for `s3s` to judge again.
-    async fn delegate(&self, head: &Parts, query: &Query<'_>, document: Bytes) -> S3Result<Reply> {
+    async fn delegate(
+        &self,
+        caller: Caller,
+        head: &Parts,
+        query: &Query<'_>,
+        document: Bytes,
+    ) -> S3Result<Reply> {
         let parameters = query.iter().filter(|(name, _)| !sigv4::PARAMETERS.contains(name));
         let query =
             form_urlencoded::Serializer::new(String::new()).extend_pairs(parameters).finish();
@@ -120,6 +132,7 @@ impl Router {
         *request.uri_mut() = uri.map_err(|_| s3_error!(InvalidURI, "the URI is too long"))?;
         *request.headers_mut() = head.headers.clone();
         request.headers_mut().remove("authorization");
+        request.extensions_mut().insert(caller);
         request.headers_mut().insert(CONTENT_LENGTH, length.into());
         let failed = |error| S3Error::with_source(s3s::S3ErrorCode::InternalError, error);
         self.xml.call(request).await.map_err(|error| failed(error.into()))

@@ -4,6 +4,7 @@
 //! signature and returns the claim; `payload` holds the body to it. Every `x-amz-*` header must be
 //! signed, and version 2, whose signatures can be replayed with another body, is refused.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use hex_simd::AsciiCase;
@@ -13,14 +14,15 @@ use parking_lot::RwLock;
 use percent_encoding::utf8_percent_encode as escape;
 use s3s::{S3Error, S3Result, s3_error};
 use sha2::{Digest, Sha256};
+use shardwright_api::Secret;
 use subtle::ConstantTimeEq;
 use time::macros::format_description;
 use time::{Duration, OffsetDateTime, PrimitiveDateTime};
 use tokio::sync::Semaphore;
 
+use crate::Limits;
 use crate::query::{ESCAPED, ESCAPED_IN_PATH, Query, header};
 use crate::wire::Wire;
-use crate::{Limits, Options};
 
 const ALGORITHM: &str = "AWS4-HMAC-SHA256";
 const UNSIGNED: &str = "UNSIGNED-PAYLOAD";
@@ -38,7 +40,7 @@ pub const PARAMETERS: &[&str] = &[
     "X-Amz-Content-Sha256",
 ];
 
-type SigningKey = Hmac<Sha256>;
+pub type SigningKey = Hmac<Sha256>;
 
 /// What remains to be checked of an authenticated request's body.
 pub enum Claim {
@@ -50,34 +52,57 @@ pub enum Claim {
     Chunks(Option<Box<Chain>>),
 }
 
+impl Claim {
+    /// What a request without a signature says of its body.
+    pub fn unsigned(head: &Parts) -> S3Result<Claim> {
+        Claim::declared(header(&head.headers, "x-amz-content-sha256")?.unwrap_or(UNSIGNED))
+    }
+
+    fn declared(declared: &str) -> S3Result<Claim> {
+        match declared {
+            UNSIGNED => Ok(Claim::Nothing),
+            "STREAMING-UNSIGNED-PAYLOAD-TRAILER" => Ok(Claim::Chunks(None)),
+            _ => {
+                let hash = hex_simd::decode_to_vec(declared).ok().and_then(|h| h.try_into().ok());
+                hash.map(Claim::Hash)
+                    .ok_or_else(|| s3_error!(InvalidArgument, "x-amz-content-sha256 is not valid"))
+            }
+        }
+    }
+}
+
 pub struct Verifier {
-    options: Options,
-    /// Deriving a key costs more than using it, and its scope changes once a day.
-    latest_key: RwLock<Option<(String, SigningKey)>>,
+    derived: RwLock<Derived>,
     held_budget_bytes: Arc<Semaphore>,
 }
 
+/// Deriving a key costs more than using it, and its scope changes once a day. This is consulted
+/// only for a key that is in the keyring, and is emptied when that changes.
+#[derive(Default)]
+struct Derived {
+    revision: u64,
+    /// The latest scope of each access key, and its signing key there.
+    keys: HashMap<String, (String, SigningKey)>,
+}
+
 impl Verifier {
-    pub fn new(options: Options, limits: Limits) -> Verifier {
+    pub fn new(limits: Limits) -> Verifier {
         let held_budget_bytes = Arc::new(Semaphore::new(4 * limits.held_body_bytes));
-        Verifier { options, latest_key: RwLock::new(None), held_budget_bytes }
+        Verifier { derived: RwLock::default(), held_budget_bytes }
     }
 
     /// Authenticates a request whose decoded path is `path`.
     pub async fn verify(
         &self,
+        signature: &Signature<'_>,
+        key: SigningKey,
         head: &Parts,
         path: &str,
         query: &Query<'_>,
         wire: &mut Wire,
     ) -> S3Result<Claim> {
-        let signature = Signature::find(head, query)?;
-        if signature.access_key != self.options.access_key {
-            return Err(s3_error!(InvalidAccessKeyId, "this cluster has no such access key"));
-        }
         signature.check_time(OffsetDateTime::now_utc())?;
         signature.check_coverage(head)?;
-        let key = self.key(signature.scope);
         let check = |payload: &str| signature.covers(&key, head, path, query, payload);
 
         let declared = header(&head.headers, "x-amz-content-sha256")?;
@@ -100,23 +125,32 @@ impl Verifier {
         }
     }
 
-    fn key(&self, scope: &str) -> SigningKey {
-        if let Some((_, key)) = self.latest_key.read().as_ref().filter(|known| known.0 == scope) {
+    /// The key that should have made a signature. `secret` is from the keyring at `revision`.
+    pub fn key(&self, signature: &Signature, secret: &Secret, revision: u64) -> SigningKey {
+        let Signature { access_key, scope, .. } = *signature;
+        if let derived = self.derived.read()
+            && derived.revision == revision
+            && let Some((_, key)) = derived.keys.get(access_key).filter(|known| known.0 == scope)
+        {
             return key.clone();
         }
         let keyed = |key: &[u8]| SigningKey::new_from_slice(key).expect("HMAC takes any key");
-        let root = keyed(format!("AWS4{}", self.options.secret_key).as_bytes());
+        let root = keyed(format!("AWS4{}", secret.0).as_bytes());
         let key = scope
             .split('/')
             .fold(root, |key, part| keyed(&key.chain_update(part).finalize().into_bytes()));
-        *self.latest_key.write() = Some((scope.to_owned(), key.clone()));
+        let mut derived = self.derived.write();
+        if derived.revision != revision {
+            *derived = Derived { revision, keys: HashMap::new() };
+        }
+        derived.keys.insert(access_key.to_owned(), (scope.to_owned(), key.clone()));
         key
     }
 }
 
 /// A signature as the client presented it.
-struct Signature<'a> {
-    access_key: &'a str,
+pub struct Signature<'a> {
+    pub access_key: &'a str,
     /// `DAY/REGION/s3/aws4_request`. Any region will do: the secret is what authenticates.
     scope: &'a str,
     time: &'a str,
@@ -127,7 +161,7 @@ struct Signature<'a> {
 }
 
 impl<'a> Signature<'a> {
-    fn find(head: &'a Parts, query: &'a Query<'_>) -> S3Result<Signature<'a>> {
+    pub fn find(head: &'a Parts, query: &'a Query<'_>) -> S3Result<Option<Signature<'a>>> {
         let authorization = header(&head.headers, "authorization")?;
         let (algorithm, found) = match (authorization, query.get("X-Amz-Algorithm")) {
             (Some(value), None) => {
@@ -137,12 +171,14 @@ impl<'a> Signature<'a> {
             (None, Some(algorithm)) => (algorithm, Self::in_query(query)),
             (Some(_), Some(_)) => return Err(s3_error!(InvalidArgument, "signed in two ways")),
             (None, None) if query.get("Signature").is_some() => ("AWS", None),
-            (None, None) => return Err(s3_error!(AccessDenied, "the request must be signed")),
+            (None, None) => return Ok(None),
         };
         if algorithm != ALGORITHM {
             return Err(s3_error!(InvalidRequest, "sign with version 4: {ALGORITHM}"));
         }
-        found.ok_or_else(|| malformed("a part of the signature, or x-amz-date, is missing"))
+        found
+            .map(Some)
+            .ok_or_else(|| malformed("a part of the signature, or x-amz-date, is missing"))
     }
 
     fn in_header(fields: &'a str, time: Option<&'a str>) -> Option<Signature<'a>> {
@@ -260,18 +296,12 @@ impl<'a> Signature<'a> {
 
     fn claim(&self, declared: &str, key: SigningKey) -> S3Result<Claim> {
         match declared {
-            UNSIGNED => Ok(Claim::Nothing),
-            "STREAMING-UNSIGNED-PAYLOAD-TRAILER" => Ok(Claim::Chunks(None)),
             "STREAMING-AWS4-HMAC-SHA256-PAYLOAD" | "STREAMING-AWS4-HMAC-SHA256-PAYLOAD-TRAILER" => {
                 let context = format!("{}\n{}", self.time, self.scope);
                 let chain = Chain { key, context, previous: self.hex.to_owned() };
                 Ok(Claim::Chunks(Some(Box::new(chain))))
             }
-            _ => {
-                let hash = hex_simd::decode_to_vec(declared).ok().and_then(|h| h.try_into().ok());
-                hash.map(Claim::Hash)
-                    .ok_or_else(|| s3_error!(InvalidArgument, "x-amz-content-sha256 is not valid"))
-            }
+            _ => Claim::declared(declared),
         }
     }
 }

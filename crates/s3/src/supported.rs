@@ -10,11 +10,12 @@ use s3s::{S3Error, S3Result, s3_error};
 use shardwright_api::{Change, Key, Name};
 
 use crate::error::custom;
+use crate::keys::KeyOperation;
 use crate::query::Query;
 use crate::{checksum, sigv4, stored};
 
 /// The bucket name under which our own routes live.
-const RESERVED: &str = "shardwright";
+pub const RESERVED: &str = "shardwright";
 
 const LIST_OBJECTS: &[&str] = &[
     "list-type",
@@ -44,6 +45,7 @@ pub enum Operation {
     ReadLog,
     Trim,
     Status,
+    Keys(KeyOperation),
     Change(Change),
     /// One of those in `bucket`.
     Xml,
@@ -127,11 +129,16 @@ fn own_route(method: &str, path: &str) -> S3Result<Route> {
         ("GET", "log", _) => (Operation::ReadLog, &["from", "limit", "follow", "op"]),
         ("DELETE", "log", _) => (Operation::Trim, &["before"]),
         ("GET", "status", _) => (Operation::Status, &[]),
+        ("POST", "keys", _) => (Operation::Keys(KeyOperation::Create), &[]),
+        ("GET", "keys", _) => (Operation::Keys(KeyOperation::List), &[]),
+        ("DELETE", ..) if let Some(id) = path.strip_prefix("keys/") => {
+            (Operation::Keys(KeyOperation::Revoke(id.into())), &[])
+        }
         ("GET" | "HEAD", _, Some(position)) => {
             let invalid = |_| s3_error!(InvalidArgument, "{position:?} is not a position");
             (Operation::Read(Name::Position(position.parse().map_err(invalid)?)), READ)
         }
-        (_, "log" | "status" | "health", _) | (_, _, Some(_)) => {
+        (_, "log" | "keys" | "status" | "health", _) | (_, _, Some(_)) => {
             return Err(s3_error!(MethodNotAllowed, "this route does not take {method}"));
         }
         ("GET" | "HEAD", ..) => {

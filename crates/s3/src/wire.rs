@@ -10,10 +10,12 @@ use hyper::body::{Body, Incoming};
 use hyper::header::EXPECT;
 use s3s::{S3Result, s3_error};
 use sha2::{Digest, Sha256};
+use shardwright_api::Service;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::Limits;
+use crate::caller::{Caller, RECHECK};
 
 /// Reading this much of a refused body is cheaper for both sides than a new connection.
 const DRAIN_BYTES: u64 = 8 << 20;
@@ -28,7 +30,16 @@ pub struct Wire {
     /// The client is waiting for `100 Continue`, which the first read sends.
     awaits_continue: bool,
     broken: bool,
+    was_awaited: bool,
     held: VecDeque<(Vec<u8>, OwnedSemaphorePermit)>,
+    sender: Option<Sender>,
+}
+
+/// Whose body it is, and when they were last known to be allowed to send it.
+struct Sender {
+    service: Arc<dyn Service>,
+    caller: Caller,
+    checked_at: Instant,
 }
 
 impl Wire {
@@ -42,7 +53,9 @@ impl Wire {
             received_bytes: 0,
             awaits_continue,
             broken: false,
+            was_awaited: false,
             held: VecDeque::new(),
+            sender: None,
         }
     }
 
@@ -56,12 +69,30 @@ impl Wire {
         if self.awaits_continue { 0 } else { self.length.unwrap_or(self.received_bytes) }
     }
 
+    /// Whether [`Wire::hold`] has waited for the client.
+    pub fn was_awaited(&self) -> bool {
+        self.was_awaited
+    }
+
+    /// From now on the body fails if its sender's credential is revoked, however slowly it comes.
+    pub fn expect_from(&mut self, service: &Arc<dyn Service>, caller: &Caller) {
+        if !self.body.is_end_stream() {
+            let (service, caller) = (service.clone(), caller.clone());
+            self.sender = Some(Sender { service, caller, checked_at: Instant::now() });
+        }
+    }
+
     /// The next bytes, or `None` at the body's proper end.
     pub async fn next(&mut self) -> S3Result<Option<Bytes>> {
-        match self.held.pop_front() {
-            Some((block, _charge)) => Ok(Some(block.into())),
-            None => self.receive().await,
+        if let Some((block, _charge)) = self.held.pop_front() {
+            return Ok(Some(block.into()));
         }
+        let bytes = self.receive().await?;
+        if let Some(sender) = self.sender.as_mut().filter(|s| s.checked_at.elapsed() >= RECHECK) {
+            sender.checked_at = Instant::now();
+            sender.caller.confirm(&*sender.service).await?;
+        }
+        Ok(bytes)
     }
 
     async fn receive(&mut self) -> S3Result<Option<Bytes>> {
@@ -89,6 +120,7 @@ impl Wire {
     /// SHA-256. Its sender is not yet authenticated, so the memory comes out of `budget_bytes`,
     /// and the whole body gets no longer than a request's headers do.
     pub async fn hold(&mut self, budget_bytes: &Arc<Semaphore>) -> S3Result<[u8; 32]> {
+        self.was_awaited = !self.body.is_end_stream();
         timeout(self.limits.header_timeout, self.hold_all(budget_bytes))
             .await
             .map_err(|_| s3_error!(RequestTimeout, "the body took too long to arrive"))?

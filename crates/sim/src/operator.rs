@@ -62,7 +62,9 @@ impl Operator {
 /// Asks a server for a change, once. Returns whether it is known to have been made.
 pub async fn change(cluster: &Cluster, server: usize, change: Change) -> bool {
     let Some((pid, node)) = cluster.process(server) else { return false };
-    let (Change::Drain { set } | Change::Keep { set }) = change;
+    let (Change::Drain { set } | Change::Keep { set }) = change else {
+        unreachable!("not of a set")
+    };
     let shift = |from, to| {
         let stage = &mut cluster.stages.lock()[usize::from(set)];
         *stage = if *stage == from { to } else { *stage };

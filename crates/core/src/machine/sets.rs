@@ -24,6 +24,12 @@ impl Machine {
             Change::Drain { set } if SetId(set) == SetId::FIRST => Err(Refusal::FirstSet),
             Change::Drain { set } => self.enter(SetId(set), Phase::Draining),
             Change::Keep { set } => self.enter(SetId(set), Phase::Active),
+            Change::Issue(credential) => {
+                Arc::make_mut(&mut self.catalog().keyring).issue(credential)
+            }
+            Change::Revoke { id, founder } => {
+                Arc::make_mut(&mut self.catalog().keyring).revoke(&id, &founder)
+            }
         }
     }
 

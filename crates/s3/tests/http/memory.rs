@@ -26,6 +26,7 @@ pub struct State {
     pub cut_downloads: bool,
     pub uploads_begun: usize,
     pub log_reads: usize,
+    pub keyring: Arc<Keyring>,
 }
 
 #[derive(Clone, Default)]
@@ -155,6 +156,14 @@ impl Service for Memory {
         self.with(|state| state.apply(command, Bytes::new()))
     }
 
+    fn keyring(&self) -> HeldKeyring {
+        HeldKeyring { keyring: self.state.lock().keyring.clone(), is_recent: true }
+    }
+
+    async fn current_keyring(&self) -> Result<Arc<Keyring>> {
+        Ok(self.keyring().keyring)
+    }
+
     async fn head(&self, name: &Name) -> Result<Info> {
         self.with(|state| Ok(state.find(name)?.0))
     }
@@ -219,8 +228,14 @@ impl Service for Memory {
         self.status()
     }
 
-    async fn change(&self, _: shardwright_api::Change) -> Result<()> {
-        self.with(|_| Ok(()))
+    async fn change(&self, change: Change) -> Result<()> {
+        self.with(|state| match change {
+            Change::Issue(credential) => Arc::make_mut(&mut state.keyring).issue(credential),
+            Change::Revoke { id, founder } => {
+                Arc::make_mut(&mut state.keyring).revoke(&id, &founder)
+            }
+            _ => Ok(()),
+        })
     }
 
     async fn health(&self) -> Result<()> {

@@ -1,0 +1,194 @@
+//! Who may do what: access keys and tokens. They are replicated, so this is a stored format.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Refusal;
+
+/// Every server holds the whole keyring, so it must stay small.
+pub const MOST_CREDENTIALS: usize = 2000;
+
+/// What a caller may do. Each right includes those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Right {
+    /// See how the cluster is doing, but none of its data.
+    Watch,
+    /// Get and list.
+    Read,
+    /// Put, delete and append.
+    Write,
+    /// Create, configure and delete buckets. Over all buckets, also run the cluster.
+    Admin,
+}
+
+/// A right, and where it holds.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Grant {
+    /// The right.
+    pub right: Right,
+    /// Only in these buckets. `None` means all, including those yet to be made.
+    pub buckets: Option<BTreeSet<String>>,
+    /// Only on objects whose keys start with this, and so never on a bucket as a whole.
+    pub prefix: Option<String>,
+}
+
+impl Grant {
+    /// A right over all buckets.
+    pub fn everywhere(right: Right) -> Grant {
+        Grant { right, buckets: None, prefix: None }
+    }
+
+    /// Whether it gives a right over all buckets.
+    pub fn allows_everywhere(&self, right: Right) -> bool {
+        self.right >= right && self.buckets.is_none() && self.prefix.is_none()
+    }
+
+    /// Whether it gives a right over a whole bucket.
+    pub fn allows_bucket(&self, right: Right, bucket: &str) -> bool {
+        self.allows_object(right, bucket, "") && self.prefix.is_none()
+    }
+
+    /// Whether it gives a right over one object.
+    pub fn allows_object(&self, right: Right, bucket: &str, key: &str) -> bool {
+        self.right >= right
+            && self.buckets.as_ref().is_none_or(|buckets| buckets.contains(bucket))
+            && self.prefix.as_ref().is_none_or(|prefix| key.starts_with(prefix))
+    }
+}
+
+/// Text that must not be shown. It has no `Display`, and its `Debug` says nothing.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Secret(pub String);
+
+impl fmt::Debug for Secret {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Secret(..)")
+    }
+}
+
+/// What a server needs to recognise a credential's holder.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Proof {
+    /// A secret key. A signature can be checked only by making it again, so it cannot be hashed.
+    Key(Secret),
+    /// A token's SHA-256.
+    Token([u8; 32]),
+}
+
+/// An access key or a token. It never changes; it can only be revoked.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Credential {
+    /// Its public name, which for a key is the access key id.
+    pub id: String,
+    /// What it is for, in its maker's words.
+    pub label: String,
+    /// When it was made, in milliseconds since 1970.
+    pub created_ms: u64,
+    /// What it allows.
+    pub grant: Grant,
+    /// How its holder is recognised.
+    pub proof: Proof,
+}
+
+/// All credentials but the *founding key*, which is in the servers' configuration files.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Keyring {
+    /// How many times it has changed.
+    pub revision: u64,
+    /// By id.
+    pub credentials: BTreeMap<String, Arc<Credential>>,
+    /// The ids of founding keys that have been revoked.
+    pub retired: BTreeSet<String>,
+}
+
+impl Keyring {
+    /// Adds a credential under an id that is not in use.
+    pub fn issue(&mut self, credential: Arc<Credential>) -> Result<(), Refusal> {
+        if self.credentials.contains_key(&credential.id) {
+            return Err(Refusal::ConditionFailed);
+        }
+        if self.credentials.len() >= MOST_CREDENTIALS {
+            return Err(Refusal::TooManyCredentials);
+        }
+        self.credentials.insert(credential.id.clone(), credential);
+        self.revision += 1;
+        Ok(())
+    }
+
+    /// Removes a credential, or retires the founding key, whose id is `founder`; but not if nobody
+    /// could then run the cluster.
+    pub fn revoke(&mut self, id: &str, founder: &str) -> Result<(), Refusal> {
+        let has_founder = !self.retired.contains(founder);
+        let is_founder = has_founder && id == founder;
+        if !is_founder && !self.credentials.contains_key(id) {
+            return Err(Refusal::NoSuchCredential);
+        }
+        let mut others = self.credentials.values().filter(|other| other.id != id);
+        let keeps_admin = (has_founder && !is_founder)
+            || others.any(|other| other.grant.allows_everywhere(Right::Admin));
+        if !keeps_admin {
+            return Err(Refusal::LastAdmin);
+        }
+        self.credentials.remove(id);
+        self.retired.extend(is_founder.then(|| id.to_owned()));
+        self.revision += 1;
+        Ok(())
+    }
+}
+
+/// One server's copy of the keyring.
+#[derive(Clone, Debug, Default)]
+pub struct HeldKeyring {
+    /// The copy.
+    pub keyring: Arc<Keyring>,
+    /// It shows every revocation that was acknowledged over four seconds ago.
+    pub is_recent: bool,
+}
+
+/// The two sorts of credential.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum CredentialKind {
+    /// It signs requests.
+    Key,
+    /// It is sent as it is, by a client that cannot sign.
+    Token,
+}
+
+/// A request for a new credential.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+#[allow(missing_docs, reason = "as in `Credential`")]
+pub struct NewCredential {
+    pub kind: CredentialKind,
+    #[serde(default)]
+    pub label: String,
+    pub grant: Grant,
+}
+
+/// A credential that has just been made. Its secret is never shown again.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct IssuedCredential {
+    /// Its id.
+    pub id: String,
+    /// The secret key, or the whole token.
+    pub secret: Secret,
+}
+
+/// What is shown of a credential later.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "as in `Credential`")]
+pub struct ListedCredential {
+    pub id: String,
+    pub kind: CredentialKind,
+    pub label: String,
+    /// The founding key has none.
+    pub created_ms: Option<u64>,
+    pub grant: Grant,
+}

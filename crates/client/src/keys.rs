@@ -1,0 +1,27 @@
+//! Access keys and tokens. All of this needs an admin key that is not limited to buckets.
+
+use hyper::Method;
+use shardwright_api::{IssuedCredential, ListedCredential, NewCredential};
+
+use crate::request::{Request, Route};
+use crate::{Client, Result};
+
+const KEYS: &str = "/shardwright/keys";
+
+impl<R: Route> Client<R> {
+    /// Makes a key or a token, which works at once through every server.
+    pub async fn create_credential(&self, wanted: &NewCredential) -> Result<IssuedCredential> {
+        let body = serde_json::to_vec(wanted).expect("it has only strings for keys");
+        self.route.exchange(&Request::new(Method::POST, KEYS).payload(body.into())).await?.json()
+    }
+
+    /// All keys and tokens, oldest first, without their secrets.
+    pub async fn credentials(&self) -> Result<Vec<ListedCredential>> {
+        self.route.exchange(&Request::new(Method::GET, KEYS)).await?.json()
+    }
+
+    /// Revokes a key or a token. Within five seconds, no server accepts it for any data.
+    pub async fn revoke_credential(&self, id: &str) -> Result<()> {
+        self.route.exchange(&Request::new(Method::DELETE, &format!("{KEYS}/{id}"))).await.map(drop)
+    }
+}

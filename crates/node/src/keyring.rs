@@ -1,0 +1,109 @@
+//! This server's copy of the keyring, and how old it may be.
+//!
+//! Replication brings a revocation within moments, but a server that is cut off cannot tell that it
+//! has missed one. So the copy is *confirmed* now and then with a linearizable read, and counts as
+//! recent only for a while after that read began. Requests find it ready, and pay no round trip.
+//! All who need it confirmed share one read at a time, so strangers cannot flood the leader.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
+
+use parking_lot::RwLock;
+use shardwright_api::{HeldKeyring, Keyring};
+use shardwright_host::{Host, Moment};
+use tokio::sync::Notify;
+
+use crate::order::Order;
+use crate::watch::Watch;
+
+/// How long a confirmation counts.
+const LEASE: Duration = Duration::from_secs(4);
+const RENEWAL: Duration = Duration::from_secs(2);
+/// A server without clients stops renewing. Its next request then waits for one read.
+const IDLE: Duration = Duration::from_secs(120);
+/// The least time between two reads.
+const PAUSE: Duration = Duration::from_millis(50);
+
+pub(crate) struct Keeper {
+    host: Host,
+    /// The copy, and until when it is recent.
+    held: RwLock<(Arc<Keyring>, Moment)>,
+    is_used: AtomicBool,
+    wanted: Notify,
+    reads_begun: AtomicU64,
+    reads_ended: Watch<u64>,
+}
+
+impl Keeper {
+    pub(crate) fn new(host: Host) -> Arc<Keeper> {
+        Arc::new(Keeper {
+            host,
+            held: RwLock::default(),
+            is_used: AtomicBool::new(false),
+            wanted: Notify::new(),
+            reads_begun: AtomicU64::new(0),
+            reads_ended: Watch::new(0),
+        })
+    }
+
+    pub(crate) fn start(self: &Arc<Self>, order: &Order) {
+        self.adopt(&order.excerpt().catalog.keyring);
+        self.host.spawn(self.clone().follow(order.clone()));
+        self.host.spawn(self.clone().renew(order.clone()));
+    }
+
+    pub(crate) fn held(&self) -> HeldKeyring {
+        // Reading first keeps the cores from passing this flag around.
+        if !self.is_used.load(Ordering::Relaxed) {
+            self.is_used.store(true, Ordering::Relaxed);
+        }
+        let (keyring, until) = self.held.read().clone();
+        HeldKeyring { keyring, is_recent: self.host.now() < until }
+    }
+
+    /// A copy with every change that was acknowledged before this call.
+    pub(crate) async fn current(&self) -> Arc<Keyring> {
+        let too_early = self.reads_begun.load(Ordering::SeqCst);
+        self.wanted.notify_one();
+        self.reads_ended.wait(|&ended| (ended > too_early).then_some(())).await;
+        self.held.read().0.clone()
+    }
+
+    pub(crate) fn adopt(&self, keyring: &Arc<Keyring>) {
+        let mut held = self.held.write();
+        if keyring.revision > held.0.revision {
+            held.0 = keyring.clone();
+        }
+    }
+
+    async fn follow(self: Arc<Self>, order: Order) {
+        loop {
+            let known = self.held.read().0.revision;
+            order.wait(|excerpt| excerpt.catalog.keyring.revision > known).await;
+            self.adopt(&order.excerpt().catalog.keyring);
+        }
+    }
+
+    async fn renew(self: Arc<Self>, order: Order) {
+        let (host, mut idle_at) = (&self.host, Moment::ZERO);
+        loop {
+            self.wanted.notified().await;
+            loop {
+                let (read, began) = (self.reads_begun.fetch_add(1, Ordering::SeqCst), host.now());
+                self.adopt(&order.current().await.catalog.keyring);
+                self.held.write().1 = began + LEASE;
+                self.reads_ended.set(read + 1);
+                if self.is_used.swap(false, Ordering::Relaxed) {
+                    idle_at = began + IDLE;
+                }
+                host.sleep(PAUSE).await;
+                if began >= idle_at {
+                    break;
+                }
+                let rest = RENEWAL.saturating_sub(host.since(began));
+                host.timeout(rest, self.wanted.notified()).await;
+            }
+        }
+    }
+}

@@ -1,0 +1,137 @@
+//! The one place where requests are authorised.
+//!
+//! What a request needs is worked out from its method and its target, not from its operation. So
+//! an operation that is added later is guarded from the start, and one that fits no rule here is
+//! for the cluster's administrators alone. Two answers are also filtered by what is decided here:
+//! the list of buckets, and the lines of the log.
+
+use hyper::Method;
+use hyper::http::request::Parts;
+use s3s::{S3Error, S3Result, s3_error};
+use shardwright_api::{Error, Grant, Line, LogRequest, Op, Position, Refusal, Right, Service};
+
+use crate::caller::Caller;
+use crate::error::from_service;
+use crate::query::{self, Query, header};
+use crate::supported::RESERVED;
+
+/// What a request needs its caller to have.
+#[derive(Clone, Copy)]
+enum Need<'a> {
+    Object(Right, &'a str, &'a str),
+    /// Appended values count as a bucket, under the reserved name.
+    Bucket(Right, &'a str),
+    /// The right to read anything at all. The answer shows only that.
+    Filtered,
+    /// The right to read whatever was written at this position.
+    ValueAt(Position),
+    /// Status and metrics, which tell of all buckets together.
+    Watch,
+    Cluster,
+}
+
+impl<'a> Need<'a> {
+    fn of(method: &Method, path: &'a str, query: &Query) -> Need<'a> {
+        let path = path.strip_prefix('/').unwrap_or(path);
+        let (bucket, key) = path.split_once('/').unwrap_or((path, ""));
+        let reads = matches!(*method, Method::GET | Method::HEAD);
+        match (bucket, key) {
+            ("", "") if reads => Need::Filtered,
+            ("", _) => Need::Cluster,
+            (RESERVED, "status" | "metrics" | "") if reads => Need::Watch,
+            (RESERVED, "log") if reads => Need::Filtered,
+            (RESERVED, "log") if method == Method::POST => Need::Bucket(Right::Write, RESERVED),
+            (RESERVED, route) => match route.strip_prefix("log/").map(str::parse) {
+                Some(Ok(position)) if reads => Need::ValueAt(position),
+                _ => Need::Cluster,
+            },
+            (_, "") if reads => Need::Bucket(Right::Read, bucket),
+            (_, "") if method == Method::POST && query.get("delete").is_some() => {
+                Need::Bucket(Right::Write, bucket)
+            }
+            (_, "") => Need::Bucket(Right::Admin, bucket),
+            _ => Need::Object(if reads { Right::Read } else { Right::Write }, bucket, key),
+        }
+    }
+
+    async fn is_met(self, service: &dyn Service, caller: &Caller) -> S3Result<bool> {
+        let Some(grant) = caller.grant() else { return Ok(false) };
+        Ok(match self {
+            Need::Object(right, bucket, key) => grant.allows_object(right, bucket, key),
+            Need::Bucket(right, bucket) => grant.allows_bucket(right, bucket),
+            Need::Filtered => reads_buckets(grant),
+            Need::ValueAt(_) if caller.may_read_all() => true,
+            Need::ValueAt(position) => {
+                reads_buckets(grant) && may_read_at(service, caller, position).await?
+            }
+            Need::Watch => grant.allows_everywhere(Right::Watch),
+            Need::Cluster => grant.allows_everywhere(Right::Admin),
+        })
+    }
+}
+
+/// Lets a request through, or says why not. `path` is decoded, and starts with the bucket.
+/// `is_confirmed` says that the caller was found in a keyring that is recent.
+pub async fn authorise(
+    service: &dyn Service,
+    caller: &Caller,
+    is_confirmed: bool,
+    head: &Parts,
+    path: &str,
+    query: &Query<'_>,
+) -> S3Result<()> {
+    let need = Need::of(&head.method, path, query);
+    if !need.is_met(service, caller).await? {
+        return Err(denied(caller));
+    }
+    if let Some(source) = header(&head.headers, "x-amz-copy-source")? {
+        let source = query::decode(source.split('?').next().unwrap_or_default())?;
+        let source = source.strip_prefix('/').unwrap_or(&source);
+        let (bucket, key) = source.split_once('/').unwrap_or((source, ""));
+        if !Need::Object(Right::Read, bucket, key).is_met(service, caller).await? {
+            return Err(denied(caller));
+        }
+    }
+    match need {
+        // It is wanted most when there is no majority to confirm anything.
+        Need::Watch => Ok(()),
+        // Or a key that has just been revoked could make itself a successor.
+        Need::Cluster => caller.confirm_now(service).await,
+        _ if is_confirmed => Ok(()),
+        _ => caller.confirm(service).await,
+    }
+}
+
+/// Whether a caller is shown a line of the log.
+pub fn shows(caller: &Caller, line: &Line) -> bool {
+    match &line.op {
+        Op::CreateBucket { bucket } | Op::DeleteBucket { bucket } => caller.may_read(bucket),
+        Op::Put { key, .. } | Op::Delete { key } => caller.may_read(&key.bucket),
+        Op::Append { .. } => caller.may_read(RESERVED),
+        // It takes away everybody's history.
+        Op::Trim { .. } => true,
+    }
+}
+
+fn reads_buckets(grant: &Grant) -> bool {
+    grant.right >= Right::Read && grant.prefix.is_none()
+}
+
+async fn may_read_at(service: &dyn Service, caller: &Caller, from: Position) -> S3Result<bool> {
+    match service.log(LogRequest { from, limit: 1, appends_only: false }).await.as_deref() {
+        Ok([line]) if line.position == from => Ok(shows(caller, line)),
+        // Letting it through would show whatever is written there a moment later.
+        Ok(_) => Err(from_service(Refusal::NoSuchPosition.into())),
+        // Only appended values can be read by position once their lines are gone.
+        Err(Error::Refused(Refusal::Trimmed { .. })) if caller.may_read(RESERVED) => Ok(true),
+        Err(Error::Refused(Refusal::Trimmed { .. })) => Err(from_service(Refusal::Gone.into())),
+        Err(error) => Err(from_service((*error).clone())),
+    }
+}
+
+fn denied(caller: &Caller) -> S3Error {
+    match caller {
+        Caller::Anyone => s3_error!(AccessDenied, "the request must be signed"),
+        _ => s3_error!(AccessDenied, "this key or token does not allow that"),
+    }
+}

@@ -1,0 +1,166 @@
+//! Who sent a request: the holder of a key, the holder of a token, or just anyone.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use hyper::http::request::Parts;
+use s3s::{S3Error, S3Result, s3_error};
+use sha2::{Digest, Sha256};
+use shardwright_api::{Credential, Grant, HeldKeyring, Keyring, Proof, Right, Secret, Service};
+use subtle::ConstantTimeEq;
+
+use crate::error::from_service;
+use crate::query::{Query, header};
+use crate::sigv4::{Claim, Signature, Verifier};
+use crate::wire::Wire;
+use crate::{Limits, Options};
+
+/// How often a request that goes on for long checks that its credential still stands.
+pub const RECHECK: Duration = Duration::from_secs(1);
+/// A token is this, its id, an underscore and its secret. Scanners for leaks look for such marks.
+pub const TOKEN_MARK: &str = "swt_";
+
+#[derive(Clone)]
+pub enum Caller {
+    /// The request has no credential.
+    Anyone,
+    /// It is signed with the key in the configuration file.
+    Founder(Arc<Credential>),
+    Holder(Arc<Credential>),
+}
+
+impl Caller {
+    pub fn grant(&self) -> Option<&Grant> {
+        match self {
+            Caller::Anyone => None,
+            Caller::Founder(credential) | Caller::Holder(credential) => Some(&credential.grant),
+        }
+    }
+
+    pub fn may_read(&self, bucket: &str) -> bool {
+        self.grant().is_some_and(|grant| grant.allows_bucket(Right::Read, bucket))
+    }
+
+    pub fn may_read_all(&self) -> bool {
+        self.grant().is_some_and(|grant| grant.allows_everywhere(Right::Read))
+    }
+
+    pub fn check_in(&self, keyring: &Keyring) -> S3Result<()> {
+        let stands = match self {
+            Caller::Anyone => true,
+            Caller::Founder(founder) => !keyring.retired.contains(&founder.id),
+            Caller::Holder(credential) => keyring.credentials.contains_key(&credential.id),
+        };
+        stands.then_some(()).ok_or_else(unknown)
+    }
+
+    /// Fails if the credential has been revoked, by a keyring that is recent.
+    pub async fn confirm(&self, service: &dyn Service) -> S3Result<()> {
+        match service.keyring() {
+            HeldKeyring { keyring, is_recent: true } => self.check_in(&keyring),
+            _ => self.confirm_now(service).await,
+        }
+    }
+
+    /// The same by one that is current, which costs a round trip.
+    pub async fn confirm_now(&self, service: &dyn Service) -> S3Result<()> {
+        self.check_in(&*service.current_keyring().await.map_err(from_service)?)
+    }
+}
+
+/// A request whose credential is genuine, by a keyring that may be old.
+pub struct Identified {
+    pub caller: Caller,
+    pub claim: Claim,
+    /// Whether that keyring was recent.
+    pub is_confirmed: bool,
+}
+
+pub struct Identifier {
+    founder: Arc<Credential>,
+    verifier: Verifier,
+}
+
+impl Identifier {
+    pub fn new(options: &Options, limits: Limits) -> Identifier {
+        let founder = Arc::new(Credential {
+            id: options.access_key.clone(),
+            label: "the founding key".into(),
+            created_ms: 0,
+            grant: Grant::everywhere(Right::Admin),
+            proof: Proof::Key(Secret(options.secret_key.clone())),
+        });
+        Identifier { founder, verifier: Verifier::new(limits) }
+    }
+
+    pub fn founder(&self) -> &Credential {
+        &self.founder
+    }
+
+    /// Authenticates a request whose decoded path, as it was signed, is `path`.
+    pub async fn identify(
+        &self,
+        service: &dyn Service,
+        head: &Parts,
+        path: &str,
+        query: &Query<'_>,
+        wire: &mut Wire,
+    ) -> S3Result<Identified> {
+        if let Some(token) = bearer(head)? {
+            let id = token.strip_prefix(TOKEN_MARK).and_then(|rest| rest.split_once('_'));
+            let (credential, held) = self.find(service, id.ok_or_else(unknown)?.0).await?;
+            match &credential.proof {
+                Proof::Token(hash) if bool::from(hash.ct_eq(&hash_token(token))) => {}
+                _ => return Err(unknown()),
+            }
+            let (caller, claim) = (Caller::Holder(credential), Claim::unsigned(head)?);
+            return Ok(Identified { caller, claim, is_confirmed: held.is_recent });
+        }
+        let Some(signature) = Signature::find(head, query)? else {
+            let (caller, claim) = (Caller::Anyone, Claim::unsigned(head)?);
+            return Ok(Identified { caller, claim, is_confirmed: true });
+        };
+        let (credential, held) = self.find(service, signature.access_key).await?;
+        let Proof::Key(secret) = &credential.proof else { return Err(unknown()) };
+        let key = self.verifier.key(&signature, secret, held.keyring.revision);
+        let claim = self.verifier.verify(&signature, key, head, path, query, wire).await?;
+        let caller = match Arc::ptr_eq(&credential, &self.founder) {
+            true => Caller::Founder(credential),
+            false => Caller::Holder(credential),
+        };
+        // A body that had to be held may have taken long to arrive.
+        Ok(Identified { caller, claim, is_confirmed: held.is_recent && !wire.was_awaited() })
+    }
+
+    /// An id that this server has not heard of may have been issued a moment ago, elsewhere.
+    async fn find(
+        &self,
+        service: &dyn Service,
+        id: &str,
+    ) -> S3Result<(Arc<Credential>, HeldKeyring)> {
+        let mut held = service.keyring();
+        if id == self.founder.id {
+            let is_retired = held.keyring.retired.contains(id);
+            return if is_retired { Err(unknown()) } else { Ok((self.founder.clone(), held)) };
+        }
+        if !held.keyring.credentials.contains_key(id) {
+            let keyring = service.current_keyring().await.map_err(from_service)?;
+            held = HeldKeyring { keyring, is_recent: true };
+        }
+        Ok((held.keyring.credentials.get(id).ok_or_else(unknown)?.clone(), held))
+    }
+}
+
+fn bearer(head: &Parts) -> S3Result<Option<&str>> {
+    let parts = header(&head.headers, "authorization")?.and_then(|value| value.split_once(' '));
+    Ok(parts.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer")).map(|(_, t)| t.trim()))
+}
+
+/// A token is random and long, so a slow hash would add nothing.
+pub fn hash_token(token: &str) -> [u8; 32] {
+    Sha256::digest(token).into()
+}
+
+fn unknown() -> S3Error {
+    s3_error!(InvalidAccessKeyId, "this cluster has no such key or token, or it has been revoked")
+}

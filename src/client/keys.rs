@@ -1,0 +1,162 @@
+//! `shardwright key` and `shardwright token`.
+
+use std::io::{self, Write};
+
+use anyhow::Result;
+use clap::{Args, Subcommand, ValueEnum};
+use shardwright_client::{CredentialKind, Grant, ListedCredential, NewCredential, Right};
+
+use super::connect::Connect;
+use super::write_failed;
+
+#[derive(Args)]
+pub struct Key {
+    #[command(subcommand)]
+    action: Action<NewKey>,
+    #[command(flatten)]
+    connect: Connect,
+}
+
+#[derive(Args)]
+pub struct Token {
+    #[command(subcommand)]
+    action: Action<NewToken>,
+    #[command(flatten)]
+    connect: Connect,
+}
+
+#[derive(Subcommand)]
+enum Action<New: Args> {
+    /// Make one, and print its secret. That is never shown again.
+    Create(New),
+    /// List them, without their secrets.
+    List {
+        /// Print JSON.
+        #[arg(long)]
+        json: bool,
+    },
+    /// Revoke one. Within five seconds, no server accepts it for any data.
+    Revoke {
+        /// Its id, as `list` shows it.
+        id: String,
+    },
+}
+
+#[derive(Args)]
+struct NewKey {
+    /// What it may do. Each right includes those before it.
+    #[arg(long)]
+    right: RightName,
+    /// Only in this bucket. May be repeated. The name `shardwright` stands for the log's appended
+    /// values [default: all buckets]
+    #[arg(long)]
+    bucket: Vec<String>,
+    /// What it is for.
+    #[arg(long, default_value = "", hide_default_value = true)]
+    label: String,
+}
+
+#[derive(Args)]
+struct NewToken {
+    /// What it may do. A token cannot be an admin.
+    #[arg(long, default_value = "write")]
+    right: RightName,
+    /// Only in this bucket. A token to watch with has none.
+    #[arg(long, requires = "prefix")]
+    bucket: Option<String>,
+    /// Only on keys that start with this, such as live/.
+    #[arg(long, requires = "bucket")]
+    prefix: Option<String>,
+    /// What it is for.
+    #[arg(long, default_value = "", hide_default_value = true)]
+    label: String,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum RightName {
+    /// See status and metrics, but no data.
+    Watch,
+    /// Get and list.
+    Read,
+    /// Put, delete and append.
+    Write,
+    /// Create, configure and delete buckets. Over all buckets, also manage keys and the cluster.
+    Admin,
+}
+
+impl From<RightName> for Right {
+    fn from(name: RightName) -> Right {
+        match name {
+            RightName::Watch => Right::Watch,
+            RightName::Read => Right::Read,
+            RightName::Write => Right::Write,
+            RightName::Admin => Right::Admin,
+        }
+    }
+}
+
+impl Key {
+    pub async fn run(self) -> Result<()> {
+        let describe = |NewKey { right, bucket, label }| {
+            let buckets = (!bucket.is_empty()).then(|| bucket.into_iter().collect());
+            (label, Grant { right: right.into(), buckets, prefix: None })
+        };
+        self.action.run(&self.connect, CredentialKind::Key, describe).await
+    }
+}
+
+impl Token {
+    pub async fn run(self) -> Result<()> {
+        let describe = |NewToken { right, bucket, prefix, label }| {
+            (label, Grant { right: right.into(), buckets: bucket.map(|one| [one].into()), prefix })
+        };
+        self.action.run(&self.connect, CredentialKind::Token, describe).await
+    }
+}
+
+impl<New: Args> Action<New> {
+    /// Standard output gets only what a script would want: a token, or a key's two variables.
+    async fn run(
+        self,
+        connect: &Connect,
+        kind: CredentialKind,
+        describe: impl FnOnce(New) -> (String, Grant),
+    ) -> Result<()> {
+        let (client, mut out) = (connect.client()?, io::stdout());
+        match self {
+            Action::Create(new) => {
+                let (label, grant) = describe(new);
+                let wanted = NewCredential { kind, label, grant };
+                let made = client.create_credential(&wanted).await.map_err(write_failed)?;
+                let (id, secret) = (made.id, made.secret.0);
+                match kind {
+                    CredentialKind::Key => {
+                        writeln!(out, "AWS_ACCESS_KEY_ID={id}\nAWS_SECRET_ACCESS_KEY={secret}")?
+                    }
+                    CredentialKind::Token => writeln!(out, "{secret}")?,
+                }
+                eprintln!("Its id is {id}. The secret will not be shown again.");
+            }
+            Action::List { json } => {
+                let mut all = client.credentials().await?;
+                all.retain(|one| one.kind == kind);
+                match json {
+                    true => writeln!(out, "{}", serde_json::to_string_pretty(&all)?)?,
+                    false => all.iter().try_for_each(|one| writeln!(out, "{}", line(one)))?,
+                }
+            }
+            Action::Revoke { id } => client.revoke_credential(&id).await.map_err(write_failed)?,
+        }
+        Ok(())
+    }
+}
+
+fn line(ListedCredential { id, label, grant, .. }: &ListedCredential) -> String {
+    let right = format!("{:?}", grant.right).to_lowercase();
+    let place = |bucket: &String| match &grant.prefix {
+        Some(prefix) => format!("{bucket}/{prefix}*"),
+        None => bucket.clone(),
+    };
+    let places = grant.buckets.as_ref().map(|all| Vec::from_iter(all.iter().map(place)).join(","));
+    format!("{id}  {right:<5}  {:<24}  {label}", places.as_deref().unwrap_or("*")).trim_end().into()
+}
