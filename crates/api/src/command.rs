@@ -102,4 +102,6 @@ pub enum Change {
     Issue(Arc<Credential>),
     /// Revokes one. `founder` is the founding key's id, which only configuration files hold.
     Revoke { id: String, founder: String },
+    /// Replaces one part of a bucket's configuration.
+    Configure { bucket: String, setting: crate::BucketSetting },
 }

@@ -58,6 +58,8 @@ pub enum Refusal {
     LastAdmin,
     #[error("the cluster has as many keys and tokens as it can hold: revoke some")]
     TooManyCredentials,
+    #[error("a bucket may have 64 KiB of configuration, and all buckets together 1 MiB")]
+    TooMuchConfig,
     #[error("the upload does not exist: it may have been completed or aborted")]
     NoSuchUpload,
     #[error("a part was replaced while its upload was being completed")]

@@ -5,6 +5,7 @@
 
 mod access;
 mod command;
+mod config;
 mod error;
 mod multipart;
 mod read;
@@ -20,6 +21,7 @@ pub use access::{
     MOST_CREDENTIALS, NewCredential, Proof, Right, Secret,
 };
 pub use command::{Attributes, Change, Command, Condition, Etag, Key, Position};
+pub use config::{BucketConfig, BucketSetting, CorsRule, LifecycleRule, Lifetime, Policy};
 pub use error::{Error, Refusal, Result};
 pub use multipart::{
     Layout, PartListing, PartsRequest, Pending, Pieces, PiecesRequest, Step, UploadId,
@@ -56,6 +58,9 @@ pub trait Service: Send + Sync + 'static {
 
     /// All buckets, by name.
     async fn buckets(&self) -> Result<Vec<Bucket>>;
+
+    /// A bucket's configuration, unless it is the default. It asks nobody, and may be a moment old.
+    fn bucket(&self, name: &str) -> Option<Arc<BucketConfig>>;
 
     /// One page of a bucket's keys.
     async fn list(&self, request: &ListRequest) -> Result<Listing>;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use shardwright_api::{Bucket, Keyring, Phase};
+use shardwright_api::{Bucket, BucketConfig, Keyring, Phase};
 
 use crate::ids::{ServerId, SetId};
 
@@ -15,6 +15,8 @@ pub struct Catalog {
     pub changed_at: u64,
     /// Each bucket, and when it was created.
     pub buckets: BTreeMap<String, u64>,
+    /// The configuration of those buckets that have any.
+    pub configs: BTreeMap<String, Arc<BucketConfig>>,
     /// Every set that there has ever been.
     pub phases: BTreeMap<SetId, Phase>,
     /// Where each server has last said that it is.

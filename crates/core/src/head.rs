@@ -37,6 +37,8 @@ pub struct Head {
     pub sets: BTreeMap<SetId, Arc<Set>>,
     /// How much of the log is remembered.
     pub retained: Retained,
+    /// The `seen` of the last [`crate::record::Expiry`] applied, for its proposer to wait on.
+    pub last_expiry: u64,
 }
 
 /// The bounds of what the index remembers of the log.
@@ -94,6 +96,7 @@ impl Head {
             term: 0,
             membership: Arc::new(Membership { voters: voters.collect(), ..Membership::default() }),
             position: 0,
+            last_expiry: 0,
             last_upload: 0,
             catalog: Arc::new(Catalog { phases, ..Catalog::default() }),
             sets: [(SetId::FIRST, Arc::new(Set::founded(shape)))].into(),

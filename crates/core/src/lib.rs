@@ -10,6 +10,7 @@
 //! - [`session`]: exactly-once application, and the fences that make an orphan safe to drop;
 //! - [`marks`], [`ledger`]: how floors fall, and what one server prunes and repairs;
 //! - [`compaction`]: which sparse packs are worth rewriting;
+//! - [`expiry`]: which objects to look at for having outlived a lifecycle rule, and when;
 //! - [`strain`]: when a slow server is spared some of its work;
 //! - [`membership`], [`witness`]: lost disks and old disks.
 
@@ -18,6 +19,7 @@ pub mod compaction;
 pub mod dense;
 pub mod dispersal;
 pub mod effect;
+pub mod expiry;
 pub mod flaws;
 pub mod head;
 pub mod ids;

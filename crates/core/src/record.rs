@@ -4,7 +4,7 @@
 //! sent. Each kind is harmless then. This is a stored format: add variants at the end.
 
 use serde::{Deserialize, Serialize};
-use shardwright_api::{Change, Command, Name};
+use shardwright_api::{Change, Command, LifecycleRule, Lifetime, Name};
 use shardwright_code::Level;
 
 use crate::ids::{BatchId, Incarnation, PackId, ServerId, SessionId, SetId};
@@ -45,6 +45,8 @@ pub enum Record {
     Remove(SetId),
     /// The `host:port` at which one server says that it can be reached.
     Locate(ServerId, Incarnation, String),
+    /// Removes objects or uploads that have outlived a lifecycle rule.
+    Expire(Expiry),
 }
 
 /// The writes that reached one gateway together.
@@ -137,6 +139,40 @@ pub struct Rejoin {
     pub nonce: u64,
     /// The incarnation to supersede. If the seat has moved on, nothing happens.
     pub replaces: Incarnation,
+}
+
+/// Things that seem to have expired. Each is judged again when this is applied.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Expiry {
+    /// The Raft index of the state in which they were found.
+    pub seen: u64,
+    /// The finder's wall clock, in milliseconds since 1970.
+    pub time_ms: u64,
+    /// Their bucket.
+    pub bucket: String,
+    /// What they are.
+    pub mortal: Mortal,
+    /// Each key, and the position of the write that it held, or the id of its upload.
+    pub keys: Vec<(String, u64)>,
+}
+
+/// What can expire.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Mortal {
+    /// An object. Its deletion takes a position.
+    Object,
+    /// An unfinished multipart upload.
+    Upload,
+}
+
+impl Mortal {
+    /// How long a rule lets it last.
+    pub fn lifetime(self, rule: &LifecycleRule) -> Option<Lifetime> {
+        match self {
+            Mortal::Object => rule.objects,
+            Mortal::Upload => rule.uploads,
+        }
+    }
 }
 
 /// Limits on what the index remembers. They travel in the record, so all voters use the same.

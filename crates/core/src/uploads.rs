@@ -112,7 +112,7 @@ impl State {
 }
 
 /// A key, without the zero and the id that follow it in an upload's row.
-fn key_in(row: &[u8]) -> Result<String> {
+pub(crate) fn key_in(row: &[u8]) -> Result<String> {
     let short = || IndexError::Invalid("a key is too short".into());
     let (key, _) = row.split_last_chunk::<9>().ok_or_else(short)?;
     Ok(String::from_utf8_lossy(key).into_owned())

@@ -18,6 +18,7 @@ mod budget;
 mod chores;
 mod compactor;
 mod context;
+mod expirer;
 #[cfg(test)]
 mod fuzz;
 mod gateway;

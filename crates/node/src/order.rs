@@ -6,7 +6,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use shardwright_api::Result;
+use shardwright_api::{BucketConfig, Result};
+use shardwright_core::catalog::Catalog;
 use shardwright_core::effect::Effect;
 use shardwright_core::ids::{Incarnation, PackId, ServerId, SetId};
 use shardwright_core::question::Question;
@@ -45,6 +46,16 @@ impl Order {
         match self {
             Order::Voter(voter) => voter.state().head.voters_excerpt(),
             Order::Subscriber(subscriber) => subscriber.excerpt(),
+        }
+    }
+
+    /// A bucket's configuration, as far as this server knows. Every request asks, so nothing is
+    /// copied.
+    pub(crate) fn config_of(&self, bucket: &str) -> Option<Arc<BucketConfig>> {
+        let find = |catalog: &Catalog| catalog.configs.get(bucket).cloned();
+        match self {
+            Order::Voter(voter) => voter.peek_catalog(find),
+            Order::Subscriber(subscriber) => subscriber.peek_catalog(find),
         }
     }
 

@@ -20,7 +20,7 @@ use crate::reader::Reader;
 use crate::relay::Relay;
 use crate::subscriber::Subscriber;
 use crate::voter::Voter;
-use crate::{addresses, chores, compactor, status};
+use crate::{addresses, chores, compactor, expirer, status};
 
 pub(crate) struct Server {
     pub(crate) context: Arc<Context>,
@@ -42,6 +42,7 @@ impl Server {
                 let holder = Holder::open(context, incarnation, shares, excerpt, table).await?;
                 let voter = Voter::start(context, incarnation, durable, holder.clone());
                 context.host.spawn(chores::tidy(context.clone(), voter.clone()));
+                context.host.spawn(expirer::run(context.clone(), voter.clone()));
                 (Order::Voter(voter), holder)
             }
             None => {

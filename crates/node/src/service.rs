@@ -10,9 +10,9 @@ use bytes::Bytes;
 use futures::future::maybe_done;
 use futures::{StreamExt, TryStreamExt, stream};
 use shardwright_api::{
-    Bucket, Change, Command, Download, Error, HeldKeyring, Info, Keyring, Line, ListRequest,
-    Listing, LogRequest, Name, PartListing, PartsRequest, Pieces, PiecesRequest, Position, Result,
-    Service, Span, Status, Upload, UploadListing, UploadsRequest,
+    Bucket, BucketConfig, Change, Command, Download, Error, HeldKeyring, Info, Keyring, Line,
+    ListRequest, Listing, LogRequest, Name, PartListing, PartsRequest, Pieces, PiecesRequest,
+    Position, Result, Service, Span, Status, Upload, UploadListing, UploadsRequest,
 };
 
 use shardwright_core::ids::ServerId;
@@ -98,6 +98,10 @@ impl Service for Node {
 
     async fn buckets(&self) -> Result<Vec<Bucket>> {
         self.serve(async |server| Ok(server.order.current().await.catalog.buckets())).await
+    }
+
+    fn bucket(&self, name: &str) -> Option<Arc<BucketConfig>> {
+        self.server.peek(|server| server.as_ref()?.order.config_of(name))
     }
 
     async fn list(&self, request: &ListRequest) -> Result<Listing> {

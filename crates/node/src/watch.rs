@@ -18,6 +18,11 @@ impl<T: Clone> Watch<T> {
         self.value.read().clone()
     }
 
+    /// Looks at the value without copying it.
+    pub(crate) fn peek<R>(&self, look: impl FnOnce(&T) -> R) -> R {
+        look(&self.value.read())
+    }
+
     pub(crate) fn set(&self, value: T) {
         let _dropped_outside_the_lock = std::mem::replace(&mut *self.value.write(), value);
         self.changed.notify_waiters();

@@ -13,7 +13,8 @@ use shardwright_api::{Error, Grant, Line, LogRequest, Op, Position, Refusal, Rig
 use crate::caller::Caller;
 use crate::error::from_service;
 use crate::query::{self, Query, header};
-use crate::supported::RESERVED;
+use crate::sigv4;
+use crate::supported::{LIST_OBJECTS, RESERVED};
 
 /// What a request needs its caller to have.
 #[derive(Clone, Copy)]
@@ -54,6 +55,26 @@ impl<'a> Need<'a> {
         }
     }
 
+    /// Whether the bucket is open to anyone for this. The parameters are listed, since most turn a
+    /// GET into another operation, and `response-*` would let a stranger relabel a value.
+    fn is_waived(self, service: &dyn Service, query: &Query) -> bool {
+        let has_only = |known: &[&str]| {
+            let mut names = query.iter().map(|(name, _)| name);
+            names.all(|n| n == "x-id" || known.contains(&n) || sigv4::PARAMETERS.contains(&n))
+        };
+        match self {
+            Need::Object(Right::Read, bucket, key) if has_only(&["partNumber"]) => {
+                service.bucket(bucket).is_some_and(|config| config.is_open(key))
+            }
+            Need::Bucket(Right::Read, bucket)
+                if has_only(&[LIST_OBJECTS, &["marker"]].concat()) =>
+            {
+                service.bucket(bucket).is_some_and(|config| config.is_public)
+            }
+            _ => false,
+        }
+    }
+
     async fn is_met(self, service: &dyn Service, caller: &Caller) -> S3Result<bool> {
         let Some(grant) = caller.grant() else { return Ok(false) };
         Ok(match self {
@@ -82,6 +103,13 @@ pub async fn authorise(
 ) -> S3Result<()> {
     let need = Need::of(&head.method, path, query);
     if !need.is_met(service, caller).await? {
+        // A server whose keyring is recent has heard of any closing of a bucket too.
+        if need.is_waived(service, query) {
+            caller.confirm(service).await?;
+            if need.is_waived(service, query) {
+                return Ok(());
+            }
+        }
         return Err(denied(caller));
     }
     if let Some(source) = header(&head.headers, "x-amz-copy-source")? {

@@ -9,7 +9,9 @@ use base64_simd::URL_SAFE_NO_PAD as TOKEN;
 use percent_encoding::utf8_percent_encode;
 use s3s::dto::*;
 use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
-use shardwright_api::{Command, Error, Info, ListRequest, Listing, Position, Refusal, Service};
+use shardwright_api::{
+    BucketSetting, Change, Command, Error, Info, ListRequest, Listing, Position, Refusal, Service,
+};
 
 use crate::caller::Caller;
 use crate::error::from_service;
@@ -31,16 +33,24 @@ impl S3 for Buckets {
         &self,
         request: S3Request<CreateBucketInput>,
     ) -> S3Result<S3Response<CreateBucketOutput>> {
-        let CreateBucketInput { bucket, create_bucket_configuration, .. } = request.input;
+        let CreateBucketInput { bucket, create_bucket_configuration, acl, .. } = request.input;
         self.check_configuration(create_bucket_configuration.unwrap_or_default())?;
         let output = CreateBucketOutput { location: Some(format!("/{bucket}")) };
-        match self.service.execute(Command::CreateBucket { bucket }).await {
-            Ok(position) => Ok(at(position, output)),
+        let create = Command::CreateBucket { bucket: bucket.clone() };
+        let response = match self.service.execute(create).await {
+            Ok(position) => at(position, output),
             Err(Error::Refused(Refusal::BucketExists)) if self.region == CLASSIC_REGION => {
-                Ok(S3Response::new(output))
+                S3Response::new(output)
             }
-            Err(error) => Err(from_service(error)),
+            Err(error) => return Err(from_service(error)),
+        };
+        if acl.is_some_and(|acl| acl.as_str() == BucketCannedACL::PUBLIC_READ) {
+            let open = Change::Configure { bucket, setting: BucketSetting::Public(true) };
+            // The bucket has been made, so this is no longer a refusal.
+            let failed = |why| s3_error!(ServiceUnavailable, "the bucket may not be open: {why}");
+            self.service.change(open).await.map_err(failed)?;
         }
+        Ok(response)
     }
 
     async fn delete_bucket(
@@ -193,7 +203,7 @@ fn listed(key: String, info: &Info, owner: Option<Owner>) -> Object {
 }
 
 /// There is one account, and it owns everything.
-fn owner() -> Owner {
+pub fn owner() -> Owner {
     Owner { id: Some("shardwright".into()), display_name: Some("shardwright".into()) }
 }
 

@@ -45,6 +45,7 @@ fn from_refusal(refusal: Refusal, message: String) -> S3Error {
         Refusal::NoSuchCredential => custom(StatusCode::NOT_FOUND, "NoSuchCredential"),
         Refusal::LastAdmin => custom(StatusCode::CONFLICT, "LastAdmin"),
         Refusal::TooManyCredentials => custom(StatusCode::CONFLICT, "TooManyCredentials"),
+        Refusal::TooMuchConfig => standard(S3ErrorCode::InvalidRequest),
         Refusal::NoSuchUpload => standard(S3ErrorCode::NoSuchUpload),
         Refusal::PartsChanged => standard(S3ErrorCode::OperationAborted),
     };

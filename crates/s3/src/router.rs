@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep_until};
 use crate::brake::Brake;
 use crate::bucket::Buckets;
 use crate::caller::{Caller, Identified, Identifier};
+use crate::config::{self, Configs};
 use crate::payload::Payload;
 use crate::query::{self, Query};
 use crate::reply::{self, Reply};
@@ -27,6 +28,7 @@ pub struct Router {
     service: Arc<dyn Service>,
     identifier: Identifier,
     xml: S3Service,
+    configs: S3Service,
     brake: Brake,
     limits: Limits,
 }
@@ -35,10 +37,12 @@ impl Router {
     pub fn new(service: Arc<dyn Service>, options: Options, limits: Limits) -> Router {
         let buckets = Buckets { service: service.clone(), region: options.region.clone() };
         let xml = S3ServiceBuilder::new(buckets).build();
+        let configs = S3ServiceBuilder::new(Configs(service.clone())).build();
         Router {
             service,
             identifier: Identifier::new(&options, limits),
             xml,
+            configs,
             brake: Brake::new(),
             limits,
         }
@@ -66,6 +70,7 @@ impl Router {
                 Some(_) => error::as_json(failure),
             }
         });
+        config::annotate(&*self.service, &head, &mut reply);
         if !wire.drain().await {
             reply.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
@@ -80,6 +85,9 @@ impl Router {
         let path = query::decode(head.uri.path())?;
         if path == "/shardwright/health" && matches!(head.method, Method::GET | Method::HEAD) {
             return health(service).await;
+        }
+        if head.method == Method::OPTIONS {
+            return config::preflight(service, head, &path);
         }
         let query = Query::parse(&head.uri)?;
         let Identified { caller, claim, is_confirmed } =
@@ -108,7 +116,9 @@ impl Router {
                 keys::answer(service, self.identifier.founder(), operation, &document).await
             }
             // Boxed, so that the hot path does not carry this large future around.
-            Operation::Xml => Box::pin(self.delegate(caller, head, &query, document)).await,
+            Operation::Xml | Operation::CreateBucket | Operation::Config => {
+                Box::pin(self.delegate(caller, head, &query, document)).await
+            }
             Operation::Put(_) | Operation::Append => unreachable!("answered above"),
         }
     }
@@ -121,6 +131,7 @@ impl Router {
         query: &Query<'_>,
         document: Bytes,
     ) -> S3Result<Reply> {
+        let xml = if config::is_named(head, query) { &self.configs } else { &self.xml };
         let parameters = query.iter().filter(|(name, _)| !sigv4::PARAMETERS.contains(name));
         let query =
             form_urlencoded::Serializer::new(String::new()).extend_pairs(parameters).finish();
@@ -135,7 +146,7 @@ impl Router {
         request.extensions_mut().insert(caller);
         request.headers_mut().insert(CONTENT_LENGTH, length.into());
         let failed = |error| S3Error::with_source(s3s::S3ErrorCode::InternalError, error);
-        self.xml.call(request).await.map_err(|error| failed(error.into()))
+        xml.call(request).await.map_err(|error| failed(error.into()))
     }
 }
 

@@ -12,12 +12,12 @@ use shardwright_api::{Change, Key, Name};
 use crate::error::custom;
 use crate::keys::KeyOperation;
 use crate::query::Query;
-use crate::{checksum, sigv4, stored};
+use crate::{checksum, config, sigv4, stored};
 
 /// The bucket name under which our own routes live.
 pub const RESERVED: &str = "shardwright";
 
-const LIST_OBJECTS: &[&str] = &[
+pub const LIST_OBJECTS: &[&str] = &[
     "list-type",
     "prefix",
     "delimiter",
@@ -47,6 +47,9 @@ pub enum Operation {
     Status,
     Keys(KeyOperation),
     Change(Change),
+    /// One of those in `config`.
+    Config,
+    CreateBucket,
     /// One of those in `bucket`.
     Xml,
 }
@@ -77,6 +80,9 @@ impl Operation {
             "if-none-match" => matches!(self, Put(_) | Read(_)),
             "if-unmodified-since" => matches!(self, Read(_)),
             "content-range" => false,
+            "x-amz-acl" if value == b"public-read" => {
+                matches!(self, Operation::CreateBucket | Operation::Config)
+            }
             // These ask for what is so anyway.
             "x-amz-acl" => matches!(value, b"private" | b"bucket-owner-full-control"),
             "x-amz-storage-class" => value == b"STANDARD",
@@ -112,7 +118,17 @@ fn route(method: &Method, path: S3Path, query: &Query) -> S3Result<Route> {
                 _ => return Err(unknown()),
             }
         }
-        (S3Path::Bucket { .. }, "PUT" | "HEAD" | "DELETE") => (Operation::Xml, &[]),
+        (S3Path::Bucket { .. }, method)
+            if let Some(named) = config::PARAMETERS.chunks(1).find(|name| has(name[0])) =>
+        {
+            match (method, named) {
+                ("DELETE", ["acl"]) => return Err(unknown()),
+                ("GET" | "PUT" | "DELETE", _) => (Operation::Config, named),
+                _ => return Err(unknown()),
+            }
+        }
+        (S3Path::Bucket { .. }, "PUT") => (Operation::CreateBucket, &[]),
+        (S3Path::Bucket { .. }, "HEAD" | "DELETE") => (Operation::Xml, &[]),
         (S3Path::Bucket { .. }, "GET") if has("location") => (Operation::Xml, &["location"]),
         (S3Path::Bucket { .. }, "GET") => (Operation::Xml, LIST_OBJECTS),
         (S3Path::Root, "GET") => (Operation::Xml, &["prefix", "max-buckets", "continuation-token"]),

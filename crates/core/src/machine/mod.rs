@@ -3,6 +3,7 @@
 //! It is a function of the records and their order alone. A record that makes no sense, because it
 //! is a repeat or has come too late, does nothing.
 
+mod buckets;
 mod draft;
 mod sessions;
 mod sets;
@@ -105,6 +106,7 @@ impl Machine {
             Record::Enlist(set) => self.enlist(set),
             Record::Remove(set) => self.remove(set),
             Record::Locate(server, incarnation, at) => self.locate(server, incarnation, at),
+            Record::Expire(expiry) => self.expire(expiry)?,
         }
         Ok(())
     }

@@ -30,6 +30,7 @@ impl Machine {
             Change::Revoke { id, founder } => {
                 Arc::make_mut(&mut self.catalog().keyring).revoke(&id, &founder)
             }
+            Change::Configure { bucket, setting } => self.configure(bucket, setting),
         }
     }
 

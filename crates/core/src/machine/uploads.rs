@@ -104,7 +104,7 @@ impl Machine {
         Ok(Verdict::New(Op::Put { key, size, etag }))
     }
 
-    fn abort(&mut self, row: Vec<u8>, pending: &Pending) {
+    pub(super) fn abort(&mut self, row: Vec<u8>, pending: &Pending) {
         self.draft.remove(row);
         if pending.parts > 0 {
             self.free_parts(pending.upload);

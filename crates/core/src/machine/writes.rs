@@ -67,12 +67,17 @@ impl Machine {
             });
             self.free(&incoming.extents)?;
         }
+        self.add_history(&ops);
+        Ok(results)
+    }
+
+    /// Adds to history the writes that took the last positions.
+    pub(super) fn add_history(&mut self, ops: &[Op]) {
         if !ops.is_empty() {
             let row = rows::encode(&ops);
             self.head.retained.history_bytes += row.len() as u64;
             self.draft.put_bytes(ByPosition::History.key(self.head.position), row);
         }
-        Ok(results)
     }
 
     /// Applies a client's write. If it keeps its value, it takes the extents out of `incoming`.
@@ -116,6 +121,7 @@ impl Machine {
             return Ok(Verdict::Refused(Refusal::BucketNotEmpty));
         }
         self.catalog().buckets.remove(&bucket);
+        self.catalog().configs.remove(&bucket);
         Ok(Verdict::New(Op::DeleteBucket { bucket }))
     }
 

@@ -1,10 +1,12 @@
 //! Stored bytes are promises. If one of these fails, raise the format's version.
 
 use bytes::Bytes;
-use shardwright_api::Command;
+use shardwright_api::{
+    BucketConfig, BucketSetting, Command, CorsRule, LifecycleRule, Lifetime, Policy,
+};
 use shardwright_core::ids::{BatchId, Incarnation, PackId, ServerId, SessionId, SetId};
 use shardwright_core::marks::Marks;
-use shardwright_core::record::{Caps, Record, Rejoin};
+use shardwright_core::record::{Caps, Expiry, Mortal, Record, Rejoin};
 use shardwright_core::seal::{BLOCK_BYTES, Label, Sealed, checksum};
 use shardwright_core::session::Release;
 
@@ -28,6 +30,13 @@ fn records_and_rows_are_encoded_as_they_always_were() {
         Record::Enlist(SetId(2)),
         Record::Remove(SetId(1)),
         Record::Locate(ServerId(10), Incarnation(1), "a:1".into()),
+        Record::Expire(Expiry {
+            seen: 1,
+            time_ms: 2,
+            bucket: "b".into(),
+            mortal: Mortal::Upload,
+            keys: vec![("k".into(), 3)],
+        }),
     ];
     let log: Vec<u8> = records.iter().flat_map(Record::encode).collect();
     records.into_iter().for_each(|record| story.apply(record));
@@ -35,8 +44,25 @@ fn records_and_rows_are_encoded_as_they_always_were() {
     let index: Vec<u8> = rows.into_iter().flat_map(|(key, value)| [key, value].concat()).collect();
     assert_eq!(
         [(log.len(), checksum(&log)), (index.len(), checksum(&index))],
-        [(137, 4050432282), (341, 373559971)]
+        [(148, 2900265572), (343, 3702123881)]
     );
+}
+
+#[test]
+fn configuration_is_encoded_as_it_always_was() {
+    let (origins, max_age_s) = (vec!["*".into()], Some(5));
+    let rule = |objects| LifecycleRule { id: "i".into(), objects, ..LifecycleRule::default() };
+    let lifetimes = [Lifetime::Days(1), Lifetime::Seconds(2), Lifetime::Until(3)];
+    let settings = [
+        BucketSetting::Cors(vec![CorsRule { origins, max_age_s, ..CorsRule::default() }]),
+        BucketSetting::Lifecycle(lifetimes.map(Some).map(rule).into()),
+        BucketSetting::Policy(Some(Policy { document: "d".into(), prefixes: vec!["p".into()] })),
+        BucketSetting::Public(true),
+    ];
+    let mut config = BucketConfig::default();
+    settings.iter().for_each(|setting| config.set(setting.clone()));
+    let bytes = postcard::to_extend(&(settings, config), Vec::new()).unwrap();
+    assert_eq!((bytes.len(), checksum(&bytes)), (88, 3183831147));
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 mod formats;
 mod ledger;
+mod lifecycle;
 mod queries;
 mod records;
 mod sets;

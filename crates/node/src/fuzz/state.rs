@@ -4,7 +4,10 @@ use std::sync::Arc;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use shardwright_api::{Attributes, Change, Command, Condition, Key, ListRequest, LogRequest, Name};
+use shardwright_api::{
+    Attributes, BucketSetting, Change, Command, Condition, Key, LifecycleRule, Lifetime,
+    ListRequest, LogRequest, Name,
+};
 use shardwright_code::Shape;
 use shardwright_core::head::Head;
 use shardwright_core::ids::{BatchId, PackId, ServerId, SessionId, SetId};
@@ -12,7 +15,9 @@ use shardwright_core::index::Index;
 use shardwright_core::machine::{Machine, Payload};
 use shardwright_core::marks::Marks;
 use shardwright_core::query::State;
-use shardwright_core::record::{Action, Batch, Caps, Cover, NewPack, Record, Rejoin, Slice, Write};
+use shardwright_core::record::{
+    Action, Batch, Caps, Cover, Expiry, Mortal, NewPack, Record, Rejoin, Slice, Write,
+};
 use shardwright_core::rows;
 use shardwright_core::session::Release;
 use shardwright_core::set::Size;
@@ -56,6 +61,11 @@ fn any_batch(random: &mut StdRng, head: &Head, set: SetId, session: SessionId) -
             };
             let name = Name::Key(key(random.random_range(0..4)));
             Action::Move { name, pack: PackId { batch, part: 0 }, offset: slice.offset }
+        } else if random.random_ratio(1, 20) {
+            let (objects, uploads) = (Some(Lifetime::Seconds(1)), Some(Lifetime::Days(1)));
+            let rule = LifecycleRule { is_enabled: true, objects, uploads, ..Default::default() };
+            let setting = BucketSetting::Lifecycle(vec![rule]);
+            Action::Change(Change::Configure { bucket: BUCKET.into(), setting })
         } else if random.random_ratio(1, 40) {
             Action::Change(if random.random() {
                 Change::Drain { set: 1 }
@@ -78,6 +88,16 @@ fn any_batch(random: &mut StdRng, head: &Head, set: SetId, session: SessionId) -
     }
 }
 
+/// It names each key with every recent number, so that some are right.
+fn any_expiry(random: &mut StdRng, head: &Head) -> Expiry {
+    let (mortal, last) = match random.random() {
+        true => (Mortal::Object, head.position),
+        false => (Mortal::Upload, head.last_upload),
+    };
+    let keys = (0..16).map(|n| (key(n % 4).key, last.saturating_sub(n / 4))).collect();
+    Expiry { seen: head.applied, time_ms: 1 << 40, bucket: BUCKET.into(), mortal, keys }
+}
+
 /// A record that makes sense in this state.
 fn any_record(random: &mut StdRng, head: &Head) -> Record {
     let (server, nonce) = (ServerId(random.random_range(0..7)), random.random());
@@ -90,7 +110,8 @@ fn any_record(random: &mut StdRng, head: &Head) -> Record {
         return Record::OpenSession { set, server, nonce, seen: head.applied };
     };
     let (incarnation, through) = (member.incarnation, head.sets[&home].last_serial);
-    match random.random_range(0..18) {
+    match random.random_range(0..19) {
+        18 => Record::Expire(any_expiry(random, head)),
         0 => Record::CloseSession(set, session),
         1 => Record::Release(set, session, Release { below: head.applied, except: vec![1, 2] }),
         8 => Record::Remove(set),

@@ -15,6 +15,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use shardwright_api::{Error, Refusal, Result};
+use shardwright_core::catalog::Catalog;
 use shardwright_core::effect::Effect;
 use shardwright_core::ids::{Incarnation, PackId, ServerId, SetId};
 use shardwright_core::question::{AnyQuestion, Question, Reach};
@@ -75,6 +76,10 @@ impl Subscriber {
 
     pub(crate) fn excerpt(&self) -> Excerpt {
         self.excerpt.get()
+    }
+
+    pub(crate) fn peek_catalog<T>(&self, look: impl FnOnce(&Catalog) -> T) -> T {
+        self.excerpt.peek(|excerpt| look(&excerpt.catalog))
     }
 
     pub(crate) async fn current(&self) -> Excerpt {

@@ -23,6 +23,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use shardwright_api::{Error, Name};
+use shardwright_core::catalog::Catalog;
 use shardwright_core::flaws::Flaw;
 use shardwright_core::head::Head;
 use shardwright_core::ids::{Incarnation, PackId, ServerId, SetId};
@@ -177,6 +178,10 @@ impl Voter {
     /// What this server has applied. It may be stale; see [`Voter::current`].
     pub(crate) fn state(&self) -> State {
         self.state.get()
+    }
+
+    pub(crate) fn peek_catalog<T>(&self, look: impl FnOnce(&Catalog) -> T) -> T {
+        self.state.peek(|state| look(&state.head.catalog))
     }
 
     /// Waits until `find` finds something in what this server has applied.

@@ -186,6 +186,11 @@ impl Service for Memory {
         self.with(|state| Ok(state.buckets.keys().map(bucket).collect()))
     }
 
+    // Buckets' configuration is tested against real servers.
+    fn bucket(&self, _: &str) -> Option<Arc<BucketConfig>> {
+        None
+    }
+
     async fn list(&self, request: &ListRequest) -> Result<Listing> {
         self.with(|state| state.list(request))
     }

@@ -1,0 +1,124 @@
+//! What can be said about a bucket: who may read it, from which web pages, and how long its
+//! objects last. It is replicated, so this is a stored format: add variants at the end.
+
+use serde::{Deserialize, Serialize};
+
+const SECOND_MS: u64 = 1000;
+const DAY_MS: u64 = 86_400 * SECOND_MS;
+
+/// A bucket's configuration. A new bucket has the default one.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BucketConfig {
+    /// Which web pages may use it. The first rule that matches counts.
+    pub cors: Vec<CorsRule>,
+    /// When its objects expire. The earliest time counts.
+    pub lifecycle: Vec<LifecycleRule>,
+    /// Which of its objects anyone may read.
+    pub policy: Option<Policy>,
+    /// Whether anyone may list it and read all of it: the ACL `public-read`.
+    pub is_public: bool,
+}
+
+/// A new value for one field of a [`BucketConfig`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each is the field of the same name")]
+pub enum BucketSetting {
+    Cors(Vec<CorsRule>),
+    Lifecycle(Vec<LifecycleRule>),
+    Policy(Option<Policy>),
+    Public(bool),
+}
+
+/// What some web pages may do. Origins and headers are patterns, with one `*` at most.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CorsRule {
+    /// Its author's name for it.
+    pub id: Option<String>,
+    /// The pages.
+    pub origins: Vec<String>,
+    /// The methods that they may use.
+    pub methods: Vec<String>,
+    /// The headers that they may send.
+    pub headers: Vec<String>,
+    /// The headers that they may see.
+    pub exposed: Vec<String>,
+    /// For how long a browser may remember all this.
+    pub max_age_s: Option<u32>,
+}
+
+/// How long the things under one prefix last.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LifecycleRule {
+    /// Its author's name for it.
+    pub id: String,
+    /// It concerns the keys that start with this.
+    pub prefix: String,
+    /// Otherwise it is kept, and does nothing.
+    pub is_enabled: bool,
+    /// How long an object lasts once it is written.
+    pub objects: Option<Lifetime>,
+    /// How long an unfinished multipart upload lasts once it is begun.
+    pub uploads: Option<Lifetime>,
+}
+
+/// How long something lasts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Lifetime {
+    /// This many days and, as in S3, on until the next midnight in UTC.
+    Days(u32),
+    /// This many seconds.
+    Seconds(u32),
+    /// Until this many milliseconds after 1970, however new it is.
+    Until(u64),
+}
+
+/// A bucket policy of the one kind that is understood.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Policy {
+    /// As its author wrote it.
+    pub document: String,
+    /// What it comes to: anyone may read the keys that start with one of these.
+    pub prefixes: Vec<String>,
+}
+
+impl BucketConfig {
+    /// Replaces one field.
+    pub fn set(&mut self, setting: BucketSetting) {
+        match setting {
+            BucketSetting::Cors(rules) => self.cors = rules,
+            BucketSetting::Lifecycle(rules) => self.lifecycle = rules,
+            BucketSetting::Policy(policy) => self.policy = policy,
+            BucketSetting::Public(is_public) => self.is_public = is_public,
+        }
+    }
+
+    /// Whether anyone may read a key.
+    pub fn is_open(&self, key: &str) -> bool {
+        let mut prefixes = self.policy.iter().flat_map(|policy| &policy.prefixes);
+        self.is_public || prefixes.any(|prefix| key.starts_with(prefix))
+    }
+
+    /// The lifecycle rules that are in force for a key.
+    pub fn rules_for(&self, key: &str) -> impl Iterator<Item = &LifecycleRule> {
+        self.lifecycle.iter().filter(move |rule| rule.is_enabled && key.starts_with(&rule.prefix))
+    }
+
+    /// When an object expires, and by which rule.
+    pub fn expiry(&self, key: &str, modified_ms: u64) -> Option<(u64, &LifecycleRule)> {
+        let ends = self.rules_for(key).filter_map(|r| Some((r.objects?.end_ms(modified_ms), r)));
+        ends.min_by_key(|&(end_ms, _)| end_ms)
+    }
+}
+
+impl Lifetime {
+    /// When something that began at a time is over. Both are in milliseconds since 1970.
+    pub fn end_ms(self, start_ms: u64) -> u64 {
+        match self {
+            Lifetime::Days(days) => {
+                (start_ms / DAY_MS + u64::from(days) + 1).saturating_mul(DAY_MS)
+            }
+            Lifetime::Seconds(seconds) => start_ms.saturating_add(u64::from(seconds) * SECOND_MS),
+            Lifetime::Until(end_ms) => end_ms,
+        }
+    }
+}

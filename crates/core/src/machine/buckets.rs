@@ -1,0 +1,77 @@
+//! Buckets' configuration, and the deletions that their lifecycle rules call for.
+
+use std::sync::Arc;
+
+use shardwright_api::{BucketConfig, BucketSetting, Condition, Key, Op, Pending, Refusal};
+
+use super::Machine;
+use crate::index::Result;
+use crate::record::{Expiry, Mortal};
+use crate::rows::{self, Value};
+
+/// The most configuration that one bucket may have, and that all may have together: every server
+/// keeps a copy, and is sent the whole catalog when it changes.
+const BUCKET_CONFIG_BYTES: usize = 64 << 10;
+const ALL_CONFIG_BYTES: usize = 1 << 20;
+
+impl Machine {
+    pub(super) fn configure(
+        &mut self,
+        bucket: String,
+        setting: BucketSetting,
+    ) -> std::result::Result<(), Refusal> {
+        let catalog = &self.head.catalog;
+        catalog.buckets.get(&bucket).ok_or(Refusal::NoSuchBucket)?;
+        let mut config =
+            catalog.configs.get(&bucket).map(|old| (**old).clone()).unwrap_or_default();
+        config.set(setting);
+        if config == BucketConfig::default() {
+            self.catalog().configs.remove(&bucket);
+            return Ok(());
+        }
+        let bytes = rows::encode(&(&bucket, &config)).len();
+        let others = catalog.configs.iter().filter(|(name, _)| **name != bucket);
+        let others_bytes: usize = others.map(|other| rows::encode(&other).len()).sum();
+        if bytes > BUCKET_CONFIG_BYTES || bytes + others_bytes > ALL_CONFIG_BYTES {
+            return Err(Refusal::TooMuchConfig);
+        }
+        self.catalog().configs.insert(bucket, Arc::new(config));
+        Ok(())
+    }
+
+    /// Takes the proposer's word for nothing but the time.
+    pub(super) fn expire(&mut self, expiry: Expiry) -> Result<()> {
+        let Expiry { seen, time_ms, bucket, mortal, keys } = expiry;
+        self.head.last_expiry = seen;
+        let Some(config) = self.head.catalog.configs.get(&bucket).cloned() else { return Ok(()) };
+        let is_over = |key: &Key, start_ms| {
+            let mut lifetimes = config.rules_for(&key.key).filter_map(|r| mortal.lifetime(r));
+            lifetimes.any(|lifetime| lifetime.end_ms(start_ms) <= time_ms)
+        };
+        let mut ops = Vec::new();
+        for (key, number) in keys {
+            let key = Key { bucket: bucket.clone(), key };
+            match mortal {
+                Mortal::Object => {
+                    let row = rows::object(&key.bucket, &key.key);
+                    let Some(Value { info, .. }) = self.draft.get(&row)? else { continue };
+                    if info.position == number && is_over(&key, info.modified_ms) {
+                        self.vacate(&row, &Condition::Always)?.expect("there is no condition");
+                        self.draft.remove(row);
+                        self.head.position += 1;
+                        ops.push(Op::Delete { key });
+                    }
+                }
+                Mortal::Upload => {
+                    let row = rows::upload(&key, number);
+                    let Some(pending) = self.draft.get::<Pending>(&row)? else { continue };
+                    if is_over(&key, pending.begun_ms) {
+                        self.abort(row, &pending);
+                    }
+                }
+            }
+        }
+        self.add_history(&ops);
+        Ok(())
+    }
+}

@@ -1,0 +1,192 @@
+//! Buckets' configuration, and what may and may not expire.
+
+use shardwright_api::{
+    BucketSetting, Change, Command, LifecycleRule, Lifetime, LogRequest, Name, Op, Policy, Refusal,
+    Step,
+};
+use shardwright_core::expiry::{Duty, Schedule};
+use shardwright_core::record::{Action, Expiry, Mortal, Record, Write};
+use shardwright_core::session::Outcome;
+
+use crate::story::{Story, VALUE_BYTES, key, put};
+
+const MINUTE_MS: u64 = 60_000;
+const MINUTE: Option<Lifetime> = Some(Lifetime::Seconds(60));
+
+fn rule(prefix: &str) -> LifecycleRule {
+    LifecycleRule { prefix: prefix.into(), is_enabled: true, objects: MINUTE, ..Default::default() }
+}
+
+impl Story {
+    fn configure(&mut self, bucket: &str, setting: BucketSetting) -> Result<(), Refusal> {
+        let mut batch = self.batch(1, []);
+        let action = Action::Change(Change::Configure { bucket: bucket.into(), setting });
+        batch.writes.push(Write { action, slices: Vec::new() });
+        let Some(Outcome::Applied(results)) = self.outcome(&batch) else { panic!("not applied") };
+        results[0].map(drop)
+    }
+
+    /// Replaces the bucket's rules with one. Returns the schedule for it.
+    fn rule(&mut self, rule: LifecycleRule) -> Option<Schedule> {
+        self.configure("b", BucketSetting::Lifecycle(vec![rule])).unwrap();
+        Duty::all(&self.state.head.catalog).next().map(Schedule::new)
+    }
+
+    fn write_at(&mut self, time_ms: u64, commands: impl IntoIterator<Item = Command>) {
+        let mut batch = self.batch(1, commands);
+        batch.time_ms = time_ms;
+        self.apply(Record::Batch(batch));
+    }
+
+    fn catch_up(&mut self, schedule: &mut Schedule, now_ms: u64) {
+        while schedule.is_due(now_ms) {
+            if let Some(expiry) = schedule.step(&self.state, now_ms).unwrap() {
+                assert!(expiry.keys.len() <= 1024);
+                self.apply(Record::Expire(expiry));
+            }
+        }
+    }
+
+    fn holds(&self, name: &str) -> bool {
+        self.state.value(&Name::Key(key(name))).unwrap().is_ok()
+    }
+
+    fn objects(&self) -> u64 {
+        self.state.head.live_bytes() / u64::from(VALUE_BYTES)
+    }
+}
+
+/// A story in which `live/a` has outlived its rule, and the record that says so.
+fn overdue() -> (Story, Expiry) {
+    let mut story = Story::new();
+    let mut schedule = story.rule(rule("live/")).unwrap();
+    story.write_at(0, [put("live/a"), put("kept")]);
+    let expiry = schedule.step(&story.state, MINUTE_MS).unwrap().unwrap();
+    assert_eq!(expiry.keys, [("live/a".into(), 2)]);
+    (story, expiry)
+}
+
+#[test]
+fn an_expiry_is_a_delete_with_a_position_and_happens_once() {
+    let (mut story, expiry) = overdue();
+    story.apply(Record::Expire(expiry.clone()));
+    story.apply(Record::Expire(expiry));
+    let lines = story.state.log(LogRequest { from: 4, limit: 9, appends_only: false });
+    let lines: Vec<_> = lines.unwrap().unwrap().into_iter().map(|l| (l.position, l.op)).collect();
+    assert_eq!(lines, [(4, Op::Delete { key: key("live/a") })]);
+    assert_eq!((story.holds("live/a"), story.holds("kept"), story.objects()), (false, true, 1));
+}
+
+#[test]
+fn a_newer_value_stays_however_old_it_claims_to_be() {
+    let (mut story, expiry) = overdue();
+    story.write_at(0, [put("live/a")]);
+    story.apply(Record::Expire(expiry));
+    assert!(story.holds("live/a"));
+}
+
+#[test]
+fn nothing_expires_by_a_rule_that_no_longer_stands() {
+    let longer = LifecycleRule { objects: Some(Lifetime::Seconds(61)), ..rule("live/") };
+    let disabled = LifecycleRule { is_enabled: false, ..rule("live/") };
+    let of_uploads = LifecycleRule { objects: None, uploads: MINUTE, ..rule("live/") };
+    for rules in [vec![], vec![longer], vec![disabled], vec![of_uploads], vec![rule("other/")]] {
+        let (mut story, expiry) = overdue();
+        story.configure("b", BucketSetting::Lifecycle(rules.clone())).unwrap();
+        story.apply(Record::Expire(expiry));
+        assert!(story.holds("live/a"), "under {rules:?}");
+    }
+}
+
+#[test]
+fn no_clock_reaches_beyond_a_rule() {
+    let (mut story, expiry) = overdue();
+    let keys = vec![("kept".into(), 3)];
+    story.apply(Record::Expire(Expiry { time_ms: u64::MAX, keys, ..expiry }));
+    assert!(story.holds("kept"));
+}
+
+#[test]
+fn days_end_at_the_next_midnight() {
+    let day_ms = 24 * 60 * MINUTE_MS;
+    let mut story = Story::new();
+    let objects = Some(Lifetime::Days(2));
+    let mut schedule = story.rule(LifecycleRule { objects, ..rule("") }).unwrap();
+    story.write_at(day_ms + 5, [put("a")]);
+    story.catch_up(&mut schedule, 4 * day_ms - MINUTE_MS);
+    assert!(story.holds("a"));
+    story.catch_up(&mut schedule, 4 * day_ms);
+    assert!(!story.holds("a"));
+}
+
+#[test]
+fn an_old_upload_is_aborted_and_takes_no_position() {
+    let mut story = Story::new();
+    let mut schedule =
+        story.rule(LifecycleRule { objects: None, uploads: MINUTE, ..rule("") }).unwrap();
+    let step = |step| Command::Multipart { key: key("k"), step: Box::new(step) };
+    story.write_at(0, [step(Step::Begin { headers: Vec::new() }), put("k")]);
+    story.write_at(1, [step(Step::Begin { headers: Vec::new() })]);
+    let expiry = schedule.step(&story.state, MINUTE_MS).unwrap().unwrap();
+    assert_eq!((expiry.mortal, expiry.keys.len()), (Mortal::Upload, 1));
+    story.apply(Record::Expire(expiry));
+    let aborts = story.write([1, 2].map(|upload| step(Step::Abort { upload })));
+    assert_eq!(aborts, [Err(Refusal::NoSuchUpload), Ok(2)]);
+    assert!(story.holds("k"));
+}
+
+/// Writes 200 keys a second for four minutes. Returns the rows read for each one that expired.
+fn reads_per_expiry(name: fn(u64, u64) -> String) -> f64 {
+    let mut story = Story::new();
+    let mut schedule = story.rule(rule("")).unwrap();
+    for second in 0..240 {
+        story.write_at(second * 1000, (0..200).map(|stream| put(&name(stream, second))));
+        story.catch_up(&mut schedule, second * 1000);
+        if let Some(oldest) = second.checked_sub(59) {
+            assert!((0..200).all(|stream| story.holds(&name(stream, oldest))), "too early");
+        }
+        assert!(story.objects() <= 200 * 66, "over a tenth of a lifetime late, at {second} s");
+    }
+    schedule.read_rows() as f64 / (200 * 240 - story.objects()) as f64
+}
+
+#[test]
+fn the_search_reads_few_rows_for_each_that_expires_whatever_the_order_of_keys() {
+    let in_order = reads_per_expiry(|stream, second| format!("{second:03}/{stream}"));
+    let by_stream = reads_per_expiry(|stream, second| format!("{stream}/{second:03}"));
+    println!("rows read for each expiry: {in_order:.1} in order of age, {by_stream:.1} by stream");
+    assert!(in_order < 4.0 && by_stream < 13.0, "{in_order} and {by_stream}");
+}
+
+#[test]
+fn keys_that_are_not_due_are_read_once() {
+    let mut story = Story::new();
+    let mut schedule = story.rule(rule("in/")).unwrap();
+    story.write_at(0, (0..5000).flat_map(|n| [put(&format!("in/{n}")), put(&format!("out/{n}"))]));
+    (0..60).for_each(|second| story.catch_up(&mut schedule, second * 1000));
+    assert_eq!((schedule.read_rows(), story.objects()), (5000, 10_000));
+    story.catch_up(&mut schedule, MINUTE_MS);
+    assert_eq!((schedule.read_rows(), story.objects()), (10_000, 5000));
+}
+
+#[test]
+fn configuration_is_bounded_and_goes_with_its_bucket() {
+    let policy = |kib: usize| {
+        let document = " ".repeat(kib << 10);
+        BucketSetting::Policy(Some(Policy { document, prefixes: Vec::new() }))
+    };
+    let mut story = Story::new();
+    assert_eq!(story.configure("none", policy(1)), Err(Refusal::NoSuchBucket));
+    assert_eq!(story.configure("b", policy(64)), Err(Refusal::TooMuchConfig));
+    for number in 0..17 {
+        story.write([Command::CreateBucket { bucket: number.to_string() }]);
+        assert_eq!(story.configure(&number.to_string(), policy(63)).is_ok(), number < 16);
+    }
+    let bucket = String::from("0");
+    story.write([
+        Command::DeleteBucket { bucket: bucket.clone() },
+        Command::CreateBucket { bucket },
+    ]);
+    assert!(!story.state.head.catalog.configs.contains_key("0"));
+    assert_eq!(story.configure("16", policy(63)), Ok(()));
+}

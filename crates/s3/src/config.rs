@@ -1,0 +1,187 @@
+//! The operations on a bucket's configuration: `?cors`, `?lifecycle`, `?policy` and `?acl`. And
+//! what that configuration adds to other answers, for which this server's own copy will do.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use hyper::http::request::Parts;
+use hyper::{Method, StatusCode};
+use s3s::dto::*;
+use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
+use shardwright_api::{BucketConfig, BucketSetting, Change, Refusal, Service};
+
+use crate::bucket::owner;
+use crate::error::from_service;
+use crate::query::{self, Query};
+use crate::reply::Reply;
+use crate::{cors, lifecycle, policy};
+
+/// The parameters that name these operations.
+pub const PARAMETERS: &[&str] = &["cors", "lifecycle", "policy", "acl"];
+
+/// Whether a request is for one of these operations.
+pub fn is_named(request: &Parts, query: &Query) -> bool {
+    target(request.uri.path()).1.is_empty() && PARAMETERS.iter().any(|n| query.get(n).is_some())
+}
+
+/// The bucket and the key in a path. Either may be empty.
+fn target(path: &str) -> (&str, &str) {
+    let path = path.strip_prefix('/').unwrap_or(path);
+    path.split_once('/').unwrap_or((path, ""))
+}
+
+pub fn preflight(service: &dyn Service, request: &Parts, path: &str) -> S3Result<Reply> {
+    cors::preflight(&service.bucket(target(path).0).unwrap_or_default().cors, &request.headers)
+}
+
+/// Adds to any answer what its bucket's configuration says.
+pub fn annotate(service: &dyn Service, request: &Parts, reply: &mut Reply) {
+    let (bucket, key) = target(request.uri.path());
+    let Some(config) = service.bucket(bucket) else { return };
+    cors::decorate(&config.cors, request, reply.headers_mut());
+    if reply.status().is_success()
+        && !key.is_empty()
+        && shows_object(request)
+        && let Ok(key) = query::decode(key)
+    {
+        lifecycle::announce(&config, &key, reply.headers_mut());
+    }
+}
+
+/// Whether a request to a key reads or writes a whole object, and not some step of an upload.
+fn shows_object(request: &Parts) -> bool {
+    let is_of_upload =
+        Query::parse(&request.uri).is_ok_and(|query| query.get("uploadId").is_some());
+    match request.method {
+        Method::GET | Method::HEAD | Method::PUT => !is_of_upload,
+        Method::POST => is_of_upload,
+        _ => false,
+    }
+}
+
+pub struct Configs(pub Arc<dyn Service>);
+
+impl Configs {
+    async fn set<T: Default>(
+        &self,
+        bucket: String,
+        setting: BucketSetting,
+    ) -> S3Result<S3Response<T>> {
+        self.0.change(Change::Configure { bucket, setting }).await.map_err(from_service)?;
+        Ok(S3Response::new(T::default()))
+    }
+
+    /// Asking for the buckets brings this server's copy up to date.
+    async fn current(&self, name: &str) -> S3Result<Arc<BucketConfig>> {
+        let buckets = self.0.buckets().await.map_err(from_service)?;
+        match buckets.iter().any(|bucket| bucket.name == name) {
+            true => Ok(self.0.bucket(name).unwrap_or_default()),
+            false => Err(from_service(Refusal::NoSuchBucket.into())),
+        }
+    }
+}
+
+#[async_trait]
+impl S3 for Configs {
+    async fn put_bucket_cors(
+        &self,
+        request: S3Request<PutBucketCorsInput>,
+    ) -> S3Result<S3Response<PutBucketCorsOutput>> {
+        let rules = cors::from_xml(request.input.cors_configuration.cors_rules)?;
+        self.set(request.input.bucket, BucketSetting::Cors(rules)).await
+    }
+
+    async fn get_bucket_cors(
+        &self,
+        request: S3Request<GetBucketCorsInput>,
+    ) -> S3Result<S3Response<GetBucketCorsOutput>> {
+        let config = self.current(&request.input.bucket).await?;
+        if config.cors.is_empty() {
+            return Err(s3_error!(NoSuchCORSConfiguration, "the bucket has no CORS rules"));
+        }
+        let cors_rules = Some(config.cors.iter().map(cors::to_xml).collect());
+        Ok(S3Response::new(GetBucketCorsOutput { cors_rules }))
+    }
+
+    async fn delete_bucket_cors(
+        &self,
+        request: S3Request<DeleteBucketCorsInput>,
+    ) -> S3Result<S3Response<DeleteBucketCorsOutput>> {
+        self.set(request.input.bucket, BucketSetting::Cors(Vec::new())).await
+    }
+
+    async fn put_bucket_lifecycle_configuration(
+        &self,
+        request: S3Request<PutBucketLifecycleConfigurationInput>,
+    ) -> S3Result<S3Response<PutBucketLifecycleConfigurationOutput>> {
+        let rules = request.input.lifecycle_configuration.unwrap_or_default().rules;
+        self.set(request.input.bucket, BucketSetting::Lifecycle(lifecycle::from_xml(rules)?)).await
+    }
+
+    async fn get_bucket_lifecycle_configuration(
+        &self,
+        request: S3Request<GetBucketLifecycleConfigurationInput>,
+    ) -> S3Result<S3Response<GetBucketLifecycleConfigurationOutput>> {
+        let config = self.current(&request.input.bucket).await?;
+        if config.lifecycle.is_empty() {
+            return Err(s3_error!(NoSuchLifecycleConfiguration, "the bucket has no rules"));
+        }
+        let rules = Some(config.lifecycle.iter().map(lifecycle::to_xml).collect());
+        Ok(S3Response::new(GetBucketLifecycleConfigurationOutput { rules, ..Default::default() }))
+    }
+
+    async fn delete_bucket_lifecycle(
+        &self,
+        request: S3Request<DeleteBucketLifecycleInput>,
+    ) -> S3Result<S3Response<DeleteBucketLifecycleOutput>> {
+        self.set(request.input.bucket, BucketSetting::Lifecycle(Vec::new())).await
+    }
+
+    async fn put_bucket_policy(
+        &self,
+        request: S3Request<PutBucketPolicyInput>,
+    ) -> S3Result<S3Response<PutBucketPolicyOutput>> {
+        let PutBucketPolicyInput { bucket, policy, .. } = request.input;
+        let setting = BucketSetting::Policy(Some(policy::parse(&bucket, policy)?));
+        let mut response = self.set(bucket, setting).await?;
+        response.status = Some(StatusCode::NO_CONTENT);
+        Ok(response)
+    }
+
+    async fn get_bucket_policy(
+        &self,
+        request: S3Request<GetBucketPolicyInput>,
+    ) -> S3Result<S3Response<GetBucketPolicyOutput>> {
+        let policy = self.current(&request.input.bucket).await?.policy.clone();
+        let policy = policy.ok_or_else(|| s3_error!(NoSuchBucketPolicy, "there is no policy"))?;
+        Ok(S3Response::new(GetBucketPolicyOutput { policy: Some(policy.document) }))
+    }
+
+    async fn delete_bucket_policy(
+        &self,
+        request: S3Request<DeleteBucketPolicyInput>,
+    ) -> S3Result<S3Response<DeleteBucketPolicyOutput>> {
+        self.set(request.input.bucket, BucketSetting::Policy(None)).await
+    }
+
+    async fn put_bucket_acl(
+        &self,
+        request: S3Request<PutBucketAclInput>,
+    ) -> S3Result<S3Response<PutBucketAclOutput>> {
+        let is_public = match (request.input.acl, request.input.access_control_policy) {
+            (Some(canned), None) => canned.as_str() == BucketCannedACL::PUBLIC_READ,
+            (None, Some(acl)) => policy::is_public(owner(), &acl.grants.unwrap_or_default())?,
+            _ => return Err(s3_error!(InvalidRequest, "give either x-amz-acl or a document")),
+        };
+        self.set(request.input.bucket, BucketSetting::Public(is_public)).await
+    }
+
+    async fn get_bucket_acl(
+        &self,
+        request: S3Request<GetBucketAclInput>,
+    ) -> S3Result<S3Response<GetBucketAclOutput>> {
+        let is_public = self.current(&request.input.bucket).await?.is_public;
+        let grants = Some(policy::grants(owner(), is_public));
+        Ok(S3Response::new(GetBucketAclOutput { grants, owner: Some(owner()) }))
+    }
+}

@@ -1,0 +1,129 @@
+//! Cross-origin requests: a bucket's rules, the preflight, and the headers on real answers.
+//!
+//! CORS grants nothing. It tells a browser which answers a page may see.
+
+use hyper::header::{self, HeaderValue};
+use hyper::http::request::Parts;
+use hyper::{HeaderMap, StatusCode};
+use s3s::dto::CORSRule;
+use s3s::{S3Result, s3_error};
+use shardwright_api::CorsRule;
+
+use crate::error::custom;
+use crate::query::header;
+use crate::reply::{self, Reply};
+
+const MAX_RULES: usize = 100;
+const METHODS: [&str; 5] = ["GET", "HEAD", "PUT", "POST", "DELETE"];
+const VARY: &str = "Origin, Access-Control-Request-Headers, Access-Control-Request-Method";
+
+/// Answers OPTIONS, which a browser never signs.
+pub fn preflight(rules: &[CorsRule], request: &HeaderMap) -> S3Result<Reply> {
+    let (Some(origin), Some(method)) =
+        (header(request, "origin")?, header(request, "access-control-request-method")?)
+    else {
+        let message = "a preflight needs Origin and Access-Control-Request-Method";
+        return Err(custom(StatusCode::BAD_REQUEST, "BadRequest", message));
+    };
+    let wanted = header(request, "access-control-request-headers")?.unwrap_or_default();
+    let wanted = wanted.to_ascii_lowercase();
+    let names = || wanted.split(',').map(str::trim).filter(|name| !name.is_empty());
+    let allows = |rule: &&CorsRule| {
+        let patterns: Vec<_> = rule.headers.iter().map(|name| name.to_ascii_lowercase()).collect();
+        admits(rule, origin, method) && names().all(|name| matches_any(&patterns, name))
+    };
+    let Some(rule) = rules.iter().find(allows) else {
+        let message = "no CORS rule of this bucket allows that origin, method and headers";
+        return Err(custom(StatusCode::FORBIDDEN, "AccessForbidden", message));
+    };
+    let mut reply = reply::empty(StatusCode::OK);
+    grant(rule, origin, reply.headers_mut());
+    put(reply.headers_mut(), header::ACCESS_CONTROL_ALLOW_HEADERS, &wanted);
+    Ok(reply)
+}
+
+/// Adds to any answer about a bucket, an error too, what its rules say of the request's origin.
+pub fn decorate(rules: &[CorsRule], request: &Parts, answer: &mut HeaderMap) {
+    if rules.is_empty() {
+        return;
+    }
+    // Even without an origin: a cache must not serve this answer to a page that sends one.
+    answer.insert(header::VARY, HeaderValue::from_static(VARY));
+    let Ok(Some(origin)) = header(&request.headers, "origin") else { return };
+    if let Some(rule) = rules.iter().find(|rule| admits(rule, origin, request.method.as_str())) {
+        grant(rule, origin, answer);
+    }
+}
+
+fn admits(rule: &CorsRule, origin: &str, method: &str) -> bool {
+    rule.methods.iter().any(|allowed| allowed == method) && matches_any(&rule.origins, origin)
+}
+
+fn matches_any(patterns: &[String], text: &str) -> bool {
+    patterns.iter().any(|pattern| match pattern.split_once('*') {
+        Some((start, end)) => text.strip_prefix(start).is_some_and(|rest| rest.ends_with(end)),
+        None => pattern == text,
+    })
+}
+
+fn grant(rule: &CorsRule, origin: &str, answer: &mut HeaderMap) {
+    if rule.origins.iter().any(|pattern| pattern == "*") {
+        put(answer, header::ACCESS_CONTROL_ALLOW_ORIGIN, "*");
+    } else {
+        put(answer, header::ACCESS_CONTROL_ALLOW_ORIGIN, origin);
+        put(answer, header::ACCESS_CONTROL_ALLOW_CREDENTIALS, "true");
+    }
+    put(answer, header::ACCESS_CONTROL_ALLOW_METHODS, &rule.methods.join(", "));
+    put(answer, header::ACCESS_CONTROL_EXPOSE_HEADERS, &rule.exposed.join(", "));
+    if let Some(seconds) = rule.max_age_s {
+        answer.insert(header::ACCESS_CONTROL_MAX_AGE, seconds.into());
+    }
+}
+
+fn put(answer: &mut HeaderMap, name: header::HeaderName, value: &str) {
+    if let (false, Ok(value)) = (value.is_empty(), value.parse()) {
+        answer.insert(name, value);
+    }
+}
+
+pub fn from_xml(rules: Vec<CORSRule>) -> S3Result<Vec<CorsRule>> {
+    if !(1..=MAX_RULES).contains(&rules.len()) {
+        return Err(s3_error!(MalformedXML, "there must be 1 to {MAX_RULES} rules"));
+    }
+    rules.into_iter().map(rule_from_xml).collect()
+}
+
+fn rule_from_xml(rule: CORSRule) -> S3Result<CorsRule> {
+    let max_age_s = rule.max_age_seconds.map(u32::try_from).transpose();
+    let rule = CorsRule {
+        id: rule.id,
+        origins: rule.allowed_origins,
+        methods: rule.allowed_methods,
+        headers: rule.allowed_headers.unwrap_or_default(),
+        exposed: rule.expose_headers.unwrap_or_default(),
+        max_age_s: max_age_s.map_err(|_| s3_error!(InvalidRequest, "MaxAgeSeconds is negative"))?,
+    };
+    if let Some(method) = rule.methods.iter().find(|method| !METHODS.contains(&method.as_str())) {
+        return Err(s3_error!(InvalidRequest, "CORS cannot allow the method {method:?}"));
+    }
+    let mut patterns = rule.origins.iter().chain(&rule.headers);
+    if let Some(pattern) = patterns.find(|pattern| pattern.matches('*').count() > 1) {
+        return Err(s3_error!(InvalidRequest, "{pattern:?} has more than one *"));
+    }
+    if let Some(name) = rule.exposed.iter().find(|n| n.parse::<header::HeaderName>().is_err()) {
+        return Err(s3_error!(InvalidRequest, "{name:?} is not a header's name"));
+    }
+    Ok(rule)
+}
+
+pub fn to_xml(rule: &CorsRule) -> CORSRule {
+    let rule = rule.clone();
+    CORSRule {
+        id: rule.id,
+        allowed_origins: rule.origins,
+        allowed_methods: rule.methods,
+        allowed_headers: Some(rule.headers),
+        expose_headers: Some(rule.exposed),
+        max_age_seconds: rule.max_age_s.and_then(|seconds| seconds.try_into().ok()),
+    }
+}

@@ -1,0 +1,167 @@
+//! Lifecycle rules, as S3 writes them. Only expiry by prefix and age is understood.
+//!
+//! S3 counts in days, and live video in seconds. So in a rule whose ID starts with `seconds:`, the
+//! numbers of days are seconds. Any S3 client can say that and read it back, and a store that
+//! does not know the convention errs by keeping things.
+
+use std::collections::BTreeSet;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use hyper::HeaderMap;
+use hyper::header::LAST_MODIFIED;
+use percent_encoding::utf8_percent_encode;
+use s3s::dto::{
+    self, AbortIncompleteMultipartUpload, ExpirationStatus, LifecycleExpiration,
+    LifecycleRuleAndOperator, LifecycleRuleFilter,
+};
+use s3s::{S3Error, S3Result, s3_error};
+use shardwright_api::{BucketConfig, LifecycleRule, Lifetime};
+use time::{OffsetDateTime, Time, UtcOffset};
+
+use crate::query::ESCAPED;
+use crate::reply;
+
+const IN_SECONDS: &str = "seconds:";
+const MAX_RULES: usize = 1000;
+const MAX_ID_BYTES: usize = 255;
+
+/// Says in an answer about an object when it will expire, if it will. An answer that does not say
+/// when the object was written is to the request that wrote it.
+pub fn announce(config: &BucketConfig, key: &str, answer: &mut HeaderMap) {
+    if config.rules_for(key).next().is_none() {
+        return;
+    }
+    let modified = answer.get(LAST_MODIFIED).and_then(|date| date.to_str().ok());
+    let modified = modified.and_then(|date| httpdate::parse_http_date(date).ok());
+    let since_1970 = modified.unwrap_or_else(SystemTime::now).duration_since(UNIX_EPOCH);
+    let modified_ms = since_1970.unwrap_or_default().as_millis() as u64;
+    if let Some((end_ms, rule)) = config.expiry(key, modified_ms) {
+        let date = httpdate::fmt_http_date(reply::time(end_ms));
+        let id = utf8_percent_encode(&rule.id, ESCAPED);
+        let text = format!("expiry-date=\"{date}\", rule-id=\"{id}\"");
+        answer.insert("x-amz-expiration", reply::text(text));
+    }
+}
+
+pub fn from_xml(rules: Vec<dto::LifecycleRule>) -> S3Result<Vec<LifecycleRule>> {
+    if !(1..=MAX_RULES).contains(&rules.len()) {
+        return Err(s3_error!(MalformedXML, "there must be 1 to {MAX_RULES} rules"));
+    }
+    let rules: Vec<_> = rules.into_iter().zip(1..).map(rule_from_xml).collect::<S3Result<_>>()?;
+    let mut ids = BTreeSet::new();
+    if let Some(rule) = rules.iter().find(|r| r.id.len() > MAX_ID_BYTES || !ids.insert(&r.id)) {
+        return Err(s3_error!(InvalidArgument, "the ID {:?} is too long, or used twice", rule.id));
+    }
+    Ok(rules)
+}
+
+fn rule_from_xml((rule, number): (dto::LifecycleRule, u32)) -> S3Result<LifecycleRule> {
+    if rule.transitions.is_some() || rule.noncurrent_version_transitions.is_some() {
+        return Err(unsupported("transitions"));
+    }
+    if rule.noncurrent_version_expiration.is_some() {
+        return Err(unsupported("versions"));
+    }
+    let id = rule.id.filter(|id| !id.is_empty()).unwrap_or_else(|| format!("rule-{number}"));
+    let is_enabled = match rule.status.as_str() {
+        ExpirationStatus::ENABLED => true,
+        ExpirationStatus::DISABLED => false,
+        _ => return Err(s3_error!(MalformedXML, "a rule's Status is Enabled or Disabled")),
+    };
+    let prefix = match (rule.prefix, rule.filter) {
+        (Some(prefix), None) => prefix,
+        (None, Some(filter)) => prefix_of(filter)?,
+        _ => return Err(s3_error!(MalformedXML, "a rule has either a Filter or a Prefix")),
+    };
+    let objects = rule.expiration.map(|expiration| lifetime_of(&id, expiration)).transpose()?;
+    let uploads = rule.abort_incomplete_multipart_upload;
+    let uploads = uploads.map(|abort| age(&id, abort.days_after_initiation)).transpose()?;
+    if objects.is_none() && uploads.is_none() {
+        return Err(s3_error!(InvalidRequest, "the rule {id:?} does nothing"));
+    }
+    Ok(LifecycleRule { id, prefix, is_enabled, objects, uploads })
+}
+
+fn prefix_of(filter: LifecycleRuleFilter) -> S3Result<String> {
+    match filter {
+        LifecycleRuleFilter {
+            prefix,
+            and: None,
+            tag: None,
+            object_size_greater_than: None,
+            object_size_less_than: None,
+        }
+        | LifecycleRuleFilter {
+            prefix: None,
+            and:
+                Some(LifecycleRuleAndOperator {
+                    prefix,
+                    tags: None,
+                    object_size_greater_than: None,
+                    object_size_less_than: None,
+                }),
+            tag: None,
+            object_size_greater_than: None,
+            object_size_less_than: None,
+        } => Ok(prefix.unwrap_or_default()),
+        _ => Err(unsupported("anything but a prefix in a filter")),
+    }
+}
+
+fn lifetime_of(id: &str, expiration: LifecycleExpiration) -> S3Result<Lifetime> {
+    if expiration.expired_object_delete_marker == Some(true) {
+        return Err(unsupported("delete markers"));
+    }
+    match (expiration.days, expiration.date.map(OffsetDateTime::from)) {
+        (days, None) => age(id, days),
+        (None, Some(date)) => {
+            let is_midnight =
+                date.checked_to_offset(UtcOffset::UTC).is_some_and(|t| t.time() == Time::MIDNIGHT);
+            match u64::try_from(date.unix_timestamp()) {
+                Ok(seconds) if is_midnight => Ok(Lifetime::Until(seconds * 1000)),
+                _ => Err(s3_error!(InvalidArgument, "a Date is a midnight in UTC, since 1970")),
+            }
+        }
+        _ => Err(s3_error!(MalformedXML, "an Expiration has either Days or a Date")),
+    }
+}
+
+fn age(id: &str, days: Option<i32>) -> S3Result<Lifetime> {
+    match days {
+        Some(count @ 1..) if id.starts_with(IN_SECONDS) => Ok(Lifetime::Seconds(count as u32)),
+        Some(count @ 1..) => Ok(Lifetime::Days(count as u32)),
+        _ => Err(s3_error!(InvalidArgument, "an age must be 1 or more")),
+    }
+}
+
+fn unsupported(what: &str) -> S3Error {
+    s3_error!(NotImplemented, "lifecycle rules cannot speak of {what}")
+}
+
+pub fn to_xml(rule: &LifecycleRule) -> dto::LifecycleRule {
+    let split = |lifetime| match lifetime {
+        Lifetime::Days(count) | Lifetime::Seconds(count) => (count.try_into().ok(), None),
+        Lifetime::Until(end_ms) => (None, Some(reply::time(end_ms).into())),
+    };
+    let status =
+        if rule.is_enabled { ExpirationStatus::ENABLED } else { ExpirationStatus::DISABLED };
+    dto::LifecycleRule {
+        id: Some(rule.id.clone()),
+        status: ExpirationStatus::from_static(status),
+        filter: Some(LifecycleRuleFilter {
+            prefix: Some(rule.prefix.clone()),
+            ..Default::default()
+        }),
+        expiration: (rule.objects.map(split)).map(|(days, date)| LifecycleExpiration {
+            days,
+            date,
+            ..Default::default()
+        }),
+        abort_incomplete_multipart_upload: (rule.uploads.map(split))
+            .map(|(days, _)| AbortIncompleteMultipartUpload { days_after_initiation: days }),
+        prefix: None,
+        transitions: None,
+        noncurrent_version_expiration: None,
+        noncurrent_version_transitions: None,
+    }
+}
