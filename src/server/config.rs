@@ -36,6 +36,9 @@ pub struct Config {
     pub secret_key: String,
     #[serde(default = "default_region")]
     pub region: String,
+    /// A request to the host `BUCKET.DOMAIN`, for one of these domains, is for that bucket.
+    #[serde(default = "default_domains")]
+    pub domains: Vec<String>,
     /// An artificial round trip between servers.
     #[serde(default)]
     pub delay_ms: f64,
@@ -57,6 +60,10 @@ pub struct TlsFiles {
 
 pub fn default_region() -> String {
     "us-east-1".into()
+}
+
+pub fn default_domains() -> Vec<String> {
+    vec!["localhost".into()]
 }
 
 impl Config {
@@ -96,6 +103,11 @@ impl Config {
         ensure!(!self.access_key.is_empty(), "access_key: must not be empty");
         ensure!(!self.secret_key.is_empty(), "secret_key: must not be empty");
         ensure!(!self.region.is_empty(), "region: must not be empty");
+        for domain in &self.domains {
+            let is_allowed = |c: char| c.is_ascii_alphanumeric() || c == '-';
+            let is_label = |label: &str| !label.is_empty() && label.chars().all(is_allowed);
+            ensure!(domain.split('.').all(is_label), "domains: {domain:?} is not a domain name");
+        }
         let (delay_ms, threads) = (self.delay_ms, self.threads.map_or(1, NonZero::get));
         ensure!((0.0..=MAX_DELAY_MS).contains(&delay_ms), "delay_ms: must be 0 to {MAX_DELAY_MS}");
         ensure!(threads <= MAX_THREADS, "threads: must be at most {MAX_THREADS}");
@@ -164,6 +176,7 @@ impl Config {
             access_key: self.access_key.clone(),
             secret_key: self.secret_key.clone(),
             region: self.region.clone(),
+            domains: self.domains.clone(),
         }
     }
 }

@@ -67,6 +67,30 @@ pub enum Condition {
     Present,
     /// The key holds a value with one of these tags (`If-Match`).
     Matches(Vec<Etag>),
+    /// The key holds no value with any of these tags (`If-None-Match`).
+    Differs(Vec<Etag>),
+    /// The key holds a value like this.
+    Resembles(Box<Likeness>),
+}
+
+/// A description of a value. What is `None` may be anything.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Likeness {
+    /// It has one of these tags.
+    pub tags: Option<Vec<Etag>>,
+    /// Its length in bytes.
+    pub size: Option<u64>,
+    /// When it was written, in whole seconds since 1970.
+    pub modified_s: Option<u64>,
+}
+
+impl Likeness {
+    /// Whether a value is like this.
+    pub fn fits(&self, info: &crate::Info) -> bool {
+        self.tags.as_ref().is_none_or(|tags| tags.contains(&info.attributes.etag))
+            && self.size.is_none_or(|size| size == info.size)
+            && self.modified_s.is_none_or(|seconds| seconds == info.modified_ms / 1000)
+    }
 }
 
 /// A write. Each one that takes effect gets the next position, unless it says otherwise.

@@ -20,7 +20,7 @@ pub use access::{
     Credential, CredentialKind, Grant, HeldKeyring, IssuedCredential, Keyring, ListedCredential,
     MOST_CREDENTIALS, NewCredential, Proof, Right, Secret,
 };
-pub use command::{Attributes, Change, Command, Condition, Etag, Key, Position};
+pub use command::{Attributes, Change, Command, Condition, Etag, Key, Likeness, Position};
 pub use config::{BucketConfig, BucketSetting, CorsRule, LifecycleRule, Lifetime, Policy};
 pub use error::{Error, Refusal, Result};
 pub use multipart::{
@@ -39,6 +39,10 @@ pub trait Service: Send + Sync + 'static {
 
     /// Performs a write that carries no value.
     async fn execute(&self, command: Command) -> Result<Position>;
+
+    /// Performs up to 1,000 writes that carry no value, in their order and with no other between
+    /// them. Each is judged by itself.
+    async fn execute_all(&self, commands: Vec<Command>) -> Result<Vec<Result<Position, Refusal>>>;
 
     /// Changes how the cluster is run. This server has seen the change by the time it returns.
     async fn change(&self, change: Change) -> Result<()>;

@@ -12,7 +12,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use shardwright_api::{
     Bucket, BucketConfig, Change, Command, Download, Error, HeldKeyring, Info, Keyring, Line,
     ListRequest, Listing, LogRequest, Name, PartListing, PartsRequest, Pieces, PiecesRequest,
-    Position, Result, Service, Span, Status, Upload, UploadListing, UploadsRequest,
+    Position, Refusal, Result, Service, Span, Status, Upload, UploadListing, UploadsRequest,
 };
 
 use shardwright_core::ids::ServerId;
@@ -63,6 +63,10 @@ impl Service for Node {
             Ok(position)
         })
         .await
+    }
+
+    async fn execute_all(&self, commands: Vec<Command>) -> Result<Vec<Result<Position, Refusal>>> {
+        self.serve(async |server| server.gateway.execute_all(commands).await).await
     }
 
     async fn change(&self, change: Change) -> Result<()> {

@@ -63,7 +63,7 @@ impl<'a> Need<'a> {
             names.all(|n| n == "x-id" || known.contains(&n) || sigv4::PARAMETERS.contains(&n))
         };
         match self {
-            Need::Object(Right::Read, bucket, key) if has_only(&["partNumber"]) => {
+            Need::Object(Right::Read, bucket, key) if has_only(&["partNumber", "versionId"]) => {
                 service.bucket(bucket).is_some_and(|config| config.is_open(key))
             }
             Need::Bucket(Right::Read, bucket)

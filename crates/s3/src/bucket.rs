@@ -5,20 +5,17 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use base64_simd::URL_SAFE_NO_PAD as TOKEN;
-use percent_encoding::utf8_percent_encode;
 use s3s::dto::*;
 use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
 use shardwright_api::{
-    BucketSetting, Change, Command, Error, Info, ListRequest, Listing, Position, Refusal, Service,
+    BucketSetting, Change, Command, Error, Key, Name, Position, Refusal, Service,
 };
 
 use crate::caller::Caller;
 use crate::error::from_service;
-use crate::query::ESCAPED_IN_PATH;
-use crate::reply;
+use crate::listing::{self, check_bucket, from_token, token};
+use crate::{acl, deletes, reply};
 
-const MAX_KEYS: i32 = 1000;
 /// S3's first region, whose old habits clients rely on.
 const CLASSIC_REGION: &str = "us-east-1";
 
@@ -65,7 +62,7 @@ impl S3 for Buckets {
         &self,
         request: S3Request<HeadBucketInput>,
     ) -> S3Result<S3Response<HeadBucketOutput>> {
-        self.list(ListRequest { bucket: request.input.bucket, ..Default::default() }).await?;
+        check_bucket(&*self.service, request.input.bucket).await?;
         let bucket_region = Some(self.region.clone());
         Ok(S3Response::new(HeadBucketOutput { bucket_region, ..Default::default() }))
     }
@@ -74,7 +71,7 @@ impl S3 for Buckets {
         &self,
         request: S3Request<GetBucketLocationInput>,
     ) -> S3Result<S3Response<GetBucketLocationOutput>> {
-        self.list(ListRequest { bucket: request.input.bucket, ..Default::default() }).await?;
+        check_bucket(&*self.service, request.input.bucket).await?;
         let location_constraint =
             (self.region != CLASSIC_REGION).then(|| self.region.clone().into());
         Ok(S3Response::new(GetBucketLocationOutput { location_constraint }))
@@ -94,8 +91,7 @@ impl S3 for Buckets {
         let caller = request.extensions.get::<Caller>().unwrap_or(&Caller::Anyone);
         buckets.retain(|bucket| caller.may_read(&bucket.name));
         buckets.retain(|b| b.name > after && b.name.starts_with(prefix.as_deref().unwrap_or("")));
-        let next =
-            (buckets.len() > limit).then(|| TOKEN.encode_to_string(&buckets[limit - 1].name));
+        let next = (buckets.len() > limit).then(|| token(&buckets[limit - 1].name));
         let buckets = buckets.into_iter().take(limit).map(|bucket| Bucket {
             name: Some(bucket.name),
             creation_date: Some(reply::time(bucket.created_ms).into()),
@@ -113,40 +109,76 @@ impl S3 for Buckets {
         &self,
         request: S3Request<ListObjectsV2Input>,
     ) -> S3Result<S3Response<ListObjectsV2Output>> {
-        let input = request.input;
-        let encode = encoder(input.encoding_type.as_ref())?;
-        let listing = self.list(page_wanted(&input)?).await?;
-        let owner = (input.fetch_owner == Some(true)).then(owner);
-        let key_count = (listing.objects.len() + listing.prefixes.len()) as i32;
-        let objects = listing.objects.into_iter();
-        let objects = objects.map(|(key, info)| listed(encode(key), &info, owner.clone()));
-        let prefixes = listing.prefixes.into_iter();
-        let prefixes = prefixes.map(|prefix| CommonPrefix { prefix: Some(encode(prefix)) });
-        Ok(S3Response::new(ListObjectsV2Output {
-            name: Some(input.bucket),
-            prefix: Some(encode(input.prefix.unwrap_or_default())),
-            delimiter: input.delimiter.filter(|delimiter| !delimiter.is_empty()).map(encode),
-            start_after: input.start_after.map(encode),
-            encoding_type: input.encoding_type,
-            max_keys: Some(input.max_keys.unwrap_or(MAX_KEYS)),
-            key_count: Some(key_count),
-            continuation_token: input.continuation_token,
-            is_truncated: Some(listing.next.is_some()),
-            next_continuation_token: listing.next.map(|next| TOKEN.encode_to_string(next)),
-            contents: Some(objects.collect()),
-            common_prefixes: Some(prefixes.collect()),
-            ..Default::default()
-        }))
+        listing::v2(&*self.service, request.input).await.map(S3Response::new)
+    }
+
+    async fn list_objects(
+        &self,
+        request: S3Request<ListObjectsInput>,
+    ) -> S3Result<S3Response<ListObjectsOutput>> {
+        listing::v1(&*self.service, request.input).await.map(S3Response::new)
+    }
+
+    async fn list_object_versions(
+        &self,
+        request: S3Request<ListObjectVersionsInput>,
+    ) -> S3Result<S3Response<ListObjectVersionsOutput>> {
+        listing::versions(&*self.service, request.input).await.map(S3Response::new)
+    }
+
+    async fn delete_objects(
+        &self,
+        request: S3Request<DeleteObjectsInput>,
+    ) -> S3Result<S3Response<DeleteObjectsOutput>> {
+        Ok(match deletes::delete_objects(&*self.service, request.input).await? {
+            (output, Some(position)) => at(position, output),
+            (output, None) => S3Response::new(output),
+        })
+    }
+
+    /// An empty answer means that versioning has never been on.
+    async fn get_bucket_versioning(
+        &self,
+        request: S3Request<GetBucketVersioningInput>,
+    ) -> S3Result<S3Response<GetBucketVersioningOutput>> {
+        check_bucket(&*self.service, request.input.bucket).await?;
+        Ok(S3Response::new(Default::default()))
+    }
+
+    async fn get_object_tagging(
+        &self,
+        request: S3Request<GetObjectTaggingInput>,
+    ) -> S3Result<S3Response<GetObjectTaggingOutput>> {
+        self.existing(request.input.bucket, request.input.key).await?;
+        Ok(S3Response::new(Default::default()))
+    }
+
+    async fn get_object_acl(
+        &self,
+        request: S3Request<GetObjectAclInput>,
+    ) -> S3Result<S3Response<GetObjectAclOutput>> {
+        let key = self.existing(request.input.bucket, request.input.key).await?;
+        let (owner, grants) = (Some(owner()), Some(acl::grants(&*self.service, &key)));
+        Ok(S3Response::new(GetObjectAclOutput { owner, grants, request_charged: None }))
+    }
+
+    async fn put_object_acl(
+        &self,
+        request: S3Request<PutObjectAclInput>,
+    ) -> S3Result<S3Response<PutObjectAclOutput>> {
+        let key = self.existing(request.input.bucket, request.input.key).await?;
+        if let Some(asked) = request.input.access_control_policy {
+            acl::check_document(&*self.service, &key, asked)?;
+        }
+        Ok(S3Response::new(Default::default()))
     }
 }
 
 impl Buckets {
-    /// With a limit of zero, this only checks that the bucket exists.
-    async fn list(&self, mut request: ListRequest) -> S3Result<Listing> {
-        let wanted = request.limit > 0;
-        request.limit = request.limit.max(1);
-        let listing = self.service.list(&request).await.map_err(from_service)?;
-        Ok(if wanted { listing } else { Listing::default() })
+    async fn existing(&self, bucket: String, key: String) -> S3Result<Key> {
+        let key = Key { bucket, key };
+        self.service.head(&Name::Key(key.clone())).await.map_err(from_service)?;
+        Ok(key)
     }
 
     fn check_configuration(&self, configuration: CreateBucketConfiguration) -> S3Result<()> {
@@ -159,46 +191,6 @@ impl Buckets {
             }
             _ => Ok(()),
         }
-    }
-}
-
-fn page_wanted(input: &ListObjectsV2Input) -> S3Result<ListRequest> {
-    let limit = input.max_keys.unwrap_or(MAX_KEYS).min(MAX_KEYS).try_into();
-    Ok(ListRequest {
-        bucket: input.bucket.clone(),
-        prefix: input.prefix.clone().unwrap_or_default(),
-        delimiter: input.delimiter.clone().unwrap_or_default(),
-        after: match input.continuation_token.as_deref() {
-            None | Some("") => input.start_after.clone().unwrap_or_default(),
-            Some(token) => from_token(token)?,
-        },
-        limit: limit.map_err(|_| s3_error!(InvalidArgument, "max-keys cannot be negative"))?,
-    })
-}
-
-fn from_token(token: &str) -> S3Result<String> {
-    let after = TOKEN.decode_to_vec(token).ok().and_then(|bytes| String::from_utf8(bytes).ok());
-    after.ok_or_else(|| s3_error!(InvalidArgument, "the continuation token is not valid"))
-}
-
-/// How to write keys, some of which XML cannot carry as they are.
-fn encoder(encoding: Option<&EncodingType>) -> S3Result<fn(String) -> String> {
-    match encoding.map(EncodingType::as_str) {
-        None => Ok(|key| key),
-        Some("url") => Ok(|key| utf8_percent_encode(&key, ESCAPED_IN_PATH).to_string()),
-        Some(_) => Err(s3_error!(InvalidArgument, "the only encoding-type is url")),
-    }
-}
-
-fn listed(key: String, info: &Info, owner: Option<Owner>) -> Object {
-    Object {
-        key: Some(key),
-        size: Some(info.size as i64),
-        e_tag: Some(ETag::Strong(info.attributes.etag.to_string())),
-        last_modified: Some(reply::time(info.modified_ms).into()),
-        storage_class: Some(ObjectStorageClass::from_static(ObjectStorageClass::STANDARD)),
-        owner,
-        ..Default::default()
     }
 }
 

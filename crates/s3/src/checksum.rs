@@ -1,53 +1,112 @@
 //! The checksums that a client sends with a body, in headers or trailers, and the MD5 that
 //! becomes its entity tag. All are computed in one pass as the bytes arrive.
 
+use std::fmt;
+
 use base64_simd::STANDARD as BASE64;
 use hyper::HeaderMap;
 use hyper::header::HeaderValue;
 use md5_many::Md5State;
-use s3s::crypto::{Checksum, Crc32, Crc32c, Crc64Nvme, Sha1, Sha256};
+use s3s::crypto::{self, Crc32, Crc32c, Crc64Nvme, Sha1, Sha256};
 use s3s::{S3Result, s3_error};
 use shardwright_api::Etag;
 
 use crate::query::header;
+use crate::reply;
 
 type NewHasher = fn() -> Box<dyn Hasher>;
 
-const ALGORITHMS: [(&str, NewHasher); 5] = [
-    ("x-amz-checksum-crc32", boxed::<Crc32>),
-    ("x-amz-checksum-crc32c", boxed::<Crc32c>),
-    ("x-amz-checksum-crc64nvme", boxed::<Crc64Nvme>),
-    ("x-amz-checksum-sha1", boxed::<Sha1>),
-    ("x-amz-checksum-sha256", boxed::<Sha256>),
+/// Each algorithm's name, header and hasher. Indexes are stored: add at the end.
+const ALGORITHMS: [(&str, &str, NewHasher); 5] = [
+    ("CRC32", "x-amz-checksum-crc32", boxed::<Crc32>),
+    ("CRC32C", "x-amz-checksum-crc32c", boxed::<Crc32c>),
+    ("CRC64NVME", "x-amz-checksum-crc64nvme", boxed::<Crc64Nvme>),
+    ("SHA1", "x-amz-checksum-sha1", boxed::<Sha1>),
+    ("SHA256", "x-amz-checksum-sha256", boxed::<Sha256>),
 ];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Algorithm(u8);
+
+impl Algorithm {
+    pub fn all() -> impl Iterator<Item = Algorithm> {
+        (0..ALGORITHMS.len() as u8).map(Algorithm)
+    }
+
+    pub fn index(self) -> u8 {
+        self.0
+    }
+
+    pub fn name(self) -> &'static str {
+        ALGORITHMS[usize::from(self.0)].0
+    }
+
+    pub fn header(self) -> &'static str {
+        ALGORITHMS[usize::from(self.0)].1
+    }
+
+    fn hasher(self) -> Box<dyn Hasher> {
+        ALGORITHMS[usize::from(self.0)].2()
+    }
+}
+
+/// A checksum that has been verified. It displays as S3 writes it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Checksum {
+    pub algorithm: Algorithm,
+    pub digest: Vec<u8>,
+    /// If it is not of the bytes but of their parts' digests: how many parts.
+    pub parts: Option<u16>,
+}
+
+impl Checksum {
+    pub fn kind(&self) -> &'static str {
+        if self.parts.is_some() { "COMPOSITE" } else { "FULL_OBJECT" }
+    }
+}
+
+impl fmt::Display for Checksum {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&BASE64.encode_to_string(&self.digest))?;
+        self.parts.map_or(Ok(()), |parts| write!(f, "-{parts}"))
+    }
+}
+
+/// Adds checksums to an answer's headers.
+pub fn announce(checksums: &[Checksum], headers: &mut HeaderMap) {
+    for checksum in checksums {
+        headers.insert(checksum.algorithm.header(), reply::text(checksum.to_string()));
+        headers.insert("x-amz-checksum-type", HeaderValue::from_static(checksum.kind()));
+    }
+}
 
 /// Whether a header of this name carries a checksum that is verified here.
 pub fn is_verified(name: &str) -> bool {
-    ALGORITHMS.iter().any(|(known, _)| *known == name)
+    Algorithm::all().any(|algorithm| algorithm.header() == name)
 }
 
 trait Hasher: Send {
     fn update(&mut self, bytes: &[u8]);
-    fn base64(self: Box<Self>) -> String;
+    fn digest(self: Box<Self>) -> Vec<u8>;
 }
 
-impl<C: Checksum + Send> Hasher for C {
+impl<C: crypto::Checksum + Send> Hasher for C {
     fn update(&mut self, bytes: &[u8]) {
-        Checksum::update(self, bytes);
+        crypto::Checksum::update(self, bytes);
     }
 
-    fn base64(self: Box<Self>) -> String {
-        BASE64.encode_to_string(self.finalize().as_ref())
+    fn digest(self: Box<Self>) -> Vec<u8> {
+        self.finalize().as_ref().to_vec()
     }
 }
 
-fn boxed<C: Checksum + Send + 'static>() -> Box<dyn Hasher> {
+fn boxed<C: crypto::Checksum + Send + 'static>() -> Box<dyn Hasher> {
     Box::new(C::new())
 }
 
 /// A checksum that the client gave in a header, or else promised as a trailer.
 struct Expected {
-    name: &'static str,
+    algorithm: Algorithm,
     hasher: Box<dyn Hasher>,
     in_header: Option<String>,
 }
@@ -55,8 +114,8 @@ struct Expected {
 /// The checksums of a body that has passed every check.
 pub struct Verified {
     pub etag: Etag,
-    /// The client's `x-amz-checksum-*` values, which the answer repeats.
-    pub checksums: Vec<(&'static str, HeaderValue)>,
+    /// The client's `x-amz-checksum-*` values, which are kept with the value.
+    pub checksums: Vec<Checksum>,
 }
 
 pub struct Checksums {
@@ -72,10 +131,11 @@ impl Checksums {
             return Err(s3_error!(NotImplemented, "the trailer {name} is not supported"));
         }
         let mut expected = Vec::new();
-        for (name, new_hasher) in ALGORITHMS {
+        for algorithm in Algorithm::all() {
+            let name = algorithm.header();
             let in_header = header(headers, name)?.map(str::to_owned);
             if in_header.is_some() || promised.as_deref() == Some(name) {
-                expected.push(Expected { name, hasher: new_hasher(), in_header });
+                expected.push(Expected { algorithm, hasher: algorithm.hasher(), in_header });
             }
         }
         let content_md5 = header(headers, "content-md5")?.map(parse_md5).transpose()?;
@@ -92,8 +152,9 @@ impl Checksums {
         if self.content_md5.is_some_and(|md5| md5 != etag.md5) {
             return Err(s3_error!(BadDigest, "Content-MD5 does not match the body"));
         }
-        if let Some((name, _)) =
-            trailers.iter().find(|(name, _)| self.expected.iter().all(|known| known.name != name))
+        if let Some((name, _)) = trailers
+            .iter()
+            .find(|(name, _)| self.expected.iter().all(|known| known.algorithm.header() != name))
         {
             return Err(s3_error!(InvalidRequest, "x-amz-trailer did not announce {name:?}"));
         }
@@ -103,8 +164,10 @@ impl Checksums {
 }
 
 impl Expected {
-    fn verify(self, trailers: &[(String, String)]) -> S3Result<(&'static str, HeaderValue)> {
-        let (name, actual) = (self.name, self.hasher.base64());
+    fn verify(self, trailers: &[(String, String)]) -> S3Result<Checksum> {
+        let checksum =
+            Checksum { algorithm: self.algorithm, digest: self.hasher.digest(), parts: None };
+        let (name, actual) = (self.algorithm.header(), BASE64.encode_to_string(&checksum.digest));
         let in_trailers = trailers.iter().filter(|trailer| trailer.0 == name).map(|t| &t.1);
         let mut given = self.in_header.iter().chain(in_trailers).peekable();
         if given.peek().is_none() {
@@ -113,7 +176,7 @@ impl Expected {
         if given.any(|value| *value != actual) {
             return Err(s3_error!(BadDigest, "{name} does not match the body"));
         }
-        Ok((name, actual.try_into().expect("base64 is valid in a header")))
+        Ok(checksum)
     }
 }
 
@@ -125,6 +188,7 @@ fn parse_md5(base64: &str) -> S3Result<[u8; 16]> {
 #[cfg(test)]
 mod tests {
     use rand::prelude::*;
+    use s3s::crypto::Checksum as _;
 
     use super::*;
 

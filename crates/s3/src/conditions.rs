@@ -3,11 +3,11 @@
 //! A write's condition is only translated here: it is judged at the write's place in the order.
 //! A read's conditions are judged here, against the very version that is returned.
 
-use std::time::SystemTime;
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use hyper::HeaderMap;
 use s3s::{S3Result, s3_error};
-use shardwright_api::{Condition, Etag, Info, Refusal, Span};
+use shardwright_api::{Condition, Etag, Info, Likeness, Refusal, Span};
 
 use crate::error::from_service;
 use crate::query::header;
@@ -17,18 +17,62 @@ use crate::reply;
 const MAX_TAGS: usize = 16;
 
 pub fn of_write(headers: &HeaderMap) -> S3Result<Condition> {
-    match (header(headers, "if-match")?, header(headers, "if-none-match")?) {
+    of_tags(header(headers, "if-match")?, header(headers, "if-none-match")?)
+}
+
+pub fn of_tags(if_match: Option<&str>, if_none_match: Option<&str>) -> S3Result<Condition> {
+    match (if_match, if_none_match) {
         (None, None) => Ok(Condition::Always),
         (None, Some("*")) => Ok(Condition::Absent),
         (Some("*"), None) => Ok(Condition::Present),
         (Some(list), None) if tags(list).count() <= MAX_TAGS => {
             Ok(Condition::Matches(tags(list).filter_map(parse_tag).collect()))
         }
+        (None, Some(list)) if tags(list).count() <= MAX_TAGS => {
+            let strong = tags(list).map(|tag| tag.trim_start_matches("W/"));
+            Ok(Condition::Differs(strong.filter_map(parse_tag).collect()))
+        }
         _ => Err(s3_error!(
             NotImplemented,
-            "a write takes either If-None-Match: * or If-Match with up to {MAX_TAGS} tags"
+            "a write takes either If-Match or If-None-Match, with up to {MAX_TAGS} tags"
         )),
     }
+}
+
+pub fn of_delete(headers: &HeaderMap) -> S3Result<Condition> {
+    let size = header(headers, "x-amz-if-match-size")?.map(str::parse).transpose();
+    let modified = header(headers, "x-amz-if-match-last-modified-time")?;
+    match (size, modified.map(httpdate::parse_http_date).transpose()) {
+        (Ok(size), Ok(modified)) => narrowed(of_write(headers)?, size, modified),
+        _ => Err(s3_error!(InvalidArgument, "the size or the time to match is not valid")),
+    }
+}
+
+/// Adds the size and the time that a delete may demand of its value.
+pub fn narrowed(
+    condition: Condition,
+    size: Option<u64>,
+    modified: Option<SystemTime>,
+) -> S3Result<Condition> {
+    let tags = match condition {
+        _ if size.is_none() && modified.is_none() => return Ok(condition),
+        Condition::Always => None,
+        Condition::Matches(tags) => Some(tags),
+        _ => {
+            return Err(s3_error!(
+                NotImplemented,
+                "only a tag to match goes with a size or a time"
+            ));
+        }
+    };
+    let seconds = |time: SystemTime| time.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
+    Ok(Condition::Resembles(Box::new(Likeness { tags, size, modified_s: modified.map(seconds) })))
+}
+
+/// As in S3, a delete that names only a size or a time succeeds if the key holds nothing. One that
+/// names a tag fails, so that of several such deletes only one succeeds.
+pub fn excuses_absence(condition: &Condition) -> bool {
+    matches!(condition, Condition::Resembles(likeness) if likeness.tags.is_none())
 }
 
 /// What a GET or HEAD asks of the version that it reads.

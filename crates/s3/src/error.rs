@@ -1,5 +1,7 @@
 //! Failures as HTTP answers: XML for S3, and JSON with the same codes for our own routes.
 
+use std::hash::{BuildHasher, RandomState};
+
 use hyper::StatusCode;
 use hyper::header::CONTENT_RANGE;
 use s3s::{S3Error, S3ErrorCode};
@@ -57,10 +59,17 @@ fn refusal(error: &S3Error) -> Option<Refusal> {
     error.source()?.downcast_ref().copied()
 }
 
+/// Gives a failure an id, by which its client can find it in the server's log.
+pub fn identify(error: &mut S3Error) -> String {
+    let id = format!("{:016X}", RandomState::new().hash_one(()));
+    error.set_request_id(&id);
+    id
+}
+
 pub fn as_xml(error: S3Error) -> Reply {
-    let refusal = refusal(&error);
+    let (refusal, id) = (refusal(&error), error.request_id().map(str::to_owned));
     let reply = error.to_http_response();
-    advise(reply.unwrap_or_else(|_| reply::empty(StatusCode::INTERNAL_SERVER_ERROR)), refusal)
+    advise(reply.unwrap_or_else(|_| reply::empty(StatusCode::INTERNAL_SERVER_ERROR)), refusal, id)
 }
 
 pub fn as_json(error: S3Error) -> Reply {
@@ -70,11 +79,14 @@ pub fn as_json(error: S3Error) -> Reply {
     }
     let mut reply = reply::json(&body);
     *reply.status_mut() = error.status_code().unwrap_or(StatusCode::INTERNAL_SERVER_ERROR);
-    advise(reply, refusal(&error))
+    advise(reply, refusal(&error), error.request_id().map(str::to_owned))
 }
 
-/// Tells a client that asked for a bad range how long the value is.
-fn advise(mut reply: Reply, refusal: Option<Refusal>) -> Reply {
+/// Adds the failure's id, and tells a client that asked for a bad range how long the value is.
+fn advise(mut reply: Reply, refusal: Option<Refusal>, id: Option<String>) -> Reply {
+    if let Some(id) = id {
+        reply.headers_mut().insert("x-amz-request-id", reply::text(id));
+    }
     if let Some(Refusal::BadRange { size }) = refusal {
         reply.headers_mut().insert(CONTENT_RANGE, reply::text(format!("bytes */{size}")));
     }

@@ -13,6 +13,8 @@
 //! nothing was written. `docs/http.md` describes the routes.
 
 mod access;
+mod acl;
+mod attributes;
 mod brake;
 mod bucket;
 mod caller;
@@ -21,9 +23,12 @@ mod chunked;
 mod conditions;
 mod config;
 mod cors;
+mod deletes;
 mod error;
+mod hosts;
 mod keys;
 mod lifecycle;
+mod listing;
 mod log;
 mod object;
 mod payload;
@@ -53,6 +58,8 @@ pub struct Options {
     pub secret_key: String,
     /// The region that buckets are said to be in.
     pub region: String,
+    /// The domains under which a host's name begins with a bucket's: `BUCKET.DOMAIN`.
+    pub domains: Vec<String>,
 }
 
 /// What clients may hold, and for how long.

@@ -35,8 +35,9 @@ pub async fn append(
         let most = MAX_IDEMPOTENCY_KEY_BYTES;
         return Err(s3_error!(InvalidArgument, "Idempotency-Key must have 1 to {most} bytes"));
     }
-    let headers = stored::encode(request)?;
+    let mut headers = stored::encode(request)?;
     let (upload, verified) = payload.upload(service).await?;
+    stored::add_checksums(&mut headers, &verified.checksums);
     let attributes = Attributes { etag: verified.etag, headers };
     let position = upload.finish(Command::Append { attributes, idempotency_key }).await;
     let mut reply = written(position.map_err(from_service)?);

@@ -6,14 +6,14 @@ use hyper::header::{self, HeaderValue};
 use hyper::http::request::Parts;
 use hyper::{HeaderMap, Method, StatusCode};
 use s3s::{S3Result, s3_error};
-use shardwright_api::{Attributes, Command, Info, Key, Name, Service};
+use shardwright_api::{Attributes, Command, Error, Info, Key, Name, Refusal, Service};
 
 use crate::conditions::{self, Read};
 use crate::error::from_service;
 use crate::payload::Payload;
 use crate::query::Query;
 use crate::reply::{self, Reply};
-use crate::stored;
+use crate::{checksum, stored};
 
 pub async fn put(
     service: &dyn Service,
@@ -27,23 +27,27 @@ pub async fn put(
         return Err(s3_error!(MissingContentLength, "a PUT needs Content-Length"));
     }
     let condition = conditions::of_write(request)?;
-    let headers = stored::encode(request)?;
+    let mut headers = stored::encode(request)?;
     let (upload, verified) = payload.upload(service).await?;
+    stored::add_checksums(&mut headers, &verified.checksums);
     let attributes = Attributes { etag: verified.etag, headers };
     let position = upload.finish(Command::Put { key, attributes, condition }).await;
 
     let mut reply = reply::at(position.map_err(from_service)?, reply::empty(StatusCode::OK));
     reply.headers_mut().insert(header::ETAG, reply::quoted(verified.etag));
-    for (name, value) in verified.checksums {
-        reply.headers_mut().insert(name, value);
-    }
+    checksum::announce(&verified.checksums, reply.headers_mut());
     Ok(reply)
 }
 
 pub async fn delete(service: &dyn Service, key: Key, request: &HeaderMap) -> S3Result<Reply> {
-    let command = Command::Delete { key, condition: conditions::of_write(request)? };
-    let position = service.execute(command).await.map_err(from_service)?;
-    Ok(reply::at(position, reply::empty(StatusCode::NO_CONTENT)))
+    let condition = conditions::of_delete(request)?;
+    let excuses_absence = conditions::excuses_absence(&condition);
+    let done = reply::empty(StatusCode::NO_CONTENT);
+    match service.execute(Command::Delete { key, condition }).await {
+        Ok(position) => Ok(reply::at(position, done)),
+        Err(Error::Refused(Refusal::NoSuchKey)) if excuses_absence => Ok(done),
+        Err(error) => Err(from_service(error)),
+    }
 }
 
 /// Answers a GET or a HEAD, of an object or of a position in the log.
@@ -64,7 +68,8 @@ pub async fn read(
         span = read.span_of(&info);
         if request.method == Method::HEAD {
             let range = span.map(|span| span.within(info.size)).transpose();
-            return describe(&info, range.map_err(|refusal| from_service(refusal.into()))?, query);
+            let range = range.map_err(|refusal| from_service(refusal.into()))?;
+            return describe(&info, range, request, query);
         }
     }
 
@@ -77,13 +82,18 @@ pub async fn read(
     if read.is_cached(&download.info)? {
         return not_modified(&download.info);
     }
-    let mut reply = describe(&download.info, span.and(Some(download.range)), query)?;
+    let mut reply = describe(&download.info, span.and(Some(download.range)), request, query)?;
     *reply.body_mut() = reply::stream(download.body);
     Ok(reply)
 }
 
 /// The status and headers for sending a value, or a range of it.
-fn describe(info: &Info, range: Option<Range<u64>>, query: &Query) -> S3Result<Reply> {
+fn describe(
+    info: &Info,
+    range: Option<Range<u64>>,
+    request: &Parts,
+    query: &Query,
+) -> S3Result<Reply> {
     let status = if range.is_some() { StatusCode::PARTIAL_CONTENT } else { StatusCode::OK };
     let mut reply = identify(info, status)?;
     let headers = reply.headers_mut();
@@ -93,6 +103,8 @@ fn describe(info: &Info, range: Option<Range<u64>>, query: &Query) -> S3Result<R
     if let Some(Range { start, end }) = range {
         let text = format!("bytes {start}-{}/{}", end - 1, info.size);
         headers.insert(header::CONTENT_RANGE, reply::text(text));
+    } else if request.headers.get("x-amz-checksum-mode").is_some_and(|mode| mode == "ENABLED") {
+        checksum::announce(&stored::checksums(&info.attributes.headers)?, headers);
     }
     for (parameter, value) in query.iter() {
         let wanted = parameter.strip_prefix("response-");

@@ -10,7 +10,7 @@ use hyper::{Method, Request, StatusCode, Uri};
 use s3s::service::{S3Service, S3ServiceBuilder};
 use s3s::{S3Error, S3ErrorCode, S3Result, s3_error};
 use serde_json::json;
-use shardwright_api::Service;
+use shardwright_api::{Name, Service};
 use tokio::time::{Instant, sleep_until};
 
 use crate::brake::Brake;
@@ -22,13 +22,14 @@ use crate::query::{self, Query};
 use crate::reply::{self, Reply};
 use crate::supported::Operation;
 use crate::wire::Wire;
-use crate::{Limits, Options, access, error, keys, log, object, sigv4};
+use crate::{Limits, Options, access, acl, attributes, error, hosts, keys, log, object, sigv4};
 
 pub struct Router {
     service: Arc<dyn Service>,
     identifier: Identifier,
     xml: S3Service,
     configs: S3Service,
+    domains: Vec<String>,
     brake: Brake,
     limits: Limits,
 }
@@ -41,6 +42,7 @@ impl Router {
         Router {
             service,
             identifier: Identifier::new(&options, limits),
+            domains: options.domains,
             xml,
             configs,
             brake: Brake::new(),
@@ -49,10 +51,13 @@ impl Router {
     }
 
     pub async fn answer(&self, request: Request<Incoming>) -> Reply {
-        let (head, body) = request.into_parts();
+        let (mut head, body) = request.into_parts();
         let mut wire = Wire::new(&head.headers, body, self.limits);
         let began = Instant::now();
-        let outcome = self.dispatch(&head, &mut wire).await;
+        let outcome = match hosts::rewrite(&mut head, &self.domains) {
+            Ok(()) => self.dispatch(&head, &mut wire).await,
+            Err(failure) => Err(failure),
+        };
         let is_held_back = match &outcome {
             Ok(_) => {
                 self.brake.note_served(wire.sent_bytes());
@@ -63,8 +68,9 @@ impl Router {
                     && self.brake.note_refused(wire.sent_bytes())
             }
         };
-        let mut reply = outcome.unwrap_or_else(|failure| {
-            tracing::debug!(method = %head.method, path = head.uri.path(), %failure, "refused");
+        let mut reply = outcome.unwrap_or_else(|mut failure| {
+            let id = error::identify(&mut failure);
+            tracing::debug!(id, method = %head.method, path = head.uri.path(), %failure, "refused");
             match head.uri.path().strip_prefix("/shardwright/") {
                 None | Some("") => error::as_xml(failure),
                 Some(_) => error::as_json(failure),
@@ -95,6 +101,7 @@ impl Router {
         access::authorise(service, &caller, is_confirmed, head, &path, &query).await?;
         wire.expect_from(&self.service, &caller);
         let operation = Operation::of(&head.method, &path, &query, &head.headers)?;
+        acl::check_canned(service, &path, &head.headers).await?;
         let payload = Payload::new(&head.headers, wire, claim, self.limits.value_bytes)?;
 
         let document = match operation {
@@ -105,6 +112,9 @@ impl Router {
         match operation {
             Operation::Read(name) => object::read(service, name, head, &query).await,
             Operation::Delete(key) => object::delete(service, key, &head.headers).await,
+            Operation::Attributes(key) => {
+                attributes::get(service, Name::Key(key), &head.headers).await
+            }
             Operation::ReadLog => log::read(self.service.clone(), caller, &query).await,
             Operation::Trim => log::trim(service, &query).await,
             Operation::Status => Ok(reply::json(&service.survey().await)),
@@ -144,6 +154,8 @@ impl Router {
         *request.headers_mut() = head.headers.clone();
         request.headers_mut().remove("authorization");
         request.extensions_mut().insert(caller);
+        // With the type of a form, `s3s` would take any POST for an upload.
+        request.headers_mut().remove("content-type");
         request.headers_mut().insert(CONTENT_LENGTH, length.into());
         let failed = |error| S3Error::with_source(s3s::S3ErrorCode::InternalError, error);
         xml.call(request).await.map_err(|error| failed(error.into()))

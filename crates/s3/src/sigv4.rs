@@ -21,6 +21,7 @@ use time::{Duration, OffsetDateTime, PrimitiveDateTime};
 use tokio::sync::Semaphore;
 
 use crate::Limits;
+use crate::hosts::as_sent;
 use crate::query::{ESCAPED, ESCAPED_IN_PATH, Query, header};
 use crate::wire::Wire;
 
@@ -190,7 +191,7 @@ impl<'a> Signature<'a> {
 
     fn in_query(query: &'a Query<'_>) -> Option<Signature<'a>> {
         let (access_key, scope) = split_credential(query.get("X-Amz-Credential")?)?;
-        let seconds: u32 = query.get("X-Amz-Expires")?.parse().ok()?;
+        let seconds: i32 = query.get("X-Amz-Expires")?.parse().ok()?;
         Some(Signature {
             access_key,
             scope,
@@ -212,7 +213,7 @@ impl<'a> Signature<'a> {
         let age = now - signed.assume_utc();
         match self.lifetime {
             Some(lifetime) if lifetime > MAX_LIFETIME => {
-                Err(malformed("a URL lasts 7 days at most"))
+                Err(s3_error!(AccessDenied, "a URL lasts 7 days at most"))
             }
             Some(lifetime) if age > lifetime => Err(s3_error!(AccessDenied, "the URL has expired")),
             Some(_) if age >= -MAX_SKEW => Ok(()),
@@ -264,9 +265,9 @@ impl<'a> Signature<'a> {
             .collect();
         pairs.sort_by(|a, b| a.0.cmp(&b.0));
         let pairs: Vec<_> = pairs.iter().map(|(name, value)| format!("{name}={value}")).collect();
-        let path = std::borrow::Cow::from(escape(path, ESCAPED_IN_PATH));
+        let path = std::borrow::Cow::from(escape(as_sent(head, path), ESCAPED_IN_PATH));
         covers_target(&path, &pairs.join("&"))
-            || covers_target(head.uri.path(), head.uri.query().unwrap_or_default())
+            || covers_target(as_sent(head, head.uri.path()), head.uri.query().unwrap_or_default())
     }
 
     fn hash_request(&self, head: &Parts, path: &str, query: &str, body: &str) -> [u8; 32] {

@@ -8,6 +8,8 @@ use hyper::header::{self, HeaderName, HeaderValue};
 use s3s::{S3Result, s3_error};
 use serde::{Deserialize, Serialize};
 
+use crate::checksum::{Algorithm, Checksum};
+
 const VERSION: u8 = 1;
 pub const METADATA_PREFIX: &str = "x-amz-meta-";
 const MAX_METADATA_BYTES: usize = 2048;
@@ -47,6 +49,8 @@ enum Field<'a> {
     CommonType { index: u8 },
     Standard { index: u8, value: &'a [u8] },
     Metadata { name: &'a str, value: &'a [u8] },
+    Checksum { index: u8, digest: &'a [u8] },
+    Composite { index: u8, digest: &'a [u8], parts: u16 },
 }
 
 /// Picks out and encodes those of a request's headers that are kept.
@@ -58,8 +62,7 @@ pub fn encode(headers: &HeaderMap) -> S3Result<Vec<u8>> {
         if let Field::Metadata { name, value } = field {
             metadata_bytes += name.len() + value.len();
         }
-        stored.extend(stored.is_empty().then_some(VERSION));
-        stored = postcard::to_extend(&field, stored).expect("a vector has room");
+        field.add_to(&mut stored);
     }
     if metadata_bytes > MAX_METADATA_BYTES {
         return Err(s3_error!(MetadataTooLarge, "the limit is {MAX_METADATA_BYTES} bytes"));
@@ -70,8 +73,47 @@ pub fn encode(headers: &HeaderMap) -> S3Result<Vec<u8>> {
     Ok(stored)
 }
 
-/// Adds the stored headers to an answer's.
+/// Keeps a value's checksums with its headers.
+pub fn add_checksums(stored: &mut Vec<u8>, checksums: &[Checksum]) {
+    for Checksum { algorithm, digest, parts } in checksums {
+        let index = algorithm.index();
+        match *parts {
+            None => Field::Checksum { index, digest }.add_to(stored),
+            Some(parts) => Field::Composite { index, digest, parts }.add_to(stored),
+        }
+    }
+}
+
+/// Adds the stored headers, but not the checksums, to an answer's.
 pub fn decode(stored: &[u8], headers: &mut HeaderMap) -> S3Result<()> {
+    for_each_field(stored, |field| {
+        if !matches!(field, Field::Checksum { .. } | Field::Composite { .. }) {
+            let (name, value) = field.header()?;
+            headers.append(name, value);
+        }
+        Some(())
+    })?;
+    headers.entry(header::CONTENT_TYPE).or_insert(HeaderValue::from_static(DEFAULT_TYPE));
+    Ok(())
+}
+
+pub fn checksums(stored: &[u8]) -> S3Result<Vec<Checksum>> {
+    let mut checksums = Vec::new();
+    for_each_field(stored, |field| {
+        let (index, digest, parts) = match field {
+            Field::Checksum { index, digest } => (index, digest, None),
+            Field::Composite { index, digest, parts } => (index, digest, Some(parts)),
+            _ => return Some(()),
+        };
+        let algorithm = Algorithm::all().nth(index.into())?;
+        checksums.push(Checksum { algorithm, digest: digest.to_vec(), parts });
+        Some(())
+    })?;
+    Ok(checksums)
+}
+
+/// `visit` returns `None` for a field that it cannot read.
+fn for_each_field(stored: &[u8], mut visit: impl FnMut(Field) -> Option<()>) -> S3Result<()> {
     let unreadable = || s3_error!(InternalError, "this version cannot read the value's headers");
     let mut rest = match stored {
         [] => stored,
@@ -79,16 +121,19 @@ pub fn decode(stored: &[u8], headers: &mut HeaderMap) -> S3Result<()> {
         _ => return Err(unreadable()),
     };
     while !rest.is_empty() {
-        let field: Field;
+        let field;
         (field, rest) = postcard::take_from_bytes(rest).map_err(|_| unreadable())?;
-        let (name, value) = field.header().ok_or_else(unreadable)?;
-        headers.append(name, value);
+        visit(field).ok_or_else(unreadable)?;
     }
-    headers.entry(header::CONTENT_TYPE).or_insert(HeaderValue::from_static(DEFAULT_TYPE));
     Ok(())
 }
 
 impl<'a> Field<'a> {
+    fn add_to(&self, stored: &mut Vec<u8>) {
+        stored.extend(stored.is_empty().then_some(VERSION));
+        *stored = postcard::to_extend(self, std::mem::take(stored)).expect("a vector has room");
+    }
+
     fn of(name: &'a HeaderName, mut value: &'a [u8]) -> Option<Field<'a>> {
         if let Some(name) = name.as_str().strip_prefix(METADATA_PREFIX) {
             return Some(Field::Metadata { name, value });
@@ -120,6 +165,7 @@ impl<'a> Field<'a> {
             Field::Metadata { name, value } => {
                 (format!("{METADATA_PREFIX}{name}").try_into().ok()?, value.try_into().ok()?)
             }
+            Field::Checksum { .. } | Field::Composite { .. } => return None,
         })
     }
 }
@@ -155,6 +201,17 @@ mod tests {
     }
 
     #[test]
+    fn the_format_of_checksums_is_pinned() {
+        let algorithm = Algorithm::all().find(|known| known.name() == "CRC32C").unwrap();
+        let kept =
+            [None, Some(9)].map(|parts| Checksum { algorithm, digest: b"wxyz".into(), parts });
+        let mut stored = Vec::new();
+        add_checksums(&mut stored, &kept);
+        assert_eq!(stored, b"\x01\x03\x01\x04wxyz\x04\x01\x04wxyz\x09");
+        assert_eq!(checksums(&stored).unwrap(), kept);
+    }
+
+    #[test]
     fn a_plain_value_costs_nothing() {
         let plain =
             [("content-type", DEFAULT_TYPE), ("content-encoding", "aws-chunked"), ("host", "h")];
@@ -170,7 +227,7 @@ mod tests {
 
     #[test]
     fn unknown_formats_are_errors() {
-        for stored in [&b"\x02"[..], b"\x01\x03", b"\x01\x00\xff", b"\x01\x01\x00\x05a"] {
+        for stored in [&b"\x02"[..], b"\x01\x7f", b"\x01\x00\xff", b"\x01\x01\x00\x05a"] {
             assert!(decode(stored, &mut HeaderMap::new()).is_err());
         }
     }

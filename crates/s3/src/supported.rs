@@ -16,6 +16,8 @@ use crate::{checksum, config, sigv4, stored};
 
 /// The bucket name under which our own routes live.
 pub const RESERVED: &str = "shardwright";
+/// What S3 calls the one version of an object in a bucket without versioning.
+pub const ONLY_VERSION: &str = "null";
 
 pub const LIST_OBJECTS: &[&str] = &[
     "list-type",
@@ -27,7 +29,18 @@ pub const LIST_OBJECTS: &[&str] = &[
     "encoding-type",
     "fetch-owner",
 ];
+const LIST_OBJECTS_V1: &[&str] = &["prefix", "delimiter", "max-keys", "marker", "encoding-type"];
+const LIST_VERSIONS: &[&str] = &[
+    "versions",
+    "prefix",
+    "delimiter",
+    "max-keys",
+    "key-marker",
+    "version-id-marker",
+    "encoding-type",
+];
 const READ: &[&str] = &[
+    "versionId",
     "response-content-type",
     "response-cache-control",
     "response-content-disposition",
@@ -41,6 +54,7 @@ pub enum Operation {
     /// A GET or a HEAD.
     Read(Name),
     Delete(Key),
+    Attributes(Key),
     Append,
     ReadLog,
     Trim,
@@ -64,6 +78,7 @@ impl Operation {
         if let Some((name, _)) = query.iter().find(|(name, _)| !known(name)) {
             return Err(s3_error!(NotImplemented, "the parameter {name:?} is not supported here"));
         }
+        check_version(query.get("versionId"))?;
         match headers.iter().find(|(name, value)| !operation.honours(name.as_str(), value.as_ref()))
         {
             Some((name, _)) => {
@@ -74,21 +89,24 @@ impl Operation {
     }
 
     fn honours(&self, header: &str, value: &[u8]) -> bool {
-        use Operation::{Append, Delete, Put, Read};
+        use Operation::{Append, Attributes, Delete, Put, Read};
         match header {
-            "if-match" => matches!(self, Put(_) | Read(_) | Delete(_)),
-            "if-none-match" => matches!(self, Put(_) | Read(_)),
+            "if-match" | "if-none-match" => matches!(self, Put(_) | Read(_) | Delete(_)),
+            "x-amz-if-match-size" | "x-amz-if-match-last-modified-time" => {
+                matches!(self, Delete(_))
+            }
+            "x-amz-object-attributes" => matches!(self, Attributes(_)),
             "if-unmodified-since" => matches!(self, Read(_)),
             "content-range" => false,
-            "x-amz-acl" if value == b"public-read" => {
-                matches!(self, Operation::CreateBucket | Operation::Config)
-            }
+            // For an object, `acl` judges it further.
+            "x-amz-acl" if value == b"public-read" => !matches!(self, Append),
             // These ask for what is so anyway.
             "x-amz-acl" => matches!(value, b"private" | b"bucket-owner-full-control"),
             "x-amz-storage-class" => value == b"STANDARD",
             "x-amz-object-ownership" => value == b"BucketOwnerEnforced",
             "x-amz-bucket-object-lock-enabled" => value.eq_ignore_ascii_case(b"false"),
             "x-amz-checksum-type" => value == b"FULL_OBJECT",
+            "x-amz-bypass-governance-retention" => true,
             // These describe the request or its sender, or offer something that we may decline.
             "x-amz-date" | "x-amz-content-sha256" | "x-amz-decoded-content-length" => true,
             "x-amz-trailer" | "x-amz-sdk-checksum-algorithm" | "x-amz-checksum-mode" => true,
@@ -112,12 +130,18 @@ fn route(method: &Method, path: S3Path, query: &Query) -> S3Result<Route> {
         (S3Path::Object { bucket, key }, method) => {
             let key = Key { bucket: bucket.into(), key: key.into() };
             match method {
+                "GET" | "PUT" if has("acl") => (Operation::Xml, &["acl", "versionId"]),
+                "GET" if has("tagging") => (Operation::Xml, &["tagging", "versionId"]),
+                "GET" if has("attributes") => {
+                    (Operation::Attributes(key), &["attributes", "versionId"])
+                }
                 "PUT" => (Operation::Put(key), &[]),
                 "GET" | "HEAD" => (Operation::Read(Name::Key(key)), READ),
-                "DELETE" => (Operation::Delete(key), &[]),
+                "DELETE" => (Operation::Delete(key), &["versionId"]),
                 _ => return Err(unknown()),
             }
         }
+        (S3Path::Bucket { .. }, "POST") if has("delete") => (Operation::Xml, &["delete"]),
         (S3Path::Bucket { .. }, method)
             if let Some(named) = config::PARAMETERS.chunks(1).find(|name| has(name[0])) =>
         {
@@ -130,7 +154,12 @@ fn route(method: &Method, path: S3Path, query: &Query) -> S3Result<Route> {
         (S3Path::Bucket { .. }, "PUT") => (Operation::CreateBucket, &[]),
         (S3Path::Bucket { .. }, "HEAD" | "DELETE") => (Operation::Xml, &[]),
         (S3Path::Bucket { .. }, "GET") if has("location") => (Operation::Xml, &["location"]),
-        (S3Path::Bucket { .. }, "GET") => (Operation::Xml, LIST_OBJECTS),
+        (S3Path::Bucket { .. }, "GET") if has("versioning") => (Operation::Xml, &["versioning"]),
+        (S3Path::Bucket { .. }, "GET") if has("versions") => (Operation::Xml, LIST_VERSIONS),
+        (S3Path::Bucket { .. }, "GET") if query.get("list-type") == Some("2") => {
+            (Operation::Xml, LIST_OBJECTS)
+        }
+        (S3Path::Bucket { .. }, "GET") => (Operation::Xml, LIST_OBJECTS_V1),
         (S3Path::Root, "GET") => (Operation::Xml, &["prefix", "max-buckets", "continuation-token"]),
         _ => return Err(unknown()),
     })
@@ -170,6 +199,13 @@ fn drain_route(method: &str, set: &str) -> S3Result<Change> {
         "PUT" => Ok(Change::Drain { set }),
         "DELETE" => Ok(Change::Keep { set }),
         _ => Err(s3_error!(MethodNotAllowed, "this route does not take {method}")),
+    }
+}
+
+pub fn check_version(id: Option<&str>) -> S3Result<()> {
+    match id {
+        None | Some(ONLY_VERSION) => Ok(()),
+        Some(_) => Err(s3_error!(InvalidArgument, "an object's only version is {ONLY_VERSION}")),
     }
 }
 

@@ -7,7 +7,7 @@ use shardwright_code::Shape;
 use shardwright_core::ids::{ServerId, SetId};
 
 use super::hosts::Placement;
-use crate::server::config::{Config, TlsFiles, default_region};
+use crate::server::config::{Config, TlsFiles, default_domains, default_region};
 
 /// Those of a new cluster, with a fresh id and S3 keys.
 pub fn for_cluster(placements: &[Placement], shape: Shape, data_base: &Path) -> Vec<Config> {
@@ -22,6 +22,7 @@ pub fn for_cluster(placements: &[Placement], shape: Shape, data_base: &Path) -> 
         access_key: Alphanumeric.sample_string(&mut rand::rng(), 20).to_uppercase(),
         secret_key: Alphanumeric.sample_string(&mut rand::rng(), 40),
         region: default_region(),
+        domains: default_domains(),
         delay_ms: 0.0,
         threads: None,
         tls: tls_files(ServerId(0)),

@@ -158,8 +158,7 @@ impl Machine {
     /// must then write or remove the row.
     pub(super) fn vacate(&mut self, row: &[u8], condition: &Condition) -> Answer<bool> {
         let old: Option<Value> = self.draft.get(row)?;
-        if let Some(refusal) = refusal(condition, old.as_ref().map(|old| old.info.attributes.etag))
-        {
+        if let Some(refusal) = refusal(condition, old.as_ref().map(|old| &old.info)) {
             return Ok(Err(refusal));
         }
         let Some(old) = old else { return Ok(Ok(false)) };
@@ -287,14 +286,16 @@ impl Machine {
     }
 }
 
-/// Why a write may not go ahead, given the tag of what its key holds.
-fn refusal(condition: &Condition, held: Option<Etag>) -> Option<Refusal> {
-    match (condition, held) {
-        (Condition::Present | Condition::Matches(_), None) => Some(Refusal::NoSuchKey),
-        (Condition::Absent, Some(_)) => Some(Refusal::ConditionFailed),
-        (Condition::Matches(tags), Some(tag)) if !tags.contains(&tag) => {
-            Some(Refusal::ConditionFailed)
-        }
-        _ => None,
-    }
+/// Why a write may not go ahead, given what its key holds.
+fn refusal(condition: &Condition, held: Option<&Info>) -> Option<Refusal> {
+    let holds = match (condition, held) {
+        (Condition::Always, _) | (Condition::Absent | Condition::Differs(_), None) => true,
+        (_, None) => return Some(Refusal::NoSuchKey),
+        (Condition::Absent, Some(_)) => false,
+        (Condition::Present, Some(_)) => true,
+        (Condition::Matches(tags), Some(held)) => tags.contains(&held.attributes.etag),
+        (Condition::Differs(tags), Some(held)) => !tags.contains(&held.attributes.etag),
+        (Condition::Resembles(likeness), Some(held)) => likeness.fits(held),
+    };
+    (!holds).then_some(Refusal::ConditionFailed)
 }

@@ -1,6 +1,6 @@
 //! What records do, above all when they come twice or late.
 
-use shardwright_api::{Command, Condition, Etag, Name, Refusal};
+use shardwright_api::{Command, Condition, Etag, Likeness, Name, Refusal};
 use shardwright_core::ids::{BatchId, Incarnation, ServerId, SessionId, SetId};
 use shardwright_core::record::{Action, Record, Rejoin};
 use shardwright_core::session::{Outcome, Release};
@@ -26,6 +26,30 @@ fn conditions_are_decided_in_order_and_refusals_take_no_position() {
     assert_eq!(
         results,
         [Err(Refusal::NoSuchKey), Ok(2), failed, Ok(3), failed, Err(Refusal::BucketNotEmpty)]
+    );
+}
+
+#[test]
+fn a_value_must_differ_from_every_tag_or_fit_every_part_of_a_likeness() {
+    let differs = |tags: [u8; 2]| Condition::Differs(tags.map(|tag| Etag::of([tag; 16])).into());
+    let like = |tag, size: u32, modified_s| {
+        let (tags, size) = (Some(vec![Etag::of([tag; 16])]), Some(size.into()));
+        put_if("k", 3, Condition::Resembles(Box::new(Likeness { tags, size, modified_s })))
+    };
+    let results = Story::new().write([
+        like(1, VALUE_BYTES, None),
+        put_if("k", 1, differs([1, 2])),
+        put_if("k", 2, differs([2, 1])),
+        put_if("k", 2, differs([2, 3])),
+        like(1, VALUE_BYTES, None),
+        like(2, VALUE_BYTES + 1, None),
+        like(2, VALUE_BYTES, Some(u64::MAX)),
+        like(2, VALUE_BYTES, None),
+    ]);
+    let failed = Err(Refusal::ConditionFailed);
+    assert_eq!(
+        results,
+        [Err(Refusal::NoSuchKey), Ok(2), failed, Ok(3), failed, failed, failed, Ok(4)]
     );
 }
 

@@ -35,9 +35,14 @@ fn key(number: u64) -> Key {
 
 fn any_command(random: &mut StdRng, head: &Head) -> Command {
     let (key, attributes) = (key(random.random_range(0..4)), Attributes::default());
-    let condition =
-        [Condition::Always, Condition::Absent, Condition::Matches(vec![attributes.etag])];
-    let condition = condition[random.random_range(0..3)].clone();
+    let condition = [
+        Condition::Always,
+        Condition::Absent,
+        Condition::Matches(vec![attributes.etag]),
+        Condition::Differs(vec![attributes.etag]),
+        Condition::Resembles(Box::default()),
+    ];
+    let condition = condition[random.random_range(0..condition.len())].clone();
     match random.random_range(0..10) {
         0 => Command::CreateBucket { bucket: BUCKET.into() },
         1 => Command::DeleteBucket { bucket: BUCKET.into() },

@@ -117,6 +117,20 @@ impl Gateway {
         self.bare.write(command, Bytes::new(), memory, None).await
     }
 
+    /// Performs writes without values as one batch.
+    pub(crate) async fn execute_all(
+        &self,
+        commands: Vec<Command>,
+    ) -> Result<Vec<Result<Position, Refusal>>> {
+        if commands.is_empty() {
+            return Ok(Vec::new());
+        }
+        let _memory =
+            self.bare_memory.reserve(commands.len() as u64 * WRITE_OVERHEAD_BYTES).await?;
+        let writes = commands.into_iter().map(|command| (Action::Client(command), Bytes::new()));
+        Ok(self.commit(Packed::new(writes.collect()), Purpose::Write, None).await?.to_vec())
+    }
+
     pub(crate) async fn change(&self, change: Change) -> Result<()> {
         let packed = Packed::new(vec![(Action::Change(change), Bytes::new())]);
         self.commit(packed, Purpose::Write, None).await?[0]?;

@@ -72,7 +72,7 @@ fn presigned_urls_work_until_they_expire() {
     server.send(put().at(-60).presigned(7200)).expect(200);
     server.send(request("GET /").presigned(60)).expect(200);
     server.refuses(put().at(-2).presigned(60), 403, "AccessDenied");
-    server.refuses(put().presigned(700_000), 400, "AuthorizationHeaderMalformed");
+    server.refuses(put().presigned(700_000), 403, "AccessDenied");
     let mut extended = put().presigned(60);
     extended.line = extended.line.replace("Expires=60", "Expires=61");
     server.refuses(extended, 403, "SignatureDoesNotMatch");
@@ -209,17 +209,14 @@ fn keys_and_metadata_are_limited() {
 fn what_is_unsupported_is_never_ignored() {
     let server = Server::start();
     for line in [
-        "GET /pail/a?versionId=1",
-        "DELETE /pail/a?versionId=1",
         "DELETE /pail/a?tagging",
-        "PUT /pail/a?acl",
+        "PUT /pail/a?retention",
         "PUT /pail/a?partNumber=1&uploadId=u",
         "POST /pail/a?uploads",
-        "POST /pail?delete",
         "DELETE /pail?cors",
         "DELETE /pail?inventedNextYear",
         "PUT /tub?versioning",
-        "GET /pail?versions",
+        "GET /pail?versions&list-type=2",
         "GET /shardwright/log?op=put",
     ] {
         server.refuses(request(line), 501, "NotImplemented");
@@ -234,7 +231,7 @@ fn what_is_unsupported_is_never_ignored() {
         ("x-amz-write-offset-bytes", "9"),
         ("x-amz-checksum-xxhash64", "AAAAAAAAAAA="),
         ("x-amz-trailer", "x-amz-checksum-xxhash64"),
-        ("if-none-match", "\"tag\""),
+        ("x-amz-if-match-size", "9"),
         ("if-unmodified-since", "Fri, 01 Jan 2021 00:00:00 GMT"),
         ("content-range", "bytes 0-8/99"),
     ] {

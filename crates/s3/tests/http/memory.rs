@@ -233,6 +233,11 @@ impl Service for Memory {
         self.status()
     }
 
+    async fn execute_all(&self, commands: Vec<Command>) -> Result<Vec<Result<Position, Refusal>>> {
+        let mut state = self.state.lock();
+        Ok(commands.into_iter().map(|command| state.apply(command, Bytes::new())).collect())
+    }
+
     async fn change(&self, change: Change) -> Result<()> {
         self.with(|state| match change {
             Change::Issue(credential) => Arc::make_mut(&mut state.keyring).issue(credential),

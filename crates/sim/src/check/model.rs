@@ -86,6 +86,8 @@ pub fn holds(condition: &Condition, held: Option<Etag>) -> bool {
         Condition::Absent => held.is_none(),
         Condition::Present => held.is_some(),
         Condition::Matches(tags) => held.is_some_and(|tag| tags.contains(&tag)),
+        Condition::Differs(tags) => held.is_none_or(|tag| !tags.contains(&tag)),
+        Condition::Resembles(_) => unreachable!("simulated clients know values only by their tags"),
     }
 }
 

@@ -1,0 +1,47 @@
+//! Objects' ACLs. An object has none of its own: anyone may read it if its bucket says so. Its ACL
+//! can therefore be read, and set to what it is already.
+
+use hyper::HeaderMap;
+use s3s::dto::{AccessControlPolicy, Grant};
+use s3s::{S3Error, S3Result, s3_error};
+use shardwright_api::{Key, Service};
+
+use crate::bucket::owner;
+use crate::error::from_service;
+use crate::policy;
+
+pub fn grants(service: &dyn Service, key: &Key) -> Vec<Grant> {
+    policy::grants(owner(), is_open(service, key))
+}
+
+pub fn check_document(service: &dyn Service, key: &Key, acl: AccessControlPolicy) -> S3Result<()> {
+    let is_public = policy::is_public(owner(), &acl.grants.unwrap_or_default())?;
+    if is_public == is_open(service, key) { Ok(()) } else { Err(unsupported()) }
+}
+
+/// Refuses a request for an object whose `x-amz-acl` would not be honoured.
+pub async fn check_canned(service: &dyn Service, path: &str, headers: &HeaderMap) -> S3Result<()> {
+    let Some(acl) = headers.get("x-amz-acl") else { return Ok(()) };
+    let object = path.strip_prefix('/').and_then(|path| path.split_once('/'));
+    let Some((bucket, key)) = object.filter(|(_, key)| !key.is_empty()) else {
+        return Ok(());
+    };
+    // In S3 too a policy opens objects that are private, but a bucket's ACL does not.
+    let is_so = || match service.bucket(bucket) {
+        config if acl == "public-read" => config.is_some_and(|config| config.is_open(key)),
+        config => config.is_none_or(|config| !config.is_public),
+    };
+    if !is_so() {
+        // This server may not have heard yet of a change that was made through another.
+        service.buckets().await.map_err(from_service)?;
+    }
+    if is_so() { Ok(()) } else { Err(unsupported()) }
+}
+
+fn is_open(service: &dyn Service, Key { bucket, key }: &Key) -> bool {
+    service.bucket(bucket).is_some_and(|config| config.is_open(key))
+}
+
+fn unsupported() -> S3Error {
+    s3_error!(NotImplemented, "an object cannot be more or less public than its bucket makes it")
+}

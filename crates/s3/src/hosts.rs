@@ -1,0 +1,69 @@
+//! Virtual hosts: `BUCKET.DOMAIN/KEY` is another way to write `DOMAIN/BUCKET/KEY`.
+//!
+//! Such a request is rewritten as it arrives, so that only its signature need know.
+
+use hyper::header::HOST;
+use hyper::http::request::Parts;
+use s3s::path::check_bucket_name;
+use s3s::{S3Result, s3_error};
+
+use crate::supported::RESERVED;
+
+/// How many bytes at the start of a request's path came from its host.
+#[derive(Clone, Copy)]
+struct Inserted(usize);
+
+/// Moves the bucket, if the host names one, to the start of the path.
+pub fn rewrite(head: &mut Parts, domains: &[String]) -> S3Result<()> {
+    let host = head.headers.get(HOST).and_then(|host| host.to_str().ok()).unwrap_or_default();
+    let Some(bucket) = bucket_in(host, domains) else { return Ok(()) };
+    let bucket = bucket.to_ascii_lowercase();
+    if bucket == RESERVED {
+        return Ok(());
+    }
+    if !check_bucket_name(&bucket) {
+        return Err(s3_error!(InvalidBucketName, "the host does not begin with a bucket's name"));
+    }
+    let target = head.uri.path_and_query().map(|target| target.as_str());
+    let uri = target.filter(|target| target.starts_with('/'));
+    let uri = uri.and_then(|target| format!("/{bucket}{target}").parse().ok());
+    head.uri = uri.ok_or_else(|| s3_error!(InvalidURI, "the path must be /KEY"))?;
+    head.extensions.insert(Inserted(1 + bucket.len()));
+    Ok(())
+}
+
+/// A request's path, decoded or not, as its client sent it.
+pub fn as_sent<'a>(head: &Parts, path: &'a str) -> &'a str {
+    head.extensions.get().map_or(path, |&Inserted(bytes)| &path[bytes..])
+}
+
+/// What precedes the longest domain that the host is in.
+fn bucket_in<'a>(host: &'a str, domains: &[String]) -> Option<&'a str> {
+    let host = host.rsplit_once(':').map_or(host, |(name, _port)| name);
+    let before = |domain: &String| {
+        let (before, end) = host.split_at_checked(host.len().checked_sub(domain.len())?)?;
+        let is_whole_labels = before.is_empty() || before.ends_with('.');
+        (is_whole_labels && end.eq_ignore_ascii_case(domain)).then_some(before)
+    };
+    domains.iter().filter_map(before).min_by_key(|before| before.len())?.strip_suffix('.')
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_longest_domain_decides() {
+        let domains = ["example.com", "s3.example.com"].map(String::from);
+        for (host, bucket) in [
+            ("live.example.com", Some("live")),
+            ("a.b.S3.Example.com:9000", Some("a.b")),
+            ("s3.example.com", None),
+            ("example.com:9000", None),
+            ("live.notexample.com", None),
+            ("[::1]:9000", None),
+        ] {
+            assert_eq!(bucket_in(host, &domains), bucket, "{host}");
+        }
+    }
+}
