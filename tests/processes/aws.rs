@@ -5,14 +5,14 @@ use std::process::Command;
 
 use crate::harness::{BUCKET, Cluster, KIB, MIB, Value, succeeds};
 
-fn require(what: &str, program: &str, arguments: &[&str]) {
+pub fn require(what: &str, program: &str, arguments: &[&str]) {
     let works =
         Command::new(program).args(arguments).output().is_ok_and(|ran| ran.status.success());
     assert!(works, "this test needs {what}; .ci/run shows how to install it");
 }
 
 /// A program that finds the cluster, and nothing of its user's own AWS settings.
-fn configured(cluster: &Cluster, program: &str) -> Command {
+pub fn configured(cluster: &Cluster, program: &str) -> Command {
     // Multipart uploads are not supported yet.
     let (config, credentials) = (cluster.site.path("aws-config"), cluster.credentials());
     fs::write(&config, "[default]\nregion = us-east-1\ns3 =\n  multipart_threshold = 1GB\n")
@@ -31,17 +31,20 @@ fn configured(cluster: &Cluster, program: &str) -> Command {
     command
 }
 
-fn url(cluster: &Cluster, id: usize) -> String {
+pub fn url(cluster: &Cluster, id: usize) -> String {
     format!("http://{}", cluster.endpoint(id))
 }
 
 #[tokio::test]
 async fn boto3_works() {
     require("boto3", "python3", &["-c", "import boto3"]);
-    let cluster = Cluster::new(5).await;
+    let mut cluster = Cluster::formatted_sets(2, 3).await;
+    cluster.open().await;
     let script = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/processes/boto3_client.py");
-    succeeds(configured(&cluster, "python3").args([script, &url(&cluster, 0), &url(&cluster, 1)]))
-        .await;
+    let (voter, subscriber) = (url(&cluster, 0), url(&cluster, 4));
+    for (writer, reader) in [(&voter, &subscriber), (&subscriber, &voter)] {
+        succeeds(configured(&cluster, "python3").args([script, writer, reader])).await;
+    }
 }
 
 #[tokio::test]

@@ -32,6 +32,9 @@ impl S3 for Buckets {
     ) -> S3Result<S3Response<CreateBucketOutput>> {
         let CreateBucketInput { bucket, create_bucket_configuration, acl, .. } = request.input;
         self.check_configuration(create_bucket_configuration.unwrap_or_default())?;
+        if bucket.contains(".-") || bucket.contains("-.") {
+            return Err(s3_error!(InvalidBucketName, "a hyphen cannot be next to a dot"));
+        }
         let output = CreateBucketOutput { location: Some(format!("/{bucket}")) };
         let create = Command::CreateBucket { bucket: bucket.clone() };
         let response = match self.service.execute(create).await {

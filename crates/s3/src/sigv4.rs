@@ -4,11 +4,13 @@
 //! signature and returns the claim; `payload` holds the body to it. Every `x-amz-*` header must be
 //! signed, and version 2, whose signatures can be replayed with another body, is refused.
 
+use std::borrow::Cow;
 use std::collections::HashMap;
 use std::sync::Arc;
 
 use hex_simd::AsciiCase;
 use hmac::{Hmac, KeyInit, Mac};
+use hyper::HeaderMap;
 use hyper::http::request::Parts;
 use parking_lot::RwLock;
 use percent_encoding::utf8_percent_encode as escape;
@@ -16,6 +18,8 @@ use s3s::{S3Error, S3Result, s3_error};
 use sha2::{Digest, Sha256};
 use shardwright_api::Secret;
 use subtle::ConstantTimeEq;
+use time::format_description::BorrowedFormatItem;
+use time::format_description::well_known::Rfc2822;
 use time::macros::format_description;
 use time::{Duration, OffsetDateTime, PrimitiveDateTime};
 use tokio::sync::Semaphore;
@@ -27,6 +31,8 @@ use crate::wire::Wire;
 
 const ALGORITHM: &str = "AWS4-HMAC-SHA256";
 const UNSIGNED: &str = "UNSIGNED-PAYLOAD";
+const TIME_FORMAT: &[BorrowedFormatItem] =
+    format_description!("[year][month][day]T[hour][minute][second]Z");
 const MAX_SKEW: Duration = Duration::minutes(15);
 const MAX_LIFETIME: Duration = Duration::days(7);
 
@@ -154,7 +160,7 @@ pub struct Signature<'a> {
     pub access_key: &'a str,
     /// `DAY/REGION/s3/aws4_request`. Any region will do: the secret is what authenticates.
     scope: &'a str,
-    time: &'a str,
+    time: Cow<'a, str>,
     /// For how long a presigned URL is good.
     lifetime: Option<Duration>,
     signed_headers: &'a str,
@@ -167,7 +173,7 @@ impl<'a> Signature<'a> {
         let (algorithm, found) = match (authorization, query.get("X-Amz-Algorithm")) {
             (Some(value), None) => {
                 let (algorithm, fields) = value.split_once(' ').unwrap_or((value, ""));
-                (algorithm, Self::in_header(fields, header(&head.headers, "x-amz-date")?))
+                (algorithm, Self::in_header(fields, signing_time(&head.headers)?))
             }
             (None, Some(algorithm)) => (algorithm, Self::in_query(query)),
             (Some(_), Some(_)) => return Err(s3_error!(InvalidArgument, "signed in two ways")),
@@ -182,7 +188,7 @@ impl<'a> Signature<'a> {
             .ok_or_else(|| malformed("a part of the signature, or x-amz-date, is missing"))
     }
 
-    fn in_header(fields: &'a str, time: Option<&'a str>) -> Option<Signature<'a>> {
+    fn in_header(fields: &'a str, time: Option<Cow<'a, str>>) -> Option<Signature<'a>> {
         let field = |name| fields.split(',').find_map(|field| field.trim().strip_prefix(name));
         let (access_key, scope) = split_credential(field("Credential=")?)?;
         let (signed_headers, hex) = (field("SignedHeaders=")?, field("Signature=")?);
@@ -195,7 +201,7 @@ impl<'a> Signature<'a> {
         Some(Signature {
             access_key,
             scope,
-            time: query.get("X-Amz-Date")?,
+            time: query.get("X-Amz-Date")?.into(),
             lifetime: Some(Duration::seconds(seconds.into())),
             signed_headers: query.get("X-Amz-SignedHeaders")?,
             hex: query.get("X-Amz-Signature")?,
@@ -203,8 +209,7 @@ impl<'a> Signature<'a> {
     }
 
     fn check_time(&self, now: OffsetDateTime) -> S3Result<()> {
-        let format = format_description!("[year][month][day]T[hour][minute][second]Z");
-        let signed = PrimitiveDateTime::parse(self.time, format)
+        let signed = PrimitiveDateTime::parse(&self.time, TIME_FORMAT)
             .map_err(|_| malformed("x-amz-date must look like 20270131T235959Z"))?;
         let day = self.scope.split('/').next();
         if day != self.time.get(..8) || !self.scope.ends_with("/s3/aws4_request") {
@@ -256,7 +261,7 @@ impl<'a> Signature<'a> {
     ) -> bool {
         let covers_target = |path: &str, query: &str| {
             let request = hex(&self.hash_request(head, path, query, body));
-            signs(key, &[ALGORITHM, self.time, self.scope, &request], self.hex)
+            signs(key, &[ALGORITHM, &self.time, self.scope, &request], self.hex)
         };
         let mut pairs: Vec<_> = query
             .iter()
@@ -265,7 +270,7 @@ impl<'a> Signature<'a> {
             .collect();
         pairs.sort_by(|a, b| a.0.cmp(&b.0));
         let pairs: Vec<_> = pairs.iter().map(|(name, value)| format!("{name}={value}")).collect();
-        let path = std::borrow::Cow::from(escape(as_sent(head, path), ESCAPED_IN_PATH));
+        let path = Cow::from(escape(as_sent(head, path), ESCAPED_IN_PATH));
         covers_target(&path, &pairs.join("&"))
             || covers_target(as_sent(head, head.uri.path()), head.uri.query().unwrap_or_default())
     }
@@ -336,6 +341,16 @@ impl Chain {
 fn signs(key: &SigningKey, lines: &[&str], signature: &str) -> bool {
     let expected = hex(&key.clone().chain_update(lines.join("\n")).finalize().into_bytes());
     expected.as_bytes().ct_eq(signature.as_bytes()).into()
+}
+
+/// When a request was signed, in the form that is signed. `Date` may stand in for `x-amz-date`.
+fn signing_time(headers: &HeaderMap) -> S3Result<Option<Cow<'_, str>>> {
+    if let Some(time) = header(headers, "x-amz-date")? {
+        return Ok(Some(time.into()));
+    }
+    let date = header(headers, "date")?.and_then(|date| OffsetDateTime::parse(date, &Rfc2822).ok());
+    let date = date.filter(|date| date.offset().is_utc());
+    Ok(date.and_then(|date| date.format(TIME_FORMAT).ok()).map(Cow::from))
 }
 
 /// Splits `KEY/SCOPE` from the right, since a key may contain slashes.

@@ -213,7 +213,7 @@ fn what_is_unsupported_is_never_ignored() {
         "PUT /pail/a?retention",
         "PUT /pail/a?partNumber=1&uploadId=u",
         "POST /pail/a?uploads",
-        "DELETE /pail?cors",
+        "DELETE /pail?website",
         "DELETE /pail?inventedNextYear",
         "PUT /tub?versioning",
         "GET /pail?versions&list-type=2",
