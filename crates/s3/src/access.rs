@@ -11,8 +11,9 @@ use s3s::{S3Error, S3Result, s3_error};
 use shardwright_api::{Error, Grant, Line, LogRequest, Op, Position, Refusal, Right, Service};
 
 use crate::caller::Caller;
+use crate::copy;
 use crate::error::from_service;
-use crate::query::{self, Query, header};
+use crate::query::Query;
 use crate::sigv4;
 use crate::supported::{LIST_OBJECTS, RESERVED};
 
@@ -112,13 +113,10 @@ pub async fn authorise(
         }
         return Err(denied(caller));
     }
-    if let Some(source) = header(&head.headers, "x-amz-copy-source")? {
-        let source = query::decode(source.split('?').next().unwrap_or_default())?;
-        let source = source.strip_prefix('/').unwrap_or(&source);
-        let (bucket, key) = source.split_once('/').unwrap_or((source, ""));
-        if !Need::Object(Right::Read, bucket, key).is_met(service, caller).await? {
-            return Err(denied(caller));
-        }
+    if let Some(source) = copy::source(&head.headers)?
+        && !Need::Object(Right::Read, &source.bucket, &source.key).is_met(service, caller).await?
+    {
+        return Err(denied(caller));
     }
     match need {
         // It is wanted most when there is no majority to confirm anything.

@@ -3,52 +3,66 @@
 use hyper::HeaderMap;
 use hyper::header::LAST_MODIFIED;
 use s3s::{S3Result, s3_error};
-use shardwright_api::{Info, Name, Service};
+use shardwright_api::{Key, Pieces, PiecesRequest, Service};
 
+use crate::document::Document;
 use crate::error::from_service;
 use crate::query::header;
 use crate::reply::{self, Reply};
 use crate::stored;
 
-pub async fn get(service: &dyn Service, name: Name, request: &HeaderMap) -> S3Result<Reply> {
+const MOST_PARTS: u16 = 1000;
+
+pub async fn get(service: &dyn Service, key: Key, request: &HeaderMap) -> S3Result<Reply> {
     let wanted = header(request, "x-amz-object-attributes")?.unwrap_or_default();
     let mut wanted: Vec<_> = wanted.split(',').map(str::trim).collect();
     wanted.sort_unstable();
     wanted.dedup();
-    let info = service.head(&name).await.map_err(from_service)?;
-    let elements = wanted.into_iter().map(|name| attribute(name, &info));
-    let document = format!(
-        "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\
-         <GetObjectAttributesResponse xmlns=\"http://s3.amazonaws.com/doc/2006-03-01/\">\
-         {}</GetObjectAttributesResponse>",
-        elements.collect::<S3Result<String>>()?
-    );
-    let mut reply = reply::at(info.position, reply::typed("application/xml", document.into()));
+    let after = number(request, "x-amz-part-number-marker")?.unwrap_or(0);
+    let most = number(request, "x-amz-max-parts")?.unwrap_or(MOST_PARTS).min(MOST_PARTS);
+    let limit = if wanted.contains(&"ObjectParts") { most.into() } else { 0 };
+    let pieces = service.pieces(PiecesRequest { key, after, limit }).await.map_err(from_service)?;
+
+    let (info, mut document) = (&pieces.info, Document::default());
+    for name in wanted {
+        document = match name {
+            "ETag" => document.text(name, info.attributes.etag),
+            "ObjectSize" => document.text(name, info.size),
+            "StorageClass" => document.text(name, "STANDARD"),
+            "ObjectParts" if info.attributes.etag.parts == 0 => document,
+            "ObjectParts" => document.each(name, [parts(&pieces, after, most)?]),
+            "Checksum" => {
+                let sums = stored::checksums(&info.attributes.headers)?;
+                let typed = |kind| Document::default().checksums(&sums).text("ChecksumType", kind);
+                document.each(name, sums.first().map(|first| typed(first.kind())))
+            }
+            _ => return Err(s3_error!(InvalidArgument, "{name:?} is not an attribute of objects")),
+        };
+    }
+    let mut reply = reply::at(info.position, document.reply("GetObjectAttributesResponse"));
     let modified = httpdate::fmt_http_date(reply::time(info.modified_ms));
     reply.headers_mut().insert(LAST_MODIFIED, reply::text(modified));
     Ok(reply)
 }
 
-fn attribute(name: &str, info: &Info) -> S3Result<String> {
-    let content = match name {
-        "ETag" => info.attributes.etag.to_string(),
-        "ObjectSize" => info.size.to_string(),
-        "StorageClass" => "STANDARD".into(),
-        "ObjectParts" => String::new(),
-        "Checksum" => {
-            let checksums = stored::checksums(&info.attributes.headers)?;
-            let values = checksums.iter().map(|checksum| {
-                element(&format!("Checksum{}", checksum.algorithm.name()), &checksum.to_string())
-            });
-            let kind = checksums.first().map(|first| element("ChecksumType", first.kind()));
-            values.chain(kind).collect()
-        }
-        _ => return Err(s3_error!(InvalidArgument, "{name:?} is not an attribute of objects")),
-    };
-    Ok(element(name, &content))
+fn parts(Pieces { info, parts }: &Pieces, after: u16, most: u16) -> S3Result<Document> {
+    let (count, mut last, mut listed) = (info.attributes.etag.parts, after, Vec::new());
+    for (range, part) in parts {
+        last += 1;
+        let sized =
+            Document::default().text("PartNumber", last).text("Size", range.end - range.start);
+        listed.push(sized.checksums(&stored::checksums(&part.headers)?));
+    }
+    Ok(Document::default()
+        .text("PartsCount", count)
+        .text("PartNumberMarker", after)
+        .text("NextPartNumberMarker", last)
+        .text("MaxParts", most)
+        .text("IsTruncated", last < count)
+        .each("Part", listed))
 }
 
-/// Nothing that is put in one needs escaping.
-fn element(name: &str, content: &str) -> String {
-    if content.is_empty() { String::new() } else { format!("<{name}>{content}</{name}>") }
+fn number(request: &HeaderMap, name: &str) -> S3Result<Option<u16>> {
+    let invalid = |_| s3_error!(InvalidArgument, "{name} is not a valid number");
+    header(request, name)?.map(str::parse).transpose().map_err(invalid)
 }

@@ -9,6 +9,7 @@ use hyper::header::HeaderValue;
 use md5_many::Md5State;
 use s3s::crypto::{self, Crc32, Crc32c, Crc64Nvme, Sha1, Sha256};
 use s3s::{S3Result, s3_error};
+use serde::{Deserialize, Serialize};
 use shardwright_api::Etag;
 
 use crate::query::header;
@@ -25,10 +26,46 @@ const ALGORITHMS: [(&str, &str, NewHasher); 5] = [
     ("SHA256", "x-amz-checksum-sha256", boxed::<Sha256>),
 ];
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "u8", into = "u8")]
 pub struct Algorithm(u8);
 
+impl From<Algorithm> for u8 {
+    fn from(algorithm: Algorithm) -> u8 {
+        algorithm.index()
+    }
+}
+
+impl TryFrom<u8> for Algorithm {
+    type Error = &'static str;
+
+    fn try_from(index: u8) -> Result<Algorithm, Self::Error> {
+        Algorithm::all().nth(index.into()).ok_or("an unknown algorithm")
+    }
+}
+
 impl Algorithm {
+    pub const CRC32: Algorithm = Algorithm(0);
+    pub const CRC32C: Algorithm = Algorithm(1);
+    pub const CRC64NVME: Algorithm = Algorithm(2);
+    pub const SHA1: Algorithm = Algorithm(3);
+    pub const SHA256: Algorithm = Algorithm(4);
+
+    /// The one that a copy or an upload asks to have computed.
+    pub fn asked_by(request: &HeaderMap) -> S3Result<Option<Algorithm>> {
+        let find = |name: &str| {
+            let known = Algorithm::all().find(|known| known.name().eq_ignore_ascii_case(name));
+            known.ok_or_else(|| s3_error!(NotImplemented, "the algorithm {name} is not supported"))
+        };
+        header(request, "x-amz-checksum-algorithm")?.map(find).transpose()
+    }
+
+    pub fn digest(self, bytes: &[u8]) -> Vec<u8> {
+        let mut hasher = self.hasher();
+        hasher.update(bytes);
+        hasher.digest()
+    }
+
     pub fn all() -> impl Iterator<Item = Algorithm> {
         (0..ALGORITHMS.len() as u8).map(Algorithm)
     }
@@ -109,6 +146,8 @@ struct Expected {
     algorithm: Algorithm,
     hasher: Box<dyn Hasher>,
     in_header: Option<String>,
+    /// False if the client said nothing of it, and it is computed only to be kept.
+    is_stated: bool,
 }
 
 /// The checksums of a body that has passed every check.
@@ -135,11 +174,30 @@ impl Checksums {
             let name = algorithm.header();
             let in_header = header(headers, name)?.map(str::to_owned);
             if in_header.is_some() || promised.as_deref() == Some(name) {
-                expected.push(Expected { algorithm, hasher: algorithm.hasher(), in_header });
+                expected.push(Expected {
+                    algorithm,
+                    hasher: algorithm.hasher(),
+                    in_header,
+                    is_stated: true,
+                });
             }
         }
         let content_md5 = header(headers, "content-md5")?.map(parse_md5).transpose()?;
         Ok(Checksums { md5: Md5State::new(), content_md5, expected })
+    }
+
+    /// Computes this checksum whether or not the client states it.
+    pub fn also_compute(&mut self, algorithm: Option<Algorithm>) {
+        let is_new = |new: &Algorithm| self.expected.iter().all(|known| known.algorithm != *new);
+        if let Some(algorithm) = algorithm.filter(is_new) {
+            let hasher = algorithm.hasher();
+            self.expected.push(Expected { algorithm, hasher, in_header: None, is_stated: false });
+        }
+    }
+
+    /// Lets the headers' checksums go, since they are of something other than the body.
+    pub fn forget_stated(&mut self) {
+        self.expected.retain(|checksum| checksum.in_header.is_none());
     }
 
     pub fn update(&mut self, bytes: &[u8]) {
@@ -170,7 +228,7 @@ impl Expected {
         let (name, actual) = (self.algorithm.header(), BASE64.encode_to_string(&checksum.digest));
         let in_trailers = trailers.iter().filter(|trailer| trailer.0 == name).map(|t| &t.1);
         let mut given = self.in_header.iter().chain(in_trailers).peekable();
-        if given.peek().is_none() {
+        if self.is_stated && given.peek().is_none() {
             return Err(s3_error!(IncompleteBody, "the promised trailer {name} is missing"));
         }
         if given.any(|value| *value != actual) {

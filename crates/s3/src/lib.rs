@@ -22,14 +22,17 @@ mod checksum;
 mod chunked;
 mod conditions;
 mod config;
+mod copy;
 mod cors;
 mod deletes;
+mod document;
 mod error;
 mod hosts;
 mod keys;
 mod lifecycle;
 mod listing;
 mod log;
+mod multipart;
 mod object;
 mod payload;
 mod policy;
@@ -76,7 +79,9 @@ pub struct Limits {
     /// How long `SlowDown` is held back in a storm of retries. It is under the second after which
     /// impatient clients hang up and send again anyway.
     pub brake_time: Duration,
-    /// The size of a value.
+    /// A copy that takes longer than this is answered with 200, and a space as often, until it ends.
+    pub keep_alive_time: Duration,
+    /// The size of a value or of a part.
     pub value_bytes: u64,
     /// The size of a body that must be held in memory before its signature can be checked,
     /// because it came without `x-amz-content-sha256`. Four of this size may be held at once.
@@ -91,6 +96,7 @@ impl Default for Limits {
             stall_timeout: Duration::from_secs(30),
             drain_timeout: Duration::from_secs(10),
             brake_time: Duration::from_millis(700),
+            keep_alive_time: Duration::from_secs(5),
             value_bytes: 5 << 30,
             held_body_bytes: 64 << 20,
         }

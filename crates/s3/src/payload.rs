@@ -16,15 +16,15 @@ use crate::query::header;
 use crate::sigv4::Claim;
 use crate::wire::Wire;
 
-/// The size of a body that is not a value, such as an XML document.
-const MAX_DOCUMENT_BYTES: u64 = 2 << 20;
+/// The size of a body that is not a value, such as a list of 10,000 parts and their checksums.
+const MAX_DOCUMENT_BYTES: u64 = 4 << 20;
 
 pub struct Payload<'a> {
     wire: &'a mut Wire,
     decoder: Option<Decoder>,
     undecoded: Bytes,
     signed_hash: Option<(Sha256, [u8; 32])>,
-    checksums: Checksums,
+    pub checksums: Checksums,
     declared_bytes: Option<u64>,
     received_bytes: u64,
     limit_bytes: u64,

@@ -10,13 +10,14 @@ use hyper::{Method, Request, StatusCode, Uri};
 use s3s::service::{S3Service, S3ServiceBuilder};
 use s3s::{S3Error, S3ErrorCode, S3Result, s3_error};
 use serde_json::json;
-use shardwright_api::{Name, Service};
+use shardwright_api::Service;
 use tokio::time::{Instant, sleep_until};
 
 use crate::brake::Brake;
 use crate::bucket::Buckets;
 use crate::caller::{Caller, Identified, Identifier};
 use crate::config::{self, Configs};
+use crate::multipart::{self, Verb};
 use crate::payload::Payload;
 use crate::query::{self, Query};
 use crate::reply::{self, Reply};
@@ -102,18 +103,36 @@ impl Router {
         wire.expect_from(&self.service, &caller);
         let operation = Operation::of(&head.method, &path, &query, &head.headers)?;
         acl::check_canned(service, &path, &head.headers).await?;
-        let payload = Payload::new(&head.headers, wire, claim, self.limits.value_bytes)?;
+        let mut payload = Payload::new(&head.headers, wire, claim, self.limits.value_bytes)?;
 
         let document = match operation {
             Operation::Put(key) => return object::put(service, key, &head.headers, payload).await,
             Operation::Append => return log::append(service, &head.headers, payload).await,
+            Operation::Multipart(Verb::PutPart, key) => {
+                return Box::pin(multipart::put_part(service, key, &query, payload)).await;
+            }
+            Operation::Multipart(Verb::Complete, _) => {
+                payload.checksums.forget_stated();
+                payload.document().await?
+            }
             _ => payload.document().await?,
         };
         match operation {
             Operation::Read(name) => object::read(service, name, head, &query).await,
             Operation::Delete(key) => object::delete(service, key, &head.headers).await,
-            Operation::Attributes(key) => {
-                attributes::get(service, Name::Key(key), &head.headers).await
+            Operation::Attributes(key) => attributes::get(service, key, &head.headers).await,
+            Operation::ReadPart(key) => {
+                Box::pin(multipart::read_part(service, key, head, &query)).await
+            }
+            Operation::Multipart(verb, key) => {
+                Box::pin(multipart::answer(service, (verb, key), &head.headers, &query, document))
+                    .await
+            }
+            Operation::ListUploads(bucket) => {
+                Box::pin(multipart::list_uploads(service, bucket, &query)).await
+            }
+            Operation::Copy(copy) => {
+                Box::pin(copy.run(self.service.clone(), &head.headers, &query, &self.limits)).await
             }
             Operation::ReadLog => log::read(self.service.clone(), caller, &query).await,
             Operation::Trim => log::trim(service, &query).await,

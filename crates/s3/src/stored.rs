@@ -97,6 +97,18 @@ pub fn decode(stored: &[u8], headers: &mut HeaderMap) -> S3Result<()> {
     Ok(())
 }
 
+/// The same headers, for other bytes or other checksums.
+pub fn without_checksums(stored: &[u8]) -> S3Result<Vec<u8>> {
+    let mut kept = Vec::new();
+    for_each_field(stored, |field| {
+        if !matches!(field, Field::Checksum { .. } | Field::Composite { .. }) {
+            field.add_to(&mut kept);
+        }
+        Some(())
+    })?;
+    Ok(kept)
+}
+
 pub fn checksums(stored: &[u8]) -> S3Result<Vec<Checksum>> {
     let mut checksums = Vec::new();
     for_each_field(stored, |field| {

@@ -9,8 +9,10 @@ use s3s::path::{ParseS3PathError, S3Path, parse_path_style};
 use s3s::{S3Error, S3Result, s3_error};
 use shardwright_api::{Change, Key, Name};
 
+use crate::copy::{self, Copy};
 use crate::error::custom;
 use crate::keys::KeyOperation;
+use crate::multipart::Verb;
 use crate::query::Query;
 use crate::{checksum, config, sigv4, stored};
 
@@ -39,7 +41,18 @@ const LIST_VERSIONS: &[&str] = &[
     "version-id-marker",
     "encoding-type",
 ];
+const LIST_UPLOADS: &[&str] = &[
+    "uploads",
+    "prefix",
+    "delimiter",
+    "max-uploads",
+    "key-marker",
+    "upload-id-marker",
+    "encoding-type",
+];
+/// A value in the log takes all but the first.
 const READ: &[&str] = &[
+    "partNumber",
     "versionId",
     "response-content-type",
     "response-cache-control",
@@ -55,6 +68,11 @@ pub enum Operation {
     Read(Name),
     Delete(Key),
     Attributes(Key),
+    /// A GET or a HEAD of one of the parts that an object was uploaded in.
+    ReadPart(Key),
+    Multipart(Verb, Key),
+    ListUploads(String),
+    Copy(Box<Copy>),
     Append,
     ReadLog,
     Trim,
@@ -71,6 +89,7 @@ pub enum Operation {
 impl Operation {
     pub fn of(method: &Method, path: &str, query: &Query, headers: &HeaderMap) -> S3Result<Self> {
         let (operation, parameters) = route(method, parse_path(path)?, query)?;
+        let operation = operation.with_source(copy::source(headers)?);
         // Some SDKs repeat the operation's name in `x-id`.
         let known = |name| {
             name == "x-id" || parameters.contains(&name) || sigv4::PARAMETERS.contains(&name)
@@ -88,15 +107,34 @@ impl Operation {
         }
     }
 
+    /// A put that names a source is a copy.
+    fn with_source(self, source: Option<Key>) -> Operation {
+        let (source, target, is_part) = match (source, self) {
+            (Some(source), Operation::Put(key)) => (source, key, false),
+            (Some(source), Operation::Multipart(Verb::PutPart, key)) => (source, key, true),
+            (_, other) => return other,
+        };
+        Operation::Copy(Box::new(Copy { source, target, is_part }))
+    }
+
     fn honours(&self, header: &str, value: &[u8]) -> bool {
-        use Operation::{Append, Attributes, Delete, Put, Read};
+        use Operation::{Append, Attributes, Delete, Put, Read, ReadPart};
+        match self {
+            Operation::Multipart(verb, _) if verb.honours(header) => return true,
+            Operation::Copy(copy) if copy.honours(header) => return true,
+            _ => {}
+        }
         match header {
-            "if-match" | "if-none-match" => matches!(self, Put(_) | Read(_) | Delete(_)),
+            "if-match" | "if-none-match" => {
+                matches!(self, Put(_) | Read(_) | ReadPart(_) | Delete(_))
+            }
             "x-amz-if-match-size" | "x-amz-if-match-last-modified-time" => {
                 matches!(self, Delete(_))
             }
-            "x-amz-object-attributes" => matches!(self, Attributes(_)),
-            "if-unmodified-since" => matches!(self, Read(_)),
+            "x-amz-object-attributes" | "x-amz-max-parts" | "x-amz-part-number-marker" => {
+                matches!(self, Attributes(_))
+            }
+            "if-unmodified-since" => matches!(self, Read(_) | ReadPart(_)),
             "content-range" => false,
             // For an object, `acl` judges it further.
             "x-amz-acl" if value == b"public-read" => !matches!(self, Append),
@@ -129,7 +167,11 @@ fn route(method: &Method, path: S3Path, query: &Query) -> S3Result<Route> {
         (S3Path::Bucket { bucket }, _) if &*bucket == RESERVED => return Err(reserved()),
         (S3Path::Object { bucket, key }, method) => {
             let key = Key { bucket: bucket.into(), key: key.into() };
+            if let Some((verb, parameters)) = Verb::of(method, query) {
+                return Ok((Operation::Multipart(verb, key), parameters));
+            }
             match method {
+                "GET" | "HEAD" if has("partNumber") => (Operation::ReadPart(key), READ),
                 "GET" | "PUT" if has("acl") => (Operation::Xml, &["acl", "versionId"]),
                 "GET" if has("tagging") => (Operation::Xml, &["tagging", "versionId"]),
                 "GET" if has("attributes") => {
@@ -153,6 +195,9 @@ fn route(method: &Method, path: S3Path, query: &Query) -> S3Result<Route> {
         }
         (S3Path::Bucket { .. }, "PUT") => (Operation::CreateBucket, &[]),
         (S3Path::Bucket { .. }, "HEAD" | "DELETE") => (Operation::Xml, &[]),
+        (S3Path::Bucket { bucket }, "GET") if has("uploads") => {
+            (Operation::ListUploads(bucket.into()), LIST_UPLOADS)
+        }
         (S3Path::Bucket { .. }, "GET") if has("location") => (Operation::Xml, &["location"]),
         (S3Path::Bucket { .. }, "GET") if has("versioning") => (Operation::Xml, &["versioning"]),
         (S3Path::Bucket { .. }, "GET") if has("versions") => (Operation::Xml, LIST_VERSIONS),
@@ -181,7 +226,7 @@ fn own_route(method: &str, path: &str) -> S3Result<Route> {
         }
         ("GET" | "HEAD", _, Some(position)) => {
             let invalid = |_| s3_error!(InvalidArgument, "{position:?} is not a position");
-            (Operation::Read(Name::Position(position.parse().map_err(invalid)?)), READ)
+            (Operation::Read(Name::Position(position.parse().map_err(invalid)?)), &READ[1..])
         }
         (_, "log" | "keys" | "status" | "health", _) | (_, _, Some(_)) => {
             return Err(s3_error!(MethodNotAllowed, "this route does not take {method}"));

@@ -211,8 +211,8 @@ fn what_is_unsupported_is_never_ignored() {
     for line in [
         "DELETE /pail/a?tagging",
         "PUT /pail/a?retention",
-        "PUT /pail/a?partNumber=1&uploadId=u",
-        "POST /pail/a?uploads",
+        "PUT /pail/a?partNumber=1",
+        "POST /pail/a?restore",
         "DELETE /pail?website",
         "DELETE /pail?inventedNextYear",
         "PUT /tub?versioning",
@@ -222,7 +222,7 @@ fn what_is_unsupported_is_never_ignored() {
         server.refuses(request(line), 501, "NotImplemented");
     }
     for (name, value) in [
-        ("x-amz-copy-source", "/pail/b"),
+        ("x-amz-copy-source-range", "bytes=0-1"),
         ("x-amz-server-side-encryption", "AES256"),
         ("x-amz-tagging", "a=b"),
         ("x-amz-object-lock-mode", "COMPLIANCE"),

@@ -3,6 +3,7 @@
 mod buckets;
 mod client;
 mod connections;
+mod copies;
 mod fuzz;
 mod guards;
 mod log;

@@ -32,6 +32,8 @@ pub struct State {
 #[derive(Clone, Default)]
 pub struct Memory {
     pub state: Arc<Mutex<State>>,
+    /// While this is set, downloads that have begun yield nothing.
+    pub holds_downloads: watch::Sender<bool>,
     position: watch::Sender<Position>,
 }
 
@@ -177,7 +179,12 @@ impl Service for Memory {
                 true => vec![Ok(bytes.slice(..1)), Err(Error::Unavailable("lost".into()))],
                 false => vec![Ok(bytes)],
             };
-            Ok(Download { info, range, body: stream::iter(pieces).boxed() })
+            let mut held = self.holds_downloads.subscribe();
+            let body = stream::once(async move {
+                held.wait_for(|is_held| !is_held).await.unwrap();
+                stream::iter(pieces)
+            });
+            Ok(Download { info, range, body: body.flatten().boxed() })
         })
     }
 

@@ -1,0 +1,250 @@
+//! CopyObject and UploadPartCopy: an ordinary read, streamed into an ordinary write.
+//!
+//! Packs are not shared between values, so a copy costs what a put does. It is stored only if all
+//! of the source was read, and its key then still held it.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use futures::{StreamExt, TryStreamExt, stream};
+use hyper::HeaderMap;
+use s3s::dto::CopySource;
+use s3s::xml::{Serialize, Serializer};
+use s3s::{S3Error, S3Result, s3_error};
+use shardwright_api::{
+    Attributes, Command, Condition, Download, Error, Info, Key, Name, Position, Refusal, Service,
+    Span,
+};
+use tokio::time::timeout;
+
+use crate::checksum::{Algorithm, Checksums, Verified};
+use crate::conditions::{self, Read};
+use crate::document::{self, Document};
+use crate::error::from_service;
+use crate::multipart::Slot;
+use crate::query::{Query, header};
+use crate::reply::{self, Reply};
+use crate::supported::check_version;
+use crate::{Limits, stored};
+
+const SOURCE: &str = "x-amz-copy-source";
+const CONDITIONS: [&str; 4] =
+    ["if-match", "if-none-match", "if-modified-since", "if-unmodified-since"];
+
+/// The object that a request copies, if it is a copy. What is authorised and what is read both come
+/// from here, so they cannot differ.
+pub fn source(request: &HeaderMap) -> S3Result<Option<Key>> {
+    match header(request, SOURCE)?.map(CopySource::parse) {
+        None => Ok(None),
+        Some(Ok(CopySource::Bucket { bucket, key, version_id })) => {
+            check_version(version_id.as_deref())?;
+            Ok(Some(Key { bucket: bucket.into(), key: key.into() }))
+        }
+        Some(Ok(_)) => Err(s3_error!(NotImplemented, "{SOURCE} cannot be an ARN")),
+        Some(Err(_)) => Err(s3_error!(InvalidArgument, "{SOURCE} must be BUCKET/KEY")),
+    }
+}
+
+/// What is copied where.
+pub struct Copy {
+    pub source: Key,
+    pub target: Key,
+    /// Into a part of an upload, and not into an object.
+    pub is_part: bool,
+}
+
+impl Copy {
+    /// Whether this is a header that few operations understand, and that this one does.
+    pub fn honours(&self, header: &str) -> bool {
+        match header.strip_prefix(SOURCE) {
+            Some("") => true,
+            Some("-range") => self.is_part,
+            Some(rest) => rest.strip_prefix('-').is_some_and(|rest| CONDITIONS.contains(&rest)),
+            None => {
+                let is_of_object = matches!(
+                    header,
+                    "if-match"
+                        | "if-none-match"
+                        | "x-amz-metadata-directive"
+                        | "x-amz-checksum-algorithm"
+                );
+                !self.is_part && (is_of_object || header.starts_with(stored::METADATA_PREFIX))
+            }
+        }
+    }
+
+    pub async fn run(
+        self,
+        service: Arc<dyn Service>,
+        request: &HeaderMap,
+        query: &Query<'_>,
+        limits: &Limits,
+    ) -> S3Result<Reply> {
+        let slot = match self.is_part {
+            true => Some(Slot::find(&*service, self.target.clone(), query).await?),
+            false => None,
+        };
+        let source = Name::Key(self.source.clone());
+        let download = open(&*service, &source, request, limits.value_bytes).await?;
+        let (root, target) = match slot {
+            Some(slot) => ("CopyPartResult", Target::Part(slot)),
+            None => ("CopyObjectResult", self.object(&download.info, request)?),
+        };
+        answer(root, limits.keep_alive_time, Box::pin(transfer(service, source, download, target)))
+            .await
+    }
+
+    fn object(self, source: &Info, request: &HeaderMap) -> S3Result<Target> {
+        let (is_onto_itself, kept) = (self.source == self.target, &source.attributes.headers);
+        let asked = Algorithm::asked_by(request)?;
+        let headers = match header(request, "x-amz-metadata-directive")?.unwrap_or("COPY") {
+            "REPLACE" => stored::encode(request)?,
+            "COPY" if is_onto_itself && asked.is_none() => {
+                let hint = "a copy onto itself must replace the metadata or the checksum";
+                return Err(s3_error!(InvalidRequest, "{hint}"));
+            }
+            "COPY" => stored::without_checksums(kept)?,
+            other => return Err(s3_error!(InvalidArgument, "{other:?} is not a directive")),
+        };
+        let asked_condition = conditions::of_write(request)?;
+        // It must not bring back bytes that somebody has overwritten in the last moment.
+        let is_guarded = is_onto_itself && asked_condition == Condition::Always;
+        let guard = || Condition::Matches(vec![source.attributes.etag]);
+        let condition = if is_guarded { guard() } else { asked_condition };
+        let algorithm = asked.or(stored::checksums(kept)?.first().map(|sum| sum.algorithm));
+        Ok(Target::Object { key: self.target, headers, condition, is_guarded, algorithm })
+    }
+}
+
+enum Target {
+    Object {
+        key: Key,
+        headers: Vec<u8>,
+        condition: Condition,
+        /// The condition is ours, and not the client's.
+        is_guarded: bool,
+        algorithm: Option<Algorithm>,
+    },
+    Part(Slot),
+}
+
+/// Begins to read the source, if it is what the client says that it must be.
+async fn open(
+    service: &dyn Service,
+    source: &Name,
+    request: &HeaderMap,
+    limit_bytes: u64,
+) -> S3Result<Download> {
+    let range = header(request, "x-amz-copy-source-range")?.map(parse_range).transpose()?;
+    let span = range.map(|(first, last)| Span::From { first, last: Some(last) });
+    let download = service.get(source, span).await.map_err(from_service)?;
+
+    let of_source = |name: &'static str| {
+        Some((name.try_into().ok()?, request.get(format!("{SOURCE}-{name}"))?.clone()))
+    };
+    let conditions: HeaderMap = CONDITIONS.into_iter().filter_map(of_source).collect();
+    if Read::of(&conditions)?.is_cached(&download.info)? {
+        return Err(from_service(Refusal::ConditionFailed.into()));
+    }
+    if range.is_some_and(|(_, last)| last >= download.info.size) {
+        return Err(from_service(Refusal::BadRange { size: download.info.size }.into()));
+    }
+    if download.range.end - download.range.start > limit_bytes {
+        return Err(s3_error!(InvalidRequest, "over {limit_bytes} bytes must be copied in parts"));
+    }
+    Ok(download)
+}
+
+fn parse_range(text: &str) -> S3Result<(u64, u64)> {
+    let range = text.strip_prefix("bytes=").and_then(|range| range.split_once('-'));
+    let range = range.and_then(|(first, last)| first.parse().ok().zip(last.parse().ok()));
+    range
+        .filter(|(first, last)| first <= last)
+        .ok_or_else(|| s3_error!(InvalidArgument, "{SOURCE}-range must be bytes=FIRST-LAST"))
+}
+
+/// The position of the copy, if it is an object, and what to tell the client.
+type Copied = S3Result<(Option<Position>, Document)>;
+
+async fn transfer(
+    service: Arc<dyn Service>,
+    source: Name,
+    Download { info, range, mut body }: Download,
+    target: Target,
+) -> Copied {
+    let mut checksums = Checksums::expected_by(&HeaderMap::new())?;
+    checksums.also_compute(match &target {
+        Target::Object { algorithm, .. } => *algorithm,
+        Target::Part(slot) => slot.algorithm,
+    });
+    let mut upload = service.upload(Some(range.end - range.start)).await.map_err(from_service)?;
+    while let Some(bytes) = body.try_next().await.map_err(source_failed)? {
+        checksums.update(&bytes);
+        upload.push(bytes).await.map_err(from_service)?;
+    }
+    if service.head(&source).await.map_err(source_failed)?.position != info.position {
+        return Err(source_changed());
+    }
+    let verified = checksums.verify(&[])?;
+    let position = match target {
+        Target::Part(slot) => upload.finish(slot.fill(&verified)).await.map(|_| None),
+        Target::Object { key, mut headers, condition, is_guarded, .. } => {
+            stored::add_checksums(&mut headers, &verified.checksums);
+            let attributes = Attributes { etag: verified.etag, headers };
+            match upload.finish(Command::Put { key, attributes, condition }).await {
+                Err(Error::Refused(_)) if is_guarded => return Err(source_changed()),
+                position => position.map(Some),
+            }
+        }
+    };
+    Ok((position.map_err(from_service)?, describe(&verified)))
+}
+
+fn describe(verified: &Verified) -> Document {
+    Document::default()
+        .text("ETag", format!("\"{}\"", verified.etag))
+        .time("LastModified", SystemTime::now())
+        .checksums(&verified.checksums)
+}
+
+fn source_failed(error: Error) -> S3Error {
+    if matches!(error, Error::Refused(_)) { source_changed() } else { from_service(error) }
+}
+
+/// Clients retry this, and then copy the new version or learn that there is none.
+fn source_changed() -> S3Error {
+    s3_error!(ServiceUnavailable, "the source changed while it was being copied")
+}
+
+/// As in S3, the failure of a long copy comes as an `Error` element after the status 200. The body
+/// drives the copy, so a client that hangs up ends it.
+async fn answer(
+    root: &'static str,
+    keep_alive: Duration,
+    mut copy: BoxFuture<'static, Copied>,
+) -> S3Result<Reply> {
+    if let Ok(copied) = timeout(keep_alive, &mut copy).await {
+        let (position, document) = copied?;
+        return Ok(position
+            .into_iter()
+            .fold(document.reply(root), |reply, at| reply::at(at, reply)));
+    }
+    let rest = stream::unfold(Some(copy), move |copy| async move {
+        let mut copy = copy?;
+        Some(match timeout(keep_alive, &mut copy).await {
+            Err(_) => (Bytes::from(" "), Some(copy)),
+            Ok(Ok((_, document))) => (document.root(root).into(), None),
+            Ok(Err(error)) => (element_of(&error), None),
+        })
+    });
+    let body = stream::iter([Bytes::from(document::DECLARATION)]).chain(rest);
+    Ok(reply::typed(document::CONTENT_TYPE, reply::stream(body.map(Ok::<_, Error>))))
+}
+
+fn element_of(error: &S3Error) -> Bytes {
+    let mut element = Vec::new();
+    error.serialize(&mut Serializer::new(&mut element)).expect("a vector has room");
+    element.into()
+}

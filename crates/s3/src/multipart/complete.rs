@@ -1,0 +1,233 @@
+//! CompleteMultipartUpload: holding the parts to the client's list of them.
+
+use std::collections::BTreeMap;
+
+use hyper::HeaderMap;
+use md5_many::Md5State;
+use percent_encoding::utf8_percent_encode;
+use s3s::dto::{CompletedMultipartUpload, CompletedPart};
+use s3s::xml::{Deserialize, Deserializer};
+use s3s::{S3Error, S3ErrorCode, S3Result, s3_error};
+use shardwright_api::{
+    Attributes, Condition, Error, Etag, Info, Key, Layout, Name, PartsRequest, Pending, Position,
+    Refusal, Service, Step, UploadId,
+};
+
+use super::scheme::{Scheme, TYPE};
+use super::{MOST_PARTS, Plan, naming, perform};
+use crate::checksum::{Algorithm, Checksum};
+use crate::error::from_service;
+use crate::query::{ESCAPED_IN_PATH, header};
+use crate::reply::{self, Reply};
+use crate::{conditions, stored};
+
+const LEAST_PART_BYTES: u64 = 5 << 20;
+const MOST_OBJECT_BYTES: u64 = 5 << 40;
+const PAGE_PARTS: usize = 2500;
+/// A part is seldom replaced during a completion: when a client has given up on an attempt that
+/// then arrives after all. So a few tries are enough.
+const ATTEMPTS: usize = 4;
+
+/// The parts that the client wants, by number.
+type Wanted = BTreeMap<u16, CompletedPart>;
+
+pub async fn complete(
+    service: &dyn Service,
+    key: Key,
+    upload: UploadId,
+    request: &HeaderMap,
+    document: &[u8],
+) -> S3Result<Reply> {
+    let (wanted, condition) = (parse(document)?, conditions::of_write(request)?);
+    let etag = etag_of(&wanted);
+    for _ in 0..ATTEMPTS {
+        let (pending, held) = match list(service, &key, upload).await {
+            Err(Error::Refused(Refusal::NoSuchUpload)) => {
+                return repeat(service, &key, upload, etag).await;
+            }
+            listed => listed.map_err(from_service)?,
+        };
+        let parts = choose(&wanted, &held)?;
+        let layout = Layout::new(upload, wanted.keys().zip(&parts).map(|(&at, is)| (at, is.size)));
+        check_size(&parts, request)?;
+        let Plan { scheme, mut headers } = Plan::of(&pending)?;
+        let sum = checksum(scheme, &parts, request)?;
+        stored::add_checksums(&mut headers, sum.as_slice());
+        let attributes = Attributes { etag, headers };
+        let (replaced, condition) = (pending.replaced, condition.clone());
+        let step = Step::Complete { layout, replaced, attributes, condition };
+        match perform(service, &key, step).await {
+            Err(error) if *error.code() == S3ErrorCode::OperationAborted => {}
+            position => return Ok(answer(&key, position?, etag, sum)),
+        }
+    }
+    Err(from_service(Refusal::PartsChanged.into()))
+}
+
+/// Gives the answer of an earlier completion with the same parts, if there was one.
+async fn repeat(service: &dyn Service, key: &Key, upload: UploadId, etag: Etag) -> S3Result<Reply> {
+    let (layout, attributes) = (Layout::new(upload, []), Attributes { etag, headers: Vec::new() });
+    let step = Step::Complete { layout, replaced: 0, attributes, condition: Condition::Always };
+    let position = perform(service, key, step).await?;
+    // Only the object knows its checksum, and it may have been replaced since.
+    let sum = match service.head(&Name::Key(key.clone())).await {
+        Ok(info) if info.position == position => stored::checksums(&info.attributes.headers)?.pop(),
+        Ok(_) | Err(Error::Refused(_)) => None,
+        Err(error) => return Err(from_service(error)),
+    };
+    Ok(answer(key, position, etag, sum))
+}
+
+fn answer(key: &Key, position: Position, etag: Etag, sum: Option<Checksum>) -> Reply {
+    let location = format!("/{}/{}", key.bucket, utf8_percent_encode(&key.key, ESCAPED_IN_PATH));
+    let document = naming(key).text("Location", location).text("ETag", format!("\"{etag}\""));
+    let document =
+        document.checksums(sum.as_slice()).text_if("ChecksumType", sum.map(|sum| sum.kind()));
+    reply::at(position, document.reply("CompleteMultipartUploadResult"))
+}
+
+/// A client that has sent a part twice may list it twice. As with the part, the later one counts.
+fn parse(document: &[u8]) -> S3Result<Wanted> {
+    let malformed = || s3_error!(MalformedXML, "expected a list of parts, with numbers and tags");
+    let mut reader = Deserializer::new(document);
+    let parsed = CompletedMultipartUpload::deserialize(&mut reader).map_err(|_| malformed())?;
+    reader.expect_eof().map_err(|_| malformed())?;
+    let mut wanted = Wanted::new();
+    for part in parsed.parts.filter(|parts| !parts.is_empty()).ok_or_else(malformed)? {
+        let number = part.part_number.filter(|_| part.e_tag.is_some()).ok_or_else(malformed)?;
+        let valid = u16::try_from(number).ok().filter(|number| (1..=MOST_PARTS).contains(number));
+        let number = valid.ok_or_else(|| s3_error!(InvalidPart, "there is no part {number}"))?;
+        if wanted.last_key_value().is_some_and(|(&last, _)| last > number) {
+            return Err(s3_error!(InvalidPartOrder, "the parts' numbers must ascend"));
+        }
+        wanted.insert(number, part);
+    }
+    Ok(wanted)
+}
+
+fn tag_of(part: &CompletedPart) -> Option<Etag> {
+    conditions::parse_tag(part.e_tag.as_ref()?.value())
+}
+
+/// The object's tag, if the parts' tags turn out to be right.
+fn etag_of(wanted: &Wanted) -> Etag {
+    let mut md5 = Md5State::new();
+    wanted.values().for_each(|part| md5.update(&tag_of(part).unwrap_or_default().md5));
+    Etag { md5: md5.finalize(), parts: wanted.len() as u16 }
+}
+
+/// The upload as it was before any part was read, and all its parts.
+async fn list(
+    service: &dyn Service,
+    key: &Key,
+    upload: UploadId,
+) -> Result<(Pending, BTreeMap<u16, Info>), Error> {
+    let page =
+        |after| service.parts(PartsRequest { key: key.clone(), upload, after, limit: PAGE_PARTS });
+    let mut listing = page(0).await?;
+    let (pending, mut held) = (listing.pending.clone(), BTreeMap::new());
+    loop {
+        held.extend(listing.parts);
+        match held.last_key_value().filter(|_| listing.is_truncated) {
+            Some((&last, _)) => listing = page(last).await?,
+            None => return Ok((pending, held)),
+        }
+    }
+}
+
+fn choose<'a>(wanted: &Wanted, held: &'a BTreeMap<u16, Info>) -> S3Result<Vec<&'a Info>> {
+    let find = |(number, wanted): (&u16, &CompletedPart)| {
+        let invalid = |what| s3_error!(InvalidPart, "part {number} {what}");
+        let part = held.get(number).ok_or_else(|| invalid("has not been uploaded"))?;
+        if tag_of(wanted) != Some(part.attributes.etag) {
+            return Err(invalid("has another entity tag"));
+        }
+        let sums = stored::checksums(&part.attributes.headers)?;
+        let sums: Vec<_> = sums.iter().map(|sum| (sum.algorithm, sum.to_string())).collect();
+        if checksums_of(wanted).any(|claim| !sums.contains(&claim)) {
+            return Err(invalid("was not uploaded with that checksum"));
+        }
+        Ok(part)
+    };
+    wanted.iter().map(find).collect()
+}
+
+fn checksums_of(part: &CompletedPart) -> impl Iterator<Item = (Algorithm, String)> {
+    let claims = [
+        (Algorithm::CRC32, &part.checksum_crc32),
+        (Algorithm::CRC32C, &part.checksum_crc32c),
+        (Algorithm::CRC64NVME, &part.checksum_crc64nvme),
+        (Algorithm::SHA1, &part.checksum_sha1),
+        (Algorithm::SHA256, &part.checksum_sha256),
+    ];
+    claims.into_iter().filter_map(|(algorithm, text)| Some((algorithm, text.clone()?)))
+}
+
+fn check_size(parts: &[&Info], request: &HeaderMap) -> S3Result<()> {
+    if parts.iter().rev().skip(1).any(|part| part.size < LEAST_PART_BYTES) {
+        return Err(s3_error!(EntityTooSmall, "each part but the last must have at least 5 MiB"));
+    }
+    let size: u64 = parts.iter().map(|part| part.size).sum();
+    if size > MOST_OBJECT_BYTES {
+        return Err(s3_error!(EntityTooLarge, "an object may have at most 5 TiB"));
+    }
+    match header(request, "x-amz-mp-object-size")? {
+        Some(said) if said.parse() != Ok(size) => {
+            Err(s3_error!(InvalidRequest, "the parts have {size} bytes, and not {said}"))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// The object's checksum, if its upload was begun with an algorithm or the client now states one.
+fn checksum(
+    begun: Option<Scheme>,
+    parts: &[&Info],
+    request: &HeaderMap,
+) -> S3Result<Option<Checksum>> {
+    let (kind, mut claims) = (header(request, TYPE)?, Vec::new());
+    for algorithm in Algorithm::all() {
+        claims.extend(header(request, algorithm.header())?.map(|text| (algorithm, text)));
+    }
+    let scheme = match (begun, claims.first()) {
+        (Some(scheme), _) => scheme,
+        (None, Some(&(algorithm, _))) => Scheme::new(algorithm, kind)?,
+        (None, None) => return Ok(None),
+    };
+    let digest = |part: &&Info| {
+        let sums = stored::checksums(&part.attributes.headers)?;
+        let sum = sums.into_iter().find(|sum| sum.algorithm == scheme.algorithm);
+        let name = scheme.algorithm.name();
+        Ok(sum.ok_or_else(|| s3_error!(InvalidRequest, "a part has no {name}"))?.digest)
+    };
+    let digests = parts.iter().map(digest).collect::<Result<Vec<_>, S3Error>>()?;
+    let sized: Vec<_> = digests.iter().zip(parts).map(|(sum, is)| (&sum[..], is.size)).collect();
+    let sum = scheme.combine(&sized);
+
+    // Clients state a composite checksum with or without its count of parts.
+    let text = sum.to_string();
+    let is_right = |&(algorithm, claim): &(Algorithm, &str)| {
+        algorithm == sum.algorithm && (claim == text || Some(claim) == text.split('-').next())
+    };
+    if !claims.iter().all(is_right) || kind.is_some_and(|kind| kind != scheme.kind()) {
+        return Err(s3_error!(BadDigest, "the checksum does not match the parts"));
+    }
+    Ok(Some(sum))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_object_may_have_five_tebibytes_and_no_more() {
+        let sized =
+            |size| Info { position: 0, size, modified_ms: 0, attributes: Attributes::default() };
+        let (large, last) = (sized(5 << 30), sized(1));
+        let mut parts = vec![&large; 1024];
+        assert!(check_size(&parts, &HeaderMap::new()).is_ok());
+        parts.push(&last);
+        let refused = check_size(&parts, &HeaderMap::new()).unwrap_err();
+        assert_eq!(*refused.code(), S3ErrorCode::EntityTooLarge);
+    }
+}

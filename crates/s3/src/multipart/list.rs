@@ -1,0 +1,104 @@
+//! ListParts and ListMultipartUploads.
+
+use percent_encoding::utf8_percent_encode;
+use s3s::{S3Result, s3_error};
+use shardwright_api::{
+    Info, Key, ListRequest, PartsRequest, Pending, Service, UploadId, UploadsRequest,
+};
+
+use super::scheme::Scheme;
+use super::{Plan, id_text, naming, parse_id};
+use crate::document::Document;
+use crate::error::from_service;
+use crate::query::{ESCAPED_IN_PATH, Query};
+use crate::reply::{self, Reply};
+use crate::stored;
+
+const MOST_LISTED: usize = 1000;
+/// There is one account, and it owns everything.
+const OWNER: &str = "shardwright";
+
+pub async fn parts(
+    service: &dyn Service,
+    key: Key,
+    upload: UploadId,
+    query: &Query<'_>,
+) -> S3Result<Reply> {
+    let limit = query.parsed("max-parts")?.unwrap_or(MOST_LISTED).min(MOST_LISTED);
+    let marker: u32 = query.parsed("part-number-marker")?.unwrap_or(0);
+    let (document, after) = (naming(&key), marker.try_into().unwrap_or(u16::MAX));
+    let listing = service.parts(PartsRequest { key, upload, after, limit }).await;
+    let listing = listing.map_err(from_service)?;
+    let listed = |(number, part): &(u16, Info)| {
+        Ok(Document::default()
+            .text("PartNumber", number)
+            .time("LastModified", reply::time(part.modified_ms))
+            .text("ETag", format!("\"{}\"", part.attributes.etag))
+            .text("Size", part.size)
+            .checksums(&stored::checksums(&part.attributes.headers)?))
+    };
+    Ok(describe(&listing.pending, document)?
+        .text("PartNumberMarker", marker)
+        .text("NextPartNumberMarker", listing.parts.last().map_or(after, |&(last, _)| last))
+        .text("MaxParts", limit)
+        .text("IsTruncated", listing.is_truncated)
+        .each("Part", listing.parts.iter().map(listed).collect::<S3Result<Vec<_>>>()?)
+        .reply("ListPartsResult"))
+}
+
+pub async fn uploads(service: &dyn Service, bucket: String, query: &Query<'_>) -> S3Result<Reply> {
+    let text = |name| query.get(name).unwrap_or_default();
+    let encode: fn(&str) -> String = match query.get("encoding-type") {
+        None => |key| key.to_owned(),
+        Some("url") => |key| utf8_percent_encode(key, ESCAPED_IN_PATH).to_string(),
+        Some(_) => return Err(s3_error!(InvalidArgument, "the only encoding-type is url")),
+    };
+    let request = page_wanted(bucket, query)?;
+    let document = Document::default()
+        .text("Bucket", &request.keys.bucket)
+        .text("MaxUploads", request.keys.limit)
+        .text("Prefix", encode(text("prefix")))
+        .text_if("Delimiter", query.get("delimiter").map(encode))
+        .text("KeyMarker", encode(text("key-marker")))
+        .text("UploadIdMarker", text("upload-id-marker"))
+        .text_if("EncodingType", query.get("encoding-type"));
+    let listing = service.uploads(request).await.map_err(from_service)?;
+    let upload = |(key, pending): &(String, Pending)| {
+        let document = Document::default().text("Key", encode(key));
+        describe(pending, document.time("Initiated", reply::time(pending.begun_ms)))
+    };
+    let prefix = |prefix: &String| Document::default().text("Prefix", encode(prefix));
+    Ok(document
+        .text("IsTruncated", listing.next.is_some())
+        .text_if("NextKeyMarker", listing.next.as_ref().map(|(key, _)| encode(key)))
+        .text_if("NextUploadIdMarker", listing.next.and_then(|(_, upload)| upload).map(id_text))
+        .each("Upload", listing.uploads.iter().map(upload).collect::<S3Result<Vec<_>>>()?)
+        .each("CommonPrefixes", listing.prefixes.iter().map(prefix))
+        .reply("ListMultipartUploadsResult"))
+}
+
+fn page_wanted(bucket: String, query: &Query) -> S3Result<UploadsRequest> {
+    let text = |name| query.get(name).unwrap_or_default().to_owned();
+    let invalid = || s3_error!(InvalidArgument, "upload-id-marker is not an upload's id");
+    let marker = query.get("upload-id-marker").filter(|marker| !marker.is_empty());
+    Ok(UploadsRequest {
+        keys: ListRequest {
+            bucket,
+            prefix: text("prefix"),
+            delimiter: text("delimiter"),
+            after: text("key-marker"),
+            limit: query.parsed("max-uploads")?.unwrap_or(MOST_LISTED).min(MOST_LISTED),
+        },
+        after_upload: marker.map(|marker| parse_id(marker).ok_or_else(invalid)).transpose()?,
+    })
+}
+
+fn describe(pending: &Pending, document: Document) -> S3Result<Document> {
+    let owner = || [Document::default().text("ID", OWNER).text("DisplayName", OWNER)];
+    let document = document
+        .text("UploadId", id_text(pending.upload))
+        .text("StorageClass", "STANDARD")
+        .each("Initiator", owner())
+        .each("Owner", owner());
+    Ok(Scheme::describe(Plan::of(pending)?.scheme, document))
+}

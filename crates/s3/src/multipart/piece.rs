@@ -1,0 +1,75 @@
+//! GET and HEAD with `partNumber`: an ordinary read, of the range that the part holds.
+
+use hyper::Method;
+use hyper::header::{CONTENT_LENGTH, HeaderValue, RANGE};
+use hyper::http::request::Parts;
+use s3s::{S3Result, s3_error};
+use shardwright_api::{Key, Name, Pieces, PiecesRequest, Service};
+
+use super::part_number;
+use super::scheme::TYPE;
+use crate::checksum::{self, Algorithm};
+use crate::error::from_service;
+use crate::query::Query;
+use crate::reply::{self, Reply};
+use crate::{object, stored};
+
+const ATTEMPTS: usize = 4;
+
+pub async fn read(
+    service: &dyn Service,
+    key: Key,
+    request: &Parts,
+    query: &Query<'_>,
+) -> S3Result<Reply> {
+    let number = part_number(query)?;
+    if request.headers.contains_key(RANGE) {
+        return Err(s3_error!(InvalidRequest, "a read takes either a Range or a partNumber"));
+    }
+    // The range is that of one version of the object, so the bytes must be of the same.
+    for _ in 0..ATTEMPTS {
+        let wanted = PiecesRequest { key: key.clone(), after: number - 1, limit: 1 };
+        let pieces = service.pieces(wanted).await.map_err(from_service)?;
+        let narrowed = narrow(request, number, &pieces)?;
+        let mut reply = object::read(service, Name::Key(key.clone()), &narrowed, query).await?;
+        if reply.headers().get(reply::POSITION) == Some(&pieces.info.position.into()) {
+            describe(&pieces, request, &mut reply)?;
+            return Ok(reply);
+        }
+    }
+    Err(s3_error!(ServiceUnavailable, "the object keeps changing"))
+}
+
+fn narrow(request: &Parts, number: u16, pieces: &Pieces) -> S3Result<Parts> {
+    let mut narrowed = request.clone();
+    narrowed.headers.remove("if-range");
+    match pieces.parts.first() {
+        // HTTP has no empty range.
+        Some((range, _)) if range.is_empty() => narrowed.method = Method::HEAD,
+        Some((range, _)) => {
+            let range = format!("bytes={}-{}", range.start, range.end - 1);
+            narrowed.headers.insert(RANGE, reply::text(range));
+        }
+        // An object that was put whole is its own first part.
+        None if number == 1 => {}
+        None => return Err(s3_error!(InvalidPart, "the object has no part {number}")),
+    }
+    Ok(narrowed)
+}
+
+fn describe(Pieces { info, parts }: &Pieces, request: &Parts, reply: &mut Reply) -> S3Result<()> {
+    let Some((range, part)) = parts.first().filter(|_| reply.status().is_success()) else {
+        return Ok(());
+    };
+    let headers = reply.headers_mut();
+    headers.insert("x-amz-mp-parts-count", info.attributes.etag.parts.into());
+    headers.insert(CONTENT_LENGTH, (range.end - range.start).into());
+    Algorithm::all().for_each(|algorithm| drop(headers.remove(algorithm.header())));
+    if request.headers.get("x-amz-checksum-mode").is_some_and(|mode| mode == "ENABLED")
+        && let Some(whole) = stored::checksums(&info.attributes.headers)?.first()
+    {
+        checksum::announce(&stored::checksums(&part.headers)?, headers);
+        headers.insert(TYPE, HeaderValue::from_static(whole.kind()));
+    }
+    Ok(())
+}

@@ -1,0 +1,67 @@
+//! Copies that go wrong halfway, or take long. Real clients try the rest against real servers.
+
+use std::time::Duration;
+
+use shardwright_s3::Limits;
+
+use crate::client::{Connection, Request, Server, request};
+
+fn copy(target: &str) -> Request {
+    request(&format!("PUT /pail/{target}")).header("x-amz-copy-source", "/pail/a%20b")
+}
+
+/// A copy whose source has stopped yielding bytes, and that has been kept alive twice.
+fn stuck(copy: Request) -> (Server, Connection) {
+    let limits = Limits { keep_alive_time: Duration::from_millis(50), ..Limits::default() };
+    let server = Server::within(limits);
+    server.send(request("PUT /pail/a%20b").body("first")).expect(200);
+    server.memory.holds_downloads.send_replace(true);
+    let mut connection = server.connect();
+    connection.write(&copy.bytes());
+    connection.answer(true).expect(200);
+    assert!(connection.chunk().starts_with(b"<?xml"));
+    assert_eq!([connection.chunk(), connection.chunk()], [b" ", b" "]);
+    (server, connection)
+}
+
+fn outcome(server: &Server, mut connection: Connection) -> String {
+    server.memory.holds_downloads.send_replace(false);
+    let element = std::iter::repeat_with(|| connection.chunk()).find(|chunk| chunk != b" ");
+    String::from_utf8(element.unwrap()).unwrap()
+}
+
+#[test]
+fn a_long_copy_keeps_its_client_waiting() {
+    let (server, connection) = stuck(copy("c"));
+    assert!(outcome(&server, connection).starts_with("<CopyObjectResult"));
+    assert_eq!(server.send(request("GET /pail/c")).expect(200).text(), "first");
+}
+
+#[test]
+fn a_source_that_changes_or_goes_stores_nothing() {
+    let onto_itself = || copy("a%20b").header("x-amz-metadata-directive", "REPLACE");
+    for (copy, method) in [(copy("c"), "PUT"), (copy("c"), "DELETE"), (onto_itself(), "PUT")] {
+        let (server, connection) = stuck(copy);
+        server.send(request(&format!("{method} /pail/a%20b")));
+        assert!(outcome(&server, connection).starts_with("<Error><Code>ServiceUnavailable"));
+        assert_eq!(server.position(), 3);
+    }
+}
+
+#[test]
+fn a_source_that_is_cut_short_stores_nothing() {
+    let server = Server::start();
+    server.send(request("PUT /pail/a%20b").body("first")).expect(200);
+    server.memory.state.lock().cut_downloads = true;
+    server.refuses(copy("c"), 503, "ServiceUnavailable");
+}
+
+#[test]
+fn a_copy_is_no_larger_than_a_put() {
+    let server = Server::within(Limits { value_bytes: 4, ..Limits::default() });
+    server.send(request("PUT /pail/a%20b").body("four")).expect(200);
+    server.send(copy("c")).expect(200);
+    server.memory.state.lock().values.get_mut(&2).unwrap().1 = "large".into();
+    server.memory.state.lock().values.get_mut(&2).unwrap().0.size = 5;
+    server.refuses(copy("c"), 400, "InvalidRequest");
+}
