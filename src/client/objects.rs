@@ -69,8 +69,8 @@ impl Put {
     pub async fn run(self) -> Result<()> {
         let (bucket, key) = self.name.of_object()?;
         let client = self.connect.client()?;
-        let value = streams::payload(self.file.as_deref())?;
-        let size = units::bytes(value.size());
+        let file = streams::file(self.file.as_deref())?;
+        let size = units::bytes(file.metadata()?.len());
         let condition = match self.if_match {
             Some(etag) => Condition::Matches(etag.trim_matches('"').to_owned()),
             None if self.if_absent => Condition::Absent,
@@ -78,7 +78,7 @@ impl Put {
         };
         ensure_bucket(&client, bucket).await?;
         let options = PutOptions { condition, content_type: self.content_type };
-        let written = client.put_with(bucket, key, value, options).await.map_err(write_failed)?;
+        let written = client.put_file(bucket, key, file, options).await.map_err(write_failed)?;
         let (name, place) = (&self.name, at(written.position));
         Ok(writeln!(io::stdout(), "stored {name}{place} ({size}, etag {})", written.etag)?)
     }

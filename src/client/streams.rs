@@ -10,19 +10,24 @@ use shardwright_client::{Payload, Reader};
 
 /// The contents of a file or of standard input, however large.
 pub fn payload(path: Option<&Path>) -> Result<Payload> {
+    Ok(Payload::file(file(path)?)?)
+}
+
+/// The same as a regular file.
+pub fn file(path: Option<&Path>) -> Result<File> {
     let Some(path) = named(path) else { return Ok(spool(io::stdin())?) };
     let open = || {
         let file = File::open(path)?;
-        if file.metadata()?.is_file() { Payload::file(file) } else { spool(file) }
+        if file.metadata()?.is_file() { Ok(file) } else { spool(file) }
     };
     open().with_context(|| format!("cannot read {}", path.display()))
 }
 
 /// A pipe can be read only once, but a request needs a length and may be sent again.
-fn spool(mut pipe: impl Read) -> io::Result<Payload> {
+fn spool(mut pipe: impl Read) -> io::Result<File> {
     let mut file = tempfile::tempfile()?;
     io::copy(&mut pipe, &mut file)?;
-    Payload::file(file)
+    Ok(file)
 }
 
 /// Copies a value to standard output or to a file, which is replaced only once it is complete.

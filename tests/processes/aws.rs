@@ -13,10 +13,8 @@ pub fn require(what: &str, program: &str, arguments: &[&str]) {
 
 /// A program that finds the cluster, and nothing of its user's own AWS settings.
 pub fn configured(cluster: &Cluster, program: &str) -> Command {
-    // Multipart uploads are not supported yet.
     let (config, credentials) = (cluster.site.path("aws-config"), cluster.credentials());
-    fs::write(&config, "[default]\nregion = us-east-1\ns3 =\n  multipart_threshold = 1GB\n")
-        .unwrap();
+    fs::write(&config, "[default]\nregion = us-east-1\n").unwrap();
     let mut command = Command::new(program);
     for (name, _) in std::env::vars().filter(|(name, _)| name.starts_with("AWS_")) {
         command.env_remove(name);
@@ -48,6 +46,17 @@ async fn boto3_works() {
 }
 
 #[tokio::test]
+async fn boto3_uploads_in_parts_and_copies_through_servers_of_two_sets() {
+    require("boto3", "python3", &["-c", "import boto3"]);
+    let mut cluster = Cluster::formatted_sets(2, 3).await;
+    cluster.open().await;
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/processes/boto3_multipart.py");
+    let urls = [0, 4, 5].map(|id| url(&cluster, id));
+    succeeds(configured(&cluster, "python3").arg(script).args(urls)).await;
+    assert_eq!(cluster.settled().await.live_bytes, 0);
+}
+
+#[tokio::test]
 async fn the_aws_cli_uploads_and_then_downloads_with_twelve_servers_killed() {
     require("the AWS CLI", "aws", &["--version"]);
     let mut cluster = Cluster::new(25).await;
@@ -67,7 +76,8 @@ async fn the_aws_cli_uploads_and_then_downloads_with_twelve_servers_killed() {
     assert_eq!(aws(&cluster, "s3 ls s3://video/live/").await.lines().count(), files.len());
     let doomed = cluster.leader_and_others(12).await;
     cluster.kill(&doomed);
-    aws(&cluster, "s3 cp --recursive s3://video/live down").await;
+    aws(&cluster, "s3 cp --recursive s3://video/live s3://video/kept").await;
+    aws(&cluster, "s3 cp --recursive s3://video/kept down").await;
     for (name, bytes) in files {
         assert!(fs::read(down.join(name)).unwrap() == bytes, "{name} differs");
     }

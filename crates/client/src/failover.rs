@@ -29,6 +29,7 @@ const TRUST: Duration = Duration::from_secs(1);
 /// |---|---|---|
 /// | reads | yes | they change nothing |
 /// | append | yes | its idempotency key makes a repeat return the first position |
+/// | the steps of a multipart upload | yes | a second completion gets the first one's answer |
 /// | trim | yes | a repeat trims nothing more, though it may add a line to the log |
 /// | draining or keeping a set | yes | a repeat asks for what is so already |
 /// | put, delete | only with [`Retries::repeat_overwrites`] | the first attempt may still be on its way, and land after a later write |

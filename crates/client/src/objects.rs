@@ -178,7 +178,7 @@ impl<R: Route> Client<R> {
     }
 }
 
-fn conditional(request: Request, condition: Condition) -> Request {
+pub(crate) fn conditional(request: Request, condition: Condition) -> Request {
     match condition {
         Condition::Always => request.effect(Effect::Overwrite),
         Condition::Absent => request.header_if("if-none-match", Some("*")),

@@ -24,7 +24,7 @@ pub struct Payload(Source);
 #[derive(Clone)]
 enum Source {
     Memory(Bytes),
-    File { file: Arc<File>, size: u64, sha256: [u8; 32] },
+    File { file: Arc<File>, start: u64, size: u64, sha256: [u8; 32] },
 }
 
 impl<T: Into<Bytes>> From<T> for Payload {
@@ -38,11 +38,15 @@ impl Payload {
     /// while it hashes the file, so that a server can refuse one that changes under the upload.
     pub fn file(mut file: File) -> io::Result<Payload> {
         let size = file.seek(io::SeekFrom::End(0))?;
+        Payload::range(Arc::new(file), 0, size)
+    }
+
+    pub(crate) fn range(file: Arc<File>, start: u64, size: u64) -> io::Result<Payload> {
         let mut hasher = Sha256::new();
         for offset in (0..size).step_by(CHUNK_BYTES as usize) {
-            hasher.update(read_chunk(&file, offset, size)?);
+            hasher.update(read_chunk(&file, start + offset, start + size)?);
         }
-        Ok(Payload(Source::File { file: Arc::new(file), size, sha256: hasher.finalize().into() }))
+        Ok(Payload(Source::File { file, start, size, sha256: hasher.finalize().into() }))
     }
 
     /// Its length in bytes.
@@ -62,26 +66,24 @@ impl Payload {
 
     /// A fresh body. A file counts in `sent_bytes` how far the connection has taken it.
     pub(crate) fn body(&self, sent_bytes: &Arc<AtomicU64>) -> Body {
-        let (file, size) = match &self.0 {
+        let (file, start, size) = match &self.0 {
             Source::Memory(bytes) => return Either::Left(Full::new(bytes.clone())),
-            Source::File { file, size, .. } => (file.clone(), *size),
+            Source::File { file, start, size, .. } => (file.clone(), *start, *size),
         };
         let sent_bytes = sent_bytes.clone();
         let offsets = stream::iter((0..size).step_by(CHUNK_BYTES as usize).map(Ok));
-        let chunks =
-            offsets.and_then(move |offset| {
-                sent_bytes.store(offset, Ordering::Relaxed);
-                let file = file.clone();
-                async move {
-                    tokio::task::spawn_blocking(move || read_chunk(&file, offset, size)).await?
-                }
-            });
+        let chunks = offsets.and_then(move |offset| {
+            sent_bytes.store(offset, Ordering::Relaxed);
+            let file = file.clone();
+            let read = move || read_chunk(&file, start + offset, start + size);
+            async move { tokio::task::spawn_blocking(read).await? }
+        });
         Either::Right(UnsyncBoxBody::new(StreamBody::new(chunks.map_ok(Frame::data))))
     }
 }
 
-fn read_chunk(file: &File, offset: u64, size: u64) -> io::Result<Bytes> {
-    let mut chunk = vec![0; CHUNK_BYTES.min(size - offset) as usize];
+fn read_chunk(file: &File, offset: u64, end: u64) -> io::Result<Bytes> {
+    let mut chunk = vec![0; CHUNK_BYTES.min(end - offset) as usize];
     file.read_exact_at(&mut chunk, offset)?;
     Ok(chunk.into())
 }

@@ -11,6 +11,7 @@ use shardwright_core::seal::{BLOCK_BYTES, Label, Sealed, checksum};
 use shardwright_core::session::Release;
 
 use crate::story::{Story, append, delete, put};
+use crate::uploads::{begin, complete, part};
 
 const PACK: PackId = PackId { batch: BatchId { session: SessionId(1), sequence: 2 }, part: 3 };
 const LABEL: Label = Label { pack: PACK, server: ServerId(4), layer: 5 };
@@ -37,6 +38,9 @@ fn records_and_rows_are_encoded_as_they_always_were() {
             mortal: Mortal::Upload,
             keys: vec![("k".into(), 3)],
         }),
+        Record::Batch(
+            story.batch(1, [begin("k"), begin("j"), part(1, 1), part(1, 2), complete(1, &[2])]),
+        ),
     ];
     let log: Vec<u8> = records.iter().flat_map(Record::encode).collect();
     records.into_iter().for_each(|record| story.apply(record));
@@ -44,7 +48,7 @@ fn records_and_rows_are_encoded_as_they_always_were() {
     let index: Vec<u8> = rows.into_iter().flat_map(|(key, value)| [key, value].concat()).collect();
     assert_eq!(
         [(log.len(), checksum(&log)), (index.len(), checksum(&index))],
-        [(148, 2900265572), (343, 3702123881)]
+        [(281, 545623593), (584, 610977170)]
     );
 }
 

@@ -7,3 +7,4 @@ mod queries;
 mod records;
 mod sets;
 mod story;
+mod uploads;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
-use shardwright_api::{Attributes, Command, Condition, Etag, Key, Position, Refusal};
+use shardwright_api::{Attributes, Command, Condition, Etag, Key, Position, Refusal, Step};
 use shardwright_code::{Level, Shape};
 use shardwright_core::ids::{BatchId, PackId, ServerId, SessionId, SetId};
 use shardwright_core::index::{Change, Index, Result, Row, Staged, View};
@@ -109,7 +109,8 @@ impl Story {
     pub fn batch(&mut self, level: Level, commands: impl IntoIterator<Item = Command>) -> Batch {
         let mut len = 0;
         let mut write = |command: Command| {
-            let has_value = matches!(command, Command::Put { .. } | Command::Append { .. });
+            let has_value = matches!(command, Command::Put { .. } | Command::Append { .. })
+                || matches!(&command, Command::Multipart { step, .. } if matches!(**step, Step::Part { .. }));
             let slice = Slice { part: 0, offset: len, len: VALUE_BYTES, checksum: 0 };
             len += VALUE_BYTES * u32::from(has_value);
             Write {

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use shardwright_api::{
-    Attributes, BucketSetting, Change, Command, Condition, Key, LifecycleRule, Lifetime,
-    ListRequest, LogRequest, Name,
+    Attributes, BucketSetting, Change, Command, Condition, Key, Layout, LifecycleRule, Lifetime,
+    ListRequest, LogRequest, Name, PartsRequest, PiecesRequest, Step, UploadsRequest,
 };
 use shardwright_code::Shape;
 use shardwright_core::head::Head;
@@ -43,7 +43,7 @@ fn any_command(random: &mut StdRng, head: &Head) -> Command {
         Condition::Resembles(Box::default()),
     ];
     let condition = condition[random.random_range(0..condition.len())].clone();
-    match random.random_range(0..10) {
+    match random.random_range(0..16) {
         0 => Command::CreateBucket { bucket: BUCKET.into() },
         1 => Command::DeleteBucket { bucket: BUCKET.into() },
         2 => Command::Delete { key, condition },
@@ -52,8 +52,24 @@ fn any_command(random: &mut StdRng, head: &Head) -> Command {
             attributes,
             idempotency_key: random.random_bool(0.5).then_some(key.key),
         },
+        10.. => any_step(random, head, condition),
         _ => Command::Put { key, attributes, condition },
     }
+}
+
+fn any_step(random: &mut StdRng, head: &Head, condition: Condition) -> Command {
+    let upload = head.last_upload.saturating_sub(random.random_range(0..2));
+    let (number, attributes) = (random.random_range(1..4), Attributes::default());
+    let step = match random.random_range(0..12) {
+        0 | 1 => Step::Begin { headers: Vec::new() },
+        2 => Step::Abort { upload },
+        3..6 => {
+            let layout = Layout::new(upload, (1..=number).map(|at| (at, VALUE_BYTES.into())));
+            Step::Complete { layout, replaced: random.random_range(0..2), attributes, condition }
+        }
+        _ => Step::Part { upload, number, attributes },
+    };
+    Command::Multipart { key: key(0), step: Box::new(step) }
 }
 
 fn any_batch(random: &mut StdRng, head: &Head, set: SetId, session: SessionId) -> Batch {
@@ -64,7 +80,10 @@ fn any_batch(random: &mut StdRng, head: &Head, set: SetId, session: SessionId) -
                 session,
                 sequence: head.applied.saturating_sub(random.random_range(0..9)),
             };
-            let name = Name::Key(key(random.random_range(0..4)));
+            let name = match random.random_range(0..6) {
+                number @ 0..4 => Name::Key(key(number)),
+                _ => Name::Part { upload: head.last_upload, number: 1 },
+            };
             Action::Move { name, pack: PackId { batch, part: 0 }, offset: slice.offset }
         } else if random.random_ratio(1, 20) {
             let (objects, uploads) = (Some(Lifetime::Seconds(1)), Some(Lifetime::Days(1)));
@@ -158,6 +177,12 @@ fn read_all(state: &State) -> bool {
     let mut sound = vec![state.list(&list).is_ok(), state.packs(SetId(0)).is_ok()];
     sound.extend([true, false].map(|appends_only| state.log(log(appends_only)).is_ok()));
     sound.extend(names.map(|name| state.value(&name).is_ok()));
+    let parts = PartsRequest { key: key(0), upload: state.head.last_upload, after: 0, limit: 2 };
+    sound.extend([
+        state.parts(&parts).is_ok(),
+        state.pieces(&PiecesRequest { key: key(0), after: 0, limit: 9 }).is_ok(),
+        state.uploads(&UploadsRequest { keys: list, after_upload: None }).is_ok(),
+    ]);
     !sound.contains(&false)
 }
 

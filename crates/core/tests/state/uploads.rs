@@ -1,0 +1,212 @@
+//! Multipart uploads: what takes a position, and when parts are freed.
+
+use shardwright_api::{
+    Attributes, Command, Condition, Etag, Layout, ListRequest, LogRequest, Name, Op, PartsRequest,
+    PiecesRequest, Position, Refusal, Step, UploadId, UploadsRequest,
+};
+use shardwright_core::record::{Action, Caps, Record};
+
+use crate::story::{Story, VALUE_BYTES, delete, key, put};
+
+const PART_BYTES: u64 = VALUE_BYTES as u64;
+const ROOMY: Caps = Caps { history_bytes: u64::MAX, idempotency_keys: u64::MAX };
+
+fn step(name: &str, step: Step) -> Command {
+    Command::Multipart { key: key(name), step: Box::new(step) }
+}
+
+pub fn begin(name: &str) -> Command {
+    step(name, Step::Begin { headers: vec![7] })
+}
+
+pub fn part(upload: UploadId, number: u16) -> Command {
+    step("k", Step::Part { upload, number, attributes: Attributes::default() })
+}
+
+fn complete_if(upload: UploadId, numbers: &[u16], replaced: u64, condition: Condition) -> Command {
+    let layout = Layout::new(upload, numbers.iter().map(|&number| (number, PART_BYTES)));
+    let etag = Etag { md5: [1; 16], parts: numbers.len() as u16 };
+    let attributes = Attributes { etag, headers: Vec::new() };
+    step("k", Step::Complete { layout, replaced, attributes, condition })
+}
+
+pub fn complete(upload: UploadId, numbers: &[u16]) -> Command {
+    complete_if(upload, numbers, 0, Condition::Always)
+}
+
+impl Story {
+    fn one(&mut self, command: Command) -> Result<Position, Refusal> {
+        self.write([command])[0]
+    }
+
+    /// An upload to `k` with these parts, in one pack.
+    fn upload(&mut self, numbers: impl IntoIterator<Item = u16>) -> UploadId {
+        let upload = self.one(begin("k")).unwrap();
+        let results = self.write(numbers.into_iter().map(|number| part(upload, number)));
+        assert!(results.iter().all(Result::is_ok));
+        upload
+    }
+
+    /// How many values and parts are left after all tidying.
+    fn tidied(&mut self) -> u64 {
+        while self.state.head.retained.is_untidy(ROOMY) {
+            self.apply(Record::Tidy(ROOMY));
+        }
+        self.state.head.live_bytes() / PART_BYTES
+    }
+
+    fn tables(&self) -> String {
+        let rows = self.state.snapshot_rows(b"", usize::MAX).unwrap();
+        let mut tables: Vec<char> = rows.iter().map(|(key, _)| key[0].into()).collect();
+        tables.dedup();
+        tables.into_iter().collect()
+    }
+}
+
+#[test]
+fn only_completing_takes_a_position_and_it_is_one_put() {
+    let mut story = Story::new();
+    let (upload, other) = (story.upload([1, 2, 5]), story.upload([1]));
+    story.one(step("k", Step::Abort { upload: other })).unwrap();
+    assert_eq!(story.state.value(&Name::Key(key("k"))).unwrap(), Err(Refusal::NoSuchKey));
+    assert_eq!(story.one(complete(upload, &[1, 2, 5])), Ok(2));
+
+    let lines = story.state.log(LogRequest { from: 2, limit: 9, appends_only: false });
+    let ops: Vec<_> = lines.unwrap().unwrap().into_iter().map(|line| line.op).collect();
+    assert!(matches!(ops[..], [Op::Put { size: 300, etag: Etag { parts: 3, .. }, .. }]), "{ops:?}");
+    let pieces = story.state.pieces(&PiecesRequest { key: key("k"), after: 2, limit: 9 });
+    assert_eq!(pieces.unwrap().unwrap().parts, [(200..300, Attributes::default())]);
+    assert_eq!(story.tidied(), 3);
+}
+
+#[test]
+fn parts_are_freed_however_they_come_to_be_unwanted() {
+    let mut story = Story::new();
+    let upload = story.upload([1, 2, 3]);
+    story.one(part(upload, 2)).unwrap();
+    assert_eq!(story.tidied(), 3, "replaced");
+    story.one(complete_if(upload, &[1, 3], 1, Condition::Always)).unwrap();
+    assert_eq!(story.tidied(), 2, "left out");
+    assert_eq!(story.one(part(upload, 1)), Err(Refusal::NoSuchUpload));
+    assert_eq!(story.tidied(), 2, "too late");
+    story.one(put("k")).unwrap();
+    assert_eq!(story.tidied(), 1, "overwritten");
+
+    let upload = story.upload([1, 2]);
+    story.write([complete(upload, &[2]), delete("k")]);
+    assert_eq!(story.tidied(), 0, "deleted before the rest was swept");
+    let upload = story.upload([0, u16::MAX]);
+    story.one(step("k", Step::Abort { upload })).unwrap();
+    assert_eq!(story.tidied(), 0, "aborted");
+
+    let upload = story.upload([1]);
+    let bucket = || "b".to_owned();
+    story.one(Command::DeleteBucket { bucket: bucket() }).unwrap();
+    story.one(Command::CreateBucket { bucket: bucket() }).unwrap();
+    assert_eq!(story.one(complete(upload, &[1])), Err(Refusal::NoSuchUpload));
+    assert_eq!((story.tidied(), story.tables()), (0, "hijz".into()), "gone with the bucket");
+}
+
+#[test]
+fn a_refused_completion_leaves_the_upload_and_the_object_as_they_were() {
+    let mut story = Story::new();
+    let upload = story.upload([1, 2]);
+    story.write([put("k"), part(upload, 2), part(upload, 3)]);
+    assert_eq!(story.one(complete(upload, &[1, 2])), Err(Refusal::PartsChanged));
+    let if_absent = complete_if(upload, &[1, 2], 1, Condition::Absent);
+    assert_eq!(story.one(if_absent), Err(Refusal::ConditionFailed));
+    assert_eq!(story.one(step("j", Step::Abort { upload })), Err(Refusal::NoSuchUpload));
+    assert_eq!(story.tidied(), 4);
+    assert_eq!(story.one(complete_if(upload, &[1, 2], 1, Condition::Present)), Ok(3));
+    assert_eq!(story.tidied(), 2);
+}
+
+#[test]
+fn a_repeated_completion_gets_its_first_position_even_after_an_overwrite() {
+    let mut story = Story::new();
+    let upload = story.upload([1, 2]);
+    let again = || complete_if(upload, &[1, 2], 0, Condition::Absent);
+    assert_eq!(story.write([again(), again(), put("k"), again()]), [Ok(2), Ok(2), Ok(3), Ok(2)]);
+    assert_eq!(story.one(complete(upload, &[1])), Err(Refusal::NoSuchUpload));
+    assert_eq!((story.state.head.position, story.tidied()), (3, 1));
+}
+
+#[test]
+fn no_record_frees_more_than_a_thousand_or_so_of_ten_thousand_parts() {
+    let mut story = Story::new();
+    let numbers: Vec<u16> = (1..=10_000).collect();
+    let upload = story.upload(numbers.clone());
+    let completion = story.batch(1, [complete(upload, &numbers)]);
+    assert!(Record::Batch(completion.clone()).encode().len() < 100);
+    story.outcome(&completion);
+    story.one(delete("k")).unwrap();
+    let mut left = 10_000;
+    while left > 0 {
+        story.apply(Record::Tidy(ROOMY));
+        let freed = left - story.state.head.live_bytes() / PART_BYTES;
+        assert!((1..=1024).contains(&freed), "{freed}");
+        left -= freed;
+    }
+    assert_eq!((story.tidied(), story.tables()), (0, "hijz".into()));
+}
+
+#[test]
+fn a_bucket_with_too_many_uploads_to_abort_at_once_is_not_empty() {
+    let mut story = Story::new();
+    story.write((0..1025).map(|_| begin("k")));
+    let delete_bucket = || Command::DeleteBucket { bucket: "b".into() };
+    assert_eq!(story.one(delete_bucket()), Err(Refusal::BucketNotEmpty));
+    story.one(step("k", Step::Abort { upload: 1 })).unwrap();
+    assert_eq!((story.one(delete_bucket()), story.tables()), (Ok(2), "hz".into()));
+}
+
+#[test]
+fn a_part_is_moved_before_or_after_completion_but_never_over_its_replacement() {
+    let mut story = Story::new();
+    let upload = story.upload([1, 2, 3]);
+    let found = story.state.extents_in(&story.live_packs(), 9).unwrap();
+    let sparse = found[0].1.pack;
+    let moves: Vec<_> = (found.into_iter())
+        .map(|(name, from)| {
+            let mut batch = story.batch(1, [put("")]);
+            batch.writes[0].action = Action::Move { name, pack: from.pack, offset: from.offset };
+            batch
+        })
+        .collect();
+    story.one(part(upload, 2)).unwrap();
+    story.outcome(&moves[0]);
+    story.outcome(&moves[1]);
+    story.one(complete_if(upload, &[1, 2, 3], 1, Condition::Always)).unwrap();
+    story.outcome(&moves[2]);
+
+    let parts = story.state.part_values(upload, &[1, 2, 3]).unwrap().unwrap();
+    let moved = parts.iter().zip(&moves).map(|(part, by)| part.extents[0].pack.batch == by.id);
+    assert_eq!(moved.collect::<Vec<_>>(), [true, false, true]);
+    assert!(!story.live_packs().contains(&sparse));
+    assert_eq!(story.tidied(), 3);
+}
+
+#[test]
+fn parts_and_uploads_are_listed_in_pages() {
+    let mut story = Story::new();
+    let upload = story.upload([3, 1, 2]);
+    let page = |after| {
+        let request = PartsRequest { key: key("k"), upload, after, limit: 2 };
+        let page = story.state.parts(&request).unwrap().unwrap();
+        (page.parts.iter().map(|&(number, _)| number).collect(), page.is_truncated)
+    };
+    assert_eq!([0, 1, 2].map(page), [(vec![1, 2], true), (vec![2, 3], false), (vec![3], false)]);
+
+    story.write(["k", "d/1", "d/2", "a", "k2"].map(begin));
+    let (bucket, delimiter) = ("b".into(), "/".into());
+    let keys = ListRequest { bucket, delimiter, limit: 1, ..ListRequest::default() };
+    let (mut request, mut listed) = (UploadsRequest { keys, after_upload: None }, Vec::new());
+    loop {
+        let page = story.state.uploads(&request).unwrap().unwrap();
+        listed.extend(page.uploads.iter().map(|(key, is)| format!("{key}#{}", is.upload)));
+        listed.extend(page.prefixes);
+        let Some(next) = page.next else { break };
+        (request.keys.after, request.after_upload) = next;
+    }
+    assert_eq!(listed, ["a#5", "d/", "k#1", "k#2", "k2#6"]);
+}
