@@ -5,7 +5,7 @@ use std::io::{self, Write};
 
 use anyhow::Result;
 use clap::Args;
-use shardwright_client::{NodeState, NodeStatus, Phase, SetStatus};
+use shardwright_client::{Flow, NodeState, NodeStatus, Phase, SetStatus};
 
 use super::connect::Connect;
 use super::survey::survey;
@@ -87,6 +87,35 @@ impl Overview<'_> {
         }
     }
 
+    fn safety(&self) -> String {
+        let spare = self.status.spare_failures;
+        let place = match self.sets().find(|set| set.spare_failures == spare) {
+            _ if self.sets().count() <= 1 => String::new(),
+            Some(worst) if self.sets().any(|set| set.spare_failures != spare) => {
+                format!(" in set {}", worst.id)
+            }
+            _ => " in every set".to_owned(),
+        };
+        match spare {
+            ..0 => format!("too many servers have failed{place}"),
+            0 => format!("the data may not survive another failure{place}"),
+            1 => format!("the data survives 1 more failure{place}"),
+            _ => format!("the data survives {spare} more failures{place}"),
+        }
+    }
+
+    fn flow(&self, flow: &Flow) -> String {
+        let seconds = self.status.traffic.seconds.max(1);
+        let served = flow.p50_us.zip(flow.p99_us).map(|(p50_us, p99_us)| {
+            let (rate, per_second) =
+                (bytes(flow.bytes / seconds), flow.requests as f64 / seconds as f64);
+            let [p50, p99] = [p50_us, p99_us].map(|us| us as f64 / 1000.0);
+            format!("{rate}/s, {per_second:.1} a second, p50 {p50:.1} ms, p99 {p99:.1} ms")
+        });
+        let failed = format!("{} failed in {seconds} s", flow.failures);
+        join([(true, served.unwrap_or("none".to_owned())), (flow.failures > 0, failed)])
+    }
+
     fn row(&self, node: &NodeStatus) -> String {
         let notes = [
             (self.status.leader == Some(node.id), "leader".to_owned()),
@@ -124,11 +153,14 @@ impl Overview<'_> {
         ]
         .map(bytes_or_dash);
         let (id, up) = (set.id, format!("{up} of {}", nodes().count()));
-        format!("{id:>6}  {up:>10}  {live:>9}  {disk:>9}  {repair:>9}  {prune:>9}  {notes}")
+        let spare = set.spare_failures;
+        format!(
+            "{id:>6}  {up:>10}  {spare:>8}  {live:>9}  {disk:>9}  {repair:>9}  {prune:>9}  {notes}"
+        )
     }
 
     fn write_sets(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(f, "   set  servers up       live       disk  to repair   to prune")?;
+        writeln!(f, "   set  servers up  may lose       live       disk  to repair   to prune")?;
         self.sets().try_for_each(|set| writeln!(f, "{}", self.set_row(set).trim_end()))?;
         writeln!(f)
     }
@@ -173,10 +205,13 @@ impl fmt::Display for Overview<'_> {
         self.write_servers(f)?;
         let leader = self.status.leader.map_or("none".to_owned(), |id| format!("server {id}"));
         writeln!(f, "servers   {}", self.servers())?;
+        writeln!(f, "safety    {}", self.safety())?;
         writeln!(f, "leader    {leader}")?;
         writeln!(f, "position  {}", self.status.position)?;
         writeln!(f, "disk      {}", self.disk())?;
         writeln!(f, "upkeep    {}", self.backlog())?;
+        writeln!(f, "writes    {}", self.flow(&self.status.traffic.writes))?;
+        writeln!(f, "reads     {}", self.flow(&self.status.traffic.reads))?;
         self.status.problem.iter().try_for_each(|problem| writeln!(f, "PROBLEM   {problem}"))
     }
 }
@@ -201,7 +236,12 @@ mod tests {
             node(2, NodeState::Down, 7_000),
         ];
         let (leader, live_bytes) = (Some(0), 1_000_000_000);
-        let status = shardwright_client::Status { leader, live_bytes, nodes, ..Default::default() };
+        let mut status =
+            shardwright_client::Status { leader, live_bytes, nodes, ..Default::default() };
+        (status.spare_failures, status.traffic.seconds) = (-1, 10);
+        let (p50_us, p99_us) = (Some(12_340), Some(80_000));
+        status.traffic.writes =
+            Flow { requests: 25, bytes: 50_000_000, failures: 3, p50_us, p99_us };
         let expected = "\
 server  state           disk  to repair   to prune
      0  up          500.0 MB          -          -  leader
@@ -209,21 +249,30 @@ server  state           disk  to repair   to prune
      2  down        500.0 MB     7.0 kB          -
 
 servers   1 of 3 up, 1 recovering, 1 down
+safety    too many servers have failed
 leader    server 0
 position  0
 disk      1.5 GB for 1.0 GB live: 1.50x (full copies would be 3x)
 upkeep    settling: 2.0 MB to repair (about 4 s), 0 B to prune
+writes    5.0 MB/s, 2.5 a second, p50 12.3 ms, p99 80.0 ms, 3 failed in 10 s
+reads     none
 ";
         assert_eq!(Overview { status: &status, all: false }.to_string(), expected);
     }
 
     #[test]
     fn many_servers_are_summed_up_by_set_unless_they_are_unwell() {
-        let set = |id, phase, live_bytes| SetStatus { id, phase, live_bytes, ..Default::default() };
+        let set = |id, phase, live_bytes, spare_failures| SetStatus {
+            id,
+            phase,
+            live_bytes,
+            spare_failures,
+            ..Default::default()
+        };
         let sets = vec![
-            set(0, Phase::Active, 10_000_000),
-            set(1, Phase::Removed, 0),
-            set(2, Phase::Draining, 2_000_000),
+            set(0, Phase::Active, 10_000_000, 12),
+            set(1, Phase::Removed, 0, 0),
+            set(2, Phase::Draining, 2_000_000, 11),
         ];
         let node = |id| NodeStatus {
             id,
@@ -238,23 +287,27 @@ upkeep    settling: 2.0 MB to repair (about 4 s), 0 B to prune
             leader,
             live_bytes,
             settled,
+            spare_failures: 11,
             sets,
             nodes,
             ..Default::default()
         };
         let expected = "   \
-   set  servers up       live       disk  to repair   to prune
-     0    25 of 25    10.0 MB    25.0 MB          -          -  votes
-     2    24 of 25     2.0 MB    25.0 MB          -          -  draining
+   set  servers up  may lose       live       disk  to repair   to prune
+     0    25 of 25        12    10.0 MB    25.0 MB          -          -  votes
+     2    24 of 25        11     2.0 MB    25.0 MB          -          -  draining
 
 server  state           disk  to repair   to prune
     60  down          1.0 MB          -          -
 
 servers   49 of 50 up, 1 down
+safety    the data survives 11 more failures in set 2
 leader    server 3
 position  0
 disk      50.0 MB for 12.0 MB live: 4.17x (full copies would be 25x)
 upkeep    settled: nothing to repair or prune
+writes    none
+reads     none
 ";
         assert_eq!(Overview { status: &status, all: false }.to_string(), expected);
         let all = Overview { status: &status, all: true }.to_string();

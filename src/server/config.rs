@@ -13,9 +13,13 @@ use shardwright_code::Shape;
 use shardwright_core::ids::{ServerId, SetId};
 use shardwright_net::Credentials;
 use shardwright_node::{Seat, Settings};
+use shardwright_s3::Monitor;
+
+use super::logging::{LogFormat, LogLevel};
 
 const MAX_DELAY_MS: f64 = 1000.0;
 const MAX_THREADS: usize = 1024;
+const MIN_TOKEN_BYTES: usize = 16;
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -44,6 +48,12 @@ pub struct Config {
     pub delay_ms: f64,
     /// Worker threads. One for each core if absent.
     pub threads: Option<NonZero<usize>>,
+    /// Opens the metrics and the status page from other machines.
+    pub monitor_token: Option<String>,
+    #[serde(default)]
+    pub log_format: LogFormat,
+    #[serde(default)]
+    pub log_level: LogLevel,
     pub tls: TlsFiles,
     /// Only the [`Settings`] that differ from their defaults, so that the rest follow upgrades.
     #[serde(default)]
@@ -108,6 +118,10 @@ impl Config {
             let is_label = |label: &str| !label.is_empty() && label.chars().all(is_allowed);
             ensure!(domain.split('.').all(is_label), "domains: {domain:?} is not a domain name");
         }
+        ensure!(
+            self.monitor_token.as_ref().is_none_or(|token| token.len() >= MIN_TOKEN_BYTES),
+            "monitor_token: must have at least {MIN_TOKEN_BYTES} characters"
+        );
         let (delay_ms, threads) = (self.delay_ms, self.threads.map_or(1, NonZero::get));
         ensure!((0.0..=MAX_DELAY_MS).contains(&delay_ms), "delay_ms: must be 0 to {MAX_DELAY_MS}");
         ensure!(threads <= MAX_THREADS, "threads: must be at most {MAX_THREADS}");
@@ -177,6 +191,7 @@ impl Config {
             secret_key: self.secret_key.clone(),
             region: self.region.clone(),
             domains: self.domains.clone(),
+            monitor: Monitor { token: self.monitor_token.clone(), ..Monitor::default() },
         }
     }
 }
@@ -231,6 +246,8 @@ mod tests {
             ("id = 2", "id = 2\ndelay_ms = nan", "delay_ms: must"),
             ("id = 2", "id = 2\ntuning.colour = 1", "tuning: unknown field `colour`"),
             ("id = 2", "id = 2\ntuning.pack_bytes = 1", "tuning: pack_bytes is 1"),
+            ("id = 2", "id = 2\nmonitor_token = ''", "monitor_token: must"),
+            ("id = 2", "id = 2\nlog_format = 'xml'", "expected `text` or `json`"),
             ("ff00", "xyz", "cluster: must"),
             (r#""a:9003", "#, "", "odd number"),
             ("a:9003", "b:9003", "listed twice"),

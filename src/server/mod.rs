@@ -3,5 +3,7 @@
 pub mod cluster;
 mod config;
 pub mod data_dir;
+mod logging;
+mod metrics;
 pub mod node;
 mod process;

@@ -4,6 +4,7 @@ use std::mem::ManuallyDrop;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::Command;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{env, io};
 
@@ -17,7 +18,7 @@ use tracing::{info, warn};
 
 use super::config::Config;
 use super::data_dir::DataDir;
-use super::process;
+use super::{logging, metrics, process};
 
 /// A server that has just been killed holds its ports and its directory for a moment longer.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -38,6 +39,7 @@ pub fn run(args: Args) -> Result<()> {
     let config = Config::load(&args.config)?;
     // Asked now, because the answer is useless once an upgrade has replaced the file.
     let program = env::current_exe().context("cannot find this program")?;
+    logging::start(config.log_format, config.log_level);
     process::prepare();
 
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
@@ -52,7 +54,13 @@ pub fn run(args: Args) -> Result<()> {
             info!("{stop}");
             Ok(())
         }
-        Some(Stop::Fatal(why)) => bail!(why),
+        Some(Stop::Fatal(why)) => {
+            // What `main` prints is lost on a collector that reads only JSON.
+            if config.log_format == logging::LogFormat::Json {
+                tracing::error!(event = "fatal", "{why}");
+            }
+            bail!(why)
+        }
         Some(Stop::Restart(why)) => {
             warn!("restarting: {why}");
             Err(Command::new(program).args(env::args_os().skip(1)).exec()).context("cannot restart")
@@ -82,7 +90,9 @@ async fn serve(config: &Config) -> Result<Option<Stop>> {
     };
     let node = Node::start(config.seat()?, config.settings()?, surroundings);
     mesh.start(node.clone());
-    let s3 = tokio::spawn(shardwright_s3::serve(s3_listener, node.clone(), config.s3_options()));
+    let (mut s3_options, watched) = (config.s3_options(), (node.clone(), mesh.clone()));
+    s3_options.monitor.metrics = Arc::new(move || metrics::gather(&watched.0, &watched.1));
+    let s3 = tokio::spawn(shardwright_s3::serve(s3_listener, node.clone(), s3_options));
     info!(id = %config.id, s3 = config.s3_listen, peers = config.peer_listen, "listening");
 
     tokio::select! {

@@ -3,29 +3,16 @@
 //! There is no orderly shutdown. Whatever was acknowledged is already durable, so every stop is a
 //! crash, and recovery is exercised at every start.
 
-use std::io::{self, IsTerminal};
-use std::{panic, process};
+use std::{io, panic, process};
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
-use tracing_subscriber::EnvFilter;
-use tracing_subscriber::filter::LevelFilter;
 
 /// Names the `cluster up` process that a server must not outlive.
 pub const PARENT_VARIABLE: &str = "SHARDWRIGHT_PARENT_PID";
 
 /// Readies this process to be a server. Call it on the main thread.
 pub fn prepare() {
-    let filter = EnvFilter::builder().with_default_directive(LevelFilter::INFO.into());
-    // That library logs every 5xx answer in full, which under overload is every request.
-    let quiet = "s3s::service=off".parse().expect("the directive is valid");
-    tracing_subscriber::fmt()
-        .with_env_filter(filter.from_env_lossy().add_directive(quiet))
-        .with_ansi(io::stderr().is_terminal())
-        .with_writer(io::stderr)
-        // Otherwise a log on a full disk would be a panic.
-        .log_internal_errors(false)
-        .init();
     abort_on_panic();
     raise_open_file_limit();
     #[cfg(target_os = "linux")]

@@ -19,6 +19,7 @@ mod faults;
 mod large_sets;
 mod log;
 mod lost_disks;
+mod monitoring;
 mod multipart;
 mod objects;
 mod order;

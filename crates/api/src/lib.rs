@@ -10,6 +10,7 @@ mod error;
 mod multipart;
 mod read;
 mod status;
+mod traffic;
 
 use std::sync::Arc;
 
@@ -29,6 +30,7 @@ pub use multipart::{
 };
 pub use read::{Bucket, Download, Info, Line, ListRequest, Listing, LogRequest, Name, Op, Span};
 pub use status::{NodeState, NodeStatus, Phase, SetStatus, Status};
+pub use traffic::{Dial, Flow, Meter, Tally, Traffic};
 
 /// The store, as seen through one server.
 #[async_trait]
@@ -89,6 +91,9 @@ pub trait Service: Send + Sync + 'static {
 
     /// The same for every set, from one server of each. It needs no majority.
     async fn survey(&self) -> Status;
+
+    /// Where the front end counts its requests, for the status.
+    fn meter(&self) -> &Meter;
 
     /// Succeeds if this server can serve now; otherwise says why it cannot.
     async fn health(&self) -> Result<()>;

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Position;
+use crate::{Position, Traffic};
 
 /// The state of the whole cluster.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,6 +17,10 @@ pub struct Status {
     pub settled: bool,
     /// Why this server cannot serve, if it knows that it cannot.
     pub problem: Option<String>,
+    /// The fewest [`SetStatus::spare_failures`] of any set.
+    pub spare_failures: i16,
+    /// What the servers that are running have answered lately.
+    pub traffic: Traffic,
     /// The sets, by id.
     pub sets: Vec<SetStatus>,
     /// Their servers, by id. A set that has been removed has none.
@@ -34,6 +38,11 @@ pub struct SetStatus {
     pub live_bytes: u64,
     /// The packs that they lie in.
     pub packs: u64,
+    /// How many more of its servers may fail, whichever they are, with nothing lost: F, less those
+    /// that are down or recovering. Below zero, it is past what it was built to bear.
+    pub spare_failures: i16,
+    /// What its servers have answered lately, wherever the values lie.
+    pub traffic: Traffic,
     /// Why its values cannot be read, if they cannot.
     pub problem: Option<String>,
 }
@@ -64,6 +73,10 @@ pub struct NodeStatus {
     pub incarnation: u32,
     /// The bytes allocated to its data directory.
     pub disk_bytes: u64,
+    /// The size of its file system; or of its quota, if less is left of that.
+    pub capacity_bytes: u64,
+    /// What is left of that, including the reserve.
+    pub free_bytes: u64,
     /// It is refusing new shares for lack of space.
     pub full: bool,
     /// It is much slower than the others, and is being spared work that they can do instead.

@@ -40,8 +40,8 @@ mod sets;
 mod sign;
 
 pub use shardwright_api::{
-    CredentialKind, Grant, IssuedCredential, ListedCredential, NewCredential, NodeState,
-    NodeStatus, Phase, Position, Right, SetStatus, Span, Status,
+    CredentialKind, Flow, Grant, IssuedCredential, ListedCredential, NewCredential, NodeState,
+    NodeStatus, Phase, Position, Right, SetStatus, Span, Status, Traffic,
 };
 
 pub use cluster_file::{ClusterFile, ClusterNode};

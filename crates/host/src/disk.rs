@@ -46,7 +46,7 @@ pub trait File: Send + Sync + 'static {
 }
 
 /// The size of a file system.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Space {
     /// All of it.
     pub total_bytes: u64,

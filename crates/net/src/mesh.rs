@@ -283,8 +283,9 @@ impl Shared {
             Err(error) if link.dial_failed() => {
                 if let Refusal::OurVersion = error {
                     warn!(%peer, address, ?lane, %error, "a peer runs another version");
-                } else {
-                    info!(%peer, address, ?lane, %error, "a peer is unreachable");
+                } else if lane == Lane::Order {
+                    // The other lanes would only say the same.
+                    info!(%peer, address, %error, "a peer is unreachable");
                 }
                 inbox.broken(peer, lane);
             }

@@ -34,6 +34,10 @@ impl Budget {
         acquire.await.expect("the semaphore is never closed")
     }
 
+    pub(crate) fn used_bytes(&self) -> u64 {
+        self.total_bytes - self.free.available_permits() as u64
+    }
+
     /// Whether less than a third is left.
     pub(crate) fn is_low(&self) -> bool {
         (self.free.available_permits() as u64) < self.total_bytes / 3

@@ -2,11 +2,13 @@
 
 use std::sync::Arc;
 
+use shardwright_api::Meter;
 use shardwright_code::Code;
 use shardwright_core::index::IndexError;
 use shardwright_host::{Disk, Host, Network};
 use shardwright_store::StoreError;
 
+use crate::monitor::Counters;
 use crate::peers::Peers;
 use crate::watch::Watch;
 use crate::{IndexDir, Seat, Settings, Surroundings, boot};
@@ -60,6 +62,8 @@ pub(crate) struct Context {
     pub(crate) address: String,
     pub(crate) code: Code,
     pub(crate) peers: Arc<Peers>,
+    pub(crate) counters: Counters,
+    pub(crate) meter: Meter,
     stop: Watch<Option<Stop>>,
 }
 
@@ -78,6 +82,8 @@ impl Context {
             address,
             code,
             peers,
+            counters: Counters::new(seat.shape),
+            meter: Meter::default(),
             stop: Watch::new(None),
         }
     }

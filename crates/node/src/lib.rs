@@ -25,6 +25,7 @@ mod gateway;
 mod holder;
 mod keyring;
 mod message;
+mod monitor;
 mod order;
 mod peers;
 mod reader;

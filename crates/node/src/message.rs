@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use shardwright_api::NodeStatus;
+use shardwright_api::{NodeStatus, Tally};
 use shardwright_code::Level;
 use shardwright_core::effect::Effect;
 use shardwright_core::ids::{Incarnation, PackId};
@@ -64,6 +64,8 @@ pub(crate) struct Report {
     pub(crate) lag_us: u32,
     /// The Raft index at which it has nothing to repair, prune or reclaim, if there is one.
     pub(crate) settled_at: Option<u64>,
+    /// What it has answered lately. Boxed, since every message is as large as the largest.
+    pub(crate) tally: Box<Tally>,
 }
 
 /// How much space a server has left, from most to least.

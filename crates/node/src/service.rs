@@ -11,8 +11,9 @@ use futures::future::maybe_done;
 use futures::{StreamExt, TryStreamExt, stream};
 use shardwright_api::{
     Bucket, BucketConfig, Change, Command, Download, Error, HeldKeyring, Info, Keyring, Line,
-    ListRequest, Listing, LogRequest, Name, PartListing, PartsRequest, Pieces, PiecesRequest,
-    Position, Refusal, Result, Service, Span, Status, Upload, UploadListing, UploadsRequest,
+    ListRequest, Listing, LogRequest, Meter, Name, PartListing, PartsRequest, Pieces,
+    PiecesRequest, Position, Refusal, Result, Service, Span, Status, Upload, UploadListing,
+    UploadsRequest,
 };
 
 use shardwright_core::ids::ServerId;
@@ -142,6 +143,10 @@ impl Service for Node {
             Some(server) => survey::survey(&server).await,
             None => self.status(),
         }
+    }
+
+    fn meter(&self) -> &Meter {
+        &self.context.meter
     }
 
     async fn health(&self) -> Result<()> {

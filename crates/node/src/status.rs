@@ -4,12 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shardwright_api::{Error, NodeState, NodeStatus, Status};
+use shardwright_api::{Error, NodeState, NodeStatus, Status, Tally};
 use shardwright_code::Shape;
 use shardwright_core::membership::raft_id;
 use shardwright_core::strain::Strain;
 
 use crate::context::Context;
+use crate::monitor::{Events, WINDOW, Window};
 use crate::order::Order;
 use crate::server::Server;
 
@@ -17,6 +18,7 @@ const PING_INTERVAL: Duration = Duration::from_millis(250);
 
 pub(crate) async fn report(server: Arc<Server>) {
     let (context, mut strain) = (&server.context, Strain::default());
+    let (mut window, mut events) = (Window::default(), Events::default());
     loop {
         let mut report = server.holder.report();
         if let Some(voter) = server.order.voter() {
@@ -29,7 +31,9 @@ pub(crate) async fn report(server: Arc<Server>) {
         report.lag_us = lag.as_micros().try_into().unwrap_or(u32::MAX);
         report.status.strained =
             strain.judge(context.seat.shape, context.host.now(), lag, &peers_lags(context));
+        *report.tally = window.advance(context.host.now(), context.meter.read());
         context.peers.ping_all(report);
+        events.look(&server);
         context.host.sleep(PING_INTERVAL).await;
     }
 }
@@ -48,20 +52,35 @@ pub(crate) struct Roll {
     pub(crate) nodes: Vec<NodeStatus>,
     /// For each that is alive, the Raft index at which it has nothing left to do, if there is one.
     pub(crate) settled_at: Vec<Option<u64>>,
+    /// What those have answered lately.
+    pub(crate) tally: Box<Tally>,
 }
 
 pub(crate) fn roll(context: &Context) -> Roll {
     let (set, mut settled_at) = (context.seat.set(), Vec::new());
+    let mut tally = Box::<Tally>::default();
     let nodes = set.servers(context.seat.shape).map(|id| {
         let (report, alive) = context.peers.report_of(id);
         settled_at.extend(alive.then_some(report.settled_at));
+        if alive {
+            *tally = tally.plus(*report.tally);
+        }
         let state = if alive { report.status.state } else { NodeState::Down };
         NodeStatus { id: id.0, set: set.0, state, ..report.status }
     });
-    Roll { nodes: nodes.collect(), settled_at }
+    Roll { nodes: nodes.collect(), settled_at, tally }
 }
 
 impl Roll {
+    pub(crate) fn count(&self, state: NodeState) -> usize {
+        self.nodes.iter().filter(|node| node.state == state).count()
+    }
+
+    /// Every pack survives any F failures, and a server that is recovering is still one of them.
+    pub(crate) fn spare_failures(&self, shape: Shape) -> i16 {
+        self.count(NodeState::Up) as i16 - shape.threshold() as i16
+    }
+
     pub(crate) fn is_settled_at(&self, applied: u64) -> bool {
         self.settled_at.iter().all(|&at| at == Some(applied))
     }
@@ -98,6 +117,8 @@ pub(crate) fn status(context: &Context, server: Option<&Server>) -> Status {
             && !excerpt.retained.is_untidy(context.settings.caps())
             && roll.is_settled_at(excerpt.applied);
     }
+    status.spare_failures = roll.spare_failures(context.seat.shape);
+    status.traffic = roll.tally.traffic(WINDOW);
     Status { nodes: roll.nodes, ..status }
 }
 

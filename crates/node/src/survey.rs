@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use shardwright_api::{NodeStatus, Phase, SetStatus, Status};
+use shardwright_api::{NodeStatus, Phase, SetStatus, Status, Tally};
 use shardwright_core::ids::SetId;
 use shardwright_host::Lane;
 
 use crate::message::{Reply, Request};
+use crate::monitor::WINDOW;
 use crate::server::Server;
 use crate::status::{self, Roll};
 
@@ -40,6 +41,7 @@ pub(crate) async fn survey(server: &Server) -> Status {
     let rolls = join_all(excerpt.catalog.phases.iter().map(roll)).await;
     (status.sets, status.nodes) = (Vec::new(), Vec::new());
     status.settled &= is_current;
+    let mut tally = Tally::default();
     for ((&set, &phase), roll) in excerpt.catalog.phases.iter().zip(rolls) {
         let size = sizes.get(&set).copied().unwrap_or_default();
         let problem = roll.as_ref().and_then(|roll| roll.problem(seat.shape));
@@ -48,14 +50,18 @@ pub(crate) async fn survey(server: &Server) -> Status {
             phase,
             live_bytes: size.live_bytes,
             packs: size.packs,
+            spare_failures: roll.as_ref().map_or(0, |roll| roll.spare_failures(seat.shape)),
+            traffic: roll.as_ref().map(|roll| roll.tally.traffic(WINDOW)).unwrap_or_default(),
             problem,
         });
         if let Some(roll) = roll {
             status.settled &= phase == Phase::Active && roll.is_settled_at(excerpt.applied);
+            status.spare_failures = status.spare_failures.min(roll.spare_failures(seat.shape));
+            tally = tally.plus(*roll.tally);
             status.nodes.extend(roll.nodes);
         }
     }
-    status
+    Status { traffic: tally.traffic(WINDOW), ..status }
 }
 
 impl Roll {
@@ -63,6 +69,6 @@ impl Roll {
     fn silent(server: &Server, set: SetId) -> Roll {
         let servers = set.servers(server.context.seat.shape);
         let nodes = servers.map(|id| NodeStatus { id: id.0, set: set.0, ..NodeStatus::default() });
-        Roll { nodes: nodes.collect(), settled_at: Vec::new() }
+        Roll { nodes: nodes.collect(), settled_at: Vec::new(), tally: Box::default() }
     }
 }

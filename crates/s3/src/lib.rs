@@ -32,6 +32,7 @@ mod keys;
 mod lifecycle;
 mod listing;
 mod log;
+mod monitor;
 mod multipart;
 mod object;
 mod payload;
@@ -52,6 +53,8 @@ use std::time::Duration;
 use shardwright_api::Service;
 use tokio::net::TcpListener;
 
+pub use crate::monitor::Monitor;
+
 /// Who may send requests.
 #[derive(Clone)]
 pub struct Options {
@@ -63,6 +66,8 @@ pub struct Options {
     pub region: String,
     /// The domains under which a host's name begins with a bucket's: `BUCKET.DOMAIN`.
     pub domains: Vec<String>,
+    /// The metrics, and who may see them without a key.
+    pub monitor: Monitor,
 }
 
 /// What clients may hold, and for how long.

@@ -1,5 +1,6 @@
 //! One request, from its head to its answer: authenticate, check, dispatch, and tidy up.
 
+use std::net::IpAddr;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -17,6 +18,7 @@ use crate::brake::Brake;
 use crate::bucket::Buckets;
 use crate::caller::{Caller, Identified, Identifier};
 use crate::config::{self, Configs};
+use crate::monitor::{self, Counted, Kind, Monitor, Requests, View};
 use crate::multipart::{self, Verb};
 use crate::payload::Payload;
 use crate::query::{self, Query};
@@ -32,6 +34,8 @@ pub struct Router {
     configs: S3Service,
     domains: Vec<String>,
     brake: Brake,
+    monitor: Monitor,
+    pub requests: Requests,
     limits: Limits,
 }
 
@@ -47,16 +51,19 @@ impl Router {
             xml,
             configs,
             brake: Brake::new(),
+            monitor: options.monitor,
+            requests: Requests::new(),
             limits,
         }
     }
 
-    pub async fn answer(&self, request: Request<Incoming>) -> Reply {
+    pub async fn answer(&self, peer: IpAddr, request: Request<Incoming>) -> Reply {
         let (mut head, body) = request.into_parts();
         let mut wire = Wire::new(&head.headers, body, self.limits);
         let began = Instant::now();
+        let mut counted = self.requests.begin(self.service.meter(), began);
         let outcome = match hosts::rewrite(&mut head, &self.domains) {
-            Ok(()) => self.dispatch(&head, &mut wire).await,
+            Ok(()) => self.dispatch(peer, &head, &mut wire, &mut counted).await,
             Err(failure) => Err(failure),
         };
         let is_held_back = match &outcome {
@@ -72,12 +79,14 @@ impl Router {
         let mut reply = outcome.unwrap_or_else(|mut failure| {
             let id = error::identify(&mut failure);
             tracing::debug!(id, method = %head.method, path = head.uri.path(), %failure, "refused");
+            counted.refused(&failure);
             match head.uri.path().strip_prefix("/shardwright/") {
                 None | Some("") => error::as_xml(failure),
                 Some(_) => error::as_json(failure),
             }
         });
         config::annotate(&*self.service, &head, &mut reply);
+        counted.answered(&reply, wire.sent_bytes());
         if !wire.drain().await {
             reply.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
@@ -87,16 +96,27 @@ impl Router {
         reply
     }
 
-    async fn dispatch(&self, head: &Parts, wire: &mut Wire) -> S3Result<Reply> {
+    async fn dispatch(
+        &self,
+        peer: IpAddr,
+        head: &Parts,
+        wire: &mut Wire,
+        counted: &mut Counted<'_>,
+    ) -> S3Result<Reply> {
         let service = &*self.service;
         let path = query::decode(head.uri.path())?;
         if path == "/shardwright/health" && matches!(head.method, Method::GET | Method::HEAD) {
+            counted.kind = Kind::Watch;
             return health(service).await;
         }
         if head.method == Method::OPTIONS {
             return config::preflight(service, head, &path);
         }
         let query = Query::parse(&head.uri)?;
+        counted.kind = Kind::of(head, &path, &query);
+        if let Some(view) = View::of(&head.method, &path, &query) {
+            return Box::pin(self.watch(view, peer, head, &path, &query, wire)).await;
+        }
         let Identified { caller, claim, is_confirmed } =
             self.identifier.identify(service, head, &path, &query, wire).await?;
         access::authorise(service, &caller, is_confirmed, head, &path, &query).await?;
@@ -150,6 +170,28 @@ impl Router {
             }
             Operation::Put(_) | Operation::Append => unreachable!("answered above"),
         }
+    }
+
+    /// Shows the metrics or the status page, to whoever may see them.
+    async fn watch(
+        &self,
+        view: View,
+        peer: IpAddr,
+        head: &Parts,
+        path: &str,
+        query: &Query<'_>,
+        wire: &mut Wire,
+    ) -> S3Result<Reply> {
+        let service = &*self.service;
+        if !self.monitor.admits(peer, &head.headers) {
+            if let Some(challenge) = monitor::challenge(&head.headers, query) {
+                return Ok(challenge);
+            }
+            let Identified { caller, is_confirmed, .. } =
+                self.identifier.identify(service, head, path, query, wire).await?;
+            access::authorise(service, &caller, is_confirmed, head, path, query).await?;
+        }
+        Ok(self.monitor.show(view, service, &self.requests).await)
     }
 
     /// Hands a request to `s3s` without its signature, which is not for `s3s` to judge again.

@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::io::{self, IoSlice};
+use std::net::IpAddr;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
@@ -36,7 +37,13 @@ pub async fn accept(listener: TcpListener, router: Arc<Router>, limits: Limits) 
             connections.join_next().await;
         }
         match listener.accept().await {
-            Ok((stream, _)) => drop(connections.spawn(converse(stream, router.clone(), limits))),
+            Ok((stream, peer)) => {
+                let (router, open) = (router.clone(), router.requests.connected());
+                connections.spawn(async move {
+                    converse(stream, peer.ip(), router, limits).await;
+                    drop(open);
+                });
+            }
             Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
             Err(error) => {
                 tracing::warn!(%error, "cannot accept an HTTP connection");
@@ -46,7 +53,7 @@ pub async fn accept(listener: TcpListener, router: Arc<Router>, limits: Limits) 
     }
 }
 
-async fn converse(mut stream: TcpStream, router: Arc<Router>, limits: Limits) {
+async fn converse(mut stream: TcpStream, peer: IpAddr, router: Arc<Router>, limits: Limits) {
     // These fail only on a connection that is already dead, which the first read will notice.
     // The probes find a client that vanished while following a quiet log.
     let _ = stream.set_nodelay(true);
@@ -55,7 +62,7 @@ async fn converse(mut stream: TcpStream, router: Arc<Router>, limits: Limits) {
 
     let socket = Socket { stream: &mut stream, patience: limits.stall_timeout, stalled: None };
     let router = &*router;
-    let answer = |request| async move { Ok::<_, Infallible>(router.answer(request).await) };
+    let answer = |request| async move { Ok::<_, Infallible>(router.answer(peer, request).await) };
     let outcome = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(limits.header_timeout)

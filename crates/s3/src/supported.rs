@@ -228,7 +228,7 @@ fn own_route(method: &str, path: &str) -> S3Result<Route> {
             let invalid = |_| s3_error!(InvalidArgument, "{position:?} is not a position");
             (Operation::Read(Name::Position(position.parse().map_err(invalid)?)), &READ[1..])
         }
-        (_, "log" | "keys" | "status" | "health", _) | (_, _, Some(_)) => {
+        (_, "log" | "keys" | "status" | "health" | "metrics", _) | (_, _, Some(_)) => {
             return Err(s3_error!(MethodNotAllowed, "this route does not take {method}"));
         }
         ("GET" | "HEAD", ..) => {

@@ -25,6 +25,9 @@ pub fn for_cluster(placements: &[Placement], shape: Shape, data_base: &Path) -> 
         domains: default_domains(),
         delay_ms: 0.0,
         threads: None,
+        monitor_token: Some(Alphanumeric.sample_string(&mut rand::rng(), 40)),
+        log_format: Default::default(),
+        log_level: Default::default(),
         tls: tls_files(ServerId(0)),
         tuning: toml::Table::new(),
     };

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! cluster.json                  for clients
+//! monitor-token, targets.json   for Prometheus
 //! node-3.toml                   one server's configuration
 //! tls/ca.pem, tls/ca.key        the authority; no server needs its key
 //! tls/node-3.pem, node-3.key    one server's certificate and key
@@ -18,6 +19,7 @@ use std::{iter, thread};
 
 use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
+use serde_json::json;
 use shardwright_client::{ClusterFile, ClusterNode};
 use shardwright_code::Shape;
 use shardwright_core::ids::{ServerId, SetId};
@@ -30,6 +32,8 @@ use crate::server::data_dir;
 
 /// How many servers' files are written at once.
 const WRITERS: usize = 64;
+const MONITOR_TOKEN: &str = "monitor-token";
+const TARGETS: &str = "targets.json";
 
 pub struct Directory {
     path: PathBuf,
@@ -88,8 +92,9 @@ impl Directory {
         let mut paths = Vec::new();
         for entry in fs::read_dir(&self.path)? {
             let path = entry?.path();
-            let is_common =
-                ["tls", roster::NAME, ClusterFile::NAME].iter().any(|name| path.ends_with(name));
+            let is_common = ["tls", roster::NAME, ClusterFile::NAME, MONITOR_TOKEN, TARGETS]
+                .iter()
+                .any(|name| path.ends_with(name));
             if is_common || owner(&path).is_some() {
                 paths.push(path);
             }
@@ -173,14 +178,28 @@ impl Directory {
         ClusterFile::load(&path).with_context(|| format!("cannot read {}", path.display()))
     }
 
-    /// Writes `cluster.json`, with the keys that `any` server accepts.
+    /// Writes `cluster.json`, with the keys that `any` server accepts, and the same for Prometheus.
     pub fn publish(&self, any: &Config, nodes: Vec<ClusterNode>) -> Result<()> {
+        if let Some(token) = &any.monitor_token {
+            write_private(&self.path.join(MONITOR_TOKEN), token)?;
+        }
+        write_targets(&self.path, &nodes)?;
         let Config { access_key, secret_key, .. } = any.clone();
         let path = self.cluster_file_path();
         ClusterFile { access_key, secret_key, nodes }
             .save(&path)
             .with_context(|| format!("cannot write {}", path.display()))
     }
+}
+
+/// Lists the servers in the form of Prometheus's discovery by file.
+pub fn write_targets(dir: &Path, nodes: &[ClusterNode]) -> Result<()> {
+    let target = |ClusterNode { id, set, endpoint, .. }: &ClusterNode| {
+        let labels = json!({ "server": id.to_string(), "set": set.to_string() });
+        json!({ "targets": [endpoint], "labels": labels }).to_string()
+    };
+    let targets: Vec<_> = nodes.iter().map(target).collect();
+    write_private(&dir.join(TARGETS), &format!("[\n{}\n]\n", targets.join(",\n")))
 }
 
 /// The server that an entry belongs to.

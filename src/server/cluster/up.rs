@@ -179,6 +179,8 @@ fn welcome(dir: &Directory, first: &Config, members: &[ClusterNode]) {
   aws s3 mb s3://demo
   echo hello | aws s3 cp - s3://demo/hello
   {program} status {cluster}
+
+Its status page is http://{s3_listen}/shardwright/
 "
     ));
     if faults > 0 {

@@ -150,7 +150,7 @@ impl Gateway {
         let spared: Vec<bool> =
             servers.zip(&away).map(|(server, &away)| away || !peers.is_fit(server)).collect();
         let count = |servers: &[bool]| servers.iter().filter(|&&out| out).count() as Level;
-        let slack = self.context.settings.slack.saturating_add(self.slack.extra());
+        let slack = self.slack();
         if !may_spare || count(&spared) > seat.shape.faults() / 2 {
             return Dispersal::new(seat.shape, away, slack);
         }
@@ -210,6 +210,8 @@ impl Gateway {
             }
             if let Some((level, absent)) = dispersal.cover() {
                 self.slack.covered(was_late);
+                context.counters.covers[usize::from(level)].inc();
+                context.counters.late_covers.inc_by(was_late.into());
                 return Some(Cover { level, absent, roster: excerpt.applied });
             }
         }

@@ -22,6 +22,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use shardwright_api::{Change, Command, Error, Name, Position, Refusal, Result};
+use shardwright_code::Level;
 use shardwright_core::effect::Effect;
 use shardwright_core::ids::{PackId, SetId};
 use shardwright_core::record::{Action, Batch, NewPack, Record, Write};
@@ -101,6 +102,15 @@ impl Gateway {
     /// Returns once this gateway has a session.
     pub(crate) async fn ready(&self) {
         self.sessions.ready().await;
+    }
+
+    /// How many stragglers it does not wait for, at present.
+    pub(crate) fn slack(&self) -> Level {
+        self.context.settings.slack.saturating_add(self.slack.extra())
+    }
+
+    pub(crate) fn memory_bytes(&self) -> u64 {
+        self.memory.used_bytes()
     }
 
     pub(crate) async fn upload(self: &Arc<Self>, size: Option<u64>) -> Result<Incoming> {
@@ -206,6 +216,7 @@ impl Gateway {
         purpose: Purpose,
     ) -> Result<Option<NewPack>> {
         let (seat, len, checksum) = (self.context.seat, bytes.len() as u32, checksum(bytes));
+        let (counters, started) = (&self.context.counters, self.context.host.now());
         let cover = match (self.context.settings.dispersal, purpose) {
             _ if set != seat.set() => Ok(self.send_to(set, id, bytes).await),
             (Disperser::Leader, Purpose::Write) if let Some(voter) = self.order.voter() => {
@@ -227,7 +238,11 @@ impl Gateway {
             self.context.host.sleep(RETRY_WAIT).await;
             return Ok(None);
         };
+        if set != seat.set() {
+            counters.guest_packs.inc();
+        }
         if purpose == Purpose::Write {
+            counters.cover_time.observe(self.context.host.since(started).as_secs_f64());
             self.recent.add(id, bytes.clone(), self.context.host.now());
         }
         Ok(Some(NewPack { len, checksum, cover }))
@@ -242,7 +257,12 @@ impl Gateway {
     ) -> Result<Outcome> {
         let (id, set, time_ms) = (ticket.id, ticket.set, self.context.host.wall_ms());
         let batch = Batch { id, set, release: ticket.release(), time_ms, packs, writes };
+        let started = self.context.host.now();
         if let Effect::Decided(outcome) = self.order.propose(Record::Batch(batch)).await {
+            self.context
+                .counters
+                .order_time
+                .observe(self.context.host.since(started).as_secs_f64());
             return Ok(outcome);
         }
         ticket.fenced();

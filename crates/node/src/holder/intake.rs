@@ -7,7 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use shardwright_code::Level;
 use shardwright_core::seal::{Label, Sealed};
-use shardwright_host::Moment;
+use shardwright_host::{Moment, Space};
 use shardwright_store::{Delivery, StoreError};
 use tokio::sync::Notify;
 
@@ -27,6 +27,8 @@ pub(super) struct Intake {
     arrived: Notify,
     memory: Budget,
     room: Mutex<Room>,
+    /// The file system or the quota, whichever has less left.
+    space: Mutex<Space>,
     /// When the write that is under way began.
     writing_since: Mutex<Option<Moment>>,
     /// A moving average of the time that a write takes.
@@ -47,6 +49,7 @@ impl Intake {
             arrived: Notify::new(),
             memory,
             room: Mutex::default(),
+            space: Mutex::default(),
             writing_since: Mutex::default(),
             usual_write: Mutex::default(),
         }
@@ -54,6 +57,10 @@ impl Intake {
 
     pub(super) fn room(&self) -> Room {
         *self.room.lock()
+    }
+
+    pub(super) fn space(&self) -> Space {
+        *self.space.lock()
     }
 }
 
@@ -117,17 +124,21 @@ impl Holder {
 
     fn measure_room(&self) -> Result<Room, Stop> {
         let (settings, space) = (&self.context.settings, self.context.disk.space()?);
-        let room = |total_bytes: u64, free_bytes: u64| match settings.reserve(total_bytes) {
+        let room = |Space { total_bytes, free_bytes }| match settings.reserve(total_bytes) {
             reserve if free_bytes > reserve * 2 => Room::Plenty,
             reserve if free_bytes > reserve => Room::Tight,
             reserve if free_bytes > reserve / 2 => Room::Reserve,
             _ => Room::None,
         };
         let quota = match settings.capacity_bytes {
-            0 => Room::Plenty,
-            capacity => room(capacity, capacity.saturating_sub(self.shares.usage().disk_bytes)),
+            0 => space,
+            total_bytes => {
+                let free_bytes = total_bytes.saturating_sub(self.shares.usage().disk_bytes);
+                Space { total_bytes, free_bytes }
+            }
         };
-        Ok(quota.max(room(space.total_bytes, space.free_bytes)))
+        *self.intake.space.lock() = if quota.free_bytes < space.free_bytes { quota } else { space };
+        Ok(room(quota).max(room(space)))
     }
 }
 
@@ -136,8 +147,12 @@ pub(super) async fn run(holder: Arc<Holder>) -> Result<(), Stop> {
         let (writer, arrivals) = (holder.clone(), std::mem::take(&mut *holder.intake.queue.lock()));
         let (intake, started) = (&holder.intake, holder.host().now());
         *intake.writing_since.lock() = Some(started);
+        let has_shares = !arrivals.is_empty();
         holder.host().blocking(move || writer.write(arrivals)).await?;
         *intake.writing_since.lock() = None;
+        if has_shares {
+            holder.context.counters.sync_time.observe(holder.host().since(started).as_secs_f64());
+        }
         let usual = (*intake.usual_write.lock() * 3 + holder.host().since(started)) / 4;
         *intake.usual_write.lock() = usual;
         holder.host().timeout(SPACE_INTERVAL, holder.intake.arrived.notified()).await;

@@ -151,7 +151,7 @@ impl Holder {
 
     pub(crate) fn report(&self) -> Report {
         let (usage, absent, room) = (self.shares.usage(), self.absent(), self.intake.room());
-        let compaction = self.compaction.lock().progress;
+        let (compaction, space) = (self.compaction.lock().progress, self.intake.space());
         // Every server holds 1/K of what is due here, and N/K is about 2.
         let due_on_disk = 2 * compaction.due_bytes;
         let ledger = self.ledger.lock();
@@ -160,6 +160,8 @@ impl Holder {
             state: if recovering { NodeState::Recovering } else { NodeState::Up },
             incarnation: self.incarnation.0,
             disk_bytes: usage.disk_bytes,
+            capacity_bytes: space.total_bytes,
+            free_bytes: space.free_bytes,
             full: !room.admits(Purpose::Write),
             repaired_bytes: self.repaired_bytes.load(Ordering::Relaxed),
             reclaim_bytes: usage.reclaim_bytes + due_on_disk,
@@ -183,7 +185,7 @@ impl Holder {
             && ledger.is_balanced()
             && self.unannounced(&ledger).is_none();
         let settled_at = settled.then(|| ledger.excerpt().applied);
-        Report { status, serving: true, room, settled_at, lag_us: 0 }
+        Report { status, serving: true, room, settled_at, ..Report::default() }
     }
 
     /// How many of the set's servers seem unable to hold anything.

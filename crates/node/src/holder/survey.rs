@@ -67,6 +67,10 @@ impl Holder {
         (progress.surveyed_at, progress.due_bytes) = (applied, dead_bytes);
     }
 
+    pub(crate) fn compaction_due_bytes(&self) -> u64 {
+        self.compaction.lock().progress.due_bytes
+    }
+
     pub(crate) fn count_compacted(&self, bytes: u64) {
         self.compaction.lock().progress.compacted_bytes += bytes;
     }

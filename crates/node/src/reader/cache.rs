@@ -58,6 +58,10 @@ impl Cache {
         self.values.get(&key(extent))
     }
 
+    pub(super) fn bytes(&self) -> u64 {
+        self.values.weight()
+    }
+
     /// Notes a miss, and says whether it is probably not the first of late.
     pub(super) fn was_missed_lately(&self, extent: &Extent) -> bool {
         let slot = &self.missed[extent.checksum as usize % self.missed.len()];

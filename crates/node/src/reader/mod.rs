@@ -93,6 +93,14 @@ impl Reader {
         }
     }
 
+    pub(crate) fn memory_bytes(&self) -> u64 {
+        self.memory.used_bytes()
+    }
+
+    pub(crate) fn cache_bytes(&self) -> u64 {
+        self.cache.bytes()
+    }
+
     /// A range of an extent, in pieces. `None` if too few servers gave their fragments.
     pub(crate) async fn read(
         &self,
@@ -102,8 +110,12 @@ impl Reader {
     ) -> Result<Option<Vec<Bytes>>> {
         let memory = self.memory.reserve(range.len() as u64).await?;
         let mut pieces = match self.cache.get(extent) {
-            Some(bytes) => vec![bytes.slice(range)],
+            Some(bytes) => {
+                self.context.counters.cache_hits.inc();
+                vec![bytes.slice(range)]
+            }
             None => {
+                self.context.counters.cache_misses.inc();
                 self.backlog.admit(range.len(), || false).await?;
                 let _queued = self.backlog.enter(range.len());
                 // Boxed, so that a hit does not carry these large futures around.
@@ -209,6 +221,7 @@ impl Reader {
         {
             Ok(strips) => strips.concat(),
             Err(strip::TooFew) => {
+                self.context.counters.share_decodes.inc();
                 vec![Bytes::copy_from_slice(&self.decode_shares(extent, lane).await?[in_pack])]
             }
         };

@@ -95,6 +95,7 @@ impl<'a> Strip<'a> {
                 reader.observe(host.since(started));
                 return Err(TooFew);
             } else {
+                reader.context.counters.hedges.inc();
                 (degraded, self.expected) = (true, 0);
                 self.ask_enough();
                 last_wait = (0..self.asked.len())
@@ -171,6 +172,7 @@ impl<'a> Strip<'a> {
     fn finish(self) -> Result<Vec<Bytes>, TooFew> {
         let missing = self.wanted.iter().filter(|(_, bytes)| bytes.is_none());
         let missing: Vec<usize> = missing.map(|&((row, _), _)| row).collect();
+        self.reader.context.counters.column_decodes.inc_by((!missing.is_empty()).into());
         let rebuilt = match missing.is_empty() {
             true => Vec::new(),
             false => self.reader.context.code.rebuild(&missing, &self.rows).map_err(|_| TooFew)?,

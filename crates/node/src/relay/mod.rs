@@ -64,6 +64,7 @@ impl Relay {
         let Ok(permit) = self.errands.clone().try_acquire_owned() else {
             return responder.reply(Reply::Refused);
         };
+        self.context.counters.errands.inc();
         let (relay, set) = (self.clone(), responder.asker.set(self.context.seat.shape));
         let limit = match &errand {
             Errand::Ask(questions) if reach(questions) == Reach::Whole => WHOLE_TIMEOUT,

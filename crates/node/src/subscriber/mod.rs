@@ -142,6 +142,10 @@ impl Subscriber {
         self.uplink.suggest(record);
     }
 
+    pub(crate) fn relay(&self) -> ServerId {
+        self.uplink.relay()
+    }
+
     pub(crate) fn leader(&self) -> Option<ServerId> {
         self.uplink.leader()
     }

@@ -127,6 +127,10 @@ impl Uplink {
         self.context.peers.notify(self.relay.get(), Notice::Suggest(record));
     }
 
+    pub(super) fn relay(&self) -> ServerId {
+        self.relay.get()
+    }
+
     pub(super) fn leader(&self) -> Option<ServerId> {
         let (leader, at) = self.known.lock().leader?;
         (self.context.host.since(at) < ELECTION.max(self.patience() * 2)).then_some(leader)
@@ -179,6 +183,7 @@ impl Uplink {
                 Some(found) if found != relay => {
                     tracing::debug!(relay = %found, "turned to another relay");
                     self.known.lock().waiting_since = None;
+                    self.context.counters.relay_changes.inc();
                     self.relay.set(found);
                 }
                 None if !is_idle => self.doubt(relay),

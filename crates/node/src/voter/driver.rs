@@ -259,6 +259,7 @@ impl Driver {
             if raft.state == StateRole::Leader {
                 tracing::info!(term = raft.term, "this server leads");
             }
+            self.voter.context.counters.elections.inc_by(leader.is_some().into());
             self.voter.leadership.set(leadership);
         }
         Ok(())

@@ -273,6 +273,10 @@ impl Voter {
         self.leadership.get().leader
     }
 
+    pub(crate) fn term(&self) -> u64 {
+        self.leadership.get().term
+    }
+
     pub(crate) fn is_leader(&self) -> bool {
         self.leader() == Some(self.context.seat.me)
     }

@@ -32,7 +32,13 @@ impl Server {
         let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
         let (address, memory) = (listener.local_addr().unwrap(), Memory::default());
         let [access_key, secret_key, region] = ["key", "secret", "us-east-1"].map(String::from);
-        let options = Options { access_key, secret_key, region, domains: vec!["localhost".into()] };
+        let options = Options {
+            access_key,
+            secret_key,
+            region,
+            domains: vec!["localhost".into()],
+            monitor: Default::default(),
+        };
         runtime.spawn(serve_within(listener, Arc::new(memory.clone()), options, limits));
         let server = Server { memory, address, _runtime: runtime };
         server.send(request("PUT /pail")).expect(200);

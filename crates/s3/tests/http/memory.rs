@@ -35,6 +35,7 @@ pub struct Memory {
     /// While this is set, downloads that have begun yield nothing.
     pub holds_downloads: watch::Sender<bool>,
     position: watch::Sender<Position>,
+    meter: Arc<shardwright_api::Meter>,
 }
 
 impl Memory {
@@ -234,6 +235,10 @@ impl Service for Memory {
 
     fn status(&self) -> Status {
         Status { leader: Some(3), position: *self.position.borrow(), ..Default::default() }
+    }
+
+    fn meter(&self) -> &shardwright_api::Meter {
+        &self.meter
     }
 
     async fn survey(&self) -> Status {

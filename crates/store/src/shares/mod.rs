@@ -28,6 +28,7 @@ mod segment;
 mod writer;
 
 use std::collections::BTreeMap;
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
@@ -115,6 +116,7 @@ pub struct ShareStore {
     appender: Mutex<Writer>,
     mark: Mutex<Mark>,
     catalog: Mutex<Catalog>,
+    damaged_layers: AtomicU64,
 }
 
 impl ShareStore {
@@ -133,6 +135,7 @@ impl ShareStore {
             appender: Mutex::default(),
             mark: Mutex::new(mark),
             catalog: Mutex::new(catalog),
+            damaged_layers: AtomicU64::new(0),
         })
     }
 

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::ops::Range;
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use shardwright_code::Level;
@@ -72,9 +73,14 @@ impl ShareStore {
     }
 
     fn condemn(&self, extent: &Extent, error: &io::Error) {
-        if self.catalog.lock().condemn(extent) {
+        if !self.catalog.lock().condemn(extent) {
+            return;
+        }
+        // A rotten disk has millions, so after the first few they are logged ever more rarely.
+        let so_far = self.damaged_layers.fetch_add(1, Ordering::Relaxed) + 1;
+        if so_far < 16 || so_far.is_power_of_two() {
             let (pack, layer, path) = (extent.pack, extent.layer, extent.segment.path());
-            tracing::warn!(%pack, layer, path, %error, "a stored layer is damaged");
+            tracing::warn!(%pack, layer, path, %error, so_far, "a stored layer is damaged");
         }
     }
 

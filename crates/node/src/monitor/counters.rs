@@ -1,0 +1,115 @@
+//! What is counted as it happens. Every series is made at the start, so counting is an atomic add.
+
+use prometheus::core::Collector;
+use prometheus::proto::MetricFamily;
+use prometheus::{Histogram, HistogramOpts, HistogramVec, IntCounter, IntCounterVec, Opts};
+use shardwright_code::Shape;
+
+const BUCKETS_S: [f64; 12] = [0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1., 2.5, 5.];
+pub(super) const VALID: &str = "our metrics' names, labels and buckets are valid";
+
+pub(crate) struct Counters {
+    all: Vec<Box<dyn Collector>>,
+    pub(crate) cover_time: Histogram,
+    pub(crate) order_time: Histogram,
+    pub(crate) sync_time: Histogram,
+    /// By level.
+    pub(crate) covers: Vec<IntCounter>,
+    pub(crate) late_covers: IntCounter,
+    pub(crate) guest_packs: IntCounter,
+    pub(crate) cache_hits: IntCounter,
+    pub(crate) cache_misses: IntCounter,
+    pub(crate) hedges: IntCounter,
+    pub(crate) column_decodes: IntCounter,
+    pub(crate) share_decodes: IntCounter,
+    pub(crate) elections: IntCounter,
+    pub(crate) errands: IntCounter,
+    pub(crate) relay_changes: IntCounter,
+}
+
+impl Counters {
+    pub(crate) fn new(shape: Shape) -> Counters {
+        let mut all = Maker::default();
+        let stages = all.histograms(
+            "write_stage_seconds",
+            "How long a pack took to be covered, and a record to be ordered and applied.",
+            &["stage"],
+        );
+        let covers = all.counters(
+            "covers_total",
+            "Packs that this server dispersed, by the level of their cover.",
+            &["level"],
+        );
+        let cache =
+            all.counters("cache_lookups_total", "Extents sought in the cache.", &["result"]);
+        let decodes = all.counters(
+            "decodes_total",
+            "Reads that had to decode: from other fragments' columns, or from whole shares.",
+            &["from"],
+        );
+        let syncs = all.histograms(
+            "share_sync_seconds",
+            "How long the shares that arrived together took to be written and synced.",
+            &[],
+        );
+        Counters {
+            cover_time: stages.with_label_values(&["cover"]),
+            order_time: stages.with_label_values(&["order"]),
+            sync_time: syncs.with_label_values::<&str>(&[]),
+            covers: (0..=shape.faults())
+                .map(|level| covers.with_label_values(&[level.to_string()]))
+                .collect(),
+            late_covers: all.counter(
+                "late_covers_total",
+                "Covers that took further layers, because more servers straggled than the slack.",
+            ),
+            guest_packs: all
+                .counter("guest_packs_total", "Packs that this gateway wrote to another set."),
+            cache_hits: cache.with_label_values(&["hit"]),
+            cache_misses: cache.with_label_values(&["miss"]),
+            hedges: all
+                .counter("hedges_total", "Times that a fragment was late, and others were asked."),
+            column_decodes: decodes.with_label_values(&["columns"]),
+            share_decodes: decodes.with_label_values(&["shares"]),
+            elections: all
+                .counter("elections_total", "Times that this voter has come to know a leader."),
+            errands: all.counter("relay_errands_total", "Errands taken on for subscribers."),
+            relay_changes: all
+                .counter("relay_changes_total", "Times this subscriber turned to another relay."),
+            all: all.0,
+        }
+    }
+
+    pub(super) fn collect(&self) -> Vec<MetricFamily> {
+        self.all.iter().flat_map(|metric| metric.collect()).collect()
+    }
+}
+
+/// Makes metrics, and remembers them all.
+#[derive(Default)]
+struct Maker(Vec<Box<dyn Collector>>);
+
+impl Maker {
+    fn counter(&mut self, name: &str, help: &str) -> IntCounter {
+        self.keep(IntCounter::with_opts(named(name, help)))
+    }
+
+    fn counters(&mut self, name: &str, help: &str, labels: &[&str]) -> IntCounterVec {
+        self.keep(IntCounterVec::new(named(name, help), labels))
+    }
+
+    fn histograms(&mut self, name: &str, help: &str, labels: &[&str]) -> HistogramVec {
+        let options = HistogramOpts::from(named(name, help)).buckets(BUCKETS_S.into());
+        self.keep(HistogramVec::new(options, labels))
+    }
+
+    fn keep<M: Collector + Clone + 'static>(&mut self, metric: prometheus::Result<M>) -> M {
+        let metric = metric.expect(VALID);
+        self.0.push(Box::new(metric.clone()));
+        metric
+    }
+}
+
+pub(super) fn named(name: &str, help: &str) -> Opts {
+    Opts::new(name, help).namespace("shardwright")
+}

@@ -1,0 +1,150 @@
+//! How a server is at the moment of a scrape. It speaks of itself and sums up its own set, so the
+//! number of series does not grow with the cluster.
+
+use prometheus::core::Collector;
+use prometheus::proto::MetricFamily;
+use prometheus::{GaugeVec, IntCounter};
+use shardwright_api::{NodeState, Phase};
+
+use super::counters::{VALID, named};
+use crate::context::Context;
+use crate::order::Order;
+use crate::server::Server;
+use crate::{Node, status};
+
+impl Node {
+    /// This server's metrics. It asks nobody, and waits for nothing.
+    pub fn metrics(&self) -> Vec<MetricFamily> {
+        let mut snapshot = Snapshot(self.context.counters.collect());
+        let server = self.server.get();
+        snapshot.of_set(&self.context);
+        snapshot.of_report(&self.context);
+        let leader = server.as_ref().and_then(|server| server.order.leader());
+        snapshot.flag("has_leader", "Whether this server knows of a leader.", leader.is_some());
+        snapshot.flag("is_leader", "Whether it leads.", leader == Some(self.context.seat.me));
+        if let Some(server) = server {
+            snapshot.of_order(&server);
+            snapshot.of_work(&server);
+        }
+        snapshot.0
+    }
+}
+
+struct Snapshot(Vec<MetricFamily>);
+
+impl Snapshot {
+    fn of_set(&mut self, context: &Context) {
+        let (seat, roll) = (context.seat, status::roll(context));
+        let (id, set) = (seat.me.to_string(), seat.set().0.to_string());
+        let labels = [&*id, &set, env!("CARGO_PKG_VERSION")];
+        self.gauges("info", "Which server this is.", ["server", "set", "version"], [(labels, 1.)]);
+        let states = [
+            (NodeState::Up, "up"),
+            (NodeState::Recovering, "recovering"),
+            (NodeState::Down, "down"),
+        ];
+        self.gauges(
+            "set_servers",
+            "The servers of this one's set, as it sees them.",
+            ["set", "state"],
+            states.map(|(state, name)| ([&*set, name], roll.count(state) as f64)),
+        );
+        self.gauges(
+            "set_spare_failures",
+            "How many more servers the set can lose: F, less those that are down or recovering.",
+            ["set"],
+            [([&*set], roll.spare_failures(seat.shape).into())],
+        );
+    }
+
+    fn of_report(&mut self, context: &Context) {
+        let (report, _) = context.peers.report_of(context.seat.me);
+        let me = report.status;
+        let is_recovering = me.state != NodeState::Up;
+        self.flag("recovering", "Whether it still counts as a failure.", is_recovering);
+        self.flag("strained", "Whether it is far slower than its peers.", me.strained);
+        self.flag("disk_full", "Whether it refuses new shares for lack of space.", me.full);
+        for (name, help, value) in [
+            ("incarnation", "1, and one more for each disk it has lost.", me.incarnation.into()),
+            ("disk_bytes", "The size of its data directory.", me.disk_bytes),
+            ("disk_capacity_bytes", "The size of its file system or quota.", me.capacity_bytes),
+            ("disk_free_bytes", "What is left of that.", me.free_bytes),
+            ("repair_packs", "Packs of which it holds too little.", me.repair_packs),
+            ("repair_bytes", "What it must still be sent for those.", me.repair_bytes),
+            ("reclaim_bytes", "What pruning and compaction should yet free.", me.reclaim_bytes),
+        ] {
+            self.gauge(name, help, value);
+        }
+        for (name, help, value) in [
+            ("repaired_bytes_total", "Shares that repair has sent it.", me.repaired_bytes),
+            ("compacted_bytes_total", "Live values that it has moved.", me.compacted_bytes),
+            ("written_bytes_total", "All writes to its files of shares.", me.written_bytes),
+            ("damaged_shares_total", "Shares that it has found damaged.", me.damaged_shares),
+        ] {
+            let counter = IntCounter::with_opts(named(name, help)).expect(VALID);
+            counter.inc_by(value);
+            self.0.extend(counter.collect());
+        }
+        let help = "Its usual round trip to its peers, or its disk's delay if that is more.";
+        self.gauges("lag_seconds", help, [], [([], f64::from(report.lag_us) / 1e6)]);
+    }
+
+    fn of_order(&mut self, server: &Server) {
+        let (excerpt, set) = (server.order.excerpt(), server.context.seat.set());
+        self.gauge("applied_index", "The last Raft entry that it knows.", excerpt.applied);
+        self.gauge("position", "The last position that it knows.", excerpt.position);
+        match &server.order {
+            Order::Voter(voter) => self.gauge("term", "This voter's Raft term.", voter.term()),
+            Order::Subscriber(subscriber) => self.gauge(
+                "relay",
+                "The id of this subscriber's relay.",
+                subscriber.relay().0.into(),
+            ),
+        }
+        let count = |phase| excerpt.catalog.sets(phase).count() as f64;
+        let sets = [(["active"], count(Phase::Active)), (["draining"], count(Phase::Draining))];
+        self.gauges("sets", "The cluster's sets.", ["phase"], sets);
+        let (label, size) = (set.0.to_string(), excerpt.set.size);
+        let is_draining = excerpt.catalog.is(set, Phase::Draining);
+        for (name, help, value) in [
+            ("set_live_bytes", "The live values that its set holds.", size.live_bytes),
+            ("set_packs", "The packs that those lie in.", size.packs),
+            ("set_draining", "Whether its set is being drained.", is_draining.into()),
+        ] {
+            self.gauges(name, help, ["set"], [([&*label], value as f64)]);
+        }
+    }
+
+    fn of_work(&mut self, Server { gateway, reader, holder, .. }: &Server) {
+        self.gauge("slack", "How many stragglers it does not wait for.", gateway.slack().into());
+        let help = "Dead bytes in the packs that it is due to compact.";
+        self.gauge("compaction_due_bytes", help, holder.compaction_due_bytes());
+        let uses = [
+            ("writes", gateway.memory_bytes()),
+            ("reads", reader.memory_bytes()),
+            ("cache", reader.cache_bytes()),
+        ];
+        let uses = uses.map(|(name, bytes)| ([name], bytes as f64));
+        self.gauges("memory_bytes", "Memory that holds values.", ["use"], uses);
+    }
+
+    fn flag(&mut self, name: &str, help: &str, is_so: bool) {
+        self.gauge(name, help, is_so.into());
+    }
+
+    fn gauge(&mut self, name: &str, help: &str, value: u64) {
+        self.gauges(name, help, [], [([], value as f64)]);
+    }
+
+    fn gauges<'a, const N: usize>(
+        &mut self,
+        name: &str,
+        help: &str,
+        labels: [&str; N],
+        series: impl IntoIterator<Item = ([&'a str; N], f64)>,
+    ) {
+        let gauges = GaugeVec::new(named(name, help), &labels).expect(VALID);
+        series.into_iter().for_each(|(labels, value)| gauges.with_label_values(&labels).set(value));
+        self.0.extend(gauges.collect());
+    }
+}

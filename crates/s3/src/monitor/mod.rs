@@ -1,0 +1,184 @@
+//! The two routes for watching a cluster: metrics, and the status page.
+//!
+//! They are open on loopback, and elsewhere to the monitor token, which is in the configuration and
+//! so works when nothing else does. Any other caller is judged by `access`, as for the status.
+
+mod requests;
+
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use hyper::header::{
+    AUTHORIZATION, CACHE_CONTROL, CONTENT_SECURITY_POLICY, FORWARDED, HOST, HeaderValue,
+    WWW_AUTHENTICATE,
+};
+use hyper::http::uri::Authority;
+use hyper::{HeaderMap, Method, StatusCode};
+use prometheus::TextEncoder;
+use prometheus::proto::MetricFamily;
+use shardwright_api::{Service, Status};
+use subtle::ConstantTimeEq;
+
+pub use self::requests::{Counted, Kind, Requests};
+use crate::query::Query;
+use crate::reply::{self, Reply};
+
+const PAGE: &str = concat!(
+    include_str!("page.html"),
+    "<style>",
+    include_str!("page.css"),
+    "</style><script>",
+    include_str!("page.js"),
+    "</script>"
+);
+const POLICY: &str = "default-src 'none'; connect-src 'self'; img-src data:; \
+    script-src 'unsafe-inline'; style-src 'unsafe-inline'; frame-ancestors 'none'";
+
+/// What watchers are shown, and who they are.
+#[derive(Clone)]
+pub struct Monitor {
+    /// It opens the metrics and the status page from other machines, and nothing else.
+    pub token: Option<String>,
+    /// All the metrics that are not about HTTP.
+    pub metrics: Arc<dyn Fn() -> Vec<MetricFamily> + Send + Sync>,
+}
+
+impl Default for Monitor {
+    fn default() -> Monitor {
+        Monitor { token: None, metrics: Arc::new(Vec::new) }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub enum View {
+    Metrics,
+    Page,
+    /// What the page asks for, to keep itself current.
+    Figures,
+}
+
+impl View {
+    pub fn of(method: &Method, path: &str, query: &Query) -> Option<View> {
+        match path.strip_prefix("/shardwright/")? {
+            _ if !matches!(*method, Method::GET | Method::HEAD) => None,
+            "metrics" => Some(View::Metrics),
+            "" if query.get("json").is_some() => Some(View::Figures),
+            "" => Some(View::Page),
+            _ => None,
+        }
+    }
+}
+
+impl Monitor {
+    /// Whether a request may watch without a key.
+    pub(crate) fn admits(&self, peer: IpAddr, headers: &HeaderMap) -> bool {
+        let shown = self.token.as_ref().zip(bearer(headers).or_else(|| password(headers)));
+        is_local(peer, headers)
+            || shown.is_some_and(|(ours, theirs)| ours.as_bytes().ct_eq(&theirs).into())
+    }
+
+    pub(crate) async fn show(&self, view: View, service: &dyn Service, http: &Requests) -> Reply {
+        let mut reply = match view {
+            View::Metrics => self.metrics(http),
+            View::Page => page(&service.survey().await),
+            View::Figures => reply::json(&service.survey().await),
+        };
+        reply.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
+        reply
+    }
+
+    fn metrics(&self, http: &Requests) -> Reply {
+        let mut families = [(self.metrics)(), http.gather()].concat();
+        families.sort_by(|a, b| a.name().cmp(b.name()));
+        let text = TextEncoder::new().encode_to_string(&families);
+        reply::typed(prometheus::TEXT_FORMAT, text.expect("no family is empty").into())
+    }
+}
+
+/// The answer to a browser that has not given the right token yet: it makes it ask for one.
+pub fn challenge(headers: &HeaderMap, query: &Query) -> Option<Reply> {
+    let has_none = !headers.contains_key(AUTHORIZATION) && query.get("X-Amz-Signature").is_none();
+    (has_none || password(headers).is_some()).then(|| {
+        let text =
+            "Give the cluster's monitor token, as a bearer token or as any user's password.\n";
+        let mut reply = reply::typed("text/plain", text.to_owned().into());
+        *reply.status_mut() = StatusCode::UNAUTHORIZED;
+        let scheme = HeaderValue::from_static("Basic realm=\"Shardwright monitor token\"");
+        reply.headers_mut().insert(WWW_AUTHENTICATE, scheme);
+        reply
+    })
+}
+
+/// The page comes with its first figures, so that it is never seen empty.
+fn page(status: &Status) -> Reply {
+    let json = serde_json::to_string(status).expect("our JSON has only strings for keys");
+    let html = format!("{PAGE}<script>start({})</script>\n", json.replace('<', "\\u003c"));
+    let mut reply = reply::typed("text/html; charset=utf-8", html.into());
+    reply.headers_mut().insert(CONTENT_SECURITY_POLICY, HeaderValue::from_static(POLICY));
+    reply
+}
+
+/// A proxy on this machine would make all the world local, and a hostile site can have its own name
+/// resolve to loopback. So the request must also be addressed to loopback, and not be forwarded.
+fn is_local(peer: IpAddr, headers: &HeaderMap) -> bool {
+    let is_loopback = |address: IpAddr| address.to_canonical().is_loopback();
+    let host = headers.get(HOST).and_then(|host| Authority::try_from(host.as_bytes()).ok());
+    let names_loopback = host.is_some_and(|host| {
+        let name = host.host().trim_matches(['[', ']']);
+        name == "localhost" || name.parse().is_ok_and(is_loopback)
+    });
+    let is_forwarded = [FORWARDED.as_str(), "x-forwarded-for", "x-real-ip", "via"]
+        .iter()
+        .any(|&name| headers.contains_key(name));
+    is_loopback(peer) && names_loopback && !is_forwarded
+}
+
+fn bearer(headers: &HeaderMap) -> Option<Vec<u8>> {
+    credentials(headers, "bearer").map(Vec::from)
+}
+
+fn password(headers: &HeaderMap) -> Option<Vec<u8>> {
+    let pair = base64_simd::STANDARD.decode_to_vec(credentials(headers, "basic")?).ok()?;
+    pair.splitn(2, |&byte| byte == b':').nth(1).map(Vec::from)
+}
+
+fn credentials<'a>(headers: &'a HeaderMap, wanted: &str) -> Option<&'a str> {
+    let (scheme, rest) = headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    scheme.eq_ignore_ascii_case(wanted).then(|| rest.trim())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn admits(token: Option<&str>, peer: &str, headers: &[(&'static str, &str)]) -> bool {
+        let headers =
+            headers.iter().map(|&(name, value)| (name.parse().unwrap(), value.parse().unwrap()));
+        let monitor = Monitor { token: token.map(Into::into), ..Monitor::default() };
+        monitor.admits(peer.parse().unwrap(), &headers.collect())
+    }
+
+    #[test]
+    fn only_loopback_needs_no_token() {
+        for (peer, host, is_open) in [
+            ("127.0.0.1", "127.0.0.1:9000", true),
+            ("::1", "[::1]:9000", true),
+            ("::ffff:127.0.0.1", "localhost", true),
+            ("10.0.0.7", "127.0.0.1:9000", false),
+            ("127.0.0.1", "localhost.example.com", false),
+        ] {
+            assert_eq!(admits(Some("t"), peer, &[("host", host)]), is_open, "{peer} to {host}");
+        }
+        assert!(!admits(None, "127.0.0.1", &[("host", "localhost"), ("x-forwarded-for", "::1")]));
+    }
+
+    #[test]
+    fn the_token_is_a_bearer_token_or_a_password() {
+        let gives = |token, header| admits(token, "10.0.0.7", &[("authorization", header)]);
+        assert!(gives(Some("open"), "Bearer open"));
+        assert!(gives(Some("open"), "Basic bWU6b3Blbg=="));
+        assert!(!gives(Some("open"), "Bearer ope"));
+        assert!(!gives(Some("me"), "Basic bWU6b3Blbg=="));
+        assert!(!gives(None, "Bearer "));
+    }
+}

@@ -1,0 +1,229 @@
+//! Counting requests. Labels come from fixed lists, never from a client's words, and a series is
+//! looked up only the first time, so a request costs a few atomic adds.
+
+use std::sync::OnceLock;
+
+use hyper::http::request::Parts;
+use prometheus::core::Collector;
+use prometheus::proto::MetricFamily;
+use prometheus::{
+    Histogram, HistogramOpts, HistogramVec, IntCounter, IntCounterVec, IntGauge, Opts, Registry,
+};
+use s3s::{S3Error, S3ErrorCode};
+use shardwright_api::{Dial, Meter};
+use tokio::time::Instant;
+
+use crate::query::Query;
+use crate::reply::Reply;
+
+const BUCKETS_S: [f64; 14] =
+    [0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.175, 0.25, 0.5, 1., 2.5, 5., 10.];
+/// Stands for a client that hung up before it was answered, as it does in most proxies.
+const ABANDONED: u16 = 499;
+/// Any other status counts as the first of its hundred.
+const STATUSES: [u16; 18] = [
+    200, 204, 206, 300, 304, 400, 401, 403, 404, 409, 410, 412, 416, ABANDONED, 500, 501, 503, 507,
+];
+const VALID: &str = "our metrics' names, labels and buckets are valid";
+
+/// The `operation` label.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    Put,
+    Get,
+    Head,
+    Delete,
+    Copy,
+    Part,
+    Multipart,
+    List,
+    Bucket,
+    Append,
+    Log,
+    Watch,
+    Other,
+}
+
+const KINDS: [&str; Kind::Other as usize + 1] = [
+    "put",
+    "get",
+    "head",
+    "delete",
+    "copy",
+    "part",
+    "multipart",
+    "list",
+    "bucket",
+    "append",
+    "log",
+    "watch",
+    "other",
+];
+
+impl Kind {
+    /// It goes by the target alone, so that requests which are refused have a kind too.
+    pub fn of(head: &Parts, path: &str, query: &Query) -> Kind {
+        let path = path.strip_prefix('/').unwrap_or(path);
+        let (bucket, key) = path.split_once('/').unwrap_or((path, ""));
+        let has = |name| query.get(name).is_some();
+        match (bucket, key, head.method.as_str()) {
+            ("shardwright", "" | "metrics" | "status" | "health", _) => Kind::Watch,
+            ("shardwright", "log", "POST") => Kind::Append,
+            ("shardwright", "log", _) => Kind::Log,
+            ("shardwright", _, "GET") if key.starts_with("log/") => Kind::Get,
+            ("shardwright", ..) | (.., "OPTIONS") => Kind::Other,
+            (.., "PUT") if head.headers.contains_key("x-amz-copy-source") => Kind::Copy,
+            (.., "PUT") if has("uploadId") => Kind::Part,
+            _ if has("uploadId") || has("uploads") => Kind::Multipart,
+            (_, "", "POST") if has("delete") => Kind::Delete,
+            (_, "", "GET") => Kind::List,
+            (_, "", _) => Kind::Bucket,
+            (.., "PUT") => Kind::Put,
+            (.., "GET") => Kind::Get,
+            (.., "HEAD") => Kind::Head,
+            (.., "DELETE") => Kind::Delete,
+            _ => Kind::Other,
+        }
+    }
+
+    fn dial(self, meter: &Meter) -> Option<&Dial> {
+        match self {
+            Kind::Put | Kind::Part | Kind::Append => Some(&meter.writes),
+            Kind::Get => Some(&meter.reads),
+            _ => None,
+        }
+    }
+}
+
+pub struct Requests {
+    registry: Registry,
+    answers: IntCounterVec,
+    by_kind: [Series; KINDS.len()],
+    received_bytes: IntCounter,
+    sent_bytes: IntCounter,
+    slow_downs: IntCounter,
+    in_flight: IntGauge,
+    connections: IntGauge,
+}
+
+struct Series {
+    by_status: [OnceLock<IntCounter>; STATUSES.len()],
+    wait: Histogram,
+}
+
+impl Requests {
+    pub fn new() -> Requests {
+        let registry = Registry::new_custom(Some("shardwright".into()), None).expect(VALID);
+        let counter = |name, help| kept(&registry, IntCounter::new(name, help));
+        let gauge = |name, help| kept(&registry, IntGauge::new(name, help));
+        let answers = Opts::new("requests_total", "Requests, by what they asked and were told.");
+        let help = "The time from a request's head to its answer's, if it succeeded.";
+        let waits = HistogramOpts::new("request_seconds", help).buckets(BUCKETS_S.into());
+        let waits = kept(&registry, HistogramVec::new(waits, &["operation"]));
+        let requests = Requests {
+            answers: kept(&registry, IntCounterVec::new(answers, &["operation", "status"])),
+            by_kind: KINDS.map(|kind| Series {
+                by_status: Default::default(),
+                wait: waits.with_label_values(&[kind]),
+            }),
+            received_bytes: counter("received_bytes_total", "The bodies of values written."),
+            sent_bytes: counter("sent_bytes_total", "The lengths of values read."),
+            slow_downs: counter("slow_downs_total", "Requests refused for overload."),
+            in_flight: gauge("requests_in_flight", "Requests that have no answer yet."),
+            connections: gauge("client_connections", "Open HTTP connections."),
+            registry,
+        };
+        // A rate misses a series' first increase, unless it was there at zero.
+        for kind in [Kind::Put, Kind::Get] {
+            [200, 503].into_iter().for_each(|status| _ = requests.answers(kind, status));
+        }
+        requests
+    }
+
+    pub fn begin<'a>(&'a self, meter: &'a Meter, began: Instant) -> Counted<'a> {
+        self.in_flight.inc();
+        Counted { requests: self, meter, began, kind: Kind::Other, status: ABANDONED }
+    }
+
+    pub fn connected(&self) -> Connected {
+        self.connections.inc();
+        Connected(self.connections.clone())
+    }
+
+    pub(super) fn gather(&self) -> Vec<MetricFamily> {
+        self.registry.gather()
+    }
+
+    fn answers(&self, kind: Kind, status: u16) -> &IntCounter {
+        let found = STATUSES
+            .binary_search(&status)
+            .or_else(|_| STATUSES.binary_search(&(status / 100 * 100)));
+        let at = found.unwrap_or_default();
+        self.by_kind[kind as usize].by_status[at].get_or_init(|| {
+            self.answers.with_label_values(&[KINDS[kind as usize], &STATUSES[at].to_string()])
+        })
+    }
+}
+
+fn kept<M: Collector + Clone + 'static>(registry: &Registry, metric: prometheus::Result<M>) -> M {
+    let metric = metric.expect(VALID);
+    registry.register(Box::new(metric.clone())).expect(VALID);
+    metric
+}
+
+/// Counts as an open connection until it is dropped.
+pub struct Connected(IntGauge);
+
+impl Drop for Connected {
+    fn drop(&mut self) {
+        self.0.dec();
+    }
+}
+
+/// A request under way. It is counted when this is dropped, so also if its client hangs up.
+pub struct Counted<'a> {
+    requests: &'a Requests,
+    meter: &'a Meter,
+    began: Instant,
+    pub kind: Kind,
+    status: u16,
+}
+
+impl Counted<'_> {
+    pub fn refused(&self, failure: &S3Error) {
+        if *failure.code() == S3ErrorCode::SlowDown {
+            self.requests.slow_downs.inc();
+        }
+    }
+
+    pub fn answered(mut self, reply: &Reply, body_bytes: u64) {
+        self.status = reply.status().as_u16();
+        if self.status >= 400 {
+            return;
+        }
+        let (requests, wait) = (self.requests, self.began.elapsed());
+        requests.by_kind[self.kind as usize].wait.observe(wait.as_secs_f64());
+        let Some(dial) = self.kind.dial(self.meter) else { return };
+        let (counter, bytes) = match self.kind {
+            Kind::Get => (&requests.sent_bytes, declared_bytes(reply).unwrap_or(0)),
+            _ => (&requests.received_bytes, body_bytes),
+        };
+        counter.inc_by(bytes);
+        dial.served(bytes, wait);
+    }
+}
+
+fn declared_bytes(reply: &Reply) -> Option<u64> {
+    reply.headers().get(hyper::header::CONTENT_LENGTH)?.to_str().ok()?.parse().ok()
+}
+
+impl Drop for Counted<'_> {
+    fn drop(&mut self) {
+        self.requests.in_flight.dec();
+        self.requests.answers(self.kind, self.status).inc();
+        // NotImplemented is the request's fault, whatever its number.
+        if self.status >= ABANDONED && self.status != 501 {
+            self.kind.dial(self.meter).into_iter().for_each(Dial::failed);
+        }
+    }
+}

@@ -1,0 +1,195 @@
+# promtool test rules alerts.test.yml
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+
+tests:
+  - name: a set of 25 loses 6 servers, then 7, then 13; one server is cut off all along
+    interval: 1m
+    input_series:
+      - {series: 'shardwright_set_spare_failures{job="shardwright", set="1", server="25"}', values: 12x4 6x4 5x4 -1x4}
+      - {series: 'shardwright_set_servers{job="shardwright", set="1", server="25", state="up"}', values: 25x4 19x4 18x4 12x4}
+      - {series: 'shardwright_set_servers{job="shardwright", set="1", server="25", state="down"}', values: 0x4 6x4 7x4 13x4}
+      - {series: 'shardwright_set_spare_failures{job="shardwright", set="1", server="26"}', values: -12+0x19}
+      - {series: 'shardwright_set_servers{job="shardwright", set="1", server="26", state="up"}', values: 1x19}
+      - {series: 'shardwright_set_servers{job="shardwright", set="1", server="26", state="down"}', values: 24x19}
+    alert_rule_test:
+      - {alertname: ShardwrightServersDown, eval_time: 6m}
+      - alertname: ShardwrightServersDown
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {job: shardwright, set: 1, severity: ticket}
+            exp_annotations:
+              summary: "Set 1 has servers that do not answer: 6."
+              runbook: docs/operations.md#a-server-is-down
+      - {alertname: ShardwrightFewSpareFailures, eval_time: 9m}
+      - alertname: ShardwrightFewSpareFailures
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {job: shardwright, set: 1, severity: page}
+            exp_annotations:
+              summary: "Set 1 can bear only 5 more failures."
+              runbook: docs/operations.md#a-server-is-down
+      - {alertname: ShardwrightMajorityLost, eval_time: 14m}
+      - {alertname: ShardwrightFewSpareFailures, eval_time: 17m}
+      - alertname: ShardwrightMajorityLost
+        eval_time: 17m
+        exp_alerts:
+          - exp_labels: {job: shardwright, set: 1, severity: page}
+            exp_annotations:
+              summary: "Most of the servers of set 1 are down or recovering."
+              runbook: docs/operations.md#a-set-has-lost-its-majority
+
+  - name: a whole set falls silent
+    interval: 1m
+    input_series:
+      - {series: 'up{job="shardwright", set="2", server="6"}', values: 1x4 0x9}
+      - {series: 'up{job="shardwright", set="2", server="7"}', values: 1x8 0x5}
+    alert_rule_test:
+      - {alertname: ShardwrightMajorityLost, eval_time: 8m}
+      - alertname: ShardwrightServersDown
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {job: shardwright, set: 2, severity: ticket}
+            exp_annotations:
+              summary: "Set 2 has servers that do not answer: 1."
+              runbook: docs/operations.md#a-server-is-down
+      - alertname: ShardwrightMajorityLost
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: {job: shardwright, set: 2, severity: page}
+            exp_annotations:
+              summary: "Most of the servers of set 2 are down or recovering."
+              runbook: docs/operations.md#a-set-has-lost-its-majority
+
+  - name: leaders
+    interval: 1m
+    input_series:
+      - {series: 'shardwright_has_leader{job="shardwright", server="0"}', values: 0x9}
+      - {series: 'shardwright_has_leader{job="shardwright", server="1"}', values: 1x4 0x4}
+      - {series: 'shardwright_elections_total{job="shardwright", server="0"}', values: 0x19 1+1x40}
+    alert_rule_test:
+      - {alertname: ShardwrightNoLeader, eval_time: 4m}
+      - alertname: ShardwrightNoLeader
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {job: shardwright, severity: page}
+            exp_annotations:
+              summary: "No server knows of a leader, so nothing can be read or written."
+              runbook: docs/operations.md#no-leader
+      - {alertname: ShardwrightLeaderKeepsChanging, eval_time: 30m}
+      - alertname: ShardwrightLeaderKeepsChanging
+        eval_time: 55m
+        exp_alerts:
+          - exp_labels: {job: shardwright, severity: ticket}
+            exp_annotations:
+              summary: "There were 15 elections in 15 minutes."
+              runbook: docs/operations.md#no-leader
+
+  - name: a restart is not a lost disk
+    interval: 1m
+    input_series:
+      - {series: 'shardwright_incarnation{job="shardwright", server="3"}', values: 1x4 0 1x4 _x10 0 2x80}
+    alert_rule_test:
+      - {alertname: ShardwrightDiskLost, eval_time: 8m}
+      - alertname: ShardwrightDiskLost
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {job: shardwright, server: 3, severity: ticket}
+            exp_annotations:
+              summary: "Server 3 has lost its disk, and rejoined."
+              runbook: docs/operations.md#a-disk-is-lost
+      - {alertname: ShardwrightDiskLost, eval_time: 90m}
+
+  - name: a disk fills, and rots
+    interval: 1m
+    input_series:
+      - {series: 'shardwright_disk_capacity_bytes{job="shardwright", set="0", server="3"}', values: 0 100x39}
+      - {series: 'shardwright_disk_free_bytes{job="shardwright", set="0", server="3"}', values: 0 39-1x39}
+      - {series: 'shardwright_disk_full{job="shardwright", set="0", server="3"}', values: 0x35 1x4}
+      - {series: 'shardwright_damaged_shares_total{job="shardwright", set="0", server="3"}', values: 0x19 2x20}
+    alert_rule_test:
+      - {alertname: ShardwrightDiskFillingUp, eval_time: 30m}
+      - alertname: ShardwrightDiskFillingUp
+        eval_time: 38m
+        exp_alerts:
+          - exp_labels: {job: shardwright, set: 0, severity: ticket}
+            exp_annotations:
+              summary: "Set 0 has disks that are over 85% full: 1."
+              runbook: docs/operations.md#a-disk-is-full
+      - {alertname: ShardwrightDiskFull, eval_time: 35m}
+      - alertname: ShardwrightDiskFull
+        eval_time: 38m
+        exp_alerts:
+          - exp_labels: {job: shardwright, set: 0, severity: page}
+            exp_annotations:
+              summary: "Set 0 has servers that refuse new shares: 1."
+              runbook: docs/operations.md#a-disk-is-full
+      - {alertname: ShardwrightDamagedShares, eval_time: 19m}
+      - alertname: ShardwrightDamagedShares
+        eval_time: 21m
+        exp_alerts:
+          - exp_labels: {job: shardwright, set: 0, server: 3, severity: ticket}
+            exp_annotations:
+              summary: "Server 3 has found damaged shares in the last hour."
+              runbook: docs/operations.md#damaged-shares
+
+  - name: one repair gains, one loses ground, and one is stuck
+    interval: 1m
+    input_series:
+      - {series: 'shardwright_repair_bytes{job="shardwright", server="1"}', values: 9e9-1e8x60}
+      - {series: 'shardwright_recovering{job="shardwright", server="1"}', values: 1x60}
+      - {series: 'shardwright_repaired_bytes_total{job="shardwright", server="1"}', values: 0+1e8x60}
+      - {series: 'shardwright_repair_bytes{job="shardwright", server="2"}', values: 1e9+1e6x29 0x30}
+      - {series: 'shardwright_recovering{job="shardwright", server="3"}', values: 0x29 1x30}
+      - {series: 'shardwright_repaired_bytes_total{job="shardwright", server="3"}', values: 5x60}
+    alert_rule_test:
+      - alertname: ShardwrightRepairNotKeepingUp
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {job: shardwright, server: 2, severity: ticket}
+            exp_annotations:
+              summary: "Repair on server 2 has gained nothing in 15 minutes."
+              runbook: docs/operations.md#repair-is-not-keeping-up
+      - {alertname: ShardwrightRepairNotKeepingUp, eval_time: 40m}
+      - alertname: ShardwrightRepairNotKeepingUp
+        eval_time: 55m
+        exp_alerts:
+          - exp_labels: {job: shardwright, server: 3, severity: ticket}
+            exp_annotations:
+              summary: "Repair on server 3 has gained nothing in 15 minutes."
+              runbook: docs/operations.md#repair-is-not-keeping-up
+
+  - name: slowness
+    interval: 1m
+    input_series:
+      - {series: 'shardwright_strained{job="shardwright", server="4"}', values: 0x9 1 1 0x9 1x20}
+      - {series: 'shardwright_slow_downs_total{job="shardwright", server="4"}', values: 0+1x19 119+100x20}
+      - {series: 'shardwright_requests_total{job="shardwright", server="4", operation="put"}', values: 0+1000x40}
+      - {series: 'shardwright_write_stage_seconds_bucket{job="shardwright", server="4", stage="cover", le="0.25"}', values: 0+100x19 1900x20}
+      - {series: 'shardwright_write_stage_seconds_bucket{job="shardwright", server="4", stage="cover", le="0.5"}', values: 0+100x40}
+      - {series: 'shardwright_write_stage_seconds_bucket{job="shardwright", server="4", stage="cover", le="+Inf"}', values: 0+100x40}
+    alert_rule_test:
+      - {alertname: ShardwrightServerSlow, eval_time: 25m}
+      - alertname: ShardwrightServerSlow
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: {job: shardwright, server: 4, severity: ticket}
+            exp_annotations:
+              summary: "Server 4 is far slower than its peers, and is being spared."
+              runbook: docs/operations.md#a-server-is-slow
+      - {alertname: ShardwrightOverloaded, eval_time: 19m}
+      - alertname: ShardwrightOverloaded
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {job: shardwright, severity: page}
+            exp_annotations:
+              summary: "10% of requests are told to slow down."
+              runbook: docs/operations.md#overload
+      - {alertname: ShardwrightWritesSlow, eval_time: 19m}
+      - alertname: ShardwrightWritesSlow
+        eval_time: 38m
+        exp_alerts:
+          - exp_labels: {job: shardwright, stage: cover, severity: ticket}
+            exp_annotations:
+              summary: "The cover stage of a write takes 497.5ms at p99."
+              runbook: docs/operations.md#overload

@@ -1,0 +1,125 @@
+# "page" means that data or service is at risk now; "ticket" can wait for the morning.
+#
+# Every server reports its own view of its set. One that is cut off sees all the others as down, so
+# the rules go by the best view. An alert is for a set wherever it can be, so that twelve servers
+# which fail together raise one alert and not twelve.
+groups:
+  - name: shardwright-failures
+    rules:
+      - alert: ShardwrightServersDown
+        expr: count by (job, set) (up{job=~"shardwright.*"} == 0) or min by (job, set) (shardwright_set_servers{state="down"}) > 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Set {{ $labels.set }} has servers that do not answer: {{ $value }}."
+          runbook: docs/operations.md#a-server-is-down
+
+      - alert: ShardwrightFewSpareFailures
+        # More than half of F is used up, or all of it.
+        expr: |
+          max by (job, set) (shardwright_set_spare_failures) >= 0
+            < on (job, set) (max by (job, set) (sum without (state) (shardwright_set_servers)) - 1) / 4
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "Set {{ $labels.set }} can bear only {{ $value }} more failures."
+          runbook: docs/operations.md#a-server-is-down
+
+      - alert: ShardwrightMajorityLost
+        expr: |
+          max by (job, set) (shardwright_set_spare_failures) < 0
+          or max by (job, set) (up{job=~"shardwright.*"}) == 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "Most of the servers of set {{ $labels.set }} are down or recovering."
+          runbook: docs/operations.md#a-set-has-lost-its-majority
+
+      - alert: ShardwrightNoLeader
+        expr: max by (job) (shardwright_has_leader) == 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "No server knows of a leader, so nothing can be read or written."
+          runbook: docs/operations.md#no-leader
+
+      - alert: ShardwrightLeaderKeepsChanging
+        expr: quantile by (job) (0.5, increase(shardwright_elections_total[15m])) > 10
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "There were {{ $value | humanize }} elections in 15 minutes."
+          runbook: docs/operations.md#no-leader
+
+  - name: shardwright-disks
+    rules:
+      - alert: ShardwrightDiskLost
+        # A server that is starting says 0.
+        expr: shardwright_incarnation > min_over_time((shardwright_incarnation > 0)[1h:1m])
+        labels: {severity: ticket}
+        annotations:
+          summary: "Server {{ $labels.server }} has lost its disk, and rejoined."
+          runbook: docs/operations.md#a-disk-is-lost
+
+      - alert: ShardwrightDiskFillingUp
+        expr: count by (job, set) (shardwright_disk_free_bytes / shardwright_disk_capacity_bytes < 0.15)
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Set {{ $labels.set }} has disks that are over 85% full: {{ $value }}."
+          runbook: docs/operations.md#a-disk-is-full
+
+      - alert: ShardwrightDiskFull
+        expr: sum by (job, set) (shardwright_disk_full) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Set {{ $labels.set }} has servers that refuse new shares: {{ $value }}."
+          runbook: docs/operations.md#a-disk-is-full
+
+      - alert: ShardwrightDamagedShares
+        expr: increase(shardwright_damaged_shares_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "Server {{ $labels.server }} has found damaged shares in the last hour."
+          runbook: docs/operations.md#damaged-shares
+
+      - alert: ShardwrightRepairNotKeepingUp
+        # Under load a few megabytes are always on their way.
+        expr: |
+          min_over_time(shardwright_repair_bytes[15m]) > 100e6
+            and shardwright_repair_bytes >= shardwright_repair_bytes offset 15m
+          or shardwright_recovering == 1 and increase(shardwright_repaired_bytes_total[15m]) == 0
+            and min_over_time(shardwright_recovering[15m]) == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Repair on server {{ $labels.server }} has gained nothing in 15 minutes."
+          runbook: docs/operations.md#repair-is-not-keeping-up
+
+  - name: shardwright-service
+    rules:
+      - alert: ShardwrightServerSlow
+        expr: avg_over_time(shardwright_strained[10m]) > 0.5
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Server {{ $labels.server }} is far slower than its peers, and is being spared."
+          runbook: docs/operations.md#a-server-is-slow
+
+      - alert: ShardwrightOverloaded
+        expr: sum by (job) (rate(shardwright_slow_downs_total[2m])) / sum by (job) (rate(shardwright_requests_total{operation!="watch"}[2m])) > 0.01
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of requests are told to slow down."
+          runbook: docs/operations.md#overload
+
+      - alert: ShardwrightWritesSlow
+        # Of the cluster's own part of a write: a request's time includes its client's upload.
+        expr: histogram_quantile(0.99, sum by (job, stage, le) (rate(shardwright_write_stage_seconds_bucket[5m]))) > 0.25
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The {{ $labels.stage }} stage of a write takes {{ $value | humanizeDuration }} at p99."
+          runbook: docs/operations.md#overload

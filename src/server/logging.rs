@@ -1,0 +1,52 @@
+//! A server's log, on standard error.
+
+use std::io::{self, IsTerminal};
+
+use serde::{Deserialize, Serialize};
+use tracing_subscriber::EnvFilter;
+use tracing_subscriber::filter::LevelFilter;
+
+/// How lines are written.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum LogFormat {
+    #[default]
+    Text,
+    /// One flat object a line.
+    Json,
+}
+
+/// The least that is worth a line.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum LogLevel {
+    Error,
+    Warn,
+    #[default]
+    Info,
+    /// This has a line for every refused request.
+    Debug,
+}
+
+/// `RUST_LOG`, if it is set, takes the place of `level`.
+pub fn start(format: LogFormat, level: LogLevel) {
+    let level = match level {
+        LogLevel::Error => LevelFilter::ERROR,
+        LogLevel::Warn => LevelFilter::WARN,
+        LogLevel::Info => LevelFilter::INFO,
+        LogLevel::Debug => LevelFilter::DEBUG,
+    };
+    let filter = EnvFilter::builder().with_default_directive(level.into()).from_env_lossy();
+    // That library logs every 5xx answer in full, which under overload is every request.
+    let quiet = "s3s::service=off".parse().expect("the directive is valid");
+    let log = tracing_subscriber::fmt()
+        .with_env_filter(filter.add_directive(quiet))
+        .with_ansi(format == LogFormat::Text && io::stderr().is_terminal())
+        .with_writer(io::stderr)
+        // Otherwise a log on a full disk would be a panic.
+        .log_internal_errors(false);
+    match format {
+        LogFormat::Text => log.init(),
+        LogFormat::Json => log.json().flatten_event(true).init(),
+    }
+}

@@ -1,0 +1,19 @@
+//! A server's metrics: the node's, and those that only a real process has.
+
+use std::sync::Arc;
+
+use prometheus::IntGauge;
+use prometheus::core::Collector;
+use prometheus::proto::MetricFamily;
+use shardwright_net::Mesh;
+use shardwright_node::Node;
+
+pub fn gather(node: &Node, mesh: &Arc<Mesh>) -> Vec<MetricFamily> {
+    let peers = IntGauge::new("shardwright_peer_connections", "Open connections to other servers.");
+    let peers = peers.expect("the name is valid");
+    peers.set(mesh.connections() as i64);
+    let mut families = [node.metrics(), peers.collect()].concat();
+    #[cfg(target_os = "linux")]
+    families.extend(prometheus::process_collector::ProcessCollector::for_self().collect());
+    families
+}

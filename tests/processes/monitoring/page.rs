@@ -1,0 +1,89 @@
+//! The status page, in Chromium.
+
+use std::fs;
+use std::process::Command;
+
+use anyhow::ensure;
+use shardwright_client::{NodeState, NodeStatus, Phase, SetStatus, Status};
+
+use super::{ELSEWHERE, curl, token};
+use crate::aws::require;
+use crate::harness::{Cluster, KIB, Values, eventually, succeeds};
+
+/// What a page shows when it has had time to refresh itself twice.
+async fn browse(cluster: &Cluster, url: &str) -> String {
+    require("Chromium", "chromium", &["--version"]);
+    let mut browser = Command::new("chromium");
+    // No other name resolves, so the browser reaches nothing but the cluster.
+    let names = format!("MAP {ELSEWHERE} 127.0.0.1, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1");
+    browser
+        .args(["--headless", "--no-sandbox", "--disable-gpu", "--no-proxy-server", "--dump-dom"])
+        .arg("--virtual-time-budget=5000")
+        .arg(format!("--host-resolver-rules={names}"))
+        .arg(format!("--user-data-dir={}", cluster.site.path("browser").display()));
+    let document = succeeds(browser.arg(url)).await;
+    document.split("<style>").next().unwrap().to_owned()
+}
+
+async fn shows(cluster: &Cluster, url: &str, parts: &[&str]) {
+    eventually("the page", async || {
+        let page = browse(cluster, url).await;
+        parts.iter().try_for_each(|part| {
+            ensure!(page.contains(part), "{part:?} is not in {page}");
+            Ok(())
+        })
+    })
+    .await
+}
+
+#[tokio::test]
+async fn a_browser_with_the_token_sees_the_cluster_as_it_fails() {
+    let mut cluster = Cluster::new(5).await;
+    Values::write(&cluster.client(), [100 * KIB; 10]).await;
+    cluster.settled().await;
+    let address = cluster.endpoint(0).replace("127.0.0.1", ELSEWHERE);
+    assert!(
+        !browse(&cluster, &format!("http://{address}/shardwright/")).await.contains("servers up")
+    );
+
+    let url = format!("http://me:{}@{address}/shardwright/", token(&cluster));
+    // A graph's third point proves that the token also served for the refreshes.
+    let healthy = ["survives 2 more failures", "5 of 5 servers up", "1.0 MB", "Settled", " 2,"];
+    shows(&cluster, &url, &[&healthy[..], &[r#"class="cell up leader""#]].concat()).await;
+    cluster.kill(&[4]);
+    shows(&cluster, &url, &["survives 1 more failure<", "1 down", "server 4: down"]).await;
+    cluster.kill(&[2, 3]);
+    shows(&cluster, &url, &["Too many servers have failed", "no majority", "no leader"]).await;
+}
+
+#[tokio::test]
+async fn forty_sets_fit_and_a_page_that_cannot_refresh_says_so() {
+    let node = |id| {
+        let state = if (425..428).contains(&id) { NodeState::Down } else { NodeState::Up };
+        NodeStatus { id, set: id / 25, state, ..NodeStatus::default() }
+    };
+    let set = |id| SetStatus {
+        id,
+        phase: if id == 30 { Phase::Draining } else { Phase::Active },
+        live_bytes: 7_000_000_000,
+        spare_failures: if id == 17 { 9 } else { 12 },
+        ..SetStatus::default()
+    };
+    let (sets, nodes) = ((0..40).map(set).collect(), (0..1000).map(node).collect());
+    let problem = Some("<b>not markup</b>".into());
+    let status = Status { spare_failures: 9, problem, sets, nodes, ..Status::default() };
+
+    let cluster = Cluster::new(1).await;
+    let (_, page) = curl(&format!("http://{}/shardwright/", cluster.endpoint(0)), &[]).await;
+    let (page, _) = page.rsplit_once("<script>").unwrap();
+    let (file, status) = (cluster.site.path("page.html"), serde_json::to_string(&status).unwrap());
+    fs::write(&file, format!("{page}<script>start({status})</script>")).unwrap();
+
+    let page = browse(&cluster, &format!("file://{}", file.display())).await;
+    let wanted = ["9 more failures in set 17", "997 of 1,000", "drain of set 30", "7.0 GB left"];
+    for part in wanted.into_iter().chain(["&lt;b&gt;not markup", "has not answered since"]) {
+        assert!(page.contains(part), "{part:?} is not in {page}");
+    }
+    assert_eq!(page.matches("title=\"server ").count(), 1000);
+    assert_eq!(page.matches("<tr").count(), (1 + 40) + (1 + 3), "only the unwell are listed");
+}

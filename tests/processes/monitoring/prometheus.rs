@@ -1,0 +1,174 @@
+//! The files in `deploy/`, with a real Prometheus.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::{Result, ensure};
+use serde_json::Value as Json;
+
+use super::{curl, two_sets_of_three};
+use crate::aws::require;
+use crate::harness::{BUCKET, Cluster, KIB, Process, Value, eventually, succeeds};
+
+fn path(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join(name)
+}
+
+fn read(name: &str) -> String {
+    fs::read_to_string(path(name)).unwrap()
+}
+
+/// The metrics that a text names, with each histogram under its own name.
+fn metrics_in(text: &str) -> BTreeSet<&str> {
+    let words = text.split(|c: char| !c.is_ascii_alphanumeric() && c != '_');
+    let names =
+        words.filter(|word| word.starts_with("shardwright_") || word.starts_with("process_"));
+    names.map(|name| name.trim_end_matches("_bucket")).collect()
+}
+
+struct Prometheus {
+    address: String,
+    _process: Process,
+}
+
+impl Prometheus {
+    /// With the shipped files, but looking more often.
+    async fn watch(cluster: &Cluster) -> Prometheus {
+        require("Prometheus", "prometheus", &["--version"]);
+        let site = &cluster.site;
+        let config = read("deploy/prometheus/prometheus.yml").replace("10s", "2s");
+        fs::write(site.path("prometheus.yml"), config).unwrap();
+        fs::write(site.path("alerts.yml"), read("deploy/prometheus/alerts.yml")).unwrap();
+        let address = format!("127.0.0.1:{}", site.port() + 2 * cluster.all().len() as u16);
+        let mut command = Command::new("prometheus");
+        command.current_dir(site.dir()).arg(format!("--web.listen-address={address}"));
+        command.args(["--config.file=prometheus.yml", "--storage.tsdb.path=series"]);
+        let process = Process::logged(&mut command, &site.path("prometheus.log"));
+        let is_ready = async || {
+            ensure!(fs::read_to_string(site.path("prometheus.log"))?.contains("Server is ready"));
+            Ok(())
+        };
+        eventually("Prometheus", is_ready).await;
+        Prometheus { address, _process: process }
+    }
+
+    /// The values of the series that a query finds. It must be valid.
+    async fn query(&self, query: &str) -> Vec<f64> {
+        let url = format!("http://{}/api/v1/query", self.address);
+        let (status, body) = curl(&url, &["--data-urlencode", &format!("query={query}")]).await;
+        assert_eq!(status, 200, "{query}: {body}");
+        let answer: Json = serde_json::from_str(&body).unwrap();
+        let value = |series: &Json| series["value"][1].as_str().unwrap().parse().unwrap();
+        answer["data"]["result"].as_array().unwrap().iter().map(value).collect()
+    }
+
+    async fn comes_to(&self, query: &str, wanted: usize) {
+        let check = async || -> Result<()> {
+            let found = self.query(query).await;
+            ensure!(found == [wanted as f64], "it is {found:?}");
+            Ok(())
+        };
+        eventually(&format!("{query} to be {wanted}"), check).await;
+    }
+}
+
+#[tokio::test]
+async fn the_alerts_pass_their_tests_and_each_names_a_runbook() {
+    require("promtool, from Prometheus", "promtool", &["--version"]);
+    for arguments in [["check", "rules", "alerts.yml"], ["test", "rules", "alerts.test.yml"]] {
+        succeeds(Command::new("promtool").current_dir(path("deploy/prometheus")).args(arguments))
+            .await;
+    }
+    let (tests, manual) = (read("deploy/prometheus/alerts.test.yml"), read("docs/monitoring.md"));
+    for rule in read("deploy/prometheus/alerts.yml").split("- alert: ").skip(1) {
+        let name = rule.lines().next().unwrap();
+        assert!(tests.contains(&format!("- alertname: {name}\n")), "{name} fires in no test");
+        assert!(manual.contains(name), "{name} is not documented");
+        assert!(rule.contains("runbook: docs/operations.md#"), "{name} has no runbook");
+    }
+}
+
+#[tokio::test]
+async fn prometheus_counts_right_draws_the_dashboard_and_alerts_when_servers_die() {
+    let mut cluster = two_sets_of_three().await;
+    let prometheus = Prometheus::watch(&cluster).await;
+    prometheus.comes_to("sum(up)", 6).await;
+    for id in cluster.all() {
+        cluster.at(id).put(BUCKET, "key", Value::fresh(50 * KIB).bytes()).await.unwrap();
+    }
+    for _ in 0..3 {
+        cluster.at(4).get(BUCKET, "key").await.unwrap();
+    }
+    assert!(cluster.at(1).get(BUCKET, "absent").await.unwrap().is_none());
+    for (query, wanted) in [
+        (r#"sum(shardwright_requests_total{operation="put",status="200"})"#, 6),
+        (r#"shardwright_requests_total{operation="get",status="404",server="1",set="0"}"#, 1),
+        (r#"sum(shardwright_request_seconds_count{operation="get"})"#, 3),
+        ("sum(shardwright_received_bytes_total)", 300 * KIB),
+        ("sum(shardwright_sent_bytes_total)", 150 * KIB),
+        (r#"sum(shardwright_write_stage_seconds_count{stage="cover"})"#, 6),
+        (r#"sum(shardwright_cache_lookups_total{result="hit"})"#, 2),
+        ("sum(max by (set) (shardwright_set_live_bytes))", 50 * KIB),
+        ("sum(shardwright_is_leader)", 1),
+        ("count(shardwright_term) + 10 * count(shardwright_relay)", 33),
+        ("min(shardwright_set_spare_failures)", 1),
+    ] {
+        prometheus.comes_to(query, wanted).await;
+    }
+
+    check_names(&cluster).await;
+    let dashboard: Json = serde_json::from_str(&read("deploy/grafana/shardwright.json")).unwrap();
+    let panels = dashboard["panels"].as_array().unwrap();
+    for targets in panels.iter().filter_map(|panel| panel["targets"].as_array()) {
+        let filled = |target: &Json| {
+            let query = target["expr"].as_str().unwrap().replace("$job", "shardwright");
+            query.replace("$set", ".*").replace("$__rate_interval", "5m")
+        };
+        eventually("a panel to show something", async || {
+            let mut series = 0;
+            for target in targets {
+                series += prometheus.query(&filled(target)).await.len();
+            }
+            ensure!(series > 0, "{targets:?}");
+            Ok(())
+        })
+        .await;
+    }
+
+    assert_eq!(prometheus.query(r#"ALERTS{alertstate="firing",severity="page"}"#).await, [0.; 0]);
+    cluster.kill(&[0, 4, 5]);
+    for (alert, set) in [("FewSpareFailures", 0), ("MajorityLost", 1)] {
+        let labels = format!(r#"alertname="Shardwright{alert}",alertstate="firing""#);
+        prometheus.comes_to(&format!(r#"ALERTS{{{labels},set="{set}"}}"#), 1).await;
+    }
+    prometheus.comes_to(r#"count(ALERTS{alertname="ShardwrightServersDown"})"#, 2).await;
+}
+
+/// Whatever the rules, the dashboard and the manual name exists, and the manual names it all.
+async fn check_names(cluster: &Cluster) {
+    let mut described = String::new();
+    for id in [0, 3] {
+        let url = format!("http://{}/shardwright/metrics", cluster.endpoint(id));
+        let (text, file) = (curl(&url, &[]).await.1, cluster.site.path("metrics"));
+        fs::write(&file, &text).unwrap();
+        succeeds(Command::new("sh").args(["-c", r#"promtool check metrics <"$0""#]).arg(file))
+            .await;
+        described.extend(text.split_inclusive('\n').filter(|line| line.starts_with("# TYPE")));
+    }
+    let mut exported = metrics_in(&described);
+    // Only Linux has these.
+    exported.insert("process_resident_memory_bytes");
+    for file in ["deploy/prometheus/alerts.yml", "deploy/grafana/shardwright.json"] {
+        let text = read(file);
+        assert_eq!(&metrics_in(&text) - &exported, BTreeSet::new(), "in {file}");
+    }
+    let manual = read("docs/monitoring.md");
+    let rows = manual.split("## Metrics").nth(1).unwrap().split("\n## ").next().unwrap().lines();
+    let cells = rows.filter_map(|row| row.strip_prefix("| ")?.split('|').next());
+    let documented = cells.flat_map(|cell| cell.split('`').skip(1).step_by(2));
+    let documented: BTreeSet<_> = documented.filter_map(|name| name.split('{').next()).collect();
+    let ours = exported.iter().filter_map(|name| name.strip_prefix("shardwright_")).collect();
+    assert_eq!(documented, ours);
+}
