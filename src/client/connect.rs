@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::Args;
-use shardwright_client::{Client, ClusterFile, Config, Retries};
+use shardwright_client::{Client, ClusterFile, Config, Retries, Trust};
 
 /// Somebody is waiting at a terminal, so give up sooner than a program would; but not before an
 /// attempt has timed out, or a paused server could be the only one asked.
@@ -19,6 +19,7 @@ pub struct Connect {
     #[arg(long, global = true, alias = "dir", value_name = "FILE", env = "SHARDWRIGHT_CLUSTER")]
     cluster: Option<PathBuf>,
     /// Use these servers instead, with AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_REGION.
+    /// For https://HOST:PORT, AWS_CA_BUNDLE may name the authority.
     #[arg(long, global = true, value_name = "HOST:PORT,…", value_delimiter = ',')]
     endpoints: Vec<String>,
 }
@@ -37,6 +38,9 @@ impl Connect {
         };
         if let Ok(region) = env::var("AWS_REGION").or_else(|_| env::var("AWS_DEFAULT_REGION")) {
             config.region = region;
+        }
+        if let Some(authorities) = env::var_os("AWS_CA_BUNDLE").filter(|_| self.cluster.is_none()) {
+            config.trust = Trust::only(authorities);
         }
         Ok((self.endpoints.clone(), config))
     }

@@ -7,13 +7,13 @@ use std::num::NonZero;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use serde::{Deserialize, Serialize};
 use shardwright_code::Shape;
 use shardwright_core::ids::{ServerId, SetId};
 use shardwright_net::Credentials;
 use shardwright_node::{Seat, Settings};
-use shardwright_s3::Monitor;
+use shardwright_s3::{Https, Monitor};
 
 use super::logging::{LogFormat, LogLevel};
 
@@ -55,6 +55,8 @@ pub struct Config {
     #[serde(default)]
     pub log_level: LogLevel,
     pub tls: TlsFiles,
+    /// If given, clients must use HTTPS. The files are read again whenever they change.
+    pub https: Option<HttpsFiles>,
     /// Only the [`Settings`] that differ from their defaults, so that the rest follow upgrades.
     #[serde(default)]
     pub tuning: toml::Table,
@@ -64,6 +66,14 @@ pub struct Config {
 #[serde(deny_unknown_fields)]
 pub struct TlsFiles {
     pub ca: PathBuf,
+    pub cert: PathBuf,
+    pub key: PathBuf,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct HttpsFiles {
+    /// The server's certificate, and then any intermediate ones.
     pub cert: PathBuf,
     pub key: PathBuf,
 }
@@ -87,14 +97,15 @@ impl Config {
         let mut config = Config::read(path)?;
         let path = std::path::absolute(path)?;
         let TlsFiles { ca, cert, key } = &mut config.tls;
-        for relative in [&mut config.data_dir, ca, cert, key] {
+        let https = config.https.iter_mut().flat_map(|HttpsFiles { cert, key }| [cert, key]);
+        for relative in [&mut config.data_dir, ca, cert, key].into_iter().chain(https) {
             *relative = path.parent().expect("a file is in a directory").join(&relative);
         }
         Ok(config)
     }
 
     fn parse(text: &str) -> Result<Config> {
-        let config: Config = toml::from_str(text)?;
+        let config: Config = toml::from_str(text).map_err(|error| discreetly(&error, text))?;
         config.check()?;
         Ok(config)
     }
@@ -178,22 +189,30 @@ impl Config {
         })
     }
 
-    /// How to sign requests to this server.
-    pub fn client_config(&self) -> shardwright_client::Config {
-        let mut config = shardwright_client::Config::new(&self.access_key, &self.secret_key);
-        config.region = self.region.clone();
-        config
-    }
-
-    pub fn s3_options(&self) -> shardwright_s3::Options {
-        shardwright_s3::Options {
+    /// Reads the HTTPS files, so the configuration must have come from [`Config::load`].
+    pub fn s3_options(&self) -> Result<shardwright_s3::Options> {
+        let https = self.https.as_ref().map(|files| Https::load(&files.cert, &files.key));
+        Ok(shardwright_s3::Options {
+            https: https.transpose().context("https")?,
             access_key: self.access_key.clone(),
             secret_key: self.secret_key.clone(),
             region: self.region.clone(),
             domains: self.domains.clone(),
             monitor: Monitor { token: self.monitor_token.clone(), ..Monitor::default() },
-        }
+        })
     }
+}
+
+/// The parser's own report quotes the line at fault, which may be the secret key.
+fn discreetly(error: &toml::de::Error, text: &str) -> anyhow::Error {
+    let Some(span) = error.span() else { return anyhow!("{}", error.message()) };
+    let number = text.bytes().take(span.start).filter(|&byte| byte == b'\n').count();
+    let line = text.lines().nth(number).unwrap_or_default();
+    let name = line.split_once('=').map(|(name, _)| format!(" ({})", name.trim()));
+    let (name, why) = (name.unwrap_or_default(), error.message());
+    let quotes_secret = ["secret", "token"].iter().any(|word| name.contains(word))
+        && why.starts_with("invalid type");
+    anyhow!("line {}{name}: {}", number + 1, if quotes_secret { "expected a string" } else { why })
 }
 
 fn check_address(address: &str) -> Result<()> {

@@ -22,6 +22,7 @@ pub struct Args {
 /// Runs `format`.
 pub fn run(args: Args) -> Result<()> {
     let config = Config::load(&args.config)?;
+    super::process::keep_files_private();
     format(&config)?;
     println!("Formatted {} for server {}. Start it with:", config.data_dir.display(), config.id);
     println!("  shardwright node --config {}", args.config.display());

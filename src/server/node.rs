@@ -39,6 +39,7 @@ pub fn run(args: Args) -> Result<()> {
     let config = Config::load(&args.config)?;
     // Asked now, because the answer is useless once an upgrade has replaced the file.
     let program = env::current_exe().context("cannot find this program")?;
+    process::keep_files_private();
     logging::start(config.log_format, config.log_level);
     process::prepare();
 
@@ -75,6 +76,7 @@ async fn serve(config: &Config) -> Result<Option<Stop>> {
     let s3_listener = patiently(async || listen(&config.s3_listen).await)
         .await
         .with_context(|| format!("cannot listen for S3 on {}", config.s3_listen))?;
+    let mut s3_options = config.s3_options()?;
     let mesh_options = config.mesh_options()?;
     let mesh = patiently(async || Mesh::bind(mesh_options.clone()).await).await?;
     (0..).zip(&config.voters).for_each(|(id, address)| mesh.introduce(ServerId(id), address));
@@ -90,7 +92,7 @@ async fn serve(config: &Config) -> Result<Option<Stop>> {
     };
     let node = Node::start(config.seat()?, config.settings()?, surroundings);
     mesh.start(node.clone());
-    let (mut s3_options, watched) = (config.s3_options(), (node.clone(), mesh.clone()));
+    let watched = (node.clone(), mesh.clone());
     s3_options.monitor.metrics = Arc::new(move || metrics::gather(&watched.0, &watched.1));
     let s3 = tokio::spawn(shardwright_s3::serve(s3_listener, node.clone(), s3_options));
     info!(id = %config.id, s3 = config.s3_listen, peers = config.peer_listen, "listening");

@@ -5,7 +5,8 @@
 
 use std::{io, panic, process};
 
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::fs::Mode;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit, umask};
 use tokio::signal::unix::{SignalKind, signal};
 
 /// Names the `cluster up` process that a server must not outlive.
@@ -17,6 +18,12 @@ pub fn prepare() {
     raise_open_file_limit();
     #[cfg(target_os = "linux")]
     die_with_parent();
+}
+
+/// Whatever this process creates from now on is its owner's alone. Not only configurations hold
+/// secret keys: so do the Raft log and the index.
+pub fn keep_files_private() {
+    umask(Mode::RWXG | Mode::RWXO);
 }
 
 /// A panic is a broken invariant. Tokio would end one task and let the rest carry on without it.

@@ -24,6 +24,7 @@ mod multipart;
 mod objects;
 mod order;
 mod outages;
+mod security;
 #[cfg(target_os = "linux")]
 mod sets;
 mod space;

@@ -13,6 +13,13 @@ pub struct ClusterFile {
     pub access_key: String,
     /// The S3 secret key.
     pub secret_key: String,
+    /// Whether the servers speak HTTPS.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub https: bool,
+    /// The PEM file of the authority that vouches for them, unless the system trusts it anyway.
+    /// It may be written relative to this file.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ca: Option<PathBuf>,
     /// Every server, by id.
     pub nodes: Vec<ClusterNode>,
 }
@@ -46,7 +53,9 @@ impl ClusterFile {
 
     /// Reads the file at `path`.
     pub fn load(path: &Path) -> io::Result<ClusterFile> {
-        Ok(serde_json::from_slice(&fs::read(path)?)?)
+        let mut file: ClusterFile = serde_json::from_slice(&fs::read(path)?)?;
+        file.ca = file.ca.map(|ca| path.parent().unwrap_or(path).join(ca));
+        Ok(file)
     }
 
     /// Replaces the file at `path` in one step, so that a script waiting for it never sees half

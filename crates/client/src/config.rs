@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::ClusterFile;
+use crate::{ClusterFile, Trust};
 
 /// Credentials, and the settings of a single attempt.
 #[derive(Clone)]
@@ -17,6 +17,10 @@ pub struct Config {
     pub timeout: Duration,
     /// Whether the signature covers the body. Without that, damage on the wire goes unnoticed.
     pub sign_payloads: bool,
+    /// Whether an address that names no scheme means HTTPS.
+    pub https: bool,
+    /// Who may vouch for a server.
+    pub trust: Trust,
 }
 
 impl Config {
@@ -28,6 +32,8 @@ impl Config {
             region: "us-east-1".into(),
             timeout: Duration::from_secs(10),
             sign_payloads: true,
+            https: false,
+            trust: Trust::default(),
         }
     }
 
@@ -39,6 +45,11 @@ impl Config {
 
 impl From<&ClusterFile> for Config {
     fn from(cluster: &ClusterFile) -> Config {
-        Config::new(&cluster.access_key, &cluster.secret_key)
+        let trust = cluster.ca.as_ref().map(Trust::only).unwrap_or_default();
+        Config {
+            https: cluster.https,
+            trust,
+            ..Config::new(&cluster.access_key, &cluster.secret_key)
+        }
     }
 }

@@ -14,9 +14,12 @@ use hyper::client::conn::http1;
 use hyper_util::rt::TokioIo;
 use jiff::Timestamp;
 use parking_lot::Mutex;
+use rustls::pki_types::ServerName;
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, timeout};
+use tokio_rustls::TlsConnector;
 
 use crate::answer::Answer;
 use crate::payload::Body;
@@ -37,6 +40,8 @@ struct Shared {
     address: String,
     timeout: Duration,
     signer: Signer,
+    /// For HTTPS, with the name that the server must prove.
+    tls: Option<(TlsConnector, ServerName<'static>)>,
     idle: Mutex<Vec<(Instant, Connection)>>,
 }
 
@@ -68,12 +73,23 @@ impl Route for Endpoint {
 
 impl Endpoint {
     pub(crate) fn new(address: &str, config: &Config) -> Result<Endpoint> {
-        let bare = address.strip_prefix("http://").unwrap_or(address).trim_end_matches('/');
-        let authority = bare.parse::<hyper::http::uri::Authority>().map_err(|_| {
-            Error::Invalid(format!("{address:?} is not host:port or http://host:port"))
-        })?;
+        let invalid = || Error::Invalid(format!("{address:?} is not [http[s]://]host:port"));
+        let (is_secure, bare) = match address.split_once("://") {
+            None => (config.https, address),
+            Some(("http", bare)) => (false, bare),
+            Some(("https", bare)) => (true, bare),
+            Some(_) => return Err(invalid()),
+        };
+        let bare = bare.trim_end_matches('/');
+        let authority = bare.parse::<hyper::http::uri::Authority>().map_err(|_| invalid())?;
+        let secure = || {
+            let name = ServerName::try_from(authority.host().trim_matches(['[', ']']).to_owned());
+            Ok((config.trust.connector()?, name.map_err(|_| invalid())?))
+        };
+        let port = authority.port_u16().unwrap_or(if is_secure { 443 } else { 80 });
         Ok(Endpoint(Arc::new(Shared {
-            address: if authority.port().is_some() { bare.into() } else { format!("{bare}:80") },
+            address: format!("{}:{port}", authority.host()),
+            tls: is_secure.then(secure).transpose()?,
             timeout: config.timeout,
             signer: Signer::new(config),
             idle: Mutex::default(),
@@ -155,6 +171,16 @@ impl Endpoint {
             .map_err(|elapsed| self.unreachable(&elapsed))?
             .and_then(|stream| stream.set_nodelay(true).map(|()| stream))
             .map_err(|error| self.unreachable(&error))?;
+        let Some((connector, name)) = &self.0.tls else { return self.greet(stream).await };
+        let secured = timeout(self.timeout(), Box::pin(connector.connect(name.clone(), stream)));
+        let secured = secured.await.map_err(|elapsed| self.unreachable(&elapsed))?;
+        Box::pin(self.greet(secured.map_err(|error| self.unreachable(&error))?)).await
+    }
+
+    async fn greet<S>(&self, stream: S) -> Result<Connection>
+    where
+        S: AsyncRead + AsyncWrite + Send + Unpin + 'static,
+    {
         let (sender, driver) = http1::handshake(TokioIo::new(stream))
             .await
             .map_err(|error| self.unreachable(&error))?;

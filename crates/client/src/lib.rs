@@ -7,7 +7,7 @@
 //! - [`Client`] knows many servers, and moves on when one is down, stalled or overloaded.
 //!   [`Failover`] says which requests it will repeat.
 //!
-//! The object operations are plain S3 over HTTP, so they work against other stores too.
+//! The object operations are plain S3 over HTTP or HTTPS, so they work against other stores too.
 //!
 //! ```no_run
 //! # async fn example() -> Result<(), Box<dyn std::error::Error>> {
@@ -38,6 +38,7 @@ mod request;
 mod resume;
 mod sets;
 mod sign;
+mod trust;
 
 pub use shardwright_api::{
     CredentialKind, Flow, Grant, IssuedCredential, ListedCredential, NewCredential, NodeState,
@@ -56,6 +57,7 @@ pub use objects::{Condition, Download, Info, Object, PutOptions, Written};
 pub use payload::Payload;
 pub use request::Route;
 pub use resume::{Reader, Tail};
+pub use trust::Trust;
 
 /// The operations on objects and the log. Clones share their connections.
 #[derive(Clone)]
@@ -67,7 +69,8 @@ pub struct Client<R = Failover> {
 pub type SingleClient = Client<Endpoint>;
 
 impl Client {
-    /// A client that fails over between `addresses`, each `host:port` or `http://host:port`.
+    /// A client that fails over between `addresses`, each `host:port`, perhaps after
+    /// `http://` or `https://`.
     pub fn new(addresses: &[impl AsRef<str>], config: &Config) -> Result<Client> {
         Client::with_retries(addresses, config, Retries::default())
     }

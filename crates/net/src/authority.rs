@@ -11,6 +11,9 @@ use shardwright_core::ids::ServerId;
 
 use crate::Error;
 
+const CLUSTER_AUTHORITY: &str = "Shardwright cluster authority";
+const HTTPS_AUTHORITY: &str = "Shardwright HTTPS authority";
+
 /// What one server needs to prove who it is and to check who the others are.
 #[derive(Clone)]
 pub struct Credentials {
@@ -31,7 +34,7 @@ pub struct Authority {
 impl Authority {
     /// A new authority, for a new cluster.
     pub fn generate() -> Result<Authority, Error> {
-        let (params, key) = (authority_params(), KeyPair::generate()?);
+        let (params, key) = (authority_params(CLUSTER_AUTHORITY), KeyPair::generate()?);
         let cert_pem = params.self_signed(&key)?.pem();
         Ok(Authority { issuer: Issuer::new(params, key), cert_pem })
     }
@@ -39,7 +42,7 @@ impl Authority {
     /// An authority that was saved with [`cert_pem`](Self::cert_pem) and
     /// [`key_pem`](Self::key_pem).
     pub fn from_pem(cert_pem: &str, key_pem: &str) -> Result<Authority, Error> {
-        let issuer = Issuer::new(authority_params(), KeyPair::from_pem(key_pem)?);
+        let issuer = Issuer::new(authority_params(CLUSTER_AUTHORITY), KeyPair::from_pem(key_pem)?);
         Ok(Authority { issuer, cert_pem: cert_pem.to_owned() })
     }
 
@@ -70,6 +73,41 @@ impl Authority {
     }
 }
 
+/// The issuer of the certificates that servers show to clients. No server trusts it.
+pub struct HttpsAuthority(Issuer<'static, KeyPair>);
+
+impl HttpsAuthority {
+    /// A new authority, and its certificate.
+    pub fn generate() -> Result<(HttpsAuthority, String), Error> {
+        let (params, key) = (authority_params(HTTPS_AUTHORITY), KeyPair::generate()?);
+        let cert_pem = params.self_signed(&key)?.pem();
+        Ok((HttpsAuthority(Issuer::new(params, key)), cert_pem))
+    }
+
+    /// One that was saved with [`key_pem`](Self::key_pem).
+    pub fn from_key_pem(key_pem: &str) -> Result<HttpsAuthority, Error> {
+        let key = KeyPair::from_pem(key_pem)?;
+        Ok(HttpsAuthority(Issuer::new(authority_params(HTTPS_AUTHORITY), key)))
+    }
+
+    /// Its private key. Whoever has this can pass for any host, to a client that trusts it.
+    pub fn key_pem(&self) -> String {
+        self.0.key().serialize_pem()
+    }
+
+    /// A certificate for these host names and IP addresses, and its fresh key.
+    pub fn issue(&self, names: Vec<String>) -> Result<(String, String), Error> {
+        let mut params = CertificateParams::new(names)?;
+        params.distinguished_name.push(DnType::CommonName, "Shardwright server");
+        params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
+        // Python insists on it.
+        params.use_authority_key_identifier_extension = true;
+        let key = KeyPair::generate()?;
+        Ok((params.signed_by(&key, &self.0)?.pem(), key.serialize_pem()))
+    }
+}
+
 /// The DNS name in a server's certificate. It is never resolved.
 pub(crate) fn certified_name(server: ServerId) -> String {
     format!("server-{server}.shardwright.internal")
@@ -81,9 +119,9 @@ pub(crate) fn certified_server(name: &str) -> Option<ServerId> {
     (certified_name(server) == name).then_some(server)
 }
 
-fn authority_params() -> CertificateParams {
+fn authority_params(name: &str) -> CertificateParams {
     let mut params = CertificateParams::default();
-    params.distinguished_name.push(DnType::CommonName, "Shardwright cluster authority");
+    params.distinguished_name.push(DnType::CommonName, name);
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
     params

@@ -17,7 +17,7 @@ mod links;
 mod mesh;
 mod tls;
 
-pub use authority::{Authority, Credentials};
+pub use authority::{Authority, Credentials, HttpsAuthority};
 pub use mesh::{Limits, Mesh, Options};
 
 /// Why certificates could not be made or a mesh could not be bound.

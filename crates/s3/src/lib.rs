@@ -28,6 +28,7 @@ mod deletes;
 mod document;
 mod error;
 mod hosts;
+mod https;
 mod keys;
 mod lifecycle;
 mod listing;
@@ -53,6 +54,7 @@ use std::time::Duration;
 use shardwright_api::Service;
 use tokio::net::TcpListener;
 
+pub use crate::https::Https;
 pub use crate::monitor::Monitor;
 
 /// Who may send requests.
@@ -68,6 +70,8 @@ pub struct Options {
     pub domains: Vec<String>,
     /// The metrics, and who may see them without a key.
     pub monitor: Monitor,
+    /// If given, only HTTPS is served.
+    pub https: Option<Arc<Https>>,
 }
 
 /// What clients may hold, and for how long.
@@ -75,7 +79,8 @@ pub struct Options {
 pub struct Limits {
     /// Open connections. Further ones wait in the listener's backlog.
     pub connections: usize,
-    /// The wait for a request's headers, which includes the idle time between requests.
+    /// The wait for a request's headers, which includes the idle time between requests. A TLS
+    /// handshake gets as long.
     pub header_timeout: Duration,
     /// How long a body may stand still, in either direction.
     pub stall_timeout: Duration,
@@ -124,6 +129,7 @@ pub async fn serve_within(
     options: Options,
     limits: Limits,
 ) -> io::Result<()> {
+    let https = options.https.clone();
     let router = Arc::new(router::Router::new(service, options, limits));
-    server::accept(listener, router, limits).await
+    server::accept(listener, router, https, limits).await
 }

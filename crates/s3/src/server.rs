@@ -17,8 +17,8 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::{Sleep, sleep, timeout};
 
-use crate::Limits;
 use crate::router::Router;
+use crate::{Https, Limits};
 
 /// The largest single read, which also bounds a request's headers. A connection keeps about twice
 /// this for as long as it is open, and overloaded clients open thousands.
@@ -29,7 +29,16 @@ const MAX_HEADERS: usize = 256;
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
 /// Serves connections for ever. Dropping the future closes them all.
-pub async fn accept(listener: TcpListener, router: Arc<Router>, limits: Limits) -> io::Result<()> {
+pub async fn accept(
+    listener: TcpListener,
+    router: Arc<Router>,
+    https: Option<Arc<Https>>,
+    limits: Limits,
+) -> io::Result<()> {
+    let mut chores = JoinSet::new();
+    if let Some(https) = &https {
+        chores.spawn(https.clone().keep_current());
+    }
     let mut connections = JoinSet::new();
     loop {
         while connections.try_join_next().is_some() {}
@@ -39,8 +48,9 @@ pub async fn accept(listener: TcpListener, router: Arc<Router>, limits: Limits) 
         match listener.accept().await {
             Ok((stream, peer)) => {
                 let (router, open) = (router.clone(), router.requests.connected());
+                let https = https.clone();
                 connections.spawn(async move {
-                    converse(stream, peer.ip(), router, limits).await;
+                    converse(stream, peer.ip(), router, https, limits).await;
                     drop(open);
                 });
             }
@@ -53,7 +63,13 @@ pub async fn accept(listener: TcpListener, router: Arc<Router>, limits: Limits) 
     }
 }
 
-async fn converse(mut stream: TcpStream, peer: IpAddr, router: Arc<Router>, limits: Limits) {
+async fn converse(
+    mut stream: TcpStream,
+    peer: IpAddr,
+    router: Arc<Router>,
+    https: Option<Arc<Https>>,
+    limits: Limits,
+) {
     // These fail only on a connection that is already dead, which the first read will notice.
     // The probes find a client that vanished while following a quiet log.
     let _ = stream.set_nodelay(true);
@@ -61,19 +77,36 @@ async fn converse(mut stream: TcpStream, peer: IpAddr, router: Arc<Router>, limi
     let _ = SockRef::from(&stream).set_tcp_keepalive(&probes);
 
     let socket = Socket { stream: &mut stream, patience: limits.stall_timeout, stalled: None };
-    let router = &*router;
+    let outcome = match https {
+        None => speak(socket, peer, &router, limits).await,
+        Some(https) => {
+            // Boxed, so that a plain connection does not carry the room for it.
+            let handshake = Box::pin(https.acceptor().accept(socket));
+            match timeout(limits.header_timeout, handshake).await {
+                Ok(Ok(secured)) => Box::pin(speak(secured, peer, &router, limits)).await,
+                Ok(Err(error)) => return tracing::debug!(%error, "a TLS handshake failed"),
+                Err(_) => return,
+            }
+        }
+    };
+    match outcome {
+        Err(error) if !error.is_parse() => tracing::debug!(%error, "an HTTP connection failed"),
+        _ => drop(timeout(limits.drain_timeout, linger(stream)).await),
+    }
+}
+
+async fn speak<S>(socket: S, peer: IpAddr, router: &Router, limits: Limits) -> hyper::Result<()>
+where
+    S: AsyncRead + AsyncWrite + Unpin,
+{
     let answer = |request| async move { Ok::<_, Infallible>(router.answer(peer, request).await) };
-    let outcome = http1::Builder::new()
+    http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(limits.header_timeout)
         .max_buf_size(BUFFER_BYTES)
         .max_headers(MAX_HEADERS)
         .serve_connection(TokioIo::new(socket), service_fn(answer))
-        .await;
-    match outcome {
-        Err(error) if !error.is_parse() => tracing::debug!(%error, "an HTTP connection failed"),
-        _ => drop(timeout(limits.drain_timeout, linger(stream)).await),
-    }
+        .await
 }
 
 /// Closing a socket with unread bytes resets it, and the reset can overtake the last answer.

@@ -62,6 +62,7 @@ pub async fn run(args: Args) -> Result<()> {
     let (dir, hosts) = (Directory::open(&args.dir)?, args.hosts.list()?);
     let (voter, path) = (dir.read_config(ServerId(0))?, dir.path().display());
     let (shape, is_local) = (voter.seat()?.shape, dir.born_path().exists());
+    ensure!(voter.https.is_some() || !args.overrides.https, "--https is for a whole cluster");
     if is_local {
         ensure!(hosts.is_empty(), "the cluster in {path} is on loopback, so it can have no hosts");
         ensure!(dir.is_locked(), "no cluster is running in {path}; resume it with `cluster up`");
@@ -69,7 +70,7 @@ pub async fn run(args: Args) -> Result<()> {
         let (wanted, given) = (shape.servers(), hosts.len());
         ensure!(given == wanted, "a set needs {wanted} in --hosts or --hosts-file, not {given}");
     }
-    let status = survey(&dir.read_cluster_file()?.endpoints(), &voter.client_config()).await;
+    let status = survey(&dir.read_cluster_file()?.endpoints(), &dir.client_config(&voter)).await;
     let status = status.context("cannot learn which sets the cluster has had")?;
 
     let pen = Pen::take(dir.path())?;
@@ -139,7 +140,7 @@ impl Addition<'_> {
 /// Waits until `cluster up` lists the servers, and they take writes.
 async fn wait_for(dir: &Directory, configs: &[Config]) -> Result<()> {
     let (first, last) = (&configs[0], &configs[configs.len() - 1]);
-    let (set, mut starting) = (first.set().0, Starting::new(configs)?);
+    let (set, mut starting) = (first.set().0, Starting::new(dir, configs)?);
     let serving = async {
         let started = listed(dir, set).await?;
         tokio::select! {

@@ -7,6 +7,7 @@ use shardwright_code::Shape;
 use shardwright_core::ids::{ServerId, SetId};
 
 use super::hosts::Placement;
+use super::https;
 use crate::server::config::{Config, TlsFiles, default_domains, default_region};
 
 /// Those of a new cluster, with a fresh id and S3 keys.
@@ -29,6 +30,7 @@ pub fn for_cluster(placements: &[Placement], shape: Shape, data_base: &Path) -> 
         log_format: Default::default(),
         log_level: Default::default(),
         tls: tls_files(ServerId(0)),
+        https: None,
         tuning: toml::Table::new(),
     };
     let sets = (0..).map(SetId).zip(placements.chunks(shape.servers()));
@@ -46,6 +48,9 @@ pub fn for_set(
     let config = |id| {
         let data_dir = data_base.join(format!("node-{id}"));
         let mut config = Config { id, data_dir, tls: tls_files(id), ..voter.clone() };
+        if voter.https == Some(https::usual_files(voter.id)) {
+            config.https = Some(https::usual_files(id));
+        }
         locate(&mut config, placements, &voter.peers);
         config
     };

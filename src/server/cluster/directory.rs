@@ -6,6 +6,8 @@
 //! node-3.toml                   one server's configuration
 //! tls/ca.pem, tls/ca.key        the authority; no server needs its key
 //! tls/node-3.pem, node-3.key    one server's certificate and key
+//! tls/https-ca.pem, .key        with --https: the authority that clients trust
+//! tls/node-3-https.pem, .key    and what one server shows them
 //! sets/                         the sets that were added or removed later
 //! node-3/                       its data, unless that is elsewhere
 //! node-3.log                    its log, under `cluster up`
@@ -25,8 +27,8 @@ use shardwright_code::Shape;
 use shardwright_core::ids::{ServerId, SetId};
 use shardwright_net::Authority;
 
-use super::roster;
 use super::terminal::server_bar;
+use super::{https, roster};
 use crate::server::config::Config;
 use crate::server::data_dir;
 
@@ -135,6 +137,7 @@ impl Directory {
 
     /// Writes new servers' configurations and certificates.
     pub fn populate(&self, authority: &Authority, configs: &[Config]) -> Result<()> {
+        https::certify(self, configs)?;
         in_parallel(server_bar("Writing keys", configs.len()), configs, |config| {
             let credentials = authority.issue(config.id)?;
             write_private(&self.path.join(&config.tls.cert), &credentials.cert_pem)?;
@@ -151,6 +154,7 @@ impl Directory {
     }
 
     pub fn save_all(&self, configs: &[Config]) -> Result<()> {
+        https::certify(self, configs)?;
         in_parallel(server_bar("Configuring", configs.len()), configs, |config| self.save(config))
     }
 
@@ -178,15 +182,30 @@ impl Directory {
         ClusterFile::load(&path).with_context(|| format!("cannot read {}", path.display()))
     }
 
-    /// Writes `cluster.json`, with the keys that `any` server accepts, and the same for Prometheus.
+    /// What `cluster.json` says, since the operator may have put another key or authority there;
+    /// or, while there is none, what `any` server's configuration implies.
+    fn known_to_clients(&self, any: &Config) -> ClusterFile {
+        self.read_cluster_file().unwrap_or_else(|_| {
+            let Config { access_key, secret_key, https, .. } = any.clone();
+            let (https, ca) = (https.is_some(), https.and_then(|_| https::authority_path(self)));
+            ClusterFile { access_key, secret_key, https, ca, nodes: Vec::new() }
+        })
+    }
+
+    /// How to talk to the cluster that `any` server belongs to.
+    pub fn client_config(&self, any: &Config) -> shardwright_client::Config {
+        let config = shardwright_client::Config::from(&self.known_to_clients(any));
+        shardwright_client::Config { region: any.region.clone(), ..config }
+    }
+
+    /// Writes `cluster.json`, and the same for Prometheus.
     pub fn publish(&self, any: &Config, nodes: Vec<ClusterNode>) -> Result<()> {
         if let Some(token) = &any.monitor_token {
             write_private(&self.path.join(MONITOR_TOKEN), token)?;
         }
         write_targets(&self.path, &nodes)?;
-        let Config { access_key, secret_key, .. } = any.clone();
         let path = self.cluster_file_path();
-        ClusterFile { access_key, secret_key, nodes }
+        ClusterFile { nodes, ..self.known_to_clients(any) }
             .save(&path)
             .with_context(|| format!("cannot write {}", path.display()))
     }
@@ -224,7 +243,7 @@ fn in_parallel(
 }
 
 /// Replaces a file atomically and durably. Only its owner may read it.
-fn write_private(path: &Path, text: &str) -> Result<()> {
+pub fn write_private(path: &Path, text: &str) -> Result<()> {
     let dir = path.parent().expect("a file is in a directory");
     let write = || {
         // A temporary file is born with mode 0600.

@@ -82,9 +82,12 @@ pub fn instruct(dir: &Directory, configs: &[Config], placements: &[Placement]) {
     if configs.len() > SERVERS_LISTED {
         say(format_args!("  and {} more, as in cluster.json", configs.len() - SERVERS_LISTED));
     }
+    let is_secure = configs.iter().any(|config| config.https.is_some());
+    let https =
+        if is_secure { "\nFor HTTPS it also needs tls/node-i-https.pem and .key." } else { "" };
     say(format_args!(
         "
-Server i needs node-i.toml, tls/ca.pem, tls/node-i.pem and tls/node-i.key, laid out as here.
+Server i needs node-i.toml, tls/ca.pem, tls/node-i.pem and tls/node-i.key, laid out as here.{https}
 On its machine, run:
 
   shardwright format --config node-i.toml    # only now; never again, even on a new disk

@@ -6,6 +6,7 @@ mod directory;
 mod drain;
 mod fit;
 mod hosts;
+mod https;
 mod init;
 mod loopback;
 mod overrides;
@@ -37,6 +38,7 @@ pub enum Command {
 
 /// Runs `cluster`.
 pub fn run(command: Command) -> Result<()> {
+    super::process::keep_files_private();
     match command {
         Command::Up(args) => up::run(args),
         Command::Init(args) => init::run(args),

@@ -3,6 +3,7 @@
 use anyhow::{Context, Result};
 use toml::{Table, Value};
 
+use super::https;
 use crate::server::config::Config;
 
 #[derive(clap::Args)]
@@ -13,12 +14,18 @@ pub struct Overrides {
     /// Set a key in every server's [tuning] table. May be repeated.
     #[arg(long, value_name = "KEY=VALUE", value_parser = parse_tuning)]
     tune: Vec<Table>,
+    /// Serve HTTPS only, with certificates from a new authority, which cluster.json names.
+    #[arg(long)]
+    pub https: bool,
 }
 
 impl Overrides {
     /// Changes only what was asked for, and checks the result.
     pub fn apply(&self, config: &mut Config) -> Result<()> {
         config.delay_ms = self.delay.unwrap_or(config.delay_ms);
+        if self.https {
+            config.https.get_or_insert(https::usual_files(config.id));
+        }
         for tuning in &self.tune {
             merge(&mut config.tuning, tuning);
         }

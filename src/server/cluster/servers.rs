@@ -100,10 +100,10 @@ pub struct Starting {
 }
 
 impl Starting {
-    pub fn new(configs: &[Config]) -> Result<Starting> {
-        let client = |config: &Config| {
-            Ok((config.id, SingleClient::single(&config.s3_listen, &config.client_config())?))
-        };
+    pub fn new(dir: &Directory, configs: &[Config]) -> Result<Starting> {
+        let keys = dir.client_config(configs.first().context("there are no servers to start")?);
+        let client =
+            |config: &Config| Ok((config.id, SingleClient::single(&config.s3_listen, &keys)?));
         let clients = configs.iter().map(client).collect::<Result<_>>()?;
         let bar = server_bar("Waiting for", configs.len());
         Ok(Starting { clients, bar, reported_at: Instant::now() })

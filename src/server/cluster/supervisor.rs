@@ -50,7 +50,7 @@ impl<'a> Supervisor<'a> {
         for config in configs.iter().progress_with(server_bar("Starting", configs.len())) {
             self.launch(config)?;
         }
-        let mut starting = Starting::new(configs)?;
+        let mut starting = Starting::new(self.dir, configs)?;
         loop {
             let death = tokio::select! {
                 () = starting.wait(self.dir) => break,
@@ -121,7 +121,8 @@ impl<'a> Supervisor<'a> {
         if self.members.contains_key(&death.id) && death.status.success() && set != SetId::FIRST {
             let endpoints: Vec<_> =
                 self.members.values().map(|node| node.endpoint.clone()).collect();
-            let status = survey(&endpoints, &self.voter.client_config()).await.unwrap_or_default();
+            let status =
+                survey(&endpoints, &self.dir.client_config(&self.voter)).await.unwrap_or_default();
             if status.sets.iter().any(|it| it.id == set.0 && it.phase == Phase::Removed) {
                 Pen::take(self.dir.path())?.note_removed(set)?;
                 self.dismiss(set);

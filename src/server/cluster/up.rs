@@ -23,7 +23,7 @@ use super::overrides::Overrides;
 use super::roster::{Pen, Roster};
 use super::supervisor::Supervisor;
 use super::terminal::{program, say};
-use super::{DEFAULT_NODES, configs};
+use super::{DEFAULT_NODES, configs, https};
 use crate::client::block_on;
 use crate::server::config::Config;
 use crate::server::process;
@@ -169,13 +169,17 @@ fn welcome(dir: &Directory, first: &Config, members: &[ClusterNode]) {
         sets => format!("{servers}, in {sets} sets. Any {faults} of each set may fail"),
     };
     let (path, cluster_file) = (dir.path().display(), dir.cluster_file_path());
+    let scheme = if first.https.is_some() { "https" } else { "http" };
+    let ca = first.https.as_ref().and_then(|_| https::authority_path(dir));
+    let trust =
+        ca.map(|ca| format!("\n  export AWS_CA_BUNDLE={}", ca.display())).unwrap_or_default();
     let cluster = format!("--cluster {}", cluster_file.display());
     say(format_args!(
         "The cluster is up, in {path}. Servers: {size}.
 
   export AWS_ACCESS_KEY_ID={access_key}
   export AWS_SECRET_ACCESS_KEY={secret_key}
-  export AWS_DEFAULT_REGION={region} AWS_ENDPOINT_URL=http://{s3_listen}
+  export AWS_DEFAULT_REGION={region} AWS_ENDPOINT_URL={scheme}://{s3_listen}{trust}
   aws s3 mb s3://demo
   echo hello | aws s3 cp - s3://demo/hello
   {program} status {cluster}

@@ -19,7 +19,7 @@ fn guest() -> Story {
     story
 }
 
-fn change(story: &mut Story, change: Change) -> Result<(), Refusal> {
+pub fn change(story: &mut Story, change: Change) -> Result<(), Refusal> {
     let mut batch = story.batch(0, [Command::Trim { before: 0 }]);
     batch.writes[0].action = Action::Change(change);
     let Some(Outcome::Applied(results)) = story.outcome(&batch) else { panic!("not applied") };

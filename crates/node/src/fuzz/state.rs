@@ -5,8 +5,9 @@ use std::sync::Arc;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use shardwright_api::{
-    Attributes, BucketSetting, Change, Command, Condition, Key, Layout, LifecycleRule, Lifetime,
-    ListRequest, LogRequest, Name, PartsRequest, PiecesRequest, Step, UploadsRequest,
+    Attributes, BucketSetting, Change, Command, Condition, Credential, Grant, Key, Layout,
+    LifecycleRule, Lifetime, ListRequest, LogRequest, Name, PartsRequest, PiecesRequest, Proof,
+    Right, Step, UploadsRequest,
 };
 use shardwright_code::Shape;
 use shardwright_core::head::Head;
@@ -72,6 +73,16 @@ fn any_step(random: &mut StdRng, head: &Head, condition: Condition) -> Command {
     Command::Multipart { key: key(0), step: Box::new(step) }
 }
 
+fn any_key_change(random: &mut StdRng) -> Change {
+    let id = random.random_range(0..4).to_string();
+    if random.random() {
+        return Change::Revoke { id, founder: "0".into() };
+    }
+    let grant = Grant::everywhere(if random.random() { Right::Admin } else { Right::Read });
+    let proof = Proof::Token(random.random());
+    Change::Issue(Arc::new(Credential { id, label: String::new(), created_ms: 0, grant, proof }))
+}
+
 fn any_batch(random: &mut StdRng, head: &Head, set: SetId, session: SessionId) -> Batch {
     let mut write = |number| {
         let slice = Slice { part: 0, offset: number * VALUE_BYTES, len: VALUE_BYTES, checksum: 0 };
@@ -96,6 +107,8 @@ fn any_batch(random: &mut StdRng, head: &Head, set: SetId, session: SessionId) -
             } else {
                 Change::Keep { set: 1 }
             })
+        } else if random.random_ratio(1, 20) {
+            Action::Change(any_key_change(random))
         } else {
             Action::Client(any_command(random, head))
         };

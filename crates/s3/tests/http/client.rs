@@ -38,6 +38,7 @@ impl Server {
             region,
             domains: vec!["localhost".into()],
             monitor: Default::default(),
+            https: None,
         };
         runtime.spawn(serve_within(listener, Arc::new(memory.clone()), options, limits));
         let server = Server { memory, address, _runtime: runtime };

@@ -1,0 +1,86 @@
+//! The certificate that clients are shown. Replacing its files replaces it, with no restart.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+use std::{fs, io};
+
+use parking_lot::RwLock;
+use rustls::ServerConfig;
+use rustls::crypto::aws_lc_rs;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tokio_rustls::TlsAcceptor;
+
+const RELOAD_PERIOD: Duration = Duration::from_secs(2);
+
+/// A certificate chain and its key, in PEM files. TLS 1.2 and 1.3 are accepted.
+pub struct Https {
+    paths: [PathBuf; 2],
+    acceptor: RwLock<TlsAcceptor>,
+}
+
+type Contents = [Vec<u8>; 2];
+
+impl Https {
+    /// Fails unless the files hold a chain, and the key of its first certificate.
+    pub fn load(cert: &Path, key: &Path) -> io::Result<Arc<Https>> {
+        let paths = [cert.to_owned(), key.to_owned()];
+        let acceptor = RwLock::new(acceptor(&read(&paths)?)?);
+        Ok(Arc::new(Https { paths, acceptor }))
+    }
+
+    pub(crate) fn acceptor(&self) -> TlsAcceptor {
+        self.acceptor.read().clone()
+    }
+
+    /// The two files cannot be replaced at the same instant, so a pair that does not match is
+    /// passed over, and the last good one stays in use. Open connections are not disturbed.
+    pub(crate) async fn keep_current(self: Arc<Self>) {
+        let mut seen = None;
+        loop {
+            let paths = self.paths.clone();
+            let Ok(contents) = tokio::task::spawn_blocking(move || read(&paths)).await else {
+                return;
+            };
+            let contents = contents.map_err(|error| error.to_string());
+            if seen.as_ref() != Some(&contents) {
+                match contents.clone().and_then(|it| acceptor(&it).map_err(|e| e.to_string())) {
+                    Ok(acceptor) => {
+                        *self.acceptor.write() = acceptor;
+                        tracing::info!(path = %self.paths[0].display(), "serving HTTPS with this certificate");
+                    }
+                    Err(error) => tracing::warn!(error, "keeping the earlier HTTPS certificate"),
+                }
+                seen = Some(contents);
+            }
+            tokio::time::sleep(RELOAD_PERIOD).await;
+        }
+    }
+}
+
+fn read([cert, key]: &[PathBuf; 2]) -> io::Result<Contents> {
+    let read = |path: &Path| {
+        fs::read(path).map_err(|e| io::Error::other(format!("cannot read {}: {e}", path.display())))
+    };
+    Ok([read(cert)?, read(key)?])
+}
+
+/// The parser's own complaints may quote a file, so they are not passed on.
+fn acceptor([cert, key]: &Contents) -> io::Result<TlsAcceptor> {
+    let chain = CertificateDer::pem_slice_iter(cert).collect::<Result<Vec<_>, _>>().ok();
+    let chain = chain.filter(|chain| !chain.is_empty());
+    let chain = chain.ok_or_else(|| io::Error::other("the certificate is not in PEM"))?;
+    let key = PrivateKeyDer::from_pem_slice(key);
+    let key = key.map_err(|_| io::Error::other("the key is not in PEM, or is encrypted"))?;
+    let mut config = ServerConfig::builder_with_provider(Arc::new(aws_lc_rs::default_provider()))
+        .with_safe_default_protocol_versions()
+        .expect("the provider supports them")
+        .with_no_client_auth()
+        .with_single_cert(chain, key)
+        .map_err(|error| {
+            io::Error::other(format!("the key does not fit the certificate: {error}"))
+        })?;
+    config.alpn_protocols = vec![b"http/1.1".to_vec()];
+    Ok(Arc::new(config).into())
+}

@@ -1,0 +1,72 @@
+//! HTTPS, with our own clients and other people's.
+
+use std::fs;
+
+use anyhow::ensure;
+use shardwright_client::{Config, Error, Trust};
+use shardwright_net::HttpsAuthority;
+
+use super::Up;
+use crate::harness::{BUCKET, MIB, Value, eventually, fails, shardwright, succeeds};
+
+#[tokio::test]
+async fn the_aws_cli_curl_and_our_commands_speak_https_also_to_a_set_that_is_added() {
+    let up = Up::new(1, "--https").await;
+    let film = Value::fresh(3 * MIB).bytes();
+    fs::write(up.site.path("film"), &film).unwrap();
+    for (id, from, to) in [(0, "film", "s3://B/film"), (1, "s3://B/film", "copy")] {
+        let mut aws = up.program("aws", &up.founder());
+        aws.args(["--endpoint-url", &up.url(id, ""), "s3", "cp"]);
+        succeeds(aws.args([from, to].map(|name| name.replace('B', BUCKET)))).await;
+    }
+    assert!(fs::read(up.site.path("copy")).unwrap() == film);
+    assert_eq!(up.curl(&up.url(2, "/shardwright/health"), &["--tls-max", "1.2"]).await.0, 200);
+    succeeds(&mut up.command("bench put --rate 50 --duration 1 --warmup 0 --quiet")).await;
+
+    succeeds(shardwright("cluster add-set --dir").arg(up.site.dir())).await;
+    let added = shardwright_client::ClusterFile::load(&up.site.path("cluster.json")).unwrap();
+    let mut ls = up.program(env!("CARGO_BIN_EXE_shardwright"), &up.founder());
+    ls.args(["ls", BUCKET, "--endpoints", &format!("https://{}", added.nodes[4].endpoint)]);
+    assert!(succeeds(&mut ls).await.contains("film"));
+
+    let plain = up.url(0, "/shardwright/health").replace("https", "http");
+    fails(up.program("curl", &up.founder()).args(["--silent", "--fail", &plain])).await;
+}
+
+#[tokio::test]
+async fn a_certificate_is_checked_and_can_be_replaced_without_a_restart() {
+    let up = Up::new(1, "--https").await;
+    let (authority, ca_pem) = HttpsAuthority::generate().unwrap();
+    fs::write(up.site.path("own-ca.pem"), ca_pem).unwrap();
+    let trusting = |name| Config { trust: Trust::only(up.site.path(name)), ..up.founder() };
+    let complaint = async |config| match up.at(0, &config).health().await {
+        Err(Error::NotSent(why)) => why,
+        other => format!("{other:?}"),
+    };
+    for ca in ["own-ca.pem", "tls/ca.pem"] {
+        assert!(complaint(trusting(ca)).await.contains("invalid peer certificate"));
+    }
+
+    let install =
+        |extension, pem| fs::write(up.site.path(&format!("tls/node-0-https.{extension}")), pem);
+    let (cert, key) = authority.issue(vec!["elsewhere.example".into()]).unwrap();
+    install("pem", cert).unwrap();
+    eventually("the half-replaced pair to be noticed", async || {
+        let log = fs::read_to_string(up.site.path("node-0.log"))?;
+        ensure!(log.contains("keeping the earlier HTTPS certificate"));
+        Ok(())
+    })
+    .await;
+    up.at(0, &up.founder()).health().await.unwrap();
+    install("key", key).unwrap();
+    eventually("the wrong name to be refused", async || {
+        ensure!(complaint(trusting("own-ca.pem")).await.contains("not valid for name"));
+        Ok(())
+    })
+    .await;
+
+    let (cert, key) = authority.issue(vec!["127.0.0.1".into()]).unwrap();
+    install("pem", cert).and(install("key", key)).unwrap();
+    eventually("the right one", async || Ok(up.at(0, &trusting("own-ca.pem")).health().await?))
+        .await;
+}

@@ -1,0 +1,220 @@
+//! Access keys and tokens, through servers that vote (0 to 2) and that do not (3 to 5).
+
+use std::time::Duration;
+
+use rustix::process::Signal;
+use shardwright_client::{
+    Config, CredentialKind, Error, Grant, LogOp, LogQuery, NewCredential, Right,
+};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::sleep;
+
+use super::{Up, bearer};
+use crate::harness::{BUCKET, eventually, fails, refusal, succeeds};
+
+/// What docs/security.md promises. A busy machine only makes the wait for it longer.
+const REVOCATION_BOUND: Duration = Duration::from_secs(5);
+
+fn key_for(grant: Grant) -> NewCredential {
+    NewCredential { kind: CredentialKind::Key, label: String::new(), grant }
+}
+
+async fn presign(up: &Up, id: usize, key: &Config, seconds: u32) -> String {
+    let script = format!(
+        "import boto3, botocore.config as c
+s3 = boto3.client('s3', endpoint_url='{}', config=c.Config(signature_version='s3v4'))
+print(s3.generate_presigned_url('get_object', dict(Bucket='{BUCKET}', Key='k'), {seconds}))",
+        up.url(id, "")
+    );
+    succeeds(up.program("python3", key).args(["-c", &script])).await.trim().into()
+}
+
+#[tokio::test]
+async fn a_new_key_works_at_once_through_every_server() {
+    let up = Up::new(2, "").await;
+    for id in 0..6 {
+        let (maker, wanted) = (up.at(5 - id, &up.founder()), Grant::everywhere(Right::Write));
+        up.at(id, &up.founder()).put(BUCKET, "k", "v").await.unwrap();
+        let made = maker.create_credential(&key_for(wanted)).await.unwrap();
+        let key = Config { access_key: made.id, secret_key: made.secret.0, ..up.founder() };
+        up.at(id, &key).put(BUCKET, "k", "v").await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_key_can_do_nothing_beyond_its_limits() {
+    let up = Up::new(2, "").await;
+    let founder = up.at(0, &up.founder());
+    founder.create_bucket("other").await.unwrap();
+    let mine = founder.put(BUCKET, "k", "mine").await.unwrap().position.unwrap();
+    let theirs = founder.put("other", "k", "theirs").await.unwrap().position.unwrap();
+    let appended = founder.append("appended").await.unwrap();
+
+    for (id, right) in [(1, "read"), (4, "write"), (5, "admin")] {
+        let key = up.create_key(&format!("--right {right} --bucket {BUCKET} --bucket fresh")).await;
+        let client = up.at(id, &key);
+        assert_eq!(client.get(BUCKET, "k").await.unwrap().unwrap().bytes, "mine");
+        assert_eq!(client.value_at(mine).await.unwrap(), "mine");
+        assert_eq!(client.buckets().await.unwrap(), [BUCKET]);
+        let lines = client.read_log(LogQuery::from(1)).await.unwrap();
+        assert!(lines.iter().any(|line| line.position == mine));
+        assert!(lines.iter().all(|line| line.bucket.as_deref() == Some(BUCKET)), "{lines:?}");
+
+        assert_eq!(client.put(BUCKET, "new", "v").await.is_ok(), right != "read");
+        assert_eq!(client.delete(BUCKET, "new").await.is_ok(), right != "read");
+        assert_eq!(client.create_bucket("fresh").await.is_ok(), right == "admin");
+        let refusals = [
+            refusal(client.get("other", "k").await),
+            refusal(client.put("other", "k", "v").await),
+            refusal(client.delete("other", "k").await),
+            refusal(client.list_all("other", "").await),
+            refusal(client.create_bucket("third").await),
+            refusal(client.value_at(theirs).await),
+            refusal(client.value_at(appended).await),
+            refusal(client.append("v").await),
+            refusal(client.trim(2).await),
+            refusal(client.status().await),
+            refusal(client.credentials().await),
+            refusal(client.create_credential(&key_for(Grant::everywhere(Right::Admin))).await),
+            refusal(client.revoke_credential(&key.access_key).await),
+        ];
+        assert_eq!(refusals, [403; 13], "{right}");
+        let mut copy = up.program("aws", &key);
+        copy.args(["--endpoint-url", &up.url(id, ""), "s3api", "copy-object", "--key", "stolen"]);
+        copy.args(["--bucket", BUCKET, "--copy-source", "other/k"]);
+        assert!(fails(&mut copy).await.contains("AccessDenied"));
+    }
+
+    let appender = up.at(3, &up.create_key("--right write --bucket shardwright").await);
+    appender.append("more").await.unwrap();
+    assert_eq!(appender.value_at(appended).await.unwrap(), "appended");
+    let lines = appender.read_log(LogQuery::from(1)).await.unwrap();
+    assert!(lines.iter().map(|line| line.op).eq([LogOp::Append; 2]));
+    assert_eq!(refusal(appender.value_at(mine).await), 403);
+
+    let watcher = up.at(3, &up.create_key("--right watch").await);
+    watcher.status().await.unwrap();
+    assert_eq!(refusal(watcher.buckets().await), 403);
+    assert_eq!(refusal(watcher.read_log(LogQuery::from(1)).await), 403);
+}
+
+#[tokio::test]
+async fn a_revoked_key_loses_its_requests_its_urls_and_its_follows_and_a_url_expires() {
+    let up = Up::new(2, "").await;
+    let key = up.create_key("--right write --label transcoder").await;
+    let next = up.at(0, &key).put(BUCKET, "k", "v").await.unwrap().position.unwrap() + 1;
+    let (url, brief) = (presign(&up, 4, &key, 3600).await, presign(&up, 4, &up.founder(), 1).await);
+    assert_eq!(up.curl(&url, &[]).await, (200, "v".into()));
+    let mut follows = Vec::new();
+    for id in 0..6 {
+        follows.push(up.at(id, &key).follow(LogQuery::from(next)).await.unwrap());
+    }
+    assert!(succeeds(&mut up.command("key list")).await.contains("transcoder"));
+
+    succeeds(&mut up.command(&format!("key revoke {}", key.access_key))).await;
+    sleep(REVOCATION_BOUND).await;
+    for (id, mut follow) in follows.into_iter().enumerate() {
+        assert_eq!(refusal(up.at(id, &key).get(BUCKET, "k").await), 403);
+        assert_eq!(refusal(up.at(id, &key).put(BUCKET, "k", "w").await), 403);
+        let end = follow.next().await;
+        assert!(matches!(&end, Err(Error::Unknown(why)) if !why.contains("silent")), "{end:?}");
+    }
+    assert_eq!(up.curl(&url, &[]).await.0, 403);
+    assert!(up.curl(&brief, &[]).await.1.contains("the URL has expired"));
+    assert!(!succeeds(&mut up.command("key list")).await.contains("transcoder"));
+}
+
+#[tokio::test]
+async fn a_server_that_has_missed_a_revocation_does_not_honour_the_key() {
+    let up = Up::new(2, "").await;
+    let key = up.create_key("--right write").await;
+    let (client, founder) = (up.at(4, &key), up.at(0, &up.founder()));
+    client.put(BUCKET, "k", "before").await.unwrap();
+    up.signal(&[4], Signal::STOP);
+    // Whatever it had asked a voter is answered by now.
+    sleep(Duration::from_millis(500)).await;
+    founder.revoke_credential(&key.access_key).await.unwrap();
+    sleep(REVOCATION_BOUND).await;
+
+    up.signal(&[0, 1, 2], Signal::STOP);
+    up.signal(&[4], Signal::CONT);
+    let heal = async {
+        sleep(Duration::from_millis(500)).await;
+        up.signal(&[0, 1, 2], Signal::CONT);
+    };
+    let (put, ()) = tokio::join!(client.put(BUCKET, "k", "after"), heal);
+    assert!(put.is_err());
+    let held = eventually("a read", async || Ok(founder.get(BUCKET, "k").await?)).await;
+    assert_eq!(held.unwrap().bytes, "before");
+}
+
+#[tokio::test]
+async fn the_founding_key_can_be_revoked_but_not_the_last_admin_key() {
+    let up = Up::new(1, "").await;
+    let revoke = |key: &Config| up.command(&format!("key revoke {}", key.access_key));
+    up.create_key("--right write").await;
+    up.create_key(&format!("--right admin --bucket {BUCKET}")).await;
+    assert!(fails(&mut revoke(&up.founder())).await.contains("last admin key"));
+
+    let heir = up.create_key("--right admin").await;
+    succeeds(&mut revoke(&up.founder())).await;
+    for id in 0..3 {
+        // At once, or it could make itself a successor.
+        assert_eq!(refusal(up.at(id, &up.founder()).credentials().await), 403);
+        assert_eq!(refusal(up.at(id, &up.founder()).buckets().await), 403);
+        assert_eq!(refusal(up.at(id, &heir).revoke_credential(&heir.access_key).await), 409);
+    }
+    assert_eq!(up.at(0, &heir).credentials().await.unwrap().len(), 3);
+}
+
+#[tokio::test]
+async fn a_token_works_under_its_prefix_until_it_is_revoked_even_in_the_middle_of_a_body() {
+    let up = Up::new(2, "").await;
+    let token = up.create_token(&format!("--bucket {BUCKET} --prefix live/")).await;
+    let send = async |token: &str, method, path: &str| {
+        let body: &[_] = &["-H", "Transfer-Encoding: chunked", "--data-binary", "frames"];
+        let head = ["-X", method, "-H", &bearer(token)];
+        let arguments = [&head[..], if method == "PUT" { body } else { &[] }].concat();
+        up.curl(&up.url(4, &path.replace('B', BUCKET)), &arguments).await
+    };
+    assert_eq!(send(&token, "PUT", "/B/live/1.ts").await.0, 200);
+    assert_eq!(send(&token, "GET", "/B/live/1.ts").await, (200, "frames".into()));
+    assert_eq!(send(&token, "DELETE", "/B/live/1.ts").await.0, 204);
+    for (method, path) in [
+        ("PUT", "/B/live"),
+        ("PUT", "/B/lives/1.ts"),
+        ("PUT", "/other/live/1.ts"),
+        ("GET", "/B?prefix=live/"),
+        ("POST", "/B?delete"),
+        ("DELETE", "/B"),
+        ("GET", "/"),
+        ("GET", "/shardwright/log"),
+        ("GET", "/shardwright/log/1"),
+        ("GET", "/shardwright/status"),
+        ("GET", "/shardwright/keys"),
+    ] {
+        assert_eq!(send(&token, method, path).await.0, 403, "{method} {path}");
+    }
+    assert_eq!(send(&format!("{token}x"), "PUT", "/B/live/1.ts").await.0, 403);
+    assert_eq!(send(&token[..token.len() - 1], "PUT", "/B/live/1.ts").await.0, 403);
+
+    let mut slow = TcpStream::connect(&up.file.nodes[4].endpoint).await.unwrap();
+    let (line, token_header) = (format!("PUT /{BUCKET}/live/2.ts HTTP/1.1"), bearer(&token));
+    let rest = "host: x\r\nexpect: 100-continue\r\ncontent-length: 1\r\nconnection: close";
+    slow.write_all(format!("{line}\r\n{token_header}\r\n{rest}\r\n\r\n").as_bytes()).await.unwrap();
+    let mut go_on = [0; 25];
+    slow.read_exact(&mut go_on).await.unwrap();
+    assert_eq!(&go_on, b"HTTP/1.1 100 Continue\r\n\r\n");
+
+    let listed = succeeds(&mut up.command("token list")).await;
+    assert!(listed.contains(&format!("{BUCKET}/live/*")), "{listed}");
+    succeeds(&mut up.command(&format!("token revoke {}", listed.split(' ').next().unwrap()))).await;
+    sleep(REVOCATION_BOUND).await;
+    slow.write_all(b"x").await.unwrap();
+    let mut answer = String::new();
+    slow.read_to_string(&mut answer).await.unwrap();
+    assert!(answer.starts_with("HTTP/1.1 403"), "{answer}");
+    assert_eq!(send(&token, "PUT", "/B/live/3.ts").await.0, 403);
+    assert!(up.at(0, &up.founder()).list_all(BUCKET, "").await.unwrap().is_empty());
+}

@@ -1,0 +1,96 @@
+//! Servers that are not the cluster's, and clients that are too slow or ask too much.
+
+use std::fs;
+
+use anyhow::ensure;
+use shardwright_client::NodeState;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+
+use super::{Up, bearer};
+use crate::harness::{BUCKET, Cluster, PATIENCE, eventually, fails, files, shardwright, succeeds};
+
+#[tokio::test]
+async fn a_server_with_another_clusters_certificate_is_kept_out_though_it_knows_all_else() {
+    let mut cluster = Cluster::formatted(3).await;
+    let other = cluster.site.path("other");
+    succeeds(shardwright("cluster init --hosts a,b,c --dir").arg(&other)).await;
+
+    // It has the right id, address and data.
+    let config = fs::read_to_string(cluster.config(2)).unwrap();
+    let foreign = format!("{}/tls/", other.display());
+    fs::write(cluster.config(2), config.replace("tls/node", &format!("{foreign}node"))).unwrap();
+    assert!(fails(&mut cluster.command("node", 2)).await.contains("not a certificate of server 2"));
+    fs::write(cluster.config(2), config.replace("tls/", &foreign)).unwrap();
+    cluster.start(&[2]);
+    // A server logs only its first failure to reach a peer, so the stranger must be there by then.
+    let stranger = cluster.endpoint(2).to_owned();
+    eventually("it to listen", async || Ok(TcpStream::connect(&stranger).await?)).await;
+    cluster.start(&[0, 1]);
+    let client = cluster.client_of(&[0, 1]);
+    client.create_bucket(BUCKET).await.unwrap();
+    client.put(BUCKET, "confidential-name", "v").await.unwrap();
+    eventually("the stranger to be turned away", async || {
+        ensure!([0, 1].iter().any(|&id| cluster.log(id).contains("invalid peer certificate")));
+        Ok(())
+    })
+    .await;
+    cluster
+        .until(0, "it to count as down", |status| status.nodes[2].state == NodeState::Down)
+        .await;
+    assert!(cluster.at(2).health().await.is_err());
+    let has_heard = |id| {
+        let files = files::under(cluster.data_dir(id)).into_iter().flat_map(fs::read);
+        files.into_iter().any(|bytes| bytes.windows(12).any(|at| at == b"confidential"))
+    };
+    assert_eq!([0, 1, 2].map(has_heard), [true, true, false]);
+}
+
+#[tokio::test]
+async fn a_caller_without_a_certificate_gets_nothing_from_the_peers_port() {
+    let up = Up::new(1, "").await;
+    let script = "import socket, ssl, sys
+tls = ssl._create_unverified_context()
+tls.wrap_socket(socket.create_connection(('127.0.0.1', int(sys.argv[1])))).recv(1)";
+    let port = (up.site.port() + 3).to_string();
+    let mut python = up.program("python3", &up.founder());
+    let complaint = fails(python.args(["-c", script, &port])).await;
+    assert!(complaint.contains("CERTIFICATE_REQUIRED"), "{complaint}");
+}
+
+/// Sends some bytes and no more, and returns all that comes before the server hangs up.
+async fn answer(address: &str, request: String) -> String {
+    let (mut stream, mut answer) = (TcpStream::connect(address).await.unwrap(), Vec::new());
+    stream.write_all(request.as_bytes()).await.unwrap();
+    let end = timeout(PATIENCE, stream.read_to_end(&mut answer)).await;
+    end.expect("the server waits for ever").ok();
+    String::from_utf8_lossy(&answer).into()
+}
+
+#[tokio::test]
+async fn a_stalled_handshake_is_hung_up_on() {
+    let up = Up::new(1, "--https").await;
+    assert_eq!(answer(&up.file.nodes[0].endpoint, "\x16\x03\x01".into()).await, "");
+}
+
+#[tokio::test]
+async fn slow_and_oversized_requests_are_refused_and_store_nothing() {
+    let up = Up::new(1, "").await;
+    let token = bearer(&up.create_token(&format!("--bucket {BUCKET} --prefix k")).await);
+    let put = |rest: &str| {
+        let request = format!("PUT /{BUCKET}/k HTTP/1.1\r\nhost: x\r\n{token}\r\n{rest}");
+        answer(&up.file.nodes[0].endpoint, request)
+    };
+    let (headers, body, huge_body, huge_headers) = tokio::join!(
+        put("content-le"),
+        put("content-length: 10\r\n\r\nhalf"),
+        put("content-length: 6000000000\r\n\r\n"),
+        put(&format!("x-padding: {}\r\n\r\n", "x".repeat(100_000))),
+    );
+    assert!(!headers.contains(" 200 "), "{headers}");
+    assert!(body.contains("RequestTimeout"), "{body}");
+    assert!(huge_body.contains("EntityTooLarge"), "{huge_body}");
+    assert!(huge_headers.starts_with("HTTP/1.1 431"), "{huge_headers}");
+    assert!(up.at(0, &up.founder()).list_all(BUCKET, "").await.unwrap().is_empty());
+}
