@@ -1,5 +1,7 @@
 //! Clients: they make requests of any server, compare every byte they get, and keep the history.
 
+mod parts;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,6 +25,8 @@ pub const STEADY_BUCKET: &str = "steady";
 /// The bucket that comes and goes.
 const FICKLE_BUCKET: &str = "fickle";
 
+/// One put in this many is a multipart upload.
+const IN_PARTS: u64 = 7;
 const BURST_PATIENCE: Duration = Duration::from_millis(500);
 const PROGRESS_LIMIT: Duration = Duration::from_secs(60);
 
@@ -104,7 +108,15 @@ impl Client {
             if self.dice.chance(workload.burst_chance) {
                 self.burst(&workload).await;
             }
-            let request = self.invent(&workload);
+            let request = match self.invent(&workload) {
+                Request::Write(Command::Put { key, attributes, condition })
+                    if Value::of(attributes.etag).seed.is_multiple_of(IN_PARTS) =>
+                {
+                    self.put_in_parts(key, attributes, condition).await;
+                    continue;
+                }
+                request => request,
+            };
             let repeatable =
                 matches!(request, Request::Write(Command::Append { idempotency_key: Some(_), .. }));
             for _ in 0..4 {
@@ -174,17 +186,34 @@ impl Client {
 
     /// Makes one request, and records it.
     pub async fn ask(&mut self, server: usize, request: Request, patience: Duration) -> Answer {
+        let (world, slowness) = (self.cluster.world.clone(), self.slowness);
+        let (called, asked) = (world.turns(), request.clone());
+        say(format_args!("client asks s{server} ({called}): {request:?}"));
+        let answer = self.call(server, patience, |node| serve(node, asked, slowness, world)).await;
+        self.record(request, called, answer.clone());
+        answer
+    }
+
+    /// Has a server do some work, and waits for only so long.
+    async fn call<F>(
+        &mut self,
+        server: usize,
+        patience: Duration,
+        work: impl FnOnce(Arc<dyn Service>) -> F,
+    ) -> Answer
+    where
+        F: Future<Output = Result<Answer>> + Send + 'static,
+    {
         let world = &self.cluster.world;
         let Some((pid, node)) = self.cluster.process(server) else {
             self.cluster.sleep(Duration::from_millis(5)).await;
             return Answer::Declined;
         };
         let called = world.turns();
-        say(format_args!("client asks s{server} ({called}): {request:?}"));
         let (mut reply, answer) = oneshot::channel();
         // A server may or may not notice that its client has gone, and drop the request midway.
         let notices = self.dice.chance(0.5);
-        let work = serve(node, request.clone(), self.slowness, world.clone()).boxed();
+        let work = work(node).boxed();
         world.spawn(pid, async move {
             let gone =
                 if notices { reply.cancellation().boxed() } else { std::future::pending().boxed() };
@@ -208,6 +237,10 @@ impl Client {
             Either::Left((Err(oneshot::Canceled), _)) | Either::Right(_) => Answer::Unknown,
         };
         say(format_args!("client hears from s{server} ({called}): {answer:?}"));
+        answer
+    }
+
+    fn record(&mut self, request: Request, called: u64, answer: Answer) {
         count(match answer {
             Answer::Written(_) => "answer: written",
             Answer::Refused(_) => "answer: refused",
@@ -218,10 +251,8 @@ impl Client {
         if let Answer::Written(position) = answer {
             self.position = self.position.max(position);
         }
-        let operation =
-            Operation { request, called, answer: answer.clone(), returned: world.turns() };
-        self.cluster.history.lock().push(operation);
-        answer
+        let returned = self.cluster.world.turns();
+        self.cluster.history.lock().push(Operation { request, called, answer, returned });
     }
 
     fn invent(&mut self, workload: &Workload) -> Request {
@@ -327,7 +358,7 @@ async fn serve(
 ) -> Result<Answer> {
     Ok(match request {
         Request::Write(command) => Answer::Written(match Value::carried_by(&command) {
-            Some(value) => upload(&*service, command, value, world).await?,
+            Some(value) => upload(&*service, command, value.bytes(), world).await?,
             None => service.execute(command).await?,
         }),
         Request::Head(name) => Answer::Described(version(&service.head(&name).await?)),
@@ -375,12 +406,11 @@ async fn receive(
 async fn upload(
     service: &dyn Service,
     command: Command,
-    value: Value,
+    mut rest: Bytes,
     world: World,
 ) -> Result<Position> {
     let mut dice = world.roll(Dice::fork);
-    let mut upload = service.upload(dice.chance(0.7).then_some(value.size)).await?;
-    let mut rest = value.bytes();
+    let mut upload = service.upload(dice.chance(0.7).then_some(rest.len() as u64)).await?;
     while !rest.is_empty() {
         let len = if dice.chance(0.5) { rest.len() } else { 1 + dice.below(rest.len()) };
         upload.push(rest.split_to(len)).await?;

@@ -66,6 +66,9 @@ pub async fn recovers(cluster: &Arc<Cluster>) {
     let deadline = cluster.world.now() + LIMIT;
     while let Err(why) = settled::check(cluster).await {
         assert!(cluster.world.now() < deadline, "not settled: {why}");
+        if cluster.oracle.lock().has_uploads() {
+            Client::new(cluster).abort_uploads().await;
+        }
         cluster.sleep(POLL).await;
     }
     serves(cluster, &cluster.present()).await;

@@ -150,7 +150,7 @@ impl<'a> Model<'a> {
                 first.map_or(Verdict::Takes(op), Verdict::Repeats)
             }
             Command::Trim { before } => Verdict::Takes(Op::Trim { before }),
-            Command::Multipart { .. } => unreachable!("the clients send none"),
+            Command::Multipart { .. } => unreachable!("an upload is recorded as its put"),
         }
     }
 

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use shardwright_api::{Op, Position};
+use shardwright_api::{Layout, Op, Position, UploadId};
 use shardwright_core::ids::PackId;
 use shardwright_core::rows::{self, Extent};
 
@@ -21,6 +21,10 @@ pub struct Oracle {
     pub contents: Contents,
     /// Where the value of each position is now.
     pub extents: BTreeMap<Position, Vec<Extent>>,
+    /// Where each part is now, or last was.
+    parts: BTreeMap<(UploadId, u16), Vec<Extent>>,
+    /// The object that each completed upload became.
+    layouts: BTreeMap<UploadId, (Position, Layout)>,
     /// Every place where a value has ever been.
     places: BTreeSet<(PackId, u32)>,
     /// The whole index, at each Raft entry where some server took a checkpoint.
@@ -40,6 +44,11 @@ impl Oracle {
             }
             ([b'a' | b'o', ..], Some(row)) => {
                 let value: rows::Value = postcard::from_bytes(row).expect("a value's row");
+                if let Some(layout) = value.layout {
+                    let upload = layout.upload;
+                    self.layouts.insert(upload, (value.info.position, *layout));
+                    return self.assemble(upload);
+                }
                 // A server that lags shows places that the value has since been moved from.
                 let is_new = |extent: &&Extent| self.places.insert((extent.pack, extent.offset));
                 let has_new = value.extents.iter().filter(is_new).count() > 0;
@@ -55,8 +64,36 @@ impl Oracle {
                     }
                 }
             }
+            ([b'm', upload @ .., high, low], Some(row)) => {
+                let upload = UploadId::from_be_bytes(upload.try_into().expect("an upload's id"));
+                let part = postcard::from_bytes(row).expect("a part's row");
+                self.observe_part(upload, u16::from_be_bytes([*high, *low]), part);
+            }
             _ => {}
         }
+    }
+
+    pub fn has_uploads(&self) -> bool {
+        !self.parts.is_empty()
+    }
+
+    fn observe_part(&mut self, upload: UploadId, number: u16, part: rows::Value) {
+        let is_new = |extent: &&Extent| self.places.insert((extent.pack, extent.offset));
+        if part.extents.iter().filter(is_new).count() > 0 {
+            if self.layouts.contains_key(&upload) {
+                count("check: parts moved after their completion");
+            }
+            self.parts.insert((upload, number), part.extents);
+            self.assemble(upload);
+        }
+    }
+
+    /// An object lies where its parts do. Those without bytes lie nowhere.
+    fn assemble(&mut self, upload: UploadId) {
+        let Some((position, layout)) = self.layouts.get(&upload) else { return };
+        let parts = layout.parts().filter(|(_, range)| !range.is_empty());
+        let extents = parts.filter_map(|(number, _)| self.parts.get(&(upload, number))).flatten();
+        self.extents.insert(*position, extents.copied().collect());
     }
 
     fn extend(&mut self, position: Position, op: Op) {
