@@ -1,6 +1,7 @@
 //! The commands that talk to a running cluster.
 
 mod bench;
+mod bucket;
 pub mod connect;
 mod keys;
 mod log;
@@ -27,6 +28,8 @@ pub enum Command {
     Ls(objects::Ls),
     /// Delete an object, or an empty bucket.
     Rm(objects::Rm),
+    /// Create a bucket, open it for anonymous reading, or have its objects expire.
+    Bucket(bucket::Bucket),
     /// Append to, read, follow or trim the log.
     Log(log::Log),
     /// Create, list or revoke access keys.
@@ -45,6 +48,7 @@ impl Command {
             Command::Get(get) => block_on(get.run()),
             Command::Ls(ls) => block_on(ls.run()),
             Command::Rm(rm) => block_on(rm.run()),
+            Command::Bucket(bucket) => block_on(bucket.run()),
             Command::Log(log) => block_on(log.run()),
             Command::Key(key) => block_on(key.run()),
             Command::Token(token) => block_on(token.run()),

@@ -23,6 +23,7 @@
 //! ```
 
 mod answer;
+mod buckets;
 mod cluster_file;
 mod config;
 mod endpoint;
@@ -45,6 +46,7 @@ pub use shardwright_api::{
     NodeStatus, Phase, Position, Right, SetStatus, Span, Status, Traffic,
 };
 
+pub use buckets::Expiry;
 pub use cluster_file::{ClusterFile, ClusterNode};
 pub use config::Config;
 pub use endpoint::Endpoint;

@@ -1,0 +1,64 @@
+//! Opening a bucket for anonymous reading, and having its objects expire.
+
+use hyper::Method;
+use serde_json::json;
+
+use crate::request::{Effect, Request, Route};
+use crate::{Client, Result};
+
+/// How long the objects under a prefix last.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Expiry {
+    /// It may be empty.
+    pub prefix: String,
+    /// From when each was written.
+    pub after_s: u32,
+}
+
+impl<R: Route> Client<R> {
+    /// Replaces a bucket's policy with one that lets anyone read the keys under these prefixes.
+    pub async fn open_bucket(&self, bucket: &str, prefixes: &[String]) -> Result<()> {
+        let resources = prefixes.iter().map(|prefix| format!("arn:aws:s3:::{bucket}/{prefix}*"));
+        let statement = json!({
+            "Effect": "Allow",
+            "Principal": "*",
+            "Action": "s3:GetObject",
+            "Resource": Vec::from_iter(resources),
+        });
+        let policy = json!({ "Version": "2012-10-17", "Statement": [statement] });
+        self.configure(about(Method::PUT, bucket, "policy")?.payload(policy.to_string().into())).await
+    }
+
+    /// Undoes both ways of opening a bucket: its policy, and its ACL.
+    pub async fn close_bucket(&self, bucket: &str) -> Result<()> {
+        self.configure(about(Method::DELETE, bucket, "policy")?).await?;
+        let private = about(Method::PUT, bucket, "acl")?.header_if("x-amz-acl", Some("private"));
+        self.configure(private).await
+    }
+
+    /// Replaces all of a bucket's lifecycle rules. Only Shardwright counts them in seconds.
+    pub async fn set_expiries(&self, bucket: &str, expiries: &[Expiry]) -> Result<()> {
+        if expiries.is_empty() {
+            return self.configure(about(Method::DELETE, bucket, "lifecycle")?).await;
+        }
+        let rule = |(Expiry { prefix, after_s }, number): (&Expiry, u32)| {
+            let prefix = quick_xml::escape::escape(prefix);
+            format!(
+                "<Rule><ID>seconds:{number}</ID><Status>Enabled</Status>\
+                 <Filter><Prefix>{prefix}</Prefix></Filter>\
+                 <Expiration><Days>{after_s}</Days></Expiration></Rule>"
+            )
+        };
+        let rules: String = expiries.iter().zip(1..).map(rule).collect();
+        let document = format!("<LifecycleConfiguration>{rules}</LifecycleConfiguration>");
+        self.configure(about(Method::PUT, bucket, "lifecycle")?.payload(document.into())).await
+    }
+
+    async fn configure(&self, request: Request) -> Result<()> {
+        self.route.exchange(&request.effect(Effect::Overwrite)).await.map(drop)
+    }
+}
+
+fn about(method: Method, bucket: &str, part: &'static str) -> Result<Request> {
+    Ok(Request::bucket(method, bucket)?.param(part, ""))
+}

@@ -1,0 +1,82 @@
+//! `shardwright bucket`: the settings that live video needs, without writing XML or a policy.
+
+use std::io::{self, Write};
+
+use anyhow::Result;
+use clap::{Args, Subcommand};
+use shardwright_client::Expiry;
+
+use super::connect::Connect;
+use super::write_failed;
+
+#[derive(Args)]
+pub struct Bucket {
+    #[command(subcommand)]
+    action: Action,
+    #[command(flatten)]
+    connect: Connect,
+}
+
+#[derive(Subcommand)]
+enum Action {
+    /// Make a bucket.
+    Create { bucket: String },
+    /// Let anyone read its objects, but not list them. This replaces its policy.
+    Open {
+        bucket: String,
+        /// Only the keys that start with this. May be repeated [default: all keys]
+        #[arg(long)]
+        prefix: Vec<String>,
+    },
+    /// Stop anonymous reading. Within five seconds, no server begins another such read.
+    Close { bucket: String },
+    /// Delete its objects when they reach an age. This replaces its lifecycle rules.
+    Expire {
+        bucket: String,
+        /// Such as live/=90s, clips/=12h, or 7d for all keys. The units are s, m, h and d.
+        #[arg(required = true, value_name = "[PREFIX=]AGE", value_parser = parse_expiry)]
+        rules: Vec<Expiry>,
+    },
+    /// Remove its lifecycle rules.
+    Keep { bucket: String },
+}
+
+impl Bucket {
+    pub async fn run(self) -> Result<()> {
+        let client = self.connect.client()?;
+        let (outcome, done) = match self.action {
+            Action::Create { bucket } => {
+                (client.create_bucket(&bucket).await.map(drop), format!("created {bucket}"))
+            }
+            Action::Open { bucket, mut prefix } => {
+                prefix.extend(prefix.is_empty().then(String::new));
+                let names = Vec::from_iter(prefix.iter().map(|one| format!("{bucket}/{one}*")));
+                let done = format!("anyone may read {}", names.join(" and "));
+                (client.open_bucket(&bucket, &prefix).await, done)
+            }
+            Action::Close { bucket } => {
+                (client.close_bucket(&bucket).await, format!("{bucket} is private"))
+            }
+            Action::Expire { bucket, rules } => {
+                let line = |Expiry { prefix, after_s }: &Expiry| {
+                    format!("{bucket}/{prefix}* expires after {after_s} s")
+                };
+                let done = Vec::from_iter(rules.iter().map(line)).join("\n");
+                (client.set_expiries(&bucket, &rules).await, done)
+            }
+            Action::Keep { bucket } => {
+                (client.set_expiries(&bucket, &[]).await, format!("nothing in {bucket} expires"))
+            }
+        };
+        outcome.map_err(write_failed)?;
+        Ok(writeln!(io::stdout(), "{done}")?)
+    }
+}
+
+fn parse_expiry(text: &str) -> Result<Expiry, &'static str> {
+    let (prefix, age) = text.rsplit_once('=').unwrap_or(("", text));
+    let in_unit = |(unit, unit_s)| age.strip_suffix(unit)?.parse::<u32>().ok()?.checked_mul(unit_s);
+    let after_s = [('s', 1), ('m', 60), ('h', 3600), ('d', 86_400)].into_iter().find_map(in_unit);
+    let after_s = after_s.filter(|&seconds| (1..=i32::MAX as u32).contains(&seconds));
+    Ok(Expiry { prefix: prefix.into(), after_s: after_s.ok_or("an age is like 90s, 5m, 2h or 7d")? })
+}
