@@ -26,7 +26,8 @@ impl<R: Route> Client<R> {
             "Resource": Vec::from_iter(resources),
         });
         let policy = json!({ "Version": "2012-10-17", "Statement": [statement] });
-        self.configure(about(Method::PUT, bucket, "policy")?.payload(policy.to_string().into())).await
+        self.configure(about(Method::PUT, bucket, "policy")?.payload(policy.to_string().into()))
+            .await
     }
 
     /// Undoes both ways of opening a bucket: its policy, and its ACL.

@@ -4,6 +4,7 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
+use hyper::header::{CACHE_CONTROL, HeaderValue};
 use hyper::http::request::Parts;
 use hyper::{Method, StatusCode};
 use s3s::dto::*;
@@ -39,6 +40,10 @@ pub fn annotate(service: &dyn Service, request: &Parts, reply: &mut Reply) {
     let (bucket, key) = target(request.uri.path());
     let Some(config) = service.bucket(bucket) else { return };
     cors::decorate(&config.cors, request, reply.headers_mut());
+    // A segment that is missing now may be there in a moment, so a cache must not remember that.
+    if reply.status() == StatusCode::NOT_FOUND {
+        reply.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
+    }
     if reply.status().is_success()
         && !key.is_empty()
         && shows_object(request)

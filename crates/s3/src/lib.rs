@@ -26,6 +26,7 @@ mod copy;
 mod cors;
 mod deletes;
 mod document;
+mod encoder;
 mod error;
 mod hosts;
 mod https;

@@ -18,6 +18,7 @@ use crate::brake::Brake;
 use crate::bucket::Buckets;
 use crate::caller::{Caller, Identified, Identifier};
 use crate::config::{self, Configs};
+use crate::encoder::Encoders;
 use crate::monitor::{self, Counted, Kind, Monitor, Requests, View};
 use crate::multipart::{self, Verb};
 use crate::payload::Payload;
@@ -33,6 +34,7 @@ pub struct Router {
     xml: S3Service,
     configs: S3Service,
     domains: Vec<String>,
+    encoders: Encoders,
     brake: Brake,
     monitor: Monitor,
     pub requests: Requests,
@@ -50,11 +52,16 @@ impl Router {
             domains: options.domains,
             xml,
             configs,
+            encoders: Encoders::default(),
             brake: Brake::new(),
             monitor: options.monitor,
             requests: Requests::new(),
             limits,
         }
+    }
+
+    pub async fn answer_encoder(&self, peer: IpAddr, request: Request<Incoming>) -> Reply {
+        self.encoders.write(request, |request| self.answer(peer, request)).await
     }
 
     pub async fn answer(&self, peer: IpAddr, request: Request<Incoming>) -> Reply {

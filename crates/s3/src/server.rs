@@ -17,6 +17,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::{Sleep, sleep, timeout};
 
+use crate::encoder::{self, Unattended};
 use crate::router::Router;
 use crate::{Https, Limits};
 
@@ -99,14 +100,22 @@ async fn speak<S>(socket: S, peer: IpAddr, router: &Router, limits: Limits) -> h
 where
     S: AsyncRead + AsyncWrite + Unpin,
 {
-    let answer = |request| async move { Ok::<_, Infallible>(router.answer(peer, request).await) };
-    http1::Builder::new()
+    let unattended = &Unattended::default();
+    let answer = |request| async move {
+        Ok::<_, Infallible>(match encoder::is_writing(&request) {
+            true => unattended.begin(Box::pin(router.answer_encoder(peer, request))).await,
+            false => router.answer(peer, request).await,
+        })
+    };
+    let outcome = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(limits.header_timeout)
         .max_buf_size(BUFFER_BYTES)
         .max_headers(MAX_HEADERS)
         .serve_connection(TokioIo::new(socket), service_fn(answer))
-        .await
+        .await;
+    unattended.finish().await;
+    outcome
 }
 
 /// Closing a socket with unread bytes resets it, and the reset can overtake the last answer.

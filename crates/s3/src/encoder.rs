@@ -1,0 +1,143 @@
+//! What a live encoder needs, which an S3 client does not. ffmpeg labels nothing that it sends,
+//! and hangs up after the last byte of each request, without waiting for the answer.
+//!
+//! So a write that is made with a token
+//!
+//! - is carried through, if its body was whole, although its sender has gone;
+//! - gets a media type and a cache lifetime from its name, unless it brings a type of its own;
+//! - if it is a playlist, waits for the writes beside it that the same token began earlier on this
+//!   server. Or it could name a segment that is not there yet, or be replaced by an older playlist.
+
+use std::collections::BTreeMap;
+use std::future::poll_fn;
+use std::task::{Poll, ready};
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use hyper::header::{AUTHORIZATION, CACHE_CONTROL, CONTENT_TYPE, HeaderValue};
+use hyper::{Method, Request};
+use parking_lot::Mutex;
+use sha2::{Digest, Sha256};
+use tokio::sync::watch;
+use tokio::time::timeout;
+
+use crate::reply::Reply;
+
+/// A playlist changes with every segment. One second still lets a cache shield the cluster.
+const CHANGING: &str = "max-age=1";
+/// Not for ever, since an encoder that restarts may use a name again.
+const LASTING: &str = "max-age=3600";
+const HLS: &str = "application/vnd.apple.mpegurl";
+/// The longest that a playlist is held up. It outlasts an election.
+const PATIENCE: Duration = Duration::from_secs(15);
+/// The token has not been checked yet, so a stranger must not be able to cause much work.
+const MOST_SEARCHED: usize = 1024;
+const MOST_AWAITED: usize = 32;
+
+/// The media type and cache lifetime that a name implies.
+fn media(path: &str) -> Option<(&'static str, &'static str)> {
+    Some(match path.rsplit_once('.')?.1 {
+        "m3u8" => (HLS, CHANGING),
+        "mpd" => ("application/dash+xml", CHANGING),
+        "ts" => ("video/mp2t", LASTING),
+        "m4s" => ("video/iso.segment", LASTING),
+        "mp4" | "m4v" | "cmfv" => ("video/mp4", LASTING),
+        "m4a" | "cmfa" => ("audio/mp4", LASTING),
+        "aac" => ("audio/aac", LASTING),
+        "vtt" => ("text/vtt", LASTING),
+        _ => return None,
+    })
+}
+
+/// Whether a request is a write with a token, genuine or not.
+pub fn is_writing<B>(request: &Request<B>) -> bool {
+    let scheme = || request.headers().get(AUTHORIZATION)?.as_bytes().get(..7);
+    matches!(*request.method(), Method::PUT | Method::DELETE)
+        && scheme().is_some_and(|scheme| scheme.eq_ignore_ascii_case(b"bearer "))
+}
+
+/// A token's hash, and the number of one of its writes.
+type Ticket = ([u8; 32], u64);
+
+/// The writes with tokens that are under way. There is at most one for each connection.
+#[derive(Default)]
+pub struct Encoders(Mutex<BTreeMap<Ticket, (String, watch::Sender<()>)>>);
+
+struct Place<'a>(&'a Encoders, Ticket);
+
+impl Drop for Place<'_> {
+    fn drop(&mut self) {
+        self.0.0.lock().remove(&self.1);
+    }
+}
+
+impl Encoders {
+    /// Labels a write, and has `answer` carry it out in its turn.
+    pub async fn write<B, F: Future<Output = Reply>>(
+        &self,
+        mut request: Request<B>,
+        answer: impl FnOnce(Request<B>) -> F,
+    ) -> Reply {
+        let (_place, mut earlier) = self.enter(&request);
+        let ended = async {
+            for write in &mut earlier {
+                let _closed = write.changed().await;
+            }
+        };
+        let _ = timeout(PATIENCE, ended).await;
+        if let Some((media_type, lifetime)) = media(request.uri().path())
+            && !request.headers().contains_key(CONTENT_TYPE)
+        {
+            let headers = request.headers_mut();
+            headers.insert(CONTENT_TYPE, HeaderValue::from_static(media_type));
+            headers.entry(CACHE_CONTROL).or_insert(HeaderValue::from_static(lifetime));
+        }
+        answer(request).await
+    }
+
+    /// Returns a write's place, and the writes that it must wait for.
+    fn enter<B>(&self, request: &Request<B>) -> (Place<'_>, Vec<watch::Receiver<()>>) {
+        let (token, path) =
+            (Sha256::digest(&request.headers()[AUTHORIZATION]).into(), request.uri().path());
+        let mut writes = self.0.lock();
+        let own = writes.range((token, 0)..=(token, u64::MAX));
+        let ticket = (token, own.clone().next_back().map_or(0, |((_, last), _)| last + 1));
+        let mut earlier = Vec::new();
+        if media(path).is_some_and(|(media_type, _)| media_type == HLS) {
+            let directory = &path[..path.rfind('/').map_or(0, |slash| slash + 1)];
+            let beside = own
+                .rev()
+                .take(MOST_SEARCHED)
+                .filter(|(_, (other, _))| other.starts_with(directory));
+            earlier.extend(beside.take(MOST_AWAITED).map(|(_, (_, ended))| ended.subscribe()));
+        }
+        writes.insert(ticket, (path.to_owned(), watch::Sender::new(())));
+        (Place(self, ticket), earlier)
+    }
+}
+
+/// Holds a connection's request apart from the connection, so that it outlives that.
+#[derive(Default)]
+pub struct Unattended<'a>(Mutex<Option<BoxFuture<'a, Reply>>>);
+
+impl<'a> Unattended<'a> {
+    /// Does `work`. If this future is dropped, the rest is left for [`Unattended::finish`].
+    pub async fn begin(&self, work: BoxFuture<'a, Reply>) -> Reply {
+        *self.0.lock() = Some(work);
+        poll_fn(|cx| {
+            let mut held = self.0.lock();
+            let reply = ready!(held.as_mut().expect("it is not done").poll_unpin(cx));
+            *held = None;
+            Poll::Ready(reply)
+        })
+        .await
+    }
+
+    pub async fn finish(&self) {
+        let work = self.0.lock().take();
+        if let Some(work) = work {
+            work.await;
+        }
+    }
+}
