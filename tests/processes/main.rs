@@ -9,9 +9,11 @@ mod history;
 mod aws;
 mod bad_input;
 mod bounds;
+mod buckets;
 mod commands;
 mod compaction;
 mod damage;
+mod examples;
 #[cfg(target_os = "linux")]
 mod failing_disks;
 #[cfg(target_os = "linux")]

@@ -2,6 +2,7 @@
 
 mod aftermath;
 mod durability;
+mod expiries;
 mod model;
 mod oracle;
 mod positions;
@@ -18,7 +19,9 @@ use crate::cluster::Cluster;
 
 /// Checks all that the clients were told.
 pub fn linearizable(cluster: &Cluster) {
-    let (oracle, history) = (cluster.oracle.lock(), cluster.history.lock());
+    let (oracle, mut history) = (cluster.oracle.lock(), cluster.history.lock());
+    let expiries = expiries::requests(&oracle, &history);
+    history.extend(expiries);
     let model = Model::replay(&oracle.order, cluster.settings.history_bytes < 1 << 20);
     let verdict =
         positions::check(&model, &history).and_then(|effects| registers::check(&history, &effects));

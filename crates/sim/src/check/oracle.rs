@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use shardwright_api::{Layout, Op, Position, UploadId};
+use shardwright_api::{Key, Layout, Op, Position, UploadId};
 use shardwright_core::ids::PackId;
 use shardwright_core::rows::{self, Extent};
 
@@ -25,6 +25,8 @@ pub struct Oracle {
     parts: BTreeMap<(UploadId, u16), Vec<Extent>>,
     /// The object that each completed upload became.
     layouts: BTreeMap<UploadId, (Position, Layout)>,
+    /// A bucket and a prefix that a lifecycle rule may cover.
+    pub mortal: Option<Key>,
     /// Every place where a value has ever been.
     places: BTreeSet<(PackId, u32)>,
     /// The whole index, at each Raft entry where some server took a checkpoint.

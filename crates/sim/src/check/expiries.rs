@@ -1,0 +1,33 @@
+//! The deletes that no client asked for. To the checkers each is a request that was never answered.
+
+use shardwright_api::{Command, Condition, Key, Op};
+
+use super::Oracle;
+use crate::history::{Answer, Operation, Request};
+use crate::trace::count;
+
+/// One request for each delete that a lifecycle rule may have caused. Any other delete must still
+/// be accounted for by a client.
+pub fn requests(oracle: &Oracle, history: &[Operation]) -> Vec<Operation> {
+    let Some(Key { bucket, key: prefix }) = &oracle.mortal else { return Vec::new() };
+    let request = |(op, position): (&Op, u64)| {
+        let Op::Delete { key } = op else { return None };
+        let written = || {
+            history.iter().filter_map(|operation| match operation.answer {
+                Answer::Written(at) => Some((at, operation.called)),
+                _ => None,
+            })
+        };
+        let is_mortal = key.bucket == *bucket && key.key.starts_with(prefix);
+        if !is_mortal || written().any(|(at, _)| at == position) {
+            return None;
+        }
+        count("check: deletes that may be expiries");
+        // Nobody can have seen this position before an earlier write was asked for.
+        let called = written().filter(|&(at, _)| at < position).map(|(_, called)| called).max();
+        let delete = Command::Delete { key: key.clone(), condition: Condition::Present };
+        let (request, called) = (Request::Write(delete), called.unwrap_or(0));
+        Some(Operation { request, called, answer: Answer::Unknown, returned: u64::MAX })
+    };
+    oracle.order.iter().zip(1..).filter_map(request).collect()
+}

@@ -1,0 +1,124 @@
+//! Buckets' configuration: CORS, anonymous reading and expiry. And the writes of an encoder.
+
+use anyhow::ensure;
+use futures::{StreamExt, stream};
+use shardwright_client::{LogOp, LogQuery};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+use crate::aws::{configured, require, url};
+use crate::harness::{BUCKET, Cluster, eventually, fails, shardwright, succeeds};
+
+async fn run(cluster: &Cluster, arguments: &str) -> String {
+    succeeds(shardwright(arguments).arg("--cluster").arg(cluster.site.dir())).await
+}
+
+async fn send(cluster: &Cluster, id: usize, request: &str) -> TcpStream {
+    let mut stream = TcpStream::connect(cluster.endpoint(id)).await.unwrap();
+    stream.write_all(request.as_bytes()).await.unwrap();
+    stream
+}
+
+/// The whole answer to a GET without credentials.
+async fn fetch(cluster: &Cluster, id: usize, key: &str) -> String {
+    let request = format!("GET /{BUCKET}/{key} HTTP/1.1\r\nhost: h\r\nconnection: close\r\n\r\n");
+    let mut answer = String::new();
+    send(cluster, id, &request).await.read_to_string(&mut answer).await.unwrap();
+    answer
+}
+
+async fn fetched(cluster: &Cluster, id: usize, key: &str, status: u16) -> String {
+    eventually("an anonymous read", async || {
+        let answer = fetch(cluster, id, key).await;
+        ensure!(answer.starts_with(&format!("HTTP/1.1 {status}")), "{answer}");
+        Ok(answer)
+    })
+    .await
+}
+
+#[tokio::test]
+async fn boto3_configures_buckets_through_servers_of_any_set() {
+    require("boto3", "python3", &["-c", "import boto3"]);
+    let mut cluster = Cluster::formatted_sets(2, 3).await;
+    cluster.open().await;
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/processes/buckets_client.py");
+    let urls = [3, 4, 0, 1].map(|id| url(&cluster, id));
+    succeeds(configured(&cluster, "python3").arg(script).args(urls)).await;
+}
+
+#[tokio::test]
+async fn each_object_expires_once_though_the_leader_dies_and_its_space_comes_back() {
+    const OBJECTS: usize = 3000;
+    let mut cluster = Cluster::new(3).await;
+    let client = &cluster.client();
+    client.put(BUCKET, "kept", "frames").await.unwrap();
+    let put = async |n| client.put(BUCKET, &format!("live/{n}"), "frames").await.unwrap();
+    stream::iter(0..OBJECTS).map(put).buffer_unordered(64).count().await;
+    let from = client.put(BUCKET, "kept", "frames").await.unwrap().position.unwrap() + 1;
+    let leader = cluster.leader().await;
+    fails(&mut shardwright("bucket expire test live/=0s")).await;
+    run(&cluster, "bucket expire test live/=1s").await;
+    client.tail(from, false).next().await.unwrap();
+    cluster.kill(&[leader]);
+
+    eventually("expiry", async || {
+        let left = client.list_all(BUCKET, "").await?;
+        ensure!(left.len() == 1 && left[0].key == "kept", "{} are left", left.len());
+        Ok(())
+    })
+    .await;
+    let lines = client.read_log(LogQuery { limit: Some(2 * OBJECTS), ..LogQuery::from(from) });
+    let lines = lines.await.unwrap();
+    assert!(lines.len() == OBJECTS && lines.iter().all(|line| line.op == LogOp::Delete));
+    assert_eq!(cluster.settled().await.live_bytes, "frames".len() as u64);
+}
+
+#[tokio::test]
+async fn a_server_that_slept_while_a_bucket_was_closed_gives_nothing_away() {
+    let mut cluster = Cluster::new(3).await;
+    let sleeper = (cluster.leader().await + 1) % 3;
+    cluster.client().put(BUCKET, "a", "frames").await.unwrap();
+    run(&cluster, "bucket open test").await;
+    fetched(&cluster, sleeper, "a", 200).await;
+    cluster.pause(&[sleeper]);
+    cluster.client().close_bucket(BUCKET).await.unwrap();
+    // The five seconds that are promised.
+    tokio::time::sleep(std::time::Duration::from_secs(5)).await;
+    let request = format!("GET /{BUCKET}/a HTTP/1.1\r\nhost: h\r\n\r\n");
+    let mut waiting = send(&cluster, sleeper, &request).await;
+    cluster.resume(&[sleeper]);
+    let mut status = [0; 12];
+    waiting.read_exact(&mut status).await.unwrap();
+    assert_ne!(&status, b"HTTP/1.1 200");
+    fetched(&cluster, sleeper, "a", 403).await;
+}
+
+#[tokio::test]
+async fn an_encoder_need_not_wait_for_answers_and_its_playlist_follows_its_segment() {
+    let cluster = Cluster::new(3).await;
+    run(&cluster, "bucket open test --prefix live/").await;
+    let token = run(&cluster, "token create --bucket test --prefix live/").await;
+    let put = |name: &str, rest: &str| {
+        let head = format!("PUT /{BUCKET}/live/{name} HTTP/1.1\r\nhost: h\r\n");
+        format!(
+            "{head}authorization: Bearer {}\r\ntransfer-encoding: chunked\r\n{rest}",
+            token.trim()
+        )
+    };
+    drop(send(&cluster, 0, &put("cut.ts", "\r\n3\r\ncut\r\n")).await);
+    let mut segment = send(&cluster, 0, &put("0.ts", "expect: 100-continue\r\n\r\n")).await;
+    // Only a request that has begun is told to continue.
+    segment.read_exact(&mut [0; "HTTP/1.1 100 Continue\r\n\r\n".len()]).await.unwrap();
+    drop(send(&cluster, 0, &put("index.m3u8", "\r\n4\r\n0.ts\r\n0\r\n\r\n")).await);
+    drop(send(&cluster, 0, &put("other/index.m3u8", "\r\n0\r\n\r\n")).await);
+    fetched(&cluster, 1, "live/other/index.m3u8", 200).await;
+    fetched(&cluster, 1, "live/index.m3u8", 404).await;
+
+    segment.write_all(b"6\r\nframes\r\n0\r\n\r\n").await.unwrap();
+    drop(segment);
+    let playlist = fetched(&cluster, 1, "live/index.m3u8", 200).await;
+    assert!(playlist.contains("mpegurl\r\n") && playlist.contains("max-age=1\r\n"), "{playlist}");
+    let segment = fetch(&cluster, 1, "live/0.ts").await;
+    assert!(segment.contains("video/mp2t") && segment.ends_with("frames"), "{segment}");
+    fetched(&cluster, 1, "live/cut.ts", 404).await;
+}

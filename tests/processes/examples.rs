@@ -1,0 +1,101 @@
+//! The programs in `examples/`, run as a reader would run them.
+
+use std::fs;
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+
+use anyhow::ensure;
+use rustix::process::{Pid, Signal, kill_process_group};
+
+use crate::aws::require;
+use crate::harness::{Cluster, Process, Site, eventually, succeeds};
+
+/// An example and all that it starts, which are killed together when this is dropped.
+struct Example(Process);
+
+impl Example {
+    fn start(
+        site: &Site,
+        name: &str,
+        arrange: impl FnOnce(&mut Command) -> &mut Command,
+    ) -> Example {
+        require("ffmpeg", "ffmpeg", &["-version"]);
+        require("jq", "jq", &["--version"]);
+        let mut command = Command::new(format!("{}/examples/{name}", env!("CARGO_MANIFEST_DIR")));
+        command.env("SHARDWRIGHT", env!("CARGO_BIN_EXE_shardwright")).process_group(0);
+        Example(Process::logged(arrange(&mut command), &site.path("example.log")))
+    }
+}
+
+impl Drop for Example {
+    fn drop(&mut self) {
+        let _ = kill_process_group(Pid::from_raw(self.0.pid() as i32).unwrap(), Signal::KILL);
+    }
+}
+
+fn output(site: &Site) -> String {
+    fs::read_to_string(site.path("example.log")).unwrap()
+}
+
+#[tokio::test]
+async fn live_video_loses_no_frame_when_the_leader_is_killed() {
+    let site = Site::new(5).await;
+    let mut example = Example::start(&site, "live-video", |command| {
+        command.env("PORT", site.port().to_string()).env("TMPDIR", site.dir())
+    });
+    let (status, output) = (example.0.exit().await, output(&site));
+    assert!(status.success(), "{output}");
+    for said in ["h264,640,360", "mpegurl cache-control: max-age=1", "all 600 frames"] {
+        assert!(output.contains(said), "no `{said}` in:\n{output}");
+    }
+}
+
+#[tokio::test]
+async fn a_transcoder_that_is_killed_goes_on_from_its_last_position() {
+    require("ffmpeg", "ffmpeg", &["-version"]);
+    let cluster = Cluster::new(3).await;
+    let (client, site) = (cluster.client(), &cluster.site);
+    let film = "-loglevel error -f lavfi -i testsrc2=size=640x360 -t 1 -c:v libx264";
+    succeeds(Command::new("ffmpeg").args(film.split(' ')).arg(site.path("in.ts"))).await;
+    let segment = fs::read(site.path("in.ts")).unwrap();
+    client.create_bucket("video").await.unwrap();
+    let publish = async |number: usize| {
+        let written = client.put("video", &format!("live/{number}.ts"), segment.clone()).await;
+        written.unwrap().position.unwrap()
+    };
+    let start = || {
+        Example::start(site, "transcoder", |command| {
+            command.env("SHARDWRIGHT_CLUSTER", site.dir()).arg(site.path("position"))
+        })
+    };
+    let reaches = async |position: u64| {
+        eventually("the transcoder", async || {
+            let saved: u64 = fs::read_to_string(site.path("position"))?.trim().parse()?;
+            ensure!(saved >= position, "it is at {saved}");
+            Ok(saved)
+        })
+        .await
+    };
+
+    let mut positions = Vec::new();
+    for number in 0..6 {
+        positions.push(publish(number).await);
+    }
+    let first_run = start();
+    reaches(positions[1]).await;
+    drop(first_run);
+    let saved = reaches(0).await;
+    publish(6).await;
+    client.delete("video", "live/6.ts").await.unwrap();
+    let _second_run = start();
+    reaches(publish(7).await).await;
+
+    let output = output(site);
+    assert!(output.contains(&format!("from position {}\n", saved + 1)), "{output}");
+    assert_eq!(output.matches("transcoded live/0.ts").count(), 1, "{output}");
+    assert!(output.contains("live/6.ts is gone already"), "{output}");
+    let made = client.list_all("video", "small/").await.unwrap();
+    let expected = [0, 1, 2, 3, 4, 5, 7].map(|number| format!("small/{number}.ts"));
+    assert_eq!(Vec::from_iter(made.iter().map(|one| one.key.clone())), expected);
+    assert!(made.iter().all(|one| one.size > 0));
+}
