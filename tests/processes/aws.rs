@@ -14,7 +14,8 @@ pub fn require(what: &str, program: &str, arguments: &[&str]) {
 /// A program that finds the cluster, and nothing of its user's own AWS settings.
 pub fn configured(cluster: &Cluster, program: &str) -> Command {
     let (config, credentials) = (cluster.site.path("aws-config"), cluster.credentials());
-    fs::write(&config, "[default]\nregion = us-east-1\n").unwrap();
+    fs::write(&config, "[default]\nregion = us-east-1\ns3 =\n  signature_version = s3v4\n")
+        .unwrap();
     let mut command = Command::new(program);
     for (name, _) in std::env::vars().filter(|(name, _)| name.starts_with("AWS_")) {
         command.env_remove(name);

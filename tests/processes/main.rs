@@ -30,3 +30,4 @@ mod security;
 #[cfg(target_os = "linux")]
 mod sets;
 mod space;
+mod sync;

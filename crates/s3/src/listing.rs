@@ -1,5 +1,7 @@
 //! S3's three ways to list a bucket. They differ only in the names of their fields.
 
+use std::time::{Duration, SystemTime};
+
 use base64_simd::URL_SAFE_NO_PAD as TOKEN;
 use percent_encoding::utf8_percent_encode;
 use s3s::dto::*;
@@ -144,7 +146,7 @@ impl Page {
             key: Some(encode(key)),
             size: Some(info.size as i64),
             e_tag: Some(ETag::Strong(info.attributes.etag.to_string())),
-            last_modified: Some(reply::time(info.modified_ms).into()),
+            last_modified: Some(exact_time(info.modified_ms).into()),
             storage_class: Some(ObjectStorageClass::from_static(ObjectStorageClass::STANDARD)),
             owner: owner.clone(),
             ..Default::default()
@@ -153,6 +155,12 @@ impl Page {
         let delimiter = (!request.delimiter.is_empty()).then(|| encode(request.delimiter.clone()));
         Ok(Page { objects: objects.collect(), prefixes: prefixes.collect(), delimiter, next })
     }
+}
+
+/// In whole seconds an object could seem older than the file that it was just made from, and
+/// `aws s3 sync` would send it again.
+fn exact_time(since_1970_ms: u64) -> SystemTime {
+    reply::time(since_1970_ms) + Duration::from_millis(since_1970_ms % 1000)
 }
 
 /// The continuation token for what comes after this name.
