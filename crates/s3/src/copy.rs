@@ -68,6 +68,7 @@ impl Copy {
                     "if-match"
                         | "if-none-match"
                         | "x-amz-metadata-directive"
+                        | "x-amz-tagging-directive"
                         | "x-amz-checksum-algorithm"
                 );
                 !self.is_part && (is_of_object || header.starts_with(stored::METADATA_PREFIX))

@@ -186,6 +186,10 @@ impl Client {
 
     /// Makes one request, and records it.
     pub async fn ask(&mut self, server: usize, request: Request, patience: Duration) -> Answer {
+        if self.cluster.process(server).is_none() {
+            self.cluster.sleep(Duration::from_millis(5)).await;
+            return Answer::Declined;
+        }
         let (world, slowness) = (self.cluster.world.clone(), self.slowness);
         let (called, asked) = (world.turns(), request.clone());
         say(format_args!("client asks s{server} ({called}): {request:?}"));
