@@ -4,6 +4,7 @@
 const INTERVAL_MS = 2000, PATIENCE_MS = 5000;
 const HISTORY = 90; // Points in a graph.
 const FEW_SETS = 3; // Up to here, servers are drawn large enough to be numbered.
+const TIGHT = 0.85; // How full a disk may be before it is pointed out.
 const LISTED = 50; // Servers in the list of those that need attention.
 
 const past = { writes: [], reads: [] };
@@ -43,10 +44,10 @@ const rate = (traffic, amount) => amount / (traffic.seconds || 1);
 const figure = (value, note) => el("div", "figure", value, " ", el("small", "", note));
 const pair = (name, value) => el("div", "pair", el("span", "faint", name), el("span", "", value));
 
-function bar(fraction) {
+function bar(fraction, tone = "") {
   const filled = el("div");
   filled.style.width = `${100 * Math.min(1, fraction)}%`;
-  return el("div", "bar", filled);
+  return el("div", `bar ${tone}`, filled);
 }
 
 function graph(values) {
@@ -118,7 +119,7 @@ function drawDisk({ nodes, live_bytes: live }, sets) {
     el("h2", "", "disk"),
     live ? figure(`${(disk / live).toFixed(disk < 100 * live ? 2 : 0)}×`, `full copies: ${copies}×`) : figure("Empty"),
     pair("live values", bytes(live)), pair("on disk", bytes(disk)),
-    pair("fullest disk", percent(fullest)), bar(fullest));
+    pair("fullest disk", percent(fullest)), bar(fullest, fullest > TIGHT ? "warn" : ""));
 }
 
 function backlog(name, left, seconds) {
