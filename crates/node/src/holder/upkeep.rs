@@ -52,6 +52,7 @@ pub(super) async fn reclaim(holder: Arc<Holder>) -> Result<(), Stop> {
         {
             let mut ledger = holder.ledger.lock();
             for pack in damaged {
+                tracing::debug!(%pack, "a share is damaged, and will be repaired");
                 holder.damaged_shares.fetch_add(1, Ordering::Relaxed);
                 ledger.damaged(pack);
             }
