@@ -1,11 +1,13 @@
 //! The `shardwright` command: servers, clusters of them, and their clients.
 
 mod client;
+mod progress;
 mod server;
 
+use std::io::{self, Write};
 use std::process::ExitCode;
 
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, Parser, Subcommand};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -31,6 +33,12 @@ enum Command {
 
     #[command(flatten)]
     Client(client::Command),
+
+    /// Print a script that completes these commands, for a shell to source.
+    Completions {
+        /// The shell.
+        shell: clap_complete::Shell,
+    },
 }
 
 fn run(cli: Cli) -> anyhow::Result<()> {
@@ -40,6 +48,13 @@ fn run(cli: Cli) -> anyhow::Result<()> {
         Command::Node(args) => server::node::run(args),
 
         Command::Client(command) => command.run(),
+
+        Command::Completions { shell } => {
+            // Written afterwards, since the generator panics at a closed pipe.
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Cli::command(), "shardwright", &mut script);
+            Ok(io::stdout().write_all(&script)?)
+        }
     }
 }
 

@@ -10,6 +10,7 @@ mod status;
 mod streams;
 pub mod survey;
 mod units;
+mod wait;
 
 use std::io;
 
@@ -26,7 +27,7 @@ pub enum Command {
     Get(objects::Get),
     /// List buckets, or the keys in one.
     Ls(objects::Ls),
-    /// Delete an object, or an empty bucket.
+    /// Delete an object, all with a prefix, or an empty bucket.
     Rm(objects::Rm),
     /// Create a bucket, open it for anonymous reading, or have its objects expire.
     Bucket(bucket::Bucket),

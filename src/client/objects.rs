@@ -7,10 +7,14 @@ use std::str::FromStr;
 
 use anyhow::{Context, Result, bail};
 use clap::Args;
+use futures::{StreamExt, TryStreamExt, stream};
 use shardwright_client::{Client, Condition, ListOptions, Position, PutOptions, Span};
 
 use super::connect::Connect;
 use super::{streams, units, write_failed};
+use crate::progress::{bar, byte_bar};
+
+const DELETES_AT_ONCE: usize = 32;
 
 #[derive(Args)]
 pub struct Put {
@@ -61,6 +65,9 @@ pub struct Ls {
 pub struct Rm {
     #[arg(value_name = "BUCKET[/KEY]")]
     name: Name,
+    /// Take KEY for a prefix, and delete every object that has it. The bucket stays.
+    #[arg(long, short)]
+    recursive: bool,
     #[command(flatten)]
     connect: Connect,
 }
@@ -70,7 +77,7 @@ impl Put {
         let (bucket, key) = self.name.of_object()?;
         let client = self.connect.client()?;
         let file = streams::file(self.file.as_deref())?;
-        let size = units::bytes(file.metadata()?.len());
+        let bytes = file.metadata()?.len();
         let condition = match self.if_match {
             Some(etag) => Condition::Matches(etag.trim_matches('"').to_owned()),
             None if self.if_absent => Condition::Absent,
@@ -78,8 +85,13 @@ impl Put {
         };
         ensure_bucket(&client, bucket).await?;
         let options = PutOptions { condition, content_type: self.content_type };
-        let written = client.put_file(bucket, key, file, options).await.map_err(write_failed)?;
-        let (name, place) = (&self.name, at(written.position));
+        let bar = byte_bar("Sending", bytes);
+        let sending = bar.clone();
+        let written =
+            client.put_file_watched(bucket, key, file, options, move |more| sending.inc(more));
+        let written = written.await.map_err(write_failed)?;
+        bar.finish_and_clear();
+        let (name, place, size) = (&self.name, at(written.position), units::bytes(bytes));
         Ok(writeln!(io::stdout(), "stored {name}{place} ({size}, etag {})", written.etag)?)
     }
 }
@@ -102,7 +114,9 @@ impl Get {
         let reader = self.connect.client()?.reader(bucket, key, self.range).await?;
         let reader = reader.with_context(|| format!("{} does not exist", self.name))?;
         let info = reader.info().clone();
-        streams::save(reader, self.file.as_deref()).await?;
+        let span = self.range.and_then(|span| span.within(info.size).ok());
+        let bytes = span.map_or(info.size, |range| range.end - range.start);
+        streams::save(reader, bytes, self.file.as_deref()).await?;
         if streams::named(self.file.as_deref()).is_some() {
             let (size, place) = (units::bytes(info.size), at(info.position));
             let part = if self.range.is_some() { "part of " } else { "" };
@@ -144,11 +158,34 @@ impl Ls {
 impl Rm {
     pub async fn run(self) -> Result<()> {
         let (client, Name { bucket, key }) = (self.connect.client()?, &self.name);
+        if self.recursive {
+            let count = delete_all(&client, bucket, key).await?;
+            return Ok(writeln!(io::stdout(), "deleted {count} objects from {}", self.name)?);
+        }
         let deleted = match key.is_empty() {
             true => client.delete_bucket(bucket).await,
             false => client.delete(bucket, key).await,
         };
         Ok(writeln!(io::stdout(), "deleted {}{}", self.name, at(deleted.map_err(write_failed)?))?)
+    }
+}
+
+/// A page at a time, so that memory is bounded, and the bar's total grows as it goes.
+async fn delete_all(client: &Client, bucket: &str, prefix: &str) -> Result<u64> {
+    let bar = bar("{pos} of {len}{msg} objects", 0).with_prefix("Deleting");
+    let mut options = ListOptions { prefix: prefix.into(), ..ListOptions::default() };
+    loop {
+        let listing = client.list(bucket, &options).await?;
+        bar.inc_length(listing.objects.len() as u64);
+        bar.set_message(if listing.next.is_some() { " or more" } else { "" });
+        let deletes =
+            stream::iter(&listing.objects).map(|object| client.delete(bucket, &object.key));
+        let deletes = deletes.buffer_unordered(DELETES_AT_ONCE).map_ok(|_| bar.inc(1));
+        deletes.try_collect::<()>().await.map_err(write_failed)?;
+        options.page = listing.next;
+        if options.page.is_none() {
+            return Ok(bar.position());
+        }
     }
 }
 

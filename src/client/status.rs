@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::io::{self, Write};
+use std::time::Duration;
 
 use anyhow::Result;
 use clap::Args;
@@ -10,6 +11,7 @@ use shardwright_client::{Flow, NodeState, NodeStatus, Phase, SetStatus};
 use super::connect::Connect;
 use super::survey::survey;
 use super::units::bytes;
+use super::wait::{self, Goal};
 
 /// Of several sets' servers, no more than this are listed unasked.
 const FEW_SERVERS: usize = 25;
@@ -22,6 +24,15 @@ pub struct Status {
     /// List every server, even in a large cluster where it is well.
     #[arg(long)]
     all: bool,
+    /// First wait until there is a leader and every server is up. It is then safe to restart one.
+    #[arg(long, group = "wait")]
+    wait_up: bool,
+    /// The same, and until nothing is left to repair or prune. Steady writes can put that off.
+    #[arg(long, group = "wait")]
+    wait_settled: bool,
+    /// Fail if the wait takes longer than this.
+    #[arg(long, value_name = "SECONDS", default_value = "600", requires = "wait")]
+    timeout: u64,
     #[command(flatten)]
     connect: Connect,
 }
@@ -29,7 +40,12 @@ pub struct Status {
 impl Status {
     pub async fn run(self) -> Result<()> {
         let (endpoints, config) = self.connect.resolve()?;
-        let status = survey(&endpoints, &config).await?;
+        let goal = self.wait_up.then_some(Goal::Up).or(self.wait_settled.then_some(Goal::Settled));
+        let patience = Duration::from_secs(self.timeout);
+        let status = match goal {
+            Some(goal) => wait::until(goal, patience, &endpoints, &config).await?,
+            None => survey(&endpoints, &config).await?,
+        };
         let text = match self.json {
             true => serde_json::to_string(&status)? + "\n",
             false => Overview { status: &status, all: self.all }.to_string(),

@@ -1,12 +1,15 @@
 //! Where values come from and go to: files, or standard input and output (written `-`).
 
 use std::fs::{self, File};
-use std::io::{self, Read, Write};
+use std::io::{self, IsTerminal, Read, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use anyhow::{Context, Result};
+use indicatif::ProgressBar;
 use shardwright_client::{Payload, Reader};
+
+use crate::progress::byte_bar;
 
 /// The contents of a file or of standard input, however large.
 pub fn payload(path: Option<&Path>) -> Result<Payload> {
@@ -31,19 +34,21 @@ fn spool(mut pipe: impl Read) -> io::Result<File> {
 }
 
 /// Copies a value to standard output or to a file, which is replaced only once it is complete.
-pub async fn save(reader: Reader, path: Option<&Path>) -> Result<()> {
-    let Some(path) = named(path) else { return copy(reader, io::stdout()).await };
+pub async fn save(reader: Reader, bytes: u64, path: Option<&Path>) -> Result<()> {
+    let is_on_screen = named(path).is_none() && io::stdout().is_terminal();
+    let bar = if is_on_screen { ProgressBar::hidden() } else { byte_bar("Fetching", bytes) };
+    let Some(path) = named(path) else { return copy(reader, bar.wrap_write(io::stdout())).await };
     let cannot = || format!("cannot write {}", path.display());
     let existing = fs::symlink_metadata(path).ok();
     if existing.as_ref().is_some_and(|existing| !existing.is_file()) {
         // A device, pipe or link must be written through, not replaced.
-        return copy(reader, File::create(path).with_context(cannot)?).await;
+        return copy(reader, bar.wrap_write(File::create(path).with_context(cannot)?)).await;
     }
     let permissions = existing.map_or(fs::Permissions::from_mode(0o666), |file| file.permissions());
     let dir = path.parent().unwrap_or(Path::new("."));
     let partial = tempfile::Builder::new().permissions(permissions).tempfile_in(dir);
     let mut partial = partial.with_context(cannot)?;
-    copy(reader, &mut partial).await?;
+    copy(reader, bar.wrap_write(&mut partial)).await?;
     partial.persist(path).with_context(cannot)?;
     Ok(())
 }

@@ -7,3 +7,5 @@ mod logging;
 mod metrics;
 pub mod node;
 mod process;
+#[cfg(test)]
+mod reference;

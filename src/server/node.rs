@@ -14,6 +14,8 @@ use shardwright_host::{Host, TokioRuntime};
 use shardwright_net::Mesh;
 use shardwright_node::{Node, Stop, Surroundings};
 use tokio::net::{TcpListener, TcpSocket, lookup_host};
+use tokio::sync::oneshot;
+use tokio::time::timeout;
 use tracing::{info, warn};
 
 use super::config::Config;
@@ -69,9 +71,9 @@ pub fn run(args: Args) -> Result<()> {
     }
 }
 
-/// Returns why the server stopped itself, or `None` if it was asked to.
+/// Returns why the server stopped itself, or `None` if it was asked to or has been replaced.
 async fn serve(config: &Config) -> Result<Option<Stop>> {
-    let stop_requested = process::stop_requested()?;
+    let mut signals = process::StopSignals::catch()?;
     // The ports come first, so that a server which cannot have them leaves the disk untouched.
     let s3_listener = patiently(async || listen(&config.s3_listen).await)
         .await
@@ -94,14 +96,38 @@ async fn serve(config: &Config) -> Result<Option<Stop>> {
     mesh.start(node.clone());
     let watched = (node.clone(), mesh.clone());
     s3_options.monitor.metrics = Arc::new(move || metrics::gather(&watched.0, &watched.1));
-    let s3 = tokio::spawn(shardwright_s3::serve(s3_listener, node.clone(), s3_options));
+    let (close, closed) = oneshot::channel::<()>();
+    let closed = async { closed.await.unwrap_or_default() };
+    let s3 = tokio::spawn(shardwright_s3::serve(s3_listener, node.clone(), s3_options, closed));
     info!(id = %config.id, s3 = config.s3_listen, peers = config.peer_listen, "listening");
 
     tokio::select! {
-        stop = node.stopped() => Ok(Some(stop)),
-        () = stop_requested => Ok(None),
-        ended = s3 => ended?.context("cannot serve S3").map(|()| None),
+        stop = node.stopped() => return Ok(Some(stop)),
+        peer = mesh.replaced() => {
+            warn!(%peer, "a peer says that another machine has replaced this one, which stops");
+            return Ok(None);
+        }
+        () = signals.next() => info!("stopping; a second signal ends this process at once"),
     }
+
+    let patience = Duration::from_millis(config.settings()?.stop_timeout_ms);
+    let leave = async {
+        node.give_notice().await;
+        drop(close);
+        match timeout(patience, s3).await {
+            Ok(ended) => ended?.context("cannot close the S3 port")?,
+            Err(_) => warn!("gave up on the requests that were still under way"),
+        }
+        node.say_farewell().await;
+        anyhow::Ok(())
+    };
+    tokio::select! {
+        left = leave => left?,
+        () = signals.next() => {}
+        stop = node.stopped() => warn!("{stop}"),
+    }
+    info!("stopped");
+    Ok(None)
 }
 
 async fn listen(address: &str) -> io::Result<TcpListener> {

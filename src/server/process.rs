@@ -1,13 +1,13 @@
 //! How a server's process lives and ends.
 //!
-//! There is no orderly shutdown. Whatever was acknowledged is already durable, so every stop is a
-//! crash, and recovery is exercised at every start.
+//! A stop is graceful only towards clients and peers. Whatever was acknowledged is already durable,
+//! so to the disk every stop is a crash, and recovery is exercised at every start.
 
 use std::{io, panic, process};
 
 use rustix::fs::Mode;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit, umask};
-use tokio::signal::unix::{SignalKind, signal};
+use tokio::signal::unix::{Signal, SignalKind, signal};
 
 /// Names the `cluster up` process that a server must not outlive.
 pub const PARENT_VARIABLE: &str = "SHARDWRIGHT_PARENT_PID";
@@ -57,14 +57,21 @@ fn die_with_parent() {
     }
 }
 
-/// Catches SIGINT and SIGTERM from now on, and returns a future that waits for either.
-pub fn stop_requested() -> io::Result<impl Future<Output = ()>> {
-    let mut interrupt = signal(SignalKind::interrupt())?;
-    let mut terminate = signal(SignalKind::terminate())?;
-    Ok(async move {
+/// SIGINT and SIGTERM.
+pub struct StopSignals([Signal; 2]);
+
+impl StopSignals {
+    /// From now on they no longer end the process.
+    pub fn catch() -> io::Result<StopSignals> {
+        Ok(StopSignals([signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?]))
+    }
+
+    /// Waits for either.
+    pub async fn next(&mut self) {
+        let [interrupt, terminate] = &mut self.0;
         tokio::select! {
             _ = interrupt.recv() => {}
             _ = terminate.recv() => {}
         }
-    })
+    }
 }

@@ -24,6 +24,7 @@ mod lost_disks;
 mod monitoring;
 mod multipart;
 mod objects;
+mod operations;
 mod order;
 mod outages;
 mod security;

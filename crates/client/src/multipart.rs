@@ -10,6 +10,7 @@ use hyper::Method;
 use serde::Deserialize;
 
 use crate::objects::conditional;
+use crate::payload::OnSent;
 use crate::request::{Effect, Request, Route};
 use crate::{Client, Condition, Error, Payload, PutOptions, Result, Written};
 
@@ -59,13 +60,28 @@ impl<R: Route> Client<R> {
         file: File,
         options: PutOptions,
     ) -> Result<Written> {
+        self.put_file_watched(bucket, key, file, options, drop).await
+    }
+
+    /// The same, telling `on_sent` of each further run of bytes. What is sent again is not counted.
+    pub async fn put_file_watched(
+        &self,
+        bucket: &str,
+        key: &str,
+        file: File,
+        options: PutOptions,
+        on_sent: impl Fn(u64) + Send + Sync + 'static,
+    ) -> Result<Written> {
+        let on_sent: OnSent = Arc::new(on_sent);
         let (version @ (size, _), file) = (version_of(&file)?, Arc::new(file));
         if size <= WHOLE_BYTES {
-            return self.put_with(bucket, key, hashed(&file, 0, size).await?, options).await;
+            return self
+                .put_with(bucket, key, hashed(&file, 0, size, on_sent).await?, options)
+                .await;
         }
         let upload = self.begin_upload(bucket, key, options.content_type).await.map_err(unsent)?;
         let written = async {
-            let parts = self.put_parts(&upload, &file, size).await.map_err(unsent)?;
+            let parts = self.put_parts(&upload, &file, size, on_sent).await.map_err(unsent)?;
             if version_of(&file)? != version {
                 return Err(Error::Invalid("the file changed while it was being sent".into()));
             }
@@ -79,10 +95,17 @@ impl<R: Route> Client<R> {
         written
     }
 
-    async fn put_parts(&self, upload: &Upload, file: &Arc<File>, size: u64) -> Result<Vec<Part>> {
+    async fn put_parts(
+        &self,
+        upload: &Upload,
+        file: &Arc<File>,
+        size: u64,
+        on_sent: OnSent,
+    ) -> Result<Vec<Part>> {
         let part_bytes = size.div_ceil(MOST_PARTS).max(LEAST_PART_BYTES);
         let put = async |(start, number): (u64, u16)| {
-            let payload = hashed(file, start, part_bytes.min(size - start)).await?;
+            let payload =
+                hashed(file, start, part_bytes.min(size - start), on_sent.clone()).await?;
             self.put_part(upload, number, payload).await
         };
         let starts = (0..size).step_by(part_bytes as usize).zip(1..);
@@ -139,9 +162,10 @@ impl<R: Route> Client<R> {
     }
 }
 
-async fn hashed(file: &Arc<File>, start: u64, size: u64) -> Result<Payload> {
+async fn hashed(file: &Arc<File>, start: u64, size: u64, on_sent: OnSent) -> Result<Payload> {
     let file = file.clone();
-    let payload = tokio::task::spawn_blocking(move || Payload::range(file, start, size)).await;
+    let payload =
+        tokio::task::spawn_blocking(move || Payload::range(file, start, size, on_sent)).await;
     payload.map_err(io::Error::from).and_then(|payload| payload).map_err(unreadable)
 }
 

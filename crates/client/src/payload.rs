@@ -24,7 +24,23 @@ pub struct Payload(Source);
 #[derive(Clone)]
 enum Source {
     Memory(Bytes),
-    File { file: Arc<File>, start: u64, size: u64, sha256: [u8; 32] },
+    File { file: Arc<File>, start: u64, size: u64, sha256: [u8; 32], meter: Arc<Meter> },
+}
+
+/// Is told the number of further bytes whenever a file gets further than it has been.
+pub(crate) type OnSent = Arc<dyn Fn(u64) + Send + Sync>;
+
+struct Meter {
+    furthest_bytes: AtomicU64,
+    on_sent: OnSent,
+}
+
+impl Meter {
+    fn reach(&self, bytes: u64) {
+        (self.on_sent)(
+            bytes.saturating_sub(self.furthest_bytes.fetch_max(bytes, Ordering::Relaxed)),
+        );
+    }
 }
 
 impl<T: Into<Bytes>> From<T> for Payload {
@@ -38,15 +54,21 @@ impl Payload {
     /// while it hashes the file, so that a server can refuse one that changes under the upload.
     pub fn file(mut file: File) -> io::Result<Payload> {
         let size = file.seek(io::SeekFrom::End(0))?;
-        Payload::range(Arc::new(file), 0, size)
+        Payload::range(Arc::new(file), 0, size, Arc::new(drop))
     }
 
-    pub(crate) fn range(file: Arc<File>, start: u64, size: u64) -> io::Result<Payload> {
+    pub(crate) fn range(
+        file: Arc<File>,
+        start: u64,
+        size: u64,
+        on_sent: OnSent,
+    ) -> io::Result<Payload> {
         let mut hasher = Sha256::new();
         for offset in (0..size).step_by(CHUNK_BYTES as usize) {
             hasher.update(read_chunk(&file, start + offset, start + size)?);
         }
-        Ok(Payload(Source::File { file, start, size, sha256: hasher.finalize().into() }))
+        let meter = Arc::new(Meter { furthest_bytes: AtomicU64::new(0), on_sent });
+        Ok(Payload(Source::File { file, start, size, sha256: hasher.finalize().into(), meter }))
     }
 
     /// Its length in bytes.
@@ -66,14 +88,17 @@ impl Payload {
 
     /// A fresh body. A file counts in `sent_bytes` how far the connection has taken it.
     pub(crate) fn body(&self, sent_bytes: &Arc<AtomicU64>) -> Body {
-        let (file, start, size) = match &self.0 {
+        let (file, start, size, meter) = match &self.0 {
             Source::Memory(bytes) => return Either::Left(Full::new(bytes.clone())),
-            Source::File { file, start, size, .. } => (file.clone(), *start, *size),
+            Source::File { file, start, size, meter, .. } => {
+                (file.clone(), *start, *size, meter.clone())
+            }
         };
         let sent_bytes = sent_bytes.clone();
         let offsets = stream::iter((0..size).step_by(CHUNK_BYTES as usize).map(Ok));
         let chunks = offsets.and_then(move |offset| {
             sent_bytes.store(offset, Ordering::Relaxed);
+            meter.reach(size.min(offset + CHUNK_BYTES));
             let file = file.clone();
             let read = move || read_chunk(&file, start + offset, start + size);
             async move { tokio::task::spawn_blocking(read).await? }

@@ -32,6 +32,8 @@ pub struct Address {
     pub at: String,
     /// It may not be where the cluster's first configuration files say.
     pub has_moved: bool,
+    /// 0 for the seat's first machine, and higher for each that has replaced another.
+    pub tenure: u64,
 }
 
 impl Catalog {

@@ -26,6 +26,9 @@ pub enum IndexError {
     /// The disk failed a request. The server stops.
     #[error("the index's disk failed: {0}")]
     Failed(String),
+    /// Another release wrote it. The server stops without giving up its disk.
+    #[error("the index is in a format that this program does not know: {0}")]
+    Unsupported(String),
 }
 
 /// The result of using the index.

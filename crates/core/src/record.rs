@@ -43,8 +43,8 @@ pub enum Record {
     Enlist(SetId),
     /// Removes a set that is being drained, if it is empty.
     Remove(SetId),
-    /// The `host:port` at which one server says that it can be reached.
-    Locate(ServerId, Incarnation, String),
+    /// The `host:port` at which one server says that it can be reached, and its machine's tenure.
+    Locate(ServerId, Incarnation, String, u64),
     /// Removes objects or uploads that have outlived a lifecycle rule.
     Expire(Expiry),
 }

@@ -210,7 +210,8 @@ pub fn encode_head(head: &Head) -> Vec<u8> {
 pub fn decode_head(bytes: &[u8]) -> Result<Head> {
     match bytes {
         [VERSION, rest @ ..] => decode(rest),
-        _ => Err(IndexError::Invalid("it was written by another version".into())),
+        [found, ..] => Err(IndexError::Unsupported(format!("version {found}, not {VERSION}"))),
+        [] => Err(IndexError::Invalid("the head is empty".into())),
     }
 }
 

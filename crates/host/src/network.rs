@@ -31,6 +31,14 @@ pub trait Network: Send + Sync + 'static {
 
     /// Says at which `host:port` a server is to be dialled from now on.
     fn locate(&self, server: ServerId, address: &str);
+
+    /// What tells this machine from those that have had its seat before. Theirs were lower.
+    fn tenure(&self) -> u64 {
+        0
+    }
+
+    /// Shuts out the machines that had a server's seat before the one with this tenure.
+    fn supersede(&self, _server: ServerId, _tenure: u64) {}
 }
 
 /// The way in. Both calls return at once.

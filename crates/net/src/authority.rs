@@ -1,12 +1,14 @@
 //! Each cluster has a certificate authority of its own, and trusts no other.
 //!
-//! A certificate names a server's id rather than its address, so a server can move without a new
-//! one. Certificates do not expire: no promise may rest on a clock.
+//! A certificate names a server's id rather than its address, and the machine's tenure if it has
+//! replaced another. Certificates do not expire: no promise may rest on a clock.
 
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
     KeyUsagePurpose,
 };
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
 use shardwright_core::ids::ServerId;
 
 use crate::Error;
@@ -58,8 +60,23 @@ impl Authority {
 
     /// A fresh key and certificate for one server.
     pub fn issue(&self, server: ServerId) -> Result<Credentials, Error> {
+        self.issue_for_tenure(server, 0)
+    }
+
+    /// The same for a machine that replaces the holder of `old_pem`, and must shut it out. The time
+    /// is used too, in case that certificate is itself out of date.
+    pub fn issue_to_successor(&self, old_pem: &str, unix_s: u64) -> Result<Credentials, Error> {
+        let old = CertificateDer::from_pem_slice(old_pem.as_bytes()).ok();
+        let unreadable = || Error::Credentials("not a server's certificate".into());
+        let (server, tenure) = old.as_ref().and_then(certified).ok_or_else(unreadable)?;
+        self.issue_for_tenure(server, unix_s.max(tenure + 1))
+    }
+
+    fn issue_for_tenure(&self, server: ServerId, tenure: u64) -> Result<Credentials, Error> {
         let name = certified_name(server);
-        let mut params = CertificateParams::new([name.clone()])?;
+        let tenure = (tenure > 0).then(|| format!("tenure-{tenure}.shardwright.internal"));
+        let names: Vec<_> = std::iter::once(name.clone()).chain(tenure).collect();
+        let mut params = CertificateParams::new(names)?;
         params.distinguished_name.push(DnType::CommonName, name);
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         params.extended_key_usages =
@@ -113,8 +130,16 @@ pub(crate) fn certified_name(server: ServerId) -> String {
     format!("server-{server}.shardwright.internal")
 }
 
+/// The server that a certificate names, and its tenure.
+pub(crate) fn certified(cert: &CertificateDer) -> Option<(ServerId, u64)> {
+    let cert = webpki::EndEntityCert::try_from(cert).ok()?;
+    let tenure = |name: &str| name.strip_prefix("tenure-")?.split('.').next()?.parse().ok();
+    let server = cert.valid_dns_names().find_map(certified_server)?;
+    Some((server, cert.valid_dns_names().find_map(tenure).unwrap_or(0)))
+}
+
 /// The inverse of [`certified_name`].
-pub(crate) fn certified_server(name: &str) -> Option<ServerId> {
+fn certified_server(name: &str) -> Option<ServerId> {
     let server = ServerId(name.strip_prefix("server-")?.split('.').next()?.parse().ok()?);
     (certified_name(server) == name).then_some(server)
 }

@@ -19,7 +19,8 @@ use tracing::debug;
 
 use crate::framing::{Decoder, Encoder, FAREWELL, Outgoing};
 use crate::link::{Link, Serial, Standing};
-use crate::tls::Secured;
+use crate::tenures::Tenure;
+use crate::tls::{self, Secured};
 
 /// The most that one system call moves: enough to hide its cost, and little enough to stay in
 /// the processor's cache between the cipher and the kernel.
@@ -39,6 +40,7 @@ pub(crate) struct Connection {
     inbox: Arc<dyn Inbox>,
     socket: TcpStream,
     tls: rustls::Connection,
+    tenure: Tenure,
     encoder: Encoder,
     decoder: Decoder,
     /// We have closed it or moved to a newer connection, and said so with TLS's `close_notify`.
@@ -50,12 +52,24 @@ pub(crate) struct Connection {
 impl Connection {
     /// Becomes the link's carrier.
     pub fn new(me: ServerId, link: Arc<Link>, secured: Secured, inbox: Arc<dyn Inbox>) -> Self {
-        let Secured { socket, mut tls } = secured;
+        let Secured { socket, mut tls, tenure } = secured;
         let serial = link.adopt(matches!(tls, rustls::Connection::Client(_)));
         tls.set_buffer_limit(Some(BATCH_BYTES));
         let (encoder, decoder) = (Encoder::default(), Decoder::default());
         let (left, peer_left) = (false, false);
-        Connection { me, link, serial, inbox, socket, tls, encoder, decoder, left, peer_left }
+        Connection {
+            me,
+            link,
+            serial,
+            inbox,
+            socket,
+            tls,
+            tenure,
+            encoder,
+            decoder,
+            left,
+            peer_left,
+        }
     }
 
     /// Runs until the connection breaks or both ends have left it.
@@ -77,6 +91,9 @@ impl Connection {
     }
 
     fn poll_turn(&mut self, cx: &mut Context) -> Poll<io::Result<()>> {
+        if self.tenure.is_over() {
+            return Poll::Ready(Err(tls::replaced()));
+        }
         for _ in 0..BATCHES_PER_TURN {
             let (received, sent) = (self.receive(cx)?, self.send(cx)?);
             if self.left && self.peer_left && !self.tls.wants_write() {
@@ -117,7 +134,9 @@ impl Connection {
 
     /// Decrypts the whole records that have been read, and hands over the frames they complete.
     fn deliver(&mut self) -> io::Result<()> {
-        let state = self.tls.process_new_packets().map_err(io::Error::other)?;
+        let state = self.tls.process_new_packets();
+        let state = state.inspect_err(|error| self.tenure.note_failure(error));
+        let state = state.map_err(io::Error::other)?;
         let mut unread_bytes = state.plaintext_bytes_to_read();
         let mut reader = self.tls.reader();
         while unread_bytes > 0 {

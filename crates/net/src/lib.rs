@@ -15,6 +15,7 @@ mod framing;
 mod link;
 mod links;
 mod mesh;
+mod tenures;
 mod tls;
 
 pub use authority::{Authority, Credentials, HttpsAuthority};

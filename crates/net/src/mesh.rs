@@ -138,6 +138,11 @@ impl Mesh {
         self.shared.links.introduce(server, address);
     }
 
+    /// Returns when a peer, which it names, says that another machine has taken this one's place.
+    pub async fn replaced(&self) -> ServerId {
+        *self.shared.tls.tenures.deposed_by.wait().await
+    }
+
     /// The address that it listens on.
     pub fn local_addr(&self) -> SocketAddr {
         self.address
@@ -178,6 +183,14 @@ impl Network for Mesh {
 
     fn locate(&self, server: ServerId, address: &str) {
         self.shared.links.locate(server, address);
+    }
+
+    fn tenure(&self) -> u64 {
+        self.shared.tls.tenure
+    }
+
+    fn supersede(&self, server: ServerId, tenure: u64) {
+        self.shared.tls.tenures.raise(server, tenure);
     }
 }
 

@@ -17,7 +17,8 @@ use shardwright_host::Lane;
 use tokio::net::TcpStream;
 use tokio_rustls::{LazyConfigAcceptor, TlsConnector};
 
-use crate::authority::{certified_name, certified_server};
+use crate::authority::{certified, certified_name};
+use crate::tenures::{Doorkeeper, Tenure, Tenures};
 use crate::{Credentials, Error};
 
 /// Every lane, each at the index `lane as usize`.
@@ -41,12 +42,16 @@ pub(crate) enum Refusal {
 pub(crate) struct Secured {
     pub socket: TcpStream,
     pub tls: rustls::Connection,
+    pub tenure: Tenure,
 }
 
 /// Both ends of the handshake, for one server.
 pub(crate) struct Tls {
     connector: TlsConnector,
     server: Arc<ServerConfig>,
+    /// This server's own.
+    pub tenure: u64,
+    pub tenures: Arc<Tenures>,
 }
 
 impl Tls {
@@ -70,6 +75,9 @@ impl Tls {
         of_servers
             .verify_server_cert(&cert, &[], &server_name(me), &[], UnixTime::now())
             .map_err(bad(&format!("not a certificate of server {me} of this cluster")))?;
+        let tenure = certified(&cert).map_or(0, |(_, tenure)| tenure);
+        let tenures = Arc::<Tenures>::default();
+        let of_clients = Arc::new(Doorkeeper { inner: of_clients, tenures: tenures.clone() });
 
         let mut client = ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])
@@ -88,7 +96,7 @@ impl Tls {
         server.alpn_protocols = LANES.map(protocol).into();
         server.send_tls13_tickets = 0;
 
-        Ok(Tls { connector: Arc::new(client).into(), server: Arc::new(server) })
+        Ok(Tls { connector: Arc::new(client).into(), server: Arc::new(server), tenure, tenures })
     }
 
     /// Succeeds only if `peer` itself answers.
@@ -106,7 +114,7 @@ impl Tls {
         });
         let (socket, tls) = stream?.into_inner();
         agreed_lane(&tls)?;
-        Ok(Secured { socket, tls: tls.into() })
+        Ok(self.secure(socket, tls.into())?)
     }
 
     /// Succeeds only if a server of this cluster is calling, and says which.
@@ -119,8 +127,23 @@ impl Tls {
             _ => error.into(),
         });
         let (socket, tls) = stream?.into_inner();
-        Ok((caller(&tls)?, agreed_lane(&tls)?, Secured { socket, tls: tls.into() }))
+        let (lane, secured) = (agreed_lane(&tls)?, self.secure(socket, tls.into())?);
+        Ok((secured.tenure.server, lane, secured))
     }
+
+    /// Reads the certificate that the handshake has verified.
+    fn secure(&self, socket: TcpStream, tls: rustls::Connection) -> io::Result<Secured> {
+        let cert = tls.peer_certificates().and_then(<[_]>::first);
+        match self.tenures.admit(cert.expect("the verifiers demand a certificate")) {
+            None => Err(io::Error::other("the certificate names no server")),
+            Some(tenure) if tenure.is_over() => Err(replaced()),
+            Some(tenure) => Ok(Secured { socket, tls, tenure }),
+        }
+    }
+}
+
+pub(crate) fn replaced() -> io::Error {
+    io::Error::other("that machine has been replaced")
 }
 
 /// A server that speaks two versions will offer both.
@@ -136,15 +159,6 @@ fn protocol(lane: Lane) -> Vec<u8> {
 
 fn version(protocol: &[u8]) -> Option<u32> {
     str::from_utf8(protocol).ok()?.strip_prefix("shardwright/")?.split('/').next()?.parse().ok()
-}
-
-/// The server named by a certificate that the handshake has already verified.
-fn caller(tls: &rustls::CommonState) -> io::Result<ServerId> {
-    let cert = tls.peer_certificates().and_then(<[_]>::first);
-    let cert = cert.expect("the verifier demands a certificate");
-    let cert = webpki::EndEntityCert::try_from(cert).map_err(io::Error::other)?;
-    let server = cert.valid_dns_names().find_map(certified_server);
-    server.ok_or_else(|| io::Error::other("the certificate names no server"))
 }
 
 fn agreed_lane(tls: &rustls::CommonState) -> io::Result<Lane> {

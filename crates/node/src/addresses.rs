@@ -1,43 +1,86 @@
 //! Where the servers are. Each says so itself, in a record, and all learn it from the catalog.
 //!
 //! A configuration file names only the server's own set and the voters. That is enough to get in,
-//! so neither a new set nor a machine at a new address needs anyone else to be reconfigured.
+//! so neither a new set nor a machine at a new address needs anyone else to be reconfigured. Moves
+//! are also kept in a note, since a subscriber must find a voter before it has any catalog.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use shardwright_core::ids::SetId;
+use shardwright_core::catalog::Address;
+use shardwright_core::ids::{ServerId, SetId};
 use shardwright_core::record::Record;
+use shardwright_store::{StoreError, note};
 
+use crate::context::{Context, Stop};
 use crate::server::Server;
 
 const INTERVAL: Duration = Duration::from_millis(500);
+const MOVES: &str = "addresses";
 
-pub(crate) async fn learn(server: Arc<Server>) {
-    let (context, mut known) = (&server.context, None);
+/// The servers that may not be where the configuration says.
+pub(crate) type Moves = BTreeMap<ServerId, Address>;
+
+/// Tells the network what earlier runs have learned. It waits for the disk.
+pub(crate) fn recall(context: &Context) -> Result<Moves, Stop> {
+    let moves: Moves = match note::load(&*context.disk, MOVES) {
+        Err(StoreError::Damaged(_)) => Moves::new(),
+        moves => moves?.unwrap_or_default(),
+    };
+    moves.iter().for_each(|(&peer, address)| direct(context, peer, address));
+    Ok(moves)
+}
+
+pub(crate) async fn learn(server: Arc<Server>, mut saved: Moves) -> Result<(), Stop> {
+    let (context, mut known, mut moves) = (&server.context, None, saved.clone());
     loop {
         server.order.wait(|excerpt| Some(excerpt.catalog.changed_at) != known).await;
         let catalog = server.order.excerpt().catalog;
         for (&peer, address) in &catalog.addresses {
+            // A voter that is catching up passes through catalogs that are older than its note.
+            if moves.get(&peer).is_some_and(|noted| noted.tenure > address.tenure) {
+                continue;
+            }
             // The configuration may know a better way than the server itself does.
             let is_configured =
                 [SetId::FIRST, context.seat.set()].contains(&peer.set(context.seat.shape));
             if address.has_moved || !is_configured {
-                context.network.locate(peer, &address.at);
+                direct(context, peer, address);
+            }
+            if address.has_moved {
+                moves.insert(peer, address.clone());
             }
         }
-        known = Some(catalog.changed_at);
+        if moves != saved {
+            let (disk, copy) = (context.disk.clone(), moves.clone());
+            match context.host.blocking(move || note::save(&*disk, MOVES, &copy)).await {
+                Ok(()) => saved = moves.clone(),
+                Err(StoreError::Full) => context.host.sleep(INTERVAL).await,
+                Err(error) => return Err(error.into()),
+            }
+        }
+        known = (moves == saved).then_some(catalog.changed_at);
         context.host.sleep(INTERVAL / 10).await;
     }
 }
 
+fn direct(context: &Context, peer: ServerId, address: &Address) {
+    context.network.supersede(peer, address.tenure);
+    context.network.locate(peer, &address.at);
+}
+
 pub(crate) async fn announce(server: Arc<Server>) {
     let (context, me) = (&server.context, server.context.seat.me);
+    let (at, tenure) = (&context.address, context.network.tenure());
     loop {
         let catalog = server.order.excerpt().catalog;
-        let is_known = catalog.addresses.get(&me).is_some_and(|known| known.at == context.address);
+        let is_known = catalog
+            .addresses
+            .get(&me)
+            .is_some_and(|known| (&known.at, known.tenure) == (at, tenure));
         if !is_known {
-            server.order.suggest(Record::Locate(me, server.incarnation, context.address.clone()));
+            server.order.suggest(Record::Locate(me, server.incarnation, at.clone(), tenure));
         }
         context.host.sleep(if is_known { INTERVAL } else { INTERVAL / 4 }).await;
     }

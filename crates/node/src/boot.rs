@@ -18,6 +18,7 @@ use shardwright_core::witness::{Stamp, Witness};
 use shardwright_host::{Disk, Lane};
 use shardwright_store::{Base, RaftLog, ShareStore, StoreError, note};
 
+use crate::addresses::{self, Moves};
 use crate::context::{Context, Stop};
 use crate::message::{Reply, Report, Request};
 use crate::peers::Peers;
@@ -29,6 +30,8 @@ const IDENTITY: &str = "identity";
 /// What a directory's contents mean. In version 1, upper layers were whole fragments; in version 2
 /// there was one set.
 const VERSION: u8 = 3;
+/// Holds [`VERSION`] by itself, since shares outlive an identity.
+const VERSION_NOTE: &str = "version";
 const WITNESS: &str = "witness";
 
 /// How long a starting server waits for the peers beyond the F that it must hear from.
@@ -54,6 +57,7 @@ pub(crate) struct Loaded {
     /// Only a voter has this.
     pub(crate) durable: Option<Durable>,
     pub(crate) shares: ShareStore,
+    pub(crate) moves: Moves,
 }
 
 /// Prepares the directory of one of a cluster's founding servers. It may wait for the disk.
@@ -83,13 +87,16 @@ pub(crate) async fn boot(context: &Arc<Context>) -> Result<Loaded, Stop> {
 }
 
 async fn establish(context: &Arc<Context>) -> Result<Loaded, Stop> {
+    on_disk(context, check_version).await?;
+    // Before anything is heard, or a machine that has been replaced might be.
+    let moves = on_disk(context, addresses::recall).await?;
     let witness = on_disk(context, |context| match note::load(&*context.disk, WITNESS) {
         Err(StoreError::Damaged(_)) => Ok(Witness::default()),
         witness => Ok(witness?.unwrap_or_default()),
     });
     context.peers.listen(witness.await?);
 
-    let loaded = match on_disk(context, load).await {
+    let (incarnation, durable, shares) = match on_disk(context, load).await {
         Err(Stop::Restart(reason)) => {
             tracing::warn!("{reason}: asking to rejoin as a new incarnation");
             on_disk(context, |context| disown(&*context.disk)).await?;
@@ -103,9 +110,7 @@ async fn establish(context: &Arc<Context>) -> Result<Loaded, Stop> {
         }
         loaded => loaded?,
     };
-    let incarnation = loaded.incarnation;
-    let progress =
-        loaded.durable.as_ref().map_or_else(|| loaded.shares.progress(), Durable::progress);
+    let progress = durable.as_ref().map_or_else(|| shares.progress(), Durable::progress);
     let is_trusted = Flaw::TrustOldShares.is_planted() && !context.seat.is_voter();
     let origin = if is_trusted { u64::MAX } else { progress };
     let run = context.host.random();
@@ -117,7 +122,7 @@ async fn establish(context: &Arc<Context>) -> Result<Loaded, Stop> {
     }
     await_clearance(context, incarnation).await;
     tracing::info!(%incarnation, "the disk is current");
-    Ok(loaded)
+    Ok(Loaded { incarnation, durable, shares, moves })
 }
 
 fn begin(identity: Identity, disk: &Arc<dyn Disk>, index: &dyn IndexDir) -> Result<(), Stop> {
@@ -125,21 +130,37 @@ fn begin(identity: Identity, disk: &Arc<dyn Disk>, index: &dyn IndexDir) -> Resu
         RaftLog::create(disk.clone(), Base::default())?;
         index.create()?;
     }
+    note::save(&**disk, VERSION_NOTE, &VERSION)?;
     Ok(note::save(&**disk, IDENTITY, &identity)?)
 }
 
-fn load(context: &Context) -> Result<Loaded, Stop> {
+/// What another version wrote would look like damage, and damage is cured by overwriting it. So this
+/// comes before all else. Either note will do, if the other is lost.
+fn check_version(context: &Context) -> Result<(), Stop> {
+    for name in [VERSION_NOTE, IDENTITY] {
+        match note::load::<u8>(&*context.disk, name) {
+            Ok(None | Some(VERSION)) | Err(StoreError::Damaged(_)) => {}
+            Ok(Some(found)) => {
+                return Err(Stop::Fatal(format!(
+                    "the data directory is in format version {found}, and this program knows only \
+                     version {VERSION}; nothing was changed, so run the release that wrote it"
+                )));
+            }
+            Err(error) => return Err(error.into()),
+        }
+    }
+    Ok(())
+}
+
+fn load(context: &Context) -> Result<(Incarnation, Option<Durable>, ShareStore), Stop> {
     let incarnation = load_identity(context)?;
     let durable = context.seat.is_voter().then(|| Durable::load(context)).transpose()?;
     let options = context.settings.share_options(context.disk.space()?.total_bytes);
     let shares = ShareStore::open(context.disk.clone(), context.seat.me, options)?;
-    Ok(Loaded { incarnation, durable, shares })
+    Ok((incarnation, durable, shares))
 }
 
 fn load_identity(context: &Context) -> Result<Incarnation, Stop> {
-    if note::load::<u8>(&*context.disk, IDENTITY)?.is_some_and(|version| version != VERSION) {
-        return Err(Stop::Fatal("the data directory was written by another version".into()));
-    }
     let Some(Identity { seat, incarnation, .. }) = note::load(&*context.disk, IDENTITY)? else {
         return Err(Stop::Restart("the data directory has no identity".into()));
     };

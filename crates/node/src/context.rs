@@ -41,7 +41,9 @@ impl From<IndexError> for Stop {
     fn from(error: IndexError) -> Stop {
         match error {
             IndexError::Damaged(_) => Stop::Restart(error.to_string()),
-            IndexError::Invalid(_) | IndexError::Failed(_) => Stop::Fatal(error.to_string()),
+            IndexError::Invalid(_) | IndexError::Failed(_) | IndexError::Unsupported(_) => {
+                Stop::Fatal(error.to_string())
+            }
         }
     }
 }

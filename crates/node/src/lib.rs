@@ -24,6 +24,7 @@ mod fuzz;
 mod gateway;
 mod holder;
 mod keyring;
+mod leaving;
 mod message;
 mod monitor;
 mod order;

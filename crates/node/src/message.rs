@@ -59,6 +59,8 @@ pub(crate) struct Report {
     pub(crate) status: NodeStatus,
     /// It has loaded its disk, and takes shares.
     pub(crate) serving: bool,
+    /// It is about to stop, and should be given no work that another can do.
+    pub(crate) leaving: bool,
     pub(crate) room: Room,
     /// How long it makes others wait: its typical round trip, or its disk's delay if that is more.
     pub(crate) lag_us: u32,

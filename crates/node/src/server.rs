@@ -35,7 +35,7 @@ pub(crate) struct Server {
 
 impl Server {
     pub(crate) async fn start(context: &Arc<Context>, loaded: Loaded) -> Result<Arc<Server>, Stop> {
-        let Loaded { incarnation, durable, shares } = loaded;
+        let Loaded { incarnation, durable, shares, moves } = loaded;
         let (order, holder) = match durable {
             Some(durable) => {
                 let (excerpt, table) = durable.packs();
@@ -67,7 +67,7 @@ impl Server {
         context.host.spawn(status::report(server.clone()));
         context.host.spawn(compactor::run(server.clone()));
         context.host.spawn(chores::fence(context.clone(), server.order.clone()));
-        context.host.spawn(addresses::learn(server.clone()));
+        context.spawn_vital(addresses::learn(server.clone(), moves));
         context.host.spawn(addresses::announce(server.clone()));
         Ok(server)
     }

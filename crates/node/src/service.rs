@@ -150,6 +150,9 @@ impl Service for Node {
     }
 
     async fn health(&self) -> Result<()> {
+        if self.context.peers.is_leaving() {
+            return Err(Error::Unavailable("this server is stopping".into()));
+        }
         let server = self.server.get().filter(|server| server.order.leader().is_some());
         let server = server.ok_or_else(|| self.timed_out())?;
         let ready = async {

@@ -19,6 +19,10 @@ pub struct Settings {
     pub request_timeout_ms: u64,
     /// How long a leader may be silent before the others elect a new one.
     pub election_timeout_ms: u64,
+    /// How long a server that is told to stop goes on taking requests, while it fails health checks.
+    pub stop_notice_ms: u64,
+    /// How long it then waits for the requests that it has taken.
+    pub stop_timeout_ms: u64,
 
     /// Who codes packs and sends their shares.
     pub dispersal: Disperser,
@@ -100,6 +104,8 @@ impl Default for Settings {
         Settings {
             request_timeout_ms: 8000,
             election_timeout_ms: 600,
+            stop_notice_ms: 500,
+            stop_timeout_ms: 10_000,
             dispersal: Disperser::Any,
             pack_bytes: 4 * MIB,
             pack_wait_ms: 15,
@@ -137,6 +143,8 @@ impl Settings {
         let limits = [
             ("request_timeout_ms", self.request_timeout_ms, 1, 3_600_000),
             ("election_timeout_ms", self.election_timeout_ms, 200, 3_600_000),
+            ("stop_notice_ms", self.stop_notice_ms, 0, 3_600_000),
+            ("stop_timeout_ms", self.stop_timeout_ms, 0, 3_600_000),
             ("pack_bytes", self.pack_bytes, 64, 8 * MIB),
             ("pack_wait_ms", self.pack_wait_ms, 0, 60_000),
             ("dispersal_bytes", self.dispersal_bytes, 1, 1024 * MIB),

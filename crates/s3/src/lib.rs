@@ -22,6 +22,7 @@ mod checksum;
 mod chunked;
 mod conditions;
 mod config;
+mod connections;
 mod copy;
 mod cors;
 mod deletes;
@@ -114,13 +115,15 @@ impl Default for Limits {
     }
 }
 
-/// Serves HTTP with the default limits. It runs until it is dropped.
+/// Serves HTTP with the default limits. After `stop` it closes the port, ends the streams that
+/// follow the log, and returns when the requests under way have been answered.
 pub async fn serve(
     listener: TcpListener,
     service: Arc<dyn Service>,
     options: Options,
+    stop: impl Future<Output = ()>,
 ) -> io::Result<()> {
-    serve_within(listener, service, options, Limits::default()).await
+    serve_within(listener, service, options, Limits::default(), stop).await
 }
 
 /// Like [`serve`], with other limits.
@@ -129,8 +132,9 @@ pub async fn serve_within(
     service: Arc<dyn Service>,
     options: Options,
     limits: Limits,
+    stop: impl Future<Output = ()>,
 ) -> io::Result<()> {
     let https = options.https.clone();
     let router = Arc::new(router::Router::new(service, options, limits));
-    server::accept(listener, router, https, limits).await
+    server::accept(listener, router, https, limits, stop).await
 }

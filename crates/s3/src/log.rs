@@ -1,6 +1,7 @@
 //! The log's routes: append, read as JSON lines, follow, and trim.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
@@ -58,21 +59,24 @@ fn written(position: Position) -> Reply {
 
 /// The first page is fetched before the status is sent, so that its failure is a proper error.
 /// A later failure cuts the answer short; the client learns why when it resumes.
-pub async fn read(service: Arc<dyn Service>, caller: Caller, query: &Query<'_>) -> S3Result<Reply> {
+pub async fn read(
+    service: Arc<dyn Service>,
+    caller: Caller,
+    query: &Query<'_>,
+    is_closing: Arc<AtomicBool>,
+) -> S3Result<Reply> {
     let mut reader = Reader::new(service, caller, query)?;
     let first = reader.page().await?;
     let body = if reader.lines_left == 0 {
         first.into()
     } else {
-        let rest = stream::try_unfold(reader, |mut reader| async move {
-            if reader.lines_left == 0 {
-                return Ok::<_, S3Error>(None);
-            }
-            if reader.follow {
-                reader.wait().await?;
-            }
-            Ok(Some((reader.page().await?, reader)))
-        });
+        let rest =
+            stream::try_unfold((reader, is_closing), |(mut reader, is_closing)| async move {
+                if reader.lines_left == 0 || reader.follow && !reader.wait(&is_closing).await? {
+                    return Ok::<_, S3Error>(None);
+                }
+                Ok(Some((reader.page().await?, (reader, is_closing))))
+            });
         reply::stream(stream::iter([Ok(first)]).chain(rest))
     };
     Ok(reply::typed("application/x-ndjson", body))
@@ -104,11 +108,15 @@ impl Reader {
     }
 
     /// Waits for the next line to be written, unless the reader's key is revoked first.
-    async fn wait(&self) -> S3Result<()> {
-        while timeout(RECHECK, self.service.reached(self.from)).await.is_err() {
+    /// Returns `false` if the server is closing.
+    async fn wait(&self, is_closing: &AtomicBool) -> S3Result<bool> {
+        while !is_closing.load(Ordering::Relaxed) {
+            if timeout(RECHECK, self.service.reached(self.from)).await.is_ok() {
+                return Ok(true);
+            }
             self.caller.check_in(&self.service.keyring().keyring)?;
         }
-        Ok(())
+        Ok(false)
     }
 
     async fn page(&mut self) -> S3Result<Bytes> {

@@ -2,6 +2,7 @@
 
 use std::net::IpAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use hyper::body::Incoming;
@@ -38,6 +39,7 @@ pub struct Router {
     brake: Brake,
     monitor: Monitor,
     pub requests: Requests,
+    is_closing: Arc<AtomicBool>,
     limits: Limits,
 }
 
@@ -56,8 +58,14 @@ impl Router {
             brake: Brake::new(),
             monitor: options.monitor,
             requests: Requests::new(),
+            is_closing: Arc::default(),
             limits,
         }
+    }
+
+    /// From now on each answer is the last on its connection, and followers of the log are let go.
+    pub fn begin_closing(&self) {
+        self.is_closing.store(true, Ordering::Relaxed);
     }
 
     pub async fn answer_encoder(&self, peer: IpAddr, request: Request<Incoming>) -> Reply {
@@ -94,7 +102,7 @@ impl Router {
         });
         config::annotate(&*self.service, &head, &mut reply);
         counted.answered(&reply, wire.sent_bytes());
-        if !wire.drain().await {
+        if !wire.drain().await || self.is_closing.load(Ordering::Relaxed) {
             reply.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
         if is_held_back {
@@ -161,7 +169,9 @@ impl Router {
             Operation::Copy(copy) => {
                 Box::pin(copy.run(self.service.clone(), &head.headers, &query, &self.limits)).await
             }
-            Operation::ReadLog => log::read(self.service.clone(), caller, &query).await,
+            Operation::ReadLog => {
+                log::read(self.service.clone(), caller, &query, self.is_closing.clone()).await
+            }
             Operation::Trim => log::trim(service, &query).await,
             Operation::Status => Ok(reply::json(&service.survey().await)),
             Operation::Change(change) => {

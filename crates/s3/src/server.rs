@@ -2,8 +2,9 @@
 
 use std::convert::Infallible;
 use std::io::{self, IoSlice};
+use std::iter;
 use std::net::IpAddr;
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
@@ -17,6 +18,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::{Sleep, sleep, timeout};
 
+use crate::connections::{Connections, Dismissal, LAST_CALL};
 use crate::encoder::{self, Unattended};
 use crate::router::Router;
 use crate::{Https, Limits};
@@ -29,32 +31,39 @@ const MAX_HEADERS: usize = 256;
 /// Accepting fails mostly for want of file descriptors, which takes a moment to pass.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
-/// Serves connections for ever. Dropping the future closes them all.
+/// Serves until `stop`, and then until the last request is answered. Dropping the future closes
+/// every connection.
 pub async fn accept(
     listener: TcpListener,
     router: Arc<Router>,
     https: Option<Arc<Https>>,
     limits: Limits,
+    stop: impl Future<Output = ()>,
 ) -> io::Result<()> {
     let mut chores = JoinSet::new();
     if let Some(https) = &https {
         chores.spawn(https.clone().keep_current());
     }
-    let mut connections = JoinSet::new();
+    let (mut connections, mut stop) = (Connections::default(), pin!(stop));
+    let open = |connections: &mut Connections, stream, peer| {
+        let (router, https, counted) = (router.clone(), https.clone(), router.requests.connected());
+        connections.open(|dismissal| async move {
+            converse(stream, peer, router, https, limits, dismissal).await;
+            drop(counted);
+        })
+    };
     loop {
-        while connections.try_join_next().is_some() {}
-        if connections.len() >= limits.connections {
-            connections.join_next().await;
-        }
-        match listener.accept().await {
-            Ok((stream, peer)) => {
-                let (router, open) = (router.clone(), router.requests.connected());
-                let https = https.clone();
-                connections.spawn(async move {
-                    converse(stream, peer.ip(), router, https, limits).await;
-                    drop(open);
-                });
-            }
+        let next = async {
+            connections.make_room(limits.connections).await;
+            listener.accept().await
+        };
+        let accepted = tokio::select! {
+            biased;
+            () = &mut stop => break,
+            accepted = next => accepted,
+        };
+        match accepted {
+            Ok((stream, peer)) => open(&mut connections, stream, peer.ip()),
             Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
             Err(error) => {
                 tracing::warn!(%error, "cannot accept an HTTP connection");
@@ -62,6 +71,16 @@ pub async fn accept(
             }
         }
     }
+    router.begin_closing();
+    // Clients in the backlog have connected, and would be reset with their requests sent.
+    let listener = listener.into_std()?;
+    for (stream, peer) in iter::from_fn(|| listener.accept().ok()).take(limits.connections) {
+        stream.set_nonblocking(true)?;
+        open(&mut connections, TcpStream::from_std(stream)?, peer.ip());
+    }
+    drop(listener);
+    connections.close().await;
+    Ok(())
 }
 
 async fn converse(
@@ -70,6 +89,7 @@ async fn converse(
     router: Arc<Router>,
     https: Option<Arc<Https>>,
     limits: Limits,
+    mut dismissal: Dismissal,
 ) {
     // These fail only on a connection that is already dead, which the first read will notice.
     // The probes find a client that vanished while following a quiet log.
@@ -79,12 +99,14 @@ async fn converse(
 
     let socket = Socket { stream: &mut stream, patience: limits.stall_timeout, stalled: None };
     let outcome = match https {
-        None => speak(socket, peer, &router, limits).await,
+        None => speak(socket, peer, &router, limits, &mut dismissal).await,
         Some(https) => {
             // Boxed, so that a plain connection does not carry the room for it.
             let handshake = Box::pin(https.acceptor().accept(socket));
             match timeout(limits.header_timeout, handshake).await {
-                Ok(Ok(secured)) => Box::pin(speak(secured, peer, &router, limits)).await,
+                Ok(Ok(secured)) => {
+                    Box::pin(speak(secured, peer, &router, limits, &mut dismissal)).await
+                }
                 Ok(Err(error)) => return tracing::debug!(%error, "a TLS handshake failed"),
                 Err(_) => return,
             }
@@ -92,11 +114,21 @@ async fn converse(
     };
     match outcome {
         Err(error) if !error.is_parse() => tracing::debug!(%error, "an HTTP connection failed"),
-        _ => drop(timeout(limits.drain_timeout, linger(stream)).await),
+        _ => tokio::select! {
+            _ = timeout(limits.drain_timeout, linger(stream)) => {}
+            // A client whose connection lies in a pool will not notice until it next needs it.
+            () = async { dismissal.wait().await; sleep(LAST_CALL).await } => {}
+        },
     }
 }
 
-async fn speak<S>(socket: S, peer: IpAddr, router: &Router, limits: Limits) -> hyper::Result<()>
+async fn speak<S>(
+    socket: S,
+    peer: IpAddr,
+    router: &Router,
+    limits: Limits,
+    dismissal: &mut Dismissal,
+) -> hyper::Result<()>
 where
     S: AsyncRead + AsyncWrite + Unpin,
 {
@@ -107,13 +139,22 @@ where
             false => router.answer(peer, request).await,
         })
     };
-    let outcome = http1::Builder::new()
+    let connection = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(limits.header_timeout)
         .max_buf_size(BUFFER_BYTES)
         .max_headers(MAX_HEADERS)
-        .serve_connection(TokioIo::new(socket), service_fn(answer))
-        .await;
+        .serve_connection(TokioIo::new(socket), service_fn(answer));
+    let outcome = async move {
+        let mut connection = pin!(connection);
+        tokio::select! {
+            biased;
+            outcome = &mut connection => return outcome,
+            () = dismissal.wait() => connection.as_mut().graceful_shutdown(),
+        }
+        connection.await
+    };
+    let outcome = outcome.await;
     unattended.finish().await;
     outcome
 }

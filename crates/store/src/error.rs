@@ -18,7 +18,7 @@ pub enum StoreError {
     #[error("the disk failed: {0}")]
     Failed(String),
     /// A later release wrote this. The server refuses to start, and touches nothing.
-    #[error("stored data is in a newer format: {0}")]
+    #[error("stored data is in a format that this program does not know: {0}")]
     Unsupported(String),
 }
 

@@ -98,7 +98,10 @@ impl Header {
             return Ok(None);
         }
         if header[4] > VERSION {
-            return Err(StoreError::Unsupported(format!("a frame of version {}", header[4])));
+            return Err(StoreError::Unsupported(format!(
+                "a frame of version {}, not {VERSION}",
+                header[4]
+            )));
         }
         Ok(Some(Header { kind: header[5], body_len: word(6) as usize, body_sum: word(10) }))
     }

@@ -17,6 +17,7 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
+use std::time::UNIX_EPOCH;
 use std::{iter, thread};
 
 use anyhow::{Context, Result, ensure};
@@ -144,6 +145,17 @@ impl Directory {
             write_private(&self.path.join(&config.tls.key), &credentials.key_pem)?;
             self.save(config)
         })
+    }
+
+    /// Replaces a server's key and certificate with ones that shut out whoever has the old.
+    pub fn certify_successor(&self, config: &Config) -> Result<()> {
+        let (cert, key) = (self.path.join(&config.tls.cert), self.path.join(&config.tls.key));
+        let old = fs::read_to_string(&cert);
+        let old = old.with_context(|| format!("cannot read {}", cert.display()))?;
+        let unix_s = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+        let credentials = self.read_authority()?.issue_to_successor(&old, unix_s)?;
+        write_private(&key, &credentials.key_pem)?;
+        write_private(&cert, &credentials.cert_pem)
     }
 
     /// Formats servers that have never run.

@@ -12,9 +12,10 @@ use shardwright_core::ids::SetId;
 use tokio::time::sleep;
 
 use super::roster::Pen;
-use super::terminal::{bar, say};
+use super::terminal::say;
 use crate::client::connect::Connect;
 use crate::client::survey::survey;
+use crate::progress::bar;
 
 const POLL_PAUSE: Duration = Duration::from_millis(250);
 /// A server may not yet have heard of the drain, so one word that the set is active means little.

@@ -50,6 +50,16 @@ pub fn certify(dir: &Directory, configs: &[Config]) -> Result<()> {
     Ok(())
 }
 
+/// Takes away a server's certificate, if it is one of ours, so that it is given another.
+pub fn withdraw(dir: &Directory, config: &Config) -> Result<()> {
+    let usual = usual_files(config.id);
+    let cert = dir.path().join(&usual.cert);
+    if config.https == Some(usual) && authority_path(dir).is_some() && cert.exists() {
+        fs::remove_file(&cert).with_context(|| format!("cannot remove {}", cert.display()))?;
+    }
+    Ok(())
+}
+
 fn open_authority(dir: &Directory) -> Result<HttpsAuthority> {
     let key = dir.path().join(CA_KEY);
     if authority_path(dir).is_some() {

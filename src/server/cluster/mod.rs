@@ -10,6 +10,7 @@ mod https;
 mod init;
 mod loopback;
 mod overrides;
+mod replace;
 mod roster;
 mod servers;
 mod supervisor;
@@ -34,6 +35,8 @@ pub enum Command {
     AddSet(add_set::Args),
     /// Move a set's values to the other sets, and remove it.
     Drain(drain::Args),
+    /// Give a dead machine's place to another, at a new address.
+    Replace(replace::Args),
 }
 
 /// Runs `cluster`.
@@ -44,5 +47,6 @@ pub fn run(command: Command) -> Result<()> {
         Command::Init(args) => init::run(args),
         Command::AddSet(args) => block_on(add_set::run(args)),
         Command::Drain(args) => block_on(drain::run(args)),
+        Command::Replace(args) => replace::run(args),
     }
 }

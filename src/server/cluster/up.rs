@@ -61,7 +61,7 @@ pub fn run(args: Args) -> Result<()> {
         (give_birth(&dir, shape, &args)?, Roster::default())
     };
     block_on(async {
-        let stop_requested = process::stop_requested()?;
+        let mut signals = process::StopSignals::catch()?;
         let mut supervisor = Supervisor::new(&dir, &configs[0], roster)?;
         let supervise = async {
             supervisor.start(&configs).await?;
@@ -70,7 +70,7 @@ pub fn run(args: Args) -> Result<()> {
         };
         let outcome = tokio::select! {
             biased;
-            () = stop_requested => Ok(()),
+            () = signals.next() => Ok(()),
             failure = supervise => failure,
         };
         // Its pids are about to mean nothing. A full disk may refuse the pen, but not the removal.

@@ -70,8 +70,13 @@ impl Cluster {
         let port = self.site.more_ports(2 * self.servers.len(), 2 * self.set_size);
         let add = format!("cluster add-set --hosts {hosts} --port {port}");
         succeeds(shardwright(&add).arg("--dir").arg(self.site.dir())).await;
-        self.file = ClusterFile::load(&self.site.path(ClusterFile::NAME)).unwrap();
+        self.reload();
         self.format_new_servers().await
+    }
+
+    /// Reads `cluster.json` again, after a command has changed it.
+    pub fn reload(&mut self) {
+        self.file = ClusterFile::load(&self.site.path(ClusterFile::NAME)).unwrap();
     }
 
     async fn format_new_servers(&mut self) -> Vec<usize> {

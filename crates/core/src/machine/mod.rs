@@ -105,7 +105,9 @@ impl Machine {
             Record::Tidy(caps) => self.tidy(caps)?,
             Record::Enlist(set) => self.enlist(set),
             Record::Remove(set) => self.remove(set),
-            Record::Locate(server, incarnation, at) => self.locate(server, incarnation, at),
+            Record::Locate(server, incarnation, at, tenure) => {
+                self.locate(server, incarnation, at, tenure)
+            }
             Record::Expire(expiry) => self.expire(expiry)?,
         }
         Ok(())

@@ -54,12 +54,20 @@ impl Machine {
         }
     }
 
-    pub(super) fn locate(&mut self, server: ServerId, incarnation: Incarnation, at: String) {
+    pub(super) fn locate(
+        &mut self,
+        server: ServerId,
+        incarnation: Incarnation,
+        at: String,
+        tenure: u64,
+    ) {
         let is_seated = self.head.member(server).is_some_and(|is| is.incarnation == incarnation);
         let known = self.head.catalog.addresses.get(&server);
-        if is_seated && known.is_none_or(|known| known.at != at) {
-            let has_moved = known.is_some() || incarnation > Incarnation::FIRST;
-            self.catalog().addresses.insert(server, Address { at, has_moved });
+        let is_news =
+            |known: &Address| tenure > known.tenure || tenure == known.tenure && known.at != at;
+        if is_seated && known.is_none_or(is_news) {
+            let has_moved = known.is_some() || incarnation > Incarnation::FIRST || tenure > 0;
+            self.catalog().addresses.insert(server, Address { at, has_moved, tenure });
         }
     }
 }

@@ -30,7 +30,7 @@ fn records_and_rows_are_encoded_as_they_always_were() {
         Record::Tidy(Caps { history_bytes: 500, idempotency_keys: 6 }),
         Record::Enlist(SetId(2)),
         Record::Remove(SetId(1)),
-        Record::Locate(ServerId(10), Incarnation(1), "a:1".into()),
+        Record::Locate(ServerId(10), Incarnation(1), "a:1".into(), 0),
         Record::Expire(Expiry {
             seen: 1,
             time_ms: 2,
@@ -48,7 +48,7 @@ fn records_and_rows_are_encoded_as_they_always_were() {
     let index: Vec<u8> = rows.into_iter().flat_map(|(key, value)| [key, value].concat()).collect();
     assert_eq!(
         [(log.len(), checksum(&log)), (index.len(), checksum(&index))],
-        [(281, 545623593), (584, 610977170)]
+        [(282, 3371052782), (585, 3492689191)]
     );
 }
 

@@ -84,11 +84,21 @@ fn a_voter_that_has_not_seen_a_session_open_does_not_call_it_closed() {
 fn only_the_present_holder_of_a_seat_says_where_it_is() {
     let mut story = Story::new();
     let mut locate = |incarnation, at: &str| {
-        story.apply(Record::Locate(ServerId(1), Incarnation(incarnation), at.into()));
+        story.apply(Record::Locate(ServerId(1), Incarnation(incarnation), at.into(), 0));
         let address = &story.state.head.catalog.addresses[&ServerId(1)];
         (address.at.clone(), address.has_moved)
     };
     assert_eq!(locate(1, "a:1"), ("a:1".into(), false));
     assert_eq!(locate(2, "b:1"), ("a:1".into(), false));
     assert_eq!(locate(1, "c:1"), ("c:1".into(), true));
+}
+
+#[test]
+fn a_replaced_machine_cannot_take_its_address_back() {
+    let mut story = Story::new();
+    for (at, tenure) in [("old:1", 0), ("new:1", 7), ("old:1", 0)] {
+        story.apply(Record::Locate(ServerId(1), Incarnation(1), at.into(), tenure));
+    }
+    let address = &story.state.head.catalog.addresses[&ServerId(1)];
+    assert_eq!((&*address.at, address.tenure), ("new:1", 7));
 }

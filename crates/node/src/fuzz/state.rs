@@ -152,7 +152,7 @@ fn any_record(random: &mut StdRng, head: &Head) -> Record {
         0 => Record::CloseSession(set, session),
         1 => Record::Release(set, session, Release { below: head.applied, except: vec![1, 2] }),
         8 => Record::Remove(set),
-        9 => Record::Locate(server, incarnation, nonce.to_string()),
+        9 => Record::Locate(server, incarnation, nonce.to_string(), nonce % 3),
         2 => Record::Rejoin(Rejoin { server, nonce, replaces: incarnation }),
         3 | 4 => Record::Tidy(Caps { history_bytes: 1000, idempotency_keys: 2 }),
         5..8 => {

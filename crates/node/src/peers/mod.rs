@@ -18,6 +18,7 @@ use self::calls::Calls;
 pub(crate) use self::calls::Responder;
 use self::contacts::Contacts;
 use self::pings::Heard;
+pub(crate) use self::pings::Presence;
 use crate::message::{Body, Envelope, Notice, Reply, Report, Request};
 use crate::watch::Watch;
 use crate::{Seat, Settings};
@@ -37,6 +38,7 @@ pub(crate) struct Peers {
     witness: OnceLock<Mutex<Witness>>,
     stamp: Mutex<Option<Stamp>>,
     report: Mutex<Report>,
+    presence: Mutex<Presence>,
     heard: Mutex<BTreeMap<ServerId, Heard>>,
     contacts: Mutex<Contacts>,
     most_contacts: usize,
@@ -60,6 +62,7 @@ impl Peers {
             witness: OnceLock::new(),
             stamp: Mutex::new(None),
             report: Mutex::default(),
+            presence: Mutex::new(Presence::Staying),
             heard: Mutex::default(),
             contacts: Mutex::default(),
             most_contacts: settings.foreign_contacts as usize,

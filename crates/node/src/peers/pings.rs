@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use shardwright_api::NodeState;
 use shardwright_core::ids::ServerId;
 use shardwright_core::witness::Stamp;
 use shardwright_host::{Lane, Moment};
@@ -11,6 +12,14 @@ use crate::message::{Body, Clock, Purpose, Report, Room};
 
 /// A server that has not pinged for this long is taken to be down.
 const SILENCE: Duration = Duration::from_millis(1000);
+
+/// How far this server has got with stopping.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Presence {
+    Staying,
+    Leaving,
+    Gone,
+}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct Phase {
@@ -34,9 +43,26 @@ pub(super) struct Heard {
 
 impl Peers {
     /// Tells every peer how this server is doing.
-    pub(crate) fn ping_all(&self, report: Report) {
+    pub(crate) fn ping_all(&self, mut report: Report) {
+        let presence = self.presence.lock();
+        report.leaving = *presence != Presence::Staying;
+        if *presence == Presence::Gone {
+            (report.serving, report.status.state) = (false, NodeState::Down);
+        }
         *self.report.lock() = report;
+        drop(presence);
         self.seat.peers().for_each(|peer| self.ping(peer));
+    }
+
+    /// Says in every ping from now on that this server is stopping, and pings at once.
+    pub(crate) fn announce(&self, presence: Presence) {
+        *self.presence.lock() = presence;
+        let report = self.report.lock().clone();
+        self.ping_all(report);
+    }
+
+    pub(crate) fn is_leaving(&self) -> bool {
+        *self.presence.lock() != Presence::Staying
     }
 
     /// A server's last report, and whether it seems to be alive.
@@ -51,7 +77,8 @@ impl Peers {
 
     /// Whether a server is likely to answer a request, and has not asked to be spared.
     pub(crate) fn is_fit(&self, server: ServerId) -> bool {
-        self.look(server, |report, alive| alive && report.serving && !report.status.strained)
+        let is_spared = |report: &Report| report.status.strained || report.leaving;
+        self.look(server, |report, alive| alive && report.serving && !is_spared(report))
             == Some(true)
     }
 

@@ -60,7 +60,7 @@ pub(crate) enum Relayed {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Standing {
     pub(crate) leader: Option<ServerId>,
-    /// It leads, or is strained, and has no time to spare.
+    /// It leads, or is strained or leaving, and has no time to spare.
     pub(crate) is_busy: bool,
 }
 

@@ -176,7 +176,7 @@ impl Driver {
         if self.ticks.is_multiple_of(HOUSEKEEPING_TICKS) {
             self.leading.keep_house(&mut self.raft, &self.voter.state().head);
             self.compact_log();
-            self.election.hand_over_if_strained(&mut self.raft);
+            self.election.hand_over_if_unfit(&mut self.raft);
         }
     }
 

@@ -84,11 +84,14 @@ impl Election {
         }
     }
 
-    /// Every request waits for the leader, so a strained one hands over to the quickest voter.
-    pub(super) fn hand_over_if_strained(&mut self, node: &mut RawNode<Log>) {
+    /// Every request waits for the leader, so one that is strained or leaving hands over to the
+    /// quickest voter.
+    pub(super) fn hand_over_if_unfit(&mut self, node: &mut RawNode<Log>) {
         let (raft, peers) = (&node.raft, &self.context.peers);
         let is_strained = peers.report_of(self.context.seat.me).0.status.strained;
-        if raft.state != StateRole::Leader || !is_strained || self.hand_over_rest > 0 {
+        let is_leaving = peers.is_leaving();
+        let is_due = is_leaving || is_strained && self.hand_over_rest == 0;
+        if raft.state != StateRole::Leader || raft.lead_transferee.is_some() || !is_due {
             return;
         }
         // Lag does not show a Raft log that is stuck or far behind.
@@ -100,7 +103,8 @@ impl Election {
         };
         let ready = raft.prs().iter().filter(is_ready).map(|(&id, _)| id);
         if let Some(heir) = ready.min_by_key(|&id| (peers.report_of(server_of(id)).0.lag_us, id)) {
-            tracing::info!(heir = %server_of(heir), "this server is strained, and hands over the lead");
+            let why = if is_leaving { "stopping" } else { "strained" };
+            tracing::info!(heir = %server_of(heir), "this server is {why}, and hands over the lead");
             self.hand_over_rest = raft.election_timeout() * HAND_OVER_TIMEOUTS;
             node.transfer_leader(heir);
         }

@@ -40,7 +40,13 @@ impl Server {
             monitor: Default::default(),
             https: None,
         };
-        runtime.spawn(serve_within(listener, Arc::new(memory.clone()), options, limits));
+        runtime.spawn(serve_within(
+            listener,
+            Arc::new(memory.clone()),
+            options,
+            limits,
+            std::future::pending(),
+        ));
         let server = Server { memory, address, _runtime: runtime };
         server.send(request("PUT /pail")).expect(200);
         server

@@ -238,6 +238,7 @@ impl From<StoreError> for IndexError {
         match error {
             StoreError::Damaged(why) => IndexError::Damaged(why),
             StoreError::Failed(why) => IndexError::Failed(why),
+            StoreError::Unsupported(why) => IndexError::Unsupported(why),
             other => IndexError::Failed(other.to_string()),
         }
     }

@@ -1,0 +1,116 @@
+//! Keeping a replaced machine out of its old seat.
+//!
+//! A machine that was given up for dead may wake, with a certificate that is as good as ever. So a
+//! successor's certificate has a higher *tenure*, and once a server has heard of that, it refuses
+//! the lower ones. The refusal is a TLS alert, which tells the old machine that it should stop.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use rustls::client::danger::HandshakeSignatureValid;
+use rustls::pki_types::{CertificateDer, UnixTime};
+use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
+use rustls::{
+    AlertDescription, CertificateError, DigitallySignedStruct, DistinguishedName, SignatureScheme,
+};
+use shardwright_core::ids::ServerId;
+use tokio::sync::SetOnce;
+
+use crate::authority::certified;
+
+/// The highest tenure that has been heard of, for each server.
+#[derive(Debug, Default)]
+pub(crate) struct Tenures {
+    latest: Mutex<FxHashMap<ServerId, Arc<AtomicU64>>>,
+    /// A peer that knows of a successor to this server.
+    pub deposed_by: SetOnce<ServerId>,
+}
+
+/// The tenure of the machine at the other end of a connection.
+pub(crate) struct Tenure {
+    pub server: ServerId,
+    number: u64,
+    latest: Arc<AtomicU64>,
+    all: Arc<Tenures>,
+}
+
+impl Tenures {
+    pub fn raise(&self, server: ServerId, number: u64) -> Arc<AtomicU64> {
+        let latest = self.latest.lock().entry(server).or_default().clone();
+        latest.fetch_max(number, Relaxed);
+        latest
+    }
+
+    /// Takes note of a certificate whose holder has proved that it has the key.
+    pub fn admit(self: &Arc<Self>, cert: &CertificateDer) -> Option<Tenure> {
+        let (server, number) = certified(cert)?;
+        Some(Tenure { server, number, latest: self.raise(server, number), all: self.clone() })
+    }
+
+    fn is_over(&self, server: ServerId, number: u64) -> bool {
+        self.latest.lock().get(&server).is_some_and(|latest| number < latest.load(Relaxed))
+    }
+}
+
+impl Tenure {
+    pub fn is_over(&self) -> bool {
+        self.number < self.latest.load(Relaxed)
+    }
+
+    /// A connection has failed, perhaps because the peer has refused this server's own tenure.
+    pub fn note_failure(&self, error: &rustls::Error) {
+        if *error == rustls::Error::AlertReceived(AlertDescription::CertificateRevoked) {
+            self.all.deposed_by.set(self.server).ok();
+        }
+    }
+}
+
+/// Verifies callers as `inner` does, and then refuses those whose tenure is over.
+#[derive(Debug)]
+pub(crate) struct Doorkeeper {
+    pub inner: Arc<dyn ClientCertVerifier>,
+    pub tenures: Arc<Tenures>,
+}
+
+impl ClientCertVerifier for Doorkeeper {
+    fn verify_client_cert(
+        &self,
+        cert: &CertificateDer<'_>,
+        intermediates: &[CertificateDer<'_>],
+        now: UnixTime,
+    ) -> Result<ClientCertVerified, rustls::Error> {
+        let verified = self.inner.verify_client_cert(cert, intermediates, now)?;
+        match certified(cert).is_some_and(|(server, number)| self.tenures.is_over(server, number)) {
+            true => Err(CertificateError::Revoked.into()),
+            false => Ok(verified),
+        }
+    }
+
+    fn root_hint_subjects(&self) -> &[DistinguishedName] {
+        self.inner.root_hint_subjects()
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        message: &[u8],
+        cert: &CertificateDer<'_>,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        self.inner.verify_tls12_signature(message, cert, signature)
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        cert: &CertificateDer<'_>,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        self.inner.verify_tls13_signature(message, cert, signature)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        self.inner.supported_verify_schemes()
+    }
+}

@@ -1,0 +1,104 @@
+//! `shardwright cluster replace`: give a server's seat to another machine.
+//!
+//! Only files are written, so it works whatever state the cluster is in. The new machine does the
+//! rest: its certificate shuts the old one out, and it tells the others where it is.
+
+use std::num::NonZero;
+use std::path::PathBuf;
+use std::slice;
+
+use anyhow::{Context, Result, ensure};
+use shardwright_core::ids::ServerId;
+
+use super::directory::Directory;
+use super::hosts::{self, Placement};
+use super::https;
+use super::roster::Pen;
+use super::terminal::say;
+use crate::server::config::Config;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The server whose machine is dead.
+    id: u16,
+    /// The new machine, as HOST or HOST:S3_PORT.
+    #[arg(long)]
+    host: String,
+    /// The directory of `cluster init`.
+    #[arg(long)]
+    dir: PathBuf,
+    /// The lowest S3 port to use, if --host names none.
+    #[arg(long, default_value = "9000")]
+    port: NonZero<u16>,
+    /// It keeps its data in BASE/node-ID [default: where the old machine did]
+    #[arg(long, value_name = "BASE")]
+    data_dir: Option<PathBuf>,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let (dir, id) = (Directory::open(&args.dir)?, ServerId(args.id));
+    let path = dir.path().display();
+    ensure!(!dir.born_path().exists(), "the cluster in {path} is on loopback, so it has no hosts");
+    let _pen = Pen::take(dir.path())?;
+    let mut nodes = dir.read_cluster_file()?.nodes;
+    let at = nodes.iter().position(|node| node.id == id.0);
+    let at = at.with_context(|| format!("the cluster in {path} has no server {id}"))?;
+    let configs = nodes.iter().map(|node| dir.read_config(ServerId(node.id)));
+    let mut configs = configs.collect::<Result<Vec<_>>>()?;
+    let shape = configs[at].seat()?.shape;
+
+    let mut taken = Vec::new();
+    for (node, config) in nodes.iter().zip(&configs).filter(|(node, _)| node.id != id.0) {
+        taken.extend([node.endpoint.clone(), config.address()?.into()]);
+    }
+    let placed = hosts::place(slice::from_ref(&args.host), shape, args.port, &taken);
+    let placement = placed.context("--host")?.remove(0);
+    for config in &mut configs {
+        let list = match config.set() == id.set(shape) {
+            true => config.peers.get_mut(id.place(shape)),
+            false => config.voters.get_mut(usize::from(id.0)),
+        };
+        list.into_iter().for_each(|address| *address = placement.peer_address());
+    }
+    let config = &mut configs[at];
+    (config.s3_listen, config.peer_listen) = (placement.s3_listen(), placement.peer_listen());
+    if let Some(base) = &args.data_dir {
+        config.data_dir = base.join(format!("node-{id}"));
+    }
+    configs.iter().try_for_each(Config::check)?;
+
+    dir.certify_successor(&configs[at])?;
+    https::withdraw(&dir, &configs[at])?;
+    dir.save_all(&configs)?;
+    nodes[at] = dir.describe(&configs[at], placement.s3_address(), None);
+    dir.publish(&configs[at], nodes)?;
+    instruct(&dir, &configs[at], &placement);
+    Ok(())
+}
+
+fn instruct(dir: &Directory, config: &Config, placement: &Placement) {
+    let (id, s3, peers) = (config.id, placement.s3_address(), placement.peer_address());
+    let https = config.https.iter().flat_map(|files| [&files.cert, &files.key]);
+    let files = [&config.tls.ca, &config.tls.cert, &config.tls.key].into_iter().chain(https);
+    let files: String = files.map(|file| format!(" {}", file.display())).collect();
+    say(format_args!(
+        "Server {id} now has S3 on {s3}, and peers on {peers}.
+
+Copy these from {} to the new machine, laid out as they are:
+
+  node-{id}.toml{files}
+
+Run this there. Do not format: it rejoins and is repaired by itself.
+
+  shardwright node --config node-{id}.toml
+
+Then, from anywhere:
+
+  shardwright status --wait-up --cluster {}
+
+No other server needs a restart or its rewritten file. Once the new machine has started, the old
+one is shut out for good. Give clients and load balancers the new address.",
+        dir.path().display(),
+        dir.cluster_file_path().display()
+    ));
+}

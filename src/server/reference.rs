@@ -1,0 +1,84 @@
+//! Holds `docs/configuration.md` to the code.
+
+use std::collections::BTreeMap;
+
+use shardwright_node::Settings;
+use toml::{Table, Value};
+
+use super::config::Config;
+
+/// Every key that is required, and no other.
+const SHORTEST: &str = r#"
+    cluster = "1"
+    id = 0
+    data_dir = "data"
+    s3_listen = "a:1"
+    peer_listen = "a:2"
+    peers = ["a:2"]
+    access_key = "access"
+    secret_key = "secret"
+    tls = { ca = "ca", cert = "cert", key = "key" }
+"#;
+
+#[derive(Debug, PartialEq)]
+enum Preset {
+    Required,
+    None,
+    Value(Value),
+}
+
+/// The keys that a table of the file may have, by asking the parser what it expected instead of a
+/// wrong one. There are none if `name` is not a table.
+fn keys(name: Option<&str>) -> Vec<String> {
+    let wrong = format!("{}wrong = 0", name.map(|name| format!("{name}.")).unwrap_or_default());
+    let complaint = toml::from_str::<Config>(&wrong).err().unwrap();
+    let list = complaint.message().strip_prefix("unknown field `wrong`").unwrap_or_default();
+    list.split('`').skip(1).step_by(2).map(String::from).collect()
+}
+
+fn in_the_code() -> BTreeMap<String, Preset> {
+    let given: Table = SHORTEST.parse().unwrap();
+    let parsed = Table::try_from(toml::from_str::<Config>(SHORTEST).unwrap()).unwrap();
+    let preset = |given: Option<&Value>, parsed: Option<&Value>| match (given, parsed) {
+        (Some(_), _) => Preset::Required,
+        (None, parsed) => parsed.cloned().map_or(Preset::None, Preset::Value),
+    };
+    let tuning = Table::try_from(Settings::default()).unwrap().into_iter();
+    let mut all: BTreeMap<_, _> = tuning.map(|(key, value)| (key, Preset::Value(value))).collect();
+    for name in keys(None).into_iter().filter(|name| name != "tuning") {
+        let (given, parsed, inner) = (given.get(&name), parsed.get(&name), keys(Some(&name)));
+        for key in &inner {
+            let [given, parsed] = [given, parsed].map(|table| table?.get(key));
+            all.insert(format!("{name}.{key}"), preset(given, parsed));
+        }
+        if inner.is_empty() {
+            all.insert(name, preset(given, parsed));
+        }
+    }
+    all
+}
+
+fn documented() -> BTreeMap<String, Preset> {
+    let row = |line: &str| {
+        let (key, rest) = line.strip_prefix("| `")?.split_once("` | ")?;
+        let size = |count: &str, shift| Value::from(count.parse::<i64>().unwrap() << shift);
+        let preset = match rest.split_once(" | ")?.0 {
+            "required" => Preset::Required,
+            "none" => Preset::None,
+            text if let Some(count) = text.strip_suffix(" KiB") => Preset::Value(size(count, 10)),
+            text if let Some(count) = text.strip_suffix(" MiB") => Preset::Value(size(count, 20)),
+            text => Preset::Value(text.trim_matches('`').parse().expect(key)),
+        };
+        Some((key.to_owned(), preset))
+    };
+    include_str!("../../docs/configuration.md").lines().filter_map(row).collect()
+}
+
+#[test]
+fn the_reference_has_every_key_with_its_default() {
+    let mut documented = documented();
+    for (key, preset) in in_the_code() {
+        assert_eq!(documented.remove(&key), Some(preset), "`{key}` in docs/configuration.md");
+    }
+    assert!(documented.is_empty(), "the code has no {:?}", documented.keys());
+}

@@ -1,0 +1,25 @@
+//! What an operator does to a running cluster: stop, restart, replace and upgrade its servers.
+
+mod replacing;
+mod stopping;
+#[cfg(target_os = "linux")]
+mod terminal;
+mod versions;
+
+use std::process::Command;
+
+use crate::harness::{Cluster, shardwright};
+
+/// A command that is told where the cluster is.
+fn command(cluster: &Cluster, arguments: &str) -> Command {
+    let mut command = shardwright(arguments);
+    command.arg("--dir").arg(cluster.site.dir());
+    command
+}
+
+async fn two_sets(set_size: usize) -> Cluster {
+    let mut cluster = Cluster::formatted_sets(2, set_size).await;
+    cluster.tune(&cluster.all(), &crate::harness::UNCACHED);
+    cluster.open().await;
+    cluster
+}

@@ -1,0 +1,186 @@
+//! `cluster replace`. Each machine has a copy of its files, which nobody updates.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use rustix::process::Signal;
+
+use super::command;
+use crate::harness::{Cluster, KIB, MIB, Process, UNCACHED, Values, files};
+use crate::harness::{fails, shardwright, succeeds};
+
+const SIZES: [usize; 4] = [100, 30 * KIB, 300 * KIB, MIB];
+
+struct Fleet {
+    cluster: Cluster,
+    /// The configuration on the machine that has each seat now.
+    configs: BTreeMap<usize, PathBuf>,
+    machines: usize,
+}
+
+impl Fleet {
+    async fn new(set_size: usize) -> Fleet {
+        let cluster = Cluster::formatted_sets(2, set_size).await;
+        cluster.tune(&cluster.all(), &UNCACHED);
+        let mut fleet = Fleet { cluster, configs: BTreeMap::new(), machines: 0 };
+        for id in fleet.cluster.all() {
+            let data_dir = fleet.cluster.data_dir(id).to_owned();
+            let machine = fleet.install(id);
+            fs::rename(data_dir, machine.join(format!("node-{id}"))).unwrap();
+        }
+        fleet.start(&fleet.cluster.all());
+        fleet.cluster.open().await;
+        fleet
+    }
+
+    /// Copies a server's files to a new machine.
+    fn install(&mut self, id: usize) -> PathBuf {
+        let (site, name) = (&self.cluster.site, format!("node-{id}.toml"));
+        let machine = site.path(&format!("machine-{}", self.machines));
+        files::copy(&site.path("tls"), &machine.join("tls"));
+        fs::copy(site.path(&name), machine.join(&name)).unwrap();
+        self.configs.insert(id, machine.join(name));
+        self.machines += 1;
+        machine
+    }
+
+    fn start(&mut self, ids: &[usize]) {
+        ids.iter().for_each(|id| self.cluster.start_with(*id, &mut node(&self.configs[id])));
+    }
+
+    /// Starts a successor to a server that is dead. Returns the old machine's configuration.
+    async fn replace(&mut self, id: usize) -> PathBuf {
+        let (old, servers) = (self.configs[&id].clone(), self.cluster.all().len());
+        // Above the first machines' ports, and those for peers of the successors so far.
+        let (set_size, nth) = (servers / 2, self.machines - servers);
+        let used = 2 * servers + nth + nth / set_size * set_size;
+        let port = self.cluster.site.more_ports(used, set_size + 1);
+        let replace = format!("cluster replace {id} --host 127.0.0.1:{port}");
+        let advice = succeeds(&mut command(&self.cluster, &replace)).await;
+        assert!(advice.contains(&format!("node --config node-{id}.toml")), "{advice}");
+        self.cluster.reload();
+        assert_eq!(self.cluster.endpoint(id), format!("127.0.0.1:{port}"));
+        self.install(id);
+        self.start(&[id]);
+        old
+    }
+
+    /// Waits for repair. Returns each server's incarnation.
+    async fn settle(&mut self) -> Vec<u32> {
+        self.cluster.settled().await.nodes.iter().map(|node| node.incarnation).collect()
+    }
+
+    /// Starts a machine that has been replaced, which must find that out and stop.
+    async fn haunt(&self, config: &Path) {
+        let log = self.cluster.site.path("ghost.log");
+        fs::write(&log, "").unwrap();
+        assert!(Process::logged(&mut node(config), &log).exit().await.success());
+        assert!(fs::read_to_string(log).unwrap().contains("another machine has replaced this one"));
+    }
+}
+
+fn node(config: &Path) -> Command {
+    let mut command = shardwright("node --config");
+    command.arg(config).env("TOKIO_WORKER_THREADS", "2");
+    command
+}
+
+#[tokio::test]
+async fn several_machines_of_two_sets_are_replaced_and_then_relied_on() {
+    let mut fleet = Fleet::new(5).await;
+    let mut values = Values::write(&fleet.cluster.client(), SIZES).await;
+    let dead = fleet.cluster.minorities(&[]).await;
+    fleet.cluster.kill(&dead);
+    values.write_more(&fleet.cluster.client(), SIZES).await;
+    for &id in &dead {
+        fleet.replace(id).await;
+    }
+    let expected: Vec<_> = (0..10).map(|id| 1 + u32::from(dead.contains(&id))).collect();
+    assert_eq!(fleet.settle().await, expected);
+
+    // A power cut, after which the successors are needed for every majority and every read.
+    let (all, absent) = (fleet.cluster.all(), fleet.cluster.minorities(&dead).await);
+    fleet.cluster.kill(&all);
+    fleet.start(&fleet.cluster.all_but(&absent));
+    fleet.cluster.serving().await;
+    for id in fleet.cluster.running() {
+        values.write_more(&fleet.cluster.client_of(&[id]), [30 * KIB]).await;
+        values.check(&fleet.cluster.client_of(&[id])).await;
+    }
+}
+
+#[tokio::test]
+async fn subscribers_with_old_files_find_a_first_set_that_has_wholly_moved() {
+    let mut fleet = Fleet::new(3).await;
+    let values = Values::write(&fleet.cluster.client_of(&[0, 3]), SIZES).await;
+    for id in fleet.cluster.set(0) {
+        fleet.cluster.kill(&[id]);
+        fleet.replace(id).await;
+        fleet.settle().await;
+    }
+    fleet.cluster.kill(&fleet.cluster.all());
+    fleet.start(&fleet.cluster.all());
+    assert_eq!(fleet.settle().await, [2, 2, 2, 1, 1, 1]);
+    values.check(&fleet.cluster.client_of(&[4])).await;
+}
+
+#[tokio::test]
+async fn a_replaced_machine_that_comes_back_is_turned_away() {
+    let (mut fleet, mut ghosts) = (Fleet::new(3).await, Vec::new());
+    let mut values = Values::write(&fleet.cluster.client(), SIZES).await;
+    for id in [1, 4] {
+        fleet.cluster.kill(&[id]);
+        ghosts.push((id, fleet.replace(id).await));
+    }
+    assert_eq!(fleet.settle().await, [1, 2, 1, 1, 2, 1]);
+    for (_, config) in &ghosts {
+        fleet.haunt(config).await;
+        values.write_more(&fleet.cluster.client(), SIZES).await;
+    }
+
+    // Nor does it get in with an empty disk, after everyone's restart, while its successor is away.
+    fleet.cluster.kill(&fleet.cluster.all());
+    fleet.start(&[0, 2, 3, 5]);
+    fleet.cluster.serving().await;
+    for (id, config) in &ghosts {
+        fs::remove_dir_all(config.with_file_name(format!("node-{id}"))).unwrap();
+        fleet.haunt(config).await;
+    }
+    fleet.start(&[1, 4]);
+    assert_eq!(fleet.settle().await, [1, 2, 1, 1, 2, 1]);
+    values.check(&fleet.cluster.client()).await;
+}
+
+#[tokio::test]
+async fn a_machine_that_was_only_paused_or_not_even_that_gives_way() {
+    let mut fleet = Fleet::new(3).await;
+    let values = Values::write(&fleet.cluster.client_of(&[0, 3]), SIZES).await;
+    for (id, is_paused) in [(0, true), (3, true), (1, false), (4, false)] {
+        let mut old = fleet.cluster.release(&[id]).remove(0);
+        if is_paused {
+            old.pause();
+        }
+        fleet.replace(id).await;
+        fleet.settle().await;
+        old.signal(Signal::CONT);
+        assert!(old.exit().await.success());
+    }
+    assert_eq!(fleet.settle().await, [2, 2, 1, 2, 2, 1]);
+    values.check(&fleet.cluster.client()).await;
+}
+
+#[tokio::test]
+async fn a_replacement_that_cannot_be_is_refused() {
+    let cluster = Cluster::formatted_sets(2, 3).await;
+    let taken = format!("1 --host {}", cluster.endpoint(0));
+    let before = fs::read(cluster.config(1)).unwrap();
+    for (wrong, complaint) in
+        [("6 --host a", "no server 6"), (&taken, "two servers"), ("1 --host a/b", "not a host")]
+    {
+        let said = fails(&mut command(&cluster, &format!("cluster replace {wrong}"))).await;
+        assert!(said.contains(complaint), "{said}");
+    }
+    assert_eq!(fs::read(cluster.config(1)).unwrap(), before);
+}

@@ -1,0 +1,109 @@
+//! What a later release has written or says is refused, and never taken for damage.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::ensure;
+use shardwright_core::seal::checksum;
+use shardwright_store::frame::HEADER_BYTES;
+use shardwright_store::{OsDisk, note};
+
+use crate::harness::{Cluster, KIB, Values, eventually, fails, files, succeeds};
+
+const TRAILER_BYTES: usize = HEADER_BYTES + 8;
+
+/// Makes a frame a valid one of version 2. Its sum also covers its place, in 16 bytes before the
+/// version; but a CRC is linear, so that need not be known.
+fn renew(frame: &mut [u8]) {
+    let mut change = [0; 12 + HEADER_BYTES];
+    change[16] = frame[4] ^ 2;
+    let change = checksum(&change) ^ checksum(&[0; 12 + HEADER_BYTES]);
+    frame.iter_mut().zip(change.to_le_bytes()).for_each(|(byte, bits)| *byte ^= bits);
+    frame[4] = 2;
+}
+
+fn contents(dir: &Path) -> Vec<(PathBuf, Vec<u8>)> {
+    files::under(dir).into_iter().map(|path| (path.clone(), fs::read(path).unwrap())).collect()
+}
+
+/// A cluster whose server 0 has values, and has been killed.
+async fn used_cluster() -> (Cluster, Values) {
+    let mut cluster = Cluster::uncached(3).await;
+    let values = Values::write(&cluster.client(), [100 * KIB; 8]).await;
+    cluster.settled().await;
+    let witness = cluster.data_dir(0).join("witness");
+    eventually("a witness", async || Ok(fs::metadata(&witness)?)).await;
+    cluster.kill(&[0]);
+    (cluster, values)
+}
+
+async fn assert_unharmed(mut cluster: Cluster, values: Values) {
+    cluster.start(&[0]);
+    assert_eq!(cluster.settled().await.nodes[0].incarnation, 1);
+    cluster.depend_on(&[0]);
+    values.check(&cluster.client()).await;
+}
+
+#[tokio::test]
+async fn each_kind_of_file_is_refused_if_its_frames_are_newer() {
+    let (cluster, values) = used_cluster().await;
+    let dir = cluster.data_dir(0);
+    note::save(&OsDisk::open(dir).unwrap(), "addresses", &Vec::<u8>::new()).unwrap();
+    let largest = |name| files::under(&dir.join(name)).into_iter().max_by_key(|it| files::len(it));
+    // The index's tables are reached only through its manifest, whose version covers them.
+    for name in ["version", "identity", "witness", "addresses", "index/manifest", "raft", "shares"]
+    {
+        let path = largest(name).expect(name);
+        let old = fs::read(&path).unwrap();
+        let mut new = old.clone();
+        renew(&mut new);
+        if name == "shares" && new[old.len() - TRAILER_BYTES..][4..7] == [1, b'T', 8] {
+            renew(&mut new[old.len() - TRAILER_BYTES..]);
+        }
+        fs::write(&path, &new).unwrap();
+        let complaint = fails(&mut cluster.command("node", 0)).await;
+        assert!(complaint.contains("does not know: a frame of version 2"), "{name}: {complaint}");
+        assert!(fs::read(&path).unwrap() == new, "{name} was changed");
+        fs::write(&path, old).unwrap();
+    }
+    assert_unharmed(cluster, values).await;
+}
+
+#[tokio::test]
+async fn a_directory_of_another_version_is_left_alone_even_if_one_note_is_lost() {
+    let (cluster, values) = used_cluster().await;
+    let dir = cluster.data_dir(0);
+    let sound = contents(dir);
+    for (kept, lost, version) in [("version", "identity", 4u8), ("identity", "version", 2)] {
+        note::save(&OsDisk::open(dir).unwrap(), kept, &version).unwrap();
+        fs::remove_file(dir.join(lost)).unwrap();
+        let (before, complaint) = (contents(dir), fails(&mut cluster.command("node", 0)).await);
+        assert!(complaint.contains(&format!("in format version {version}, and")), "{complaint}");
+        assert!(contents(dir) == before);
+        sound.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+    }
+    assert_unharmed(cluster, values).await;
+}
+
+#[tokio::test]
+async fn a_peer_of_another_version_is_refused_and_named() {
+    const CALL: &str = "
+import socket, ssl, sys
+context = ssl.create_default_context()
+context.set_alpn_protocols(['shardwright/4/order'])
+try:
+    context.wrap_socket(socket.create_connection(sys.argv[1].split(':')), server_hostname='any')
+except ssl.SSLError as error:
+    print(error)";
+    let cluster = Cluster::new(1).await;
+    let config: toml::Table = fs::read_to_string(cluster.config(0)).unwrap().parse().unwrap();
+    let address = config["peer_listen"].as_str().unwrap();
+    let answer = succeeds(Command::new("python3").args(["-c", CALL, address])).await;
+    assert!(answer.contains("no application protocol"), "{answer}");
+    eventually("a line in the log", async || {
+        ensure!(cluster.log(0).contains("speaks version 4 of the wire format"));
+        Ok(())
+    })
+    .await;
+}
