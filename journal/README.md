@@ -32,6 +32,8 @@ The baseline is commit `d21590e`. Later versions are compared with [its figures]
 - [Fewer rounds and fewer syncs](rounds-and-syncs.md)
 - [The S3 front end](s3-front-end.md)
 - [Multipart uploads and copies](multipart.md) and [everyday S3](everyday-s3.md)
+- [The S3 front end](s3-front-end.md) and [everyday S3](everyday-s3.md)
+- [Keys, tokens and revocation](keys.md)
 - [What the client retries](client-retries.md)
 - [The load generator](load-generator.md)
 - [The commands for many sets](cluster-commands.md)

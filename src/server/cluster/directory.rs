@@ -215,21 +215,23 @@ impl Directory {
         if let Some(token) = &any.monitor_token {
             write_private(&self.path.join(MONITOR_TOKEN), token)?;
         }
-        write_targets(&self.path, &nodes)?;
+        let file = ClusterFile { nodes, ..self.known_to_clients(any) };
+        write_targets(&self.path, &file)?;
         let path = self.cluster_file_path();
-        ClusterFile { nodes, ..self.known_to_clients(any) }
-            .save(&path)
-            .with_context(|| format!("cannot write {}", path.display()))
+        file.save(&path).with_context(|| format!("cannot write {}", path.display()))
     }
 }
 
 /// Lists the servers in the form of Prometheus's discovery by file.
-pub fn write_targets(dir: &Path, nodes: &[ClusterNode]) -> Result<()> {
+pub fn write_targets(dir: &Path, file: &ClusterFile) -> Result<()> {
     let target = |ClusterNode { id, set, endpoint, .. }: &ClusterNode| {
-        let labels = json!({ "server": id.to_string(), "set": set.to_string() });
+        let mut labels = json!({ "server": id.to_string(), "set": set.to_string() });
+        if file.https {
+            labels["__scheme__"] = "https".into();
+        }
         json!({ "targets": [endpoint], "labels": labels }).to_string()
     };
-    let targets: Vec<_> = nodes.iter().map(target).collect();
+    let targets: Vec<_> = file.nodes.iter().map(target).collect();
     write_private(&dir.join(TARGETS), &format!("[\n{}\n]\n", targets.join(",\n")))
 }
 

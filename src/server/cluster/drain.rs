@@ -104,7 +104,7 @@ fn strike(path: &Path, set: SetId) -> Result<()> {
     if path.exists() {
         let mut file = ClusterFile::load(&path)?;
         file.nodes.retain(|node| node.set != set.0);
-        dir.map(|dir| super::directory::write_targets(dir, &file.nodes)).transpose()?;
+        dir.map(|dir| super::directory::write_targets(dir, &file)).transpose()?;
         file.save(&path)?;
     }
     Ok(())

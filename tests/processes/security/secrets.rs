@@ -15,7 +15,8 @@ async fn secrets_are_in_no_log_or_answer_and_their_files_are_private() {
     let token = up.create_token(&format!("--bucket {BUCKET} --prefix a")).await;
     let watcher = up.create_token("--right watch").await;
     let token_secret = token.rsplit('_').next().unwrap();
-    let secrets = [&up.file.secret_key, &key.secret_key, token_secret, "PRIVATE KEY"];
+    let monitor = fs::read_to_string(up.site.path("monitor-token")).unwrap();
+    let secrets = [&up.file.secret_key, &monitor, &key.secret_key, token_secret, "PRIVATE KEY"];
 
     let mut shown = format!("{:?}", up.file);
     for id in [0, 4] {
