@@ -30,13 +30,13 @@ The baseline is commit `d21590e`. Later versions are compared with [its figures]
 - [Memory](memory.md), [spare segments](spare-segments.md), [CPU for each request](cpu-per-request.md)
   and [shedding load](overload.md)
 - [Fewer rounds and fewer syncs](rounds-and-syncs.md)
-- [The S3 front end](s3-front-end.md)
 - [Multipart uploads and copies](multipart.md) and [everyday S3](everyday-s3.md)
 - [The S3 front end](s3-front-end.md) and [everyday S3](everyday-s3.md)
 - [Keys, tokens and revocation](keys.md)
 - [What the client retries](client-retries.md)
 - [The load generator](load-generator.md)
 - [The commands for many sets](cluster-commands.md)
+- [Monitoring](monitoring.md)
 - [The simulator](simulator.md)
 - [Failing disks under real processes](failing-disks-in-tests.md)
 - [Failing real servers under load](fault-tests.md)

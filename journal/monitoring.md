@@ -42,5 +42,5 @@ larger than any difference, so this shows only that nothing gross was added.
 
 - The line for each damaged share looked like a mere flood, and was removed. The simulator counts it to prove that
   its runs find damage, and failed. It is back, at the debug level.
-- Servers that are down were struck through, which made their numbers unreadable in a screenshot. They are circles
+- Servers that are down were struck through, which made their numbers hard to read in a screenshot. They are circles
   now, which also needs no colour.

@@ -82,11 +82,14 @@ async fn the_alerts_pass_their_tests_and_each_names_a_runbook() {
             .await;
     }
     let (tests, manual) = (read("deploy/prometheus/alerts.test.yml"), read("docs/monitoring.md"));
+    let runbooks = read("docs/operations.md").to_lowercase().replace(' ', "-");
     for rule in read("deploy/prometheus/alerts.yml").split("- alert: ").skip(1) {
         let name = rule.lines().next().unwrap();
         assert!(tests.contains(&format!("- alertname: {name}\n")), "{name} fires in no test");
         assert!(manual.contains(name), "{name} is not documented");
-        assert!(rule.contains("runbook: docs/operations.md#"), "{name} has no runbook");
+        let (_, anchor) = rule.split_once("runbook: docs/operations.md#").expect(name);
+        let heading = format!("#-{}\n", anchor.lines().next().unwrap());
+        assert!(runbooks.contains(&heading), "{name} names a runbook that does not exist");
     }
 }
 
