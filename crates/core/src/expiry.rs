@@ -21,10 +21,10 @@ use crate::uploads::key_in;
 /// The rows of a run, when it is read.
 const RUN_ROWS: usize = 1024;
 /// The most runs that one step reads.
-const STEP_RUNS: usize = 16;
+const STEP_RUNS: usize = 32;
 /// A record is full at either of these, so that it is quick to send and to apply.
-const RECORD_KEYS: usize = 1024;
-const RECORD_BYTES: usize = 64 << 10;
+const RECORD_KEYS: usize = 2048;
+const RECORD_BYTES: usize = 128 << 10;
 /// If keys are in no order of age, something in every run is always about to end. So a run is read
 /// at most this often in a lifetime, and an object may stay for that much longer.
 const READS_PER_LIFETIME: u64 = 10;
@@ -50,6 +50,11 @@ impl Duty {
                 })
             })
         })
+    }
+
+    /// The bucket.
+    pub fn bucket(&self) -> &str {
+        &self.bucket
     }
 
     /// What the rows of the keys with a prefix start with.
@@ -120,9 +125,9 @@ impl Schedule {
         self.read_rows
     }
 
-    /// Reads a bounded number of the runs that are due, in a state that is no older than `now_ms`.
+    /// Reads a bounded number of the runs that are due, in a state that is about as new as `now_ms`.
     /// It counts on what it returns being applied.
-    pub fn step(&mut self, state: &State, now_ms: u64) -> Result<Option<Expiry>> {
+    pub fn step(&mut self, state: &State, now_ms: u64, nonce: u64) -> Result<Option<Expiry>> {
         let mut found = Found::default();
         for _ in 0..STEP_RUNS {
             let Some(start) = self.next_due(now_ms) else { break };
@@ -131,9 +136,9 @@ impl Schedule {
                 break;
             }
         }
-        let (seen, bucket, keys) = (state.head.applied, self.duty.bucket.clone(), found.keys);
+        let (bucket, keys) = (self.duty.bucket.clone(), found.keys);
         let (time_ms, mortal) = (now_ms, self.duty.mortal);
-        Ok((!keys.is_empty()).then_some(Expiry { seen, time_ms, bucket, mortal, keys }))
+        Ok((!keys.is_empty()).then_some(Expiry { nonce, time_ms, bucket, mortal, keys }))
     }
 
     fn next_due(&mut self, now_ms: u64) -> Option<Vec<u8>> {

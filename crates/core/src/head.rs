@@ -37,7 +37,7 @@ pub struct Head {
     pub sets: BTreeMap<SetId, Arc<Set>>,
     /// How much of the log is remembered.
     pub retained: Retained,
-    /// The `seen` of the last [`crate::record::Expiry`] applied, for its proposer to wait on.
+    /// The nonce of the last [`crate::record::Expiry`] applied, for its proposer to wait on.
     pub last_expiry: u64,
 }
 

@@ -144,8 +144,8 @@ pub struct Rejoin {
 /// Things that seem to have expired. Each is judged again when this is applied.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Expiry {
-    /// The Raft index of the state in which they were found.
-    pub seen: u64,
+    /// How the finder will know that this has been applied.
+    pub nonce: u64,
     /// The finder's wall clock, in milliseconds since 1970.
     pub time_ms: u64,
     /// Their bucket.

@@ -41,8 +41,8 @@ impl Machine {
 
     /// Takes the proposer's word for nothing but the time.
     pub(super) fn expire(&mut self, expiry: Expiry) -> Result<()> {
-        let Expiry { seen, time_ms, bucket, mortal, keys } = expiry;
-        self.head.last_expiry = seen;
+        let Expiry { nonce, time_ms, bucket, mortal, keys } = expiry;
+        self.head.last_expiry = nonce;
         let Some(config) = self.head.catalog.configs.get(&bucket).cloned() else { return Ok(()) };
         let is_over = |key: &Key, start_ms| {
             let mut lifetimes = config.rules_for(&key.key).filter_map(|r| mortal.lifetime(r));

@@ -32,7 +32,7 @@ fn records_and_rows_are_encoded_as_they_always_were() {
         Record::Remove(SetId(1)),
         Record::Locate(ServerId(10), Incarnation(1), "a:1".into(), 0),
         Record::Expire(Expiry {
-            seen: 1,
+            nonce: 1,
             time_ms: 2,
             bucket: "b".into(),
             mortal: Mortal::Upload,

@@ -40,8 +40,8 @@ impl Story {
 
     fn catch_up(&mut self, schedule: &mut Schedule, now_ms: u64) {
         while schedule.is_due(now_ms) {
-            if let Some(expiry) = schedule.step(&self.state, now_ms).unwrap() {
-                assert!(expiry.keys.len() <= 1024);
+            if let Some(expiry) = schedule.step(&self.state, now_ms, 1).unwrap() {
+                assert!(expiry.keys.len() <= 2048);
                 self.apply(Record::Expire(expiry));
             }
         }
@@ -61,7 +61,7 @@ fn overdue() -> (Story, Expiry) {
     let mut story = Story::new();
     let mut schedule = story.rule(rule("live/")).unwrap();
     story.write_at(0, [put("live/a"), put("kept")]);
-    let expiry = schedule.step(&story.state, MINUTE_MS).unwrap().unwrap();
+    let expiry = schedule.step(&story.state, MINUTE_MS, 1).unwrap().unwrap();
     assert_eq!(expiry.keys, [("live/a".into(), 2)]);
     (story, expiry)
 }
@@ -127,7 +127,7 @@ fn an_old_upload_is_aborted_and_takes_no_position() {
     let step = |step| Command::Multipart { key: key("k"), step: Box::new(step) };
     story.write_at(0, [step(Step::Begin { headers: Vec::new() }), put("k")]);
     story.write_at(1, [step(Step::Begin { headers: Vec::new() })]);
-    let expiry = schedule.step(&story.state, MINUTE_MS).unwrap().unwrap();
+    let expiry = schedule.step(&story.state, MINUTE_MS, 1).unwrap().unwrap();
     assert_eq!((expiry.mortal, expiry.keys.len()), (Mortal::Upload, 1));
     story.apply(Record::Expire(expiry));
     let aborts = story.write([1, 2].map(|upload| step(Step::Abort { upload })));

@@ -132,7 +132,7 @@ fn any_expiry(random: &mut StdRng, head: &Head) -> Expiry {
         false => (Mortal::Upload, head.last_upload),
     };
     let keys = (0..16).map(|n| (key(n % 4).key, last.saturating_sub(n / 4))).collect();
-    Expiry { seen: head.applied, time_ms: 1 << 40, bucket: BUCKET.into(), mortal, keys }
+    Expiry { nonce: head.applied, time_ms: 1 << 40, bucket: BUCKET.into(), mortal, keys }
 }
 
 /// A record that makes sense in this state.
