@@ -33,6 +33,7 @@ The baseline is commit `d21590e`. Later versions are compared with [its figures]
 - [Multipart uploads and copies](multipart.md) and [everyday S3](everyday-s3.md)
 - [The S3 front end](s3-front-end.md) and [everyday S3](everyday-s3.md)
 - [Keys, tokens and revocation](keys.md)
+- [Expiry, open buckets and encoders](lifecycle.md)
 - [What the client retries](client-retries.md)
 - [The load generator](load-generator.md)
 - [The commands for many sets](cluster-commands.md)
