@@ -64,7 +64,7 @@ fn hundreds_of_seeds_pass_and_reach_every_fault_and_recovery() {
         "fault: wiped disk, of a subscriber",
         "operator: added a set",
         "operator: kept a set after all",
-        "server: a share is damaged, and will be repaired",
+        "server: shares are damaged, and will be repaired",
         "server: a round of compaction was cut short",
         "server: a value changed while it was being moved",
         "server: changing Raft's membership",
