@@ -38,6 +38,7 @@ The baseline is commit `d21590e`. Later versions are compared with [its figures]
 - [The load generator](load-generator.md)
 - [The commands for many sets](cluster-commands.md)
 - [Monitoring](monitoring.md)
+- [Replacing a machine](replacing.md) and [stopping a server](stopping.md)
 - [The simulator](simulator.md)
 - [Failing disks under real processes](failing-disks-in-tests.md)
 - [Failing real servers under load](fault-tests.md)
