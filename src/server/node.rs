@@ -9,13 +9,14 @@ use std::time::{Duration, Instant};
 use std::{env, io};
 
 use anyhow::{Context, Result, bail};
+use shardwright_api::Service;
 use shardwright_core::ids::ServerId;
 use shardwright_host::{Host, TokioRuntime};
 use shardwright_net::Mesh;
 use shardwright_node::{Node, Stop, Surroundings};
-use tokio::net::{TcpListener, TcpSocket, lookup_host};
+use tokio::net::{TcpSocket, lookup_host};
 use tokio::sync::oneshot;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
 
 use super::config::Config;
@@ -27,6 +28,10 @@ const PATIENCE: Duration = Duration::from_secs(1);
 
 /// Clients connect in bursts, and one that finds the backlog full waits a second to try again.
 const S3_BACKLOG: u32 = 4096;
+
+/// The longest that a starting server keeps its S3 port shut.
+const OPENING_PATIENCE: Duration = Duration::from_secs(3);
+const OPENING_POLL: Duration = Duration::from_millis(20);
 
 /// The options of `node`.
 #[derive(clap::Args)]
@@ -75,7 +80,7 @@ pub fn run(args: Args) -> Result<()> {
 async fn serve(config: &Config) -> Result<Option<Stop>> {
     let mut signals = process::StopSignals::catch()?;
     // The ports come first, so that a server which cannot have them leaves the disk untouched.
-    let s3_listener = patiently(async || listen(&config.s3_listen).await)
+    let s3_socket = patiently(async || bind(&config.s3_listen).await)
         .await
         .with_context(|| format!("cannot listen for S3 on {}", config.s3_listen))?;
     let mut s3_options = config.s3_options()?;
@@ -96,13 +101,13 @@ async fn serve(config: &Config) -> Result<Option<Stop>> {
     mesh.start(node.clone());
     let watched = (node.clone(), mesh.clone());
     s3_options.monitor.metrics = Arc::new(move || metrics::gather(&watched.0, &watched.1));
-    let (close, closed) = oneshot::channel::<()>();
-    let closed = async { closed.await.unwrap_or_default() };
-    let s3 = tokio::spawn(shardwright_s3::serve(s3_listener, node.clone(), s3_options, closed));
+    let (close, closed) = oneshot::channel();
+    let mut s3 = tokio::spawn(serve_clients(s3_socket, node.clone(), s3_options, closed));
     info!(id = %config.id, s3 = config.s3_listen, peers = config.peer_listen, "listening");
 
     tokio::select! {
         stop = node.stopped() => return Ok(Some(stop)),
+        ended = &mut s3 => return ended?.context("cannot serve S3").map(|()| None),
         peer = mesh.replaced() => {
             warn!(%peer, "a peer says that another machine has replaced this one, which stops");
             return Ok(None);
@@ -130,19 +135,40 @@ async fn serve(config: &Config) -> Result<Option<Stop>> {
     Ok(None)
 }
 
-async fn listen(address: &str) -> io::Result<TcpListener> {
+/// A client that is refused tries another server at once, and one that is let in would wait. So the
+/// port opens when the server can serve; or soon anyway, so that it can be asked why it cannot.
+async fn serve_clients(
+    socket: TcpSocket,
+    node: Arc<Node>,
+    options: shardwright_s3::Options,
+    mut closed: oneshot::Receiver<()>,
+) -> io::Result<()> {
+    let healthy = async {
+        while node.health().await.is_err() {
+            sleep(OPENING_POLL).await;
+        }
+    };
+    tokio::select! {
+        _ = timeout(OPENING_PATIENCE, healthy) => {}
+        _ = &mut closed => return Ok(()),
+    }
+    let closed = async { closed.await.unwrap_or_default() };
+    shardwright_s3::serve(socket.listen(S3_BACKLOG)?, node, options, closed).await
+}
+
+async fn bind(address: &str) -> io::Result<TcpSocket> {
     let address = lookup_host(address).await?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
-    socket.listen(S3_BACKLOG)
+    Ok(socket)
 }
 
 async fn patiently<T, E>(attempt: impl AsyncFn() -> Result<T, E>) -> Result<T, E> {
     let started = Instant::now();
     loop {
         match attempt().await {
-            Err(_) if started.elapsed() < PATIENCE => tokio::time::sleep(PATIENCE / 50).await,
+            Err(_) if started.elapsed() < PATIENCE => sleep(PATIENCE / 50).await,
             outcome => return outcome,
         }
     }
