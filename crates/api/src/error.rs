@@ -64,4 +64,6 @@ pub enum Refusal {
     NoSuchUpload,
     #[error("a part was replaced while its upload was being completed")]
     PartsChanged,
+    #[error("a cluster may have 10,000 buckets")]
+    TooManyBuckets,
 }

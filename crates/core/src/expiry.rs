@@ -22,8 +22,9 @@ use crate::uploads::key_in;
 const RUN_ROWS: usize = 1024;
 /// The most runs that one step reads.
 const STEP_RUNS: usize = 32;
-/// A record is full at either of these, so that it is quick to send and to apply.
+/// A record is full at any of these, so that it is quick to send and to apply.
 const RECORD_KEYS: usize = 2048;
+const RECORD_EXTENTS: usize = 4096;
 const RECORD_BYTES: usize = 128 << 10;
 /// If keys are in no order of age, something in every run is always about to end. So a run is read
 /// at most this often in a lifetime, and an object may stay for that much longer.
@@ -65,17 +66,18 @@ impl Duty {
         }
     }
 
-    /// When the thing in a row ends, and the number that tells it from others of its key.
-    fn end_of(&self, row: &[u8]) -> Result<(u64, u64)> {
-        let (start_ms, number) = match self.mortal {
+    fn life_in(&self, row: &[u8]) -> Result<Life> {
+        let (start_ms, number, extents) = match self.mortal {
             Mortal::Object => {
-                rows::decode(row).map(|Value { info, .. }| (info.modified_ms, info.position))?
+                let Value { info, extents, .. } = rows::decode(row)?;
+                (info.modified_ms, info.position, extents.len())
             }
             Mortal::Upload => {
-                rows::decode(row).map(|Pending { begun_ms, upload, .. }| (begun_ms, upload))?
+                let Pending { begun_ms, upload, .. } = rows::decode(row)?;
+                (begun_ms, upload, 0)
             }
         };
-        Ok((self.lifetime.end_ms(start_ms), number))
+        Ok(Life { end_ms: self.lifetime.end_ms(start_ms), number, extents })
     }
 
     fn key_in(&self, name: &[u8]) -> Result<String> {
@@ -92,6 +94,15 @@ impl Duty {
             Lifetime::Days(_) | Lifetime::Until(_) => LEAST_REST_MS,
         }
     }
+}
+
+/// What a row says of an object or an upload.
+struct Life {
+    end_ms: u64,
+    /// What tells it from others of its key.
+    number: u64,
+    /// How many extents the record that ends it will free. Parts are left to later records.
+    extents: usize,
 }
 
 /// When to look at which of a duty's keys.
@@ -169,11 +180,11 @@ impl Schedule {
                 break;
             }
             self.read_rows += 1;
-            let (end_ms, number) = duty.end_of(&row)?;
-            if end_ms <= now_ms {
-                found.push(duty.key_in(&key[key_start..])?, number);
+            let life = duty.life_in(&row)?;
+            if life.end_ms <= now_ms {
+                found.push(duty.key_in(&key[key_start..])?, &life);
             } else {
-                due_ms = due_ms.min(end_ms);
+                due_ms = due_ms.min(life.end_ms);
             }
         }
         self.cursor = unread.clone().unwrap_or(end);
@@ -190,15 +201,19 @@ impl Schedule {
 struct Found {
     keys: Vec<(String, u64)>,
     bytes: usize,
+    extents: usize,
 }
 
 impl Found {
-    fn push(&mut self, key: String, number: u64) {
+    fn push(&mut self, key: String, life: &Life) {
+        self.extents += life.extents;
         self.bytes += key.len();
-        self.keys.push((key, number));
+        self.keys.push((key, life.number));
     }
 
     fn is_full(&self) -> bool {
-        self.keys.len() >= RECORD_KEYS || self.bytes >= RECORD_BYTES
+        self.keys.len() >= RECORD_KEYS
+            || self.bytes >= RECORD_BYTES
+            || self.extents >= RECORD_EXTENTS
     }
 }

@@ -48,6 +48,7 @@ fn from_refusal(refusal: Refusal, message: String) -> S3Error {
         Refusal::LastAdmin => custom(StatusCode::CONFLICT, "LastAdmin"),
         Refusal::TooManyCredentials => custom(StatusCode::CONFLICT, "TooManyCredentials"),
         Refusal::TooMuchConfig => standard(S3ErrorCode::InvalidRequest),
+        Refusal::TooManyBuckets => standard(S3ErrorCode::TooManyBuckets),
         Refusal::NoSuchUpload => standard(S3ErrorCode::NoSuchUpload),
         Refusal::PartsChanged => standard(S3ErrorCode::OperationAborted),
     };

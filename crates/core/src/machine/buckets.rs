@@ -1,20 +1,47 @@
-//! Buckets' configuration, and the deletions that their lifecycle rules call for.
+//! Buckets, their configuration, and the deletions that their lifecycle rules call for.
 
 use std::sync::Arc;
 
 use shardwright_api::{BucketConfig, BucketSetting, Condition, Key, Op, Pending, Refusal};
 
 use super::Machine;
+use super::writes::Verdict;
 use crate::index::Result;
 use crate::record::{Expiry, Mortal};
 use crate::rows::{self, Value};
 
-/// The most configuration that one bucket may have, and that all may have together: every server
-/// keeps a copy, and is sent the whole catalog when it changes.
+// Every server keeps a copy of the catalog, and is sent all of it in one message when it changes.
+const MOST_BUCKETS: usize = 10_000;
 const BUCKET_CONFIG_BYTES: usize = 64 << 10;
 const ALL_CONFIG_BYTES: usize = 1 << 20;
 
 impl Machine {
+    pub(super) fn create_bucket(&mut self, bucket: String, time_ms: u64) -> Verdict {
+        let buckets = &self.head.catalog.buckets;
+        if buckets.contains_key(&bucket) {
+            return Verdict::Refused(Refusal::BucketExists);
+        }
+        if buckets.len() >= MOST_BUCKETS {
+            return Verdict::Refused(Refusal::TooManyBuckets);
+        }
+        self.catalog().buckets.insert(bucket.clone(), time_ms);
+        Verdict::New(Op::CreateBucket { bucket })
+    }
+
+    pub(super) fn delete_bucket(&mut self, bucket: String) -> Result<Verdict> {
+        if !self.head.catalog.buckets.contains_key(&bucket) {
+            return Ok(Verdict::Refused(Refusal::NoSuchBucket));
+        }
+        let first = rows::object(&bucket, "");
+        let object = self.view().scan(&first, &rows::after_all(&first)).next().transpose()?;
+        if object.is_some() || !self.abort_all(&bucket)? {
+            return Ok(Verdict::Refused(Refusal::BucketNotEmpty));
+        }
+        self.catalog().buckets.remove(&bucket);
+        self.catalog().configs.remove(&bucket);
+        Ok(Verdict::New(Op::DeleteBucket { bucket }))
+    }
+
     pub(super) fn configure(
         &mut self,
         bucket: String,

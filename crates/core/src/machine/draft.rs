@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::index::{Index, Result, Row, View};
+use crate::index::{Index, Result, View};
 use crate::rows;
 
 pub(super) struct Draft {
@@ -36,18 +36,6 @@ impl Draft {
 
     pub(super) fn remove(&mut self, key: Vec<u8>) {
         self.changes.insert(key, None);
-    }
-
-    /// The first `limit` rows in a range. Scans are rare, so instead of merging the changes into
-    /// one, this writes them first.
-    pub(super) fn scan(
-        &mut self,
-        index: &dyn Index,
-        from: &[u8],
-        to: &[u8],
-        limit: usize,
-    ) -> Result<Vec<Row>> {
-        self.write_to(index).scan(from, to).take(limit).collect()
     }
 
     pub(super) fn write_to(&mut self, index: &dyn Index) -> Arc<dyn View> {

@@ -21,7 +21,7 @@ use crate::catalog::Catalog;
 use crate::flaws::Flaw;
 use crate::head::Head;
 use crate::ids::{Incarnation, PackId, ServerId, SetId};
-use crate::index::{Index, Result};
+use crate::index::{Index, Result, View};
 use crate::marks::Marks;
 use crate::membership::Membership;
 use crate::query::State;
@@ -77,7 +77,7 @@ impl Machine {
     /// Writes what has been applied to the index. Returns the new state, and what changed in the
     /// pack table.
     pub fn publish(&mut self) -> (State, PackChanges) {
-        let view = self.draft.write_to(&*self.index);
+        let view = self.view();
         (State { head: Arc::new(self.head.clone()), view }, std::mem::take(&mut self.packs))
     }
 
@@ -159,6 +159,12 @@ impl Machine {
         let set = self.set(server.set(shape)).expect("it has a member");
         let marks: Vec<_> = set.members.iter().map(|member| &member.marks).collect();
         Arc::make_mut(&mut set.covers).lower(shape, &marks);
+    }
+
+    /// The rows as they are now, to scan. Scans are rare, so instead of merging the draft into one,
+    /// this writes it first.
+    fn view(&mut self) -> Arc<dyn View> {
+        self.draft.write_to(&*self.index)
     }
 
     fn set(&mut self, id: SetId) -> Option<&mut Set> {

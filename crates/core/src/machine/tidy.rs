@@ -1,14 +1,18 @@
 //! Removing what is trimmed or over its cap, a little at a time so that no entry is slow to apply.
 
-use shardwright_api::{Op, Position};
+use shardwright_api::Op;
 
 use super::Machine;
-use crate::index::{Result, Row};
+use crate::index::Result;
 use crate::record::Caps;
 use crate::rows::{self, ByPosition, Value};
 
 /// The most rows that one record removes from each table.
 const ROWS: usize = 1024;
+/// One record frees no further value once it has seen this many extents, or values without any.
+pub(super) const EXTENTS: usize = 1024;
+/// Nor does it remove more history once it has removed this much. A row can have a megabyte.
+const HISTORY_BYTES: u64 = 4 << 20;
 
 impl Machine {
     pub(super) fn tidy(&mut self, caps: Caps) -> Result<()> {
@@ -23,21 +27,30 @@ impl Machine {
         if from >= to {
             return Ok(());
         }
-        let table = ByPosition::Appends;
-        let trimmed = self.draft.scan(&*self.index, &table.key(from), &table.key(to), ROWS)?;
-        self.head.retained.appends_from = match trimmed.get(ROWS - 1) {
-            Some((last, _)) => rows::position_in(last)? + 1,
-            None => to,
-        };
-        for (key, row) in trimmed {
-            self.free(&rows::decode::<Value>(&row)?.extents)?;
+        let (table, mut seen) = (ByPosition::Appends, 0);
+        for row in self.view().scan(&table.key(from), &table.key(to)) {
+            let (key, row) = row?;
+            let Value { info, extents, .. } = rows::decode(&row)?;
+            self.free(&extents)?;
             self.draft.remove(key.into());
+            seen += extents.len().max(1);
+            if seen >= EXTENTS {
+                self.head.retained.appends_from = info.position + 1;
+                return Ok(());
+            }
         }
+        self.head.retained.appends_from = to;
         Ok(())
     }
 
     fn tidy_history(&mut self, cap_bytes: u64) -> Result<()> {
-        for (key, row) in self.oldest(ByPosition::History, self.head.retained.history_from)? {
+        let before = self.head.retained;
+        if before.history_from >= before.trimmed_before && before.history_bytes <= cap_bytes {
+            return Ok(());
+        }
+        let table = ByPosition::History;
+        for row in self.view().scan(&table.key(before.history_from), &table.end()).take(ROWS) {
+            let (key, row) = row?;
             let (last, retained) = (rows::position_in(&key)?, &mut self.head.retained);
             if last >= retained.trimmed_before && retained.history_bytes <= cap_bytes {
                 // The trim may end inside this row. Then only the row's front goes.
@@ -52,6 +65,9 @@ impl Machine {
             retained.history_from = last + 1;
             retained.history_bytes -= row.len() as u64;
             self.draft.remove(key.into());
+            if before.history_bytes - retained.history_bytes >= HISTORY_BYTES {
+                break;
+            }
         }
         Ok(())
     }
@@ -61,18 +77,15 @@ impl Machine {
         if excess == 0 {
             return Ok(());
         }
-        let oldest =
-            self.oldest(ByPosition::IdempotencyKeys, self.head.retained.idempotency_from)?;
-        for (key, row) in oldest.into_iter().take(excess as usize) {
+        let (table, from) = (ByPosition::IdempotencyKeys, self.head.retained.idempotency_from);
+        for row in self.view().scan(&table.key(from), &table.end()).take(ROWS.min(excess as usize))
+        {
+            let (key, row) = row?;
             self.head.retained.idempotency_from = rows::position_in(&key)? + 1;
             self.head.retained.idempotency_keys -= 1;
             self.draft.remove(rows::idempotency(&rows::decode::<String>(&row)?));
             self.draft.remove(key.into());
         }
         Ok(())
-    }
-
-    fn oldest(&mut self, table: ByPosition, from: Position) -> Result<Vec<Row>> {
-        self.draft.scan(&*self.index, &table.key(from), &table.end(), ROWS)
     }
 }

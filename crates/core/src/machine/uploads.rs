@@ -7,17 +7,15 @@ use shardwright_api::{
     Attributes, Condition, Info, Key, Layout, Op, Pending, Refusal, Step, UploadId,
 };
 
-use super::Machine;
 use super::writes::{Incoming, Verdict};
+use super::{Machine, tidy};
 use crate::index::{IndexError, Result};
 use crate::rows::{self, Sweep, Value};
 use crate::seal::checksum;
 
 /// A bucket with more pending uploads than this counts as not empty.
 const MOST_ABORTED: usize = 1024;
-/// One record stops sweeping once it has seen this many extents, or parts without any.
-const SWEPT_EXTENTS: usize = 1024;
-const SWEEP_PAGE: usize = 32;
+const NO_SUCH_UPLOAD: Verdict = Verdict::Refused(Refusal::NoSuchUpload);
 
 impl Machine {
     pub(super) fn step(&mut self, key: Key, step: Step, value: &mut Incoming) -> Result<Verdict> {
@@ -114,8 +112,8 @@ impl Machine {
     /// Aborts all of a bucket's uploads; or none, if they are too many for one record.
     pub(super) fn abort_all(&mut self, bucket: &str) -> Result<bool> {
         let first = rows::uploads(bucket, "");
-        let end = rows::after_all(&first);
-        let uploads = self.draft.scan(&*self.index, &first, &end, MOST_ABORTED + 1)?;
+        let (view, end) = (self.view(), rows::after_all(&first));
+        let uploads = view.scan(&first, &end).take(MOST_ABORTED + 1).collect::<Result<Vec<_>>>()?;
         if uploads.len() > MOST_ABORTED {
             return Ok(false);
         }
@@ -136,11 +134,11 @@ impl Machine {
 
     pub(super) fn sweep(&mut self) -> Result<()> {
         let mut seen = 0;
-        while self.head.retained.has_sweeps() && seen < SWEPT_EXTENTS {
+        while self.head.retained.has_sweeps() && seen < tidy::EXTENTS {
             let row = rows::sweep(self.head.retained.sweeps_from);
             let missing = || IndexError::Invalid("a sweep is missing".into());
             let Sweep { kept } = self.draft.get(&row)?.ok_or_else(missing)?;
-            if self.sweep_page(&kept, &mut seen)? {
+            if self.sweep_on(&kept, &mut seen)? {
                 self.draft.remove(row);
                 self.head.retained.sweeps_from += 1;
                 self.head.retained.swept_parts = 0;
@@ -151,13 +149,12 @@ impl Machine {
     }
 
     /// Goes on with the oldest sweep, and says whether it is done.
-    fn sweep_page(&mut self, kept: &Layout, seen: &mut usize) -> Result<bool> {
+    fn sweep_on(&mut self, kept: &Layout, seen: &mut usize) -> Result<bool> {
         let Ok(first) = self.head.retained.swept_parts.try_into() else { return Ok(true) };
         let (from, to) = (rows::part(kept.upload, first), rows::after_parts(kept.upload));
-        let page = self.draft.scan(&*self.index, &from, &to, SWEEP_PAGE)?;
-        let is_last = page.len() < SWEEP_PAGE;
-        for (key, row) in page {
-            if *seen >= SWEPT_EXTENTS {
+        for row in self.view().scan(&from, &to) {
+            let (key, row) = row?;
+            if *seen >= tidy::EXTENTS {
                 return Ok(false);
             }
             let (number, part) = (rows::number_in(&key)?, rows::decode::<Value>(&row)?);
@@ -168,8 +165,6 @@ impl Machine {
                 self.draft.remove(key.into());
             }
         }
-        Ok(is_last)
+        Ok(true)
     }
 }
-
-const NO_SUCH_UPLOAD: Verdict = Verdict::Refused(Refusal::NoSuchUpload);

@@ -102,29 +102,6 @@ impl Machine {
         }
     }
 
-    fn create_bucket(&mut self, bucket: String, time_ms: u64) -> Verdict {
-        if self.head.catalog.buckets.contains_key(&bucket) {
-            return Verdict::Refused(Refusal::BucketExists);
-        }
-        self.catalog().buckets.insert(bucket.clone(), time_ms);
-        Verdict::New(Op::CreateBucket { bucket })
-    }
-
-    fn delete_bucket(&mut self, bucket: String) -> Result<Verdict> {
-        if !self.head.catalog.buckets.contains_key(&bucket) {
-            return Ok(Verdict::Refused(Refusal::NoSuchBucket));
-        }
-        let first = rows::object(&bucket, "");
-        if !self.draft.scan(&*self.index, &first, &rows::after_all(&first), 1)?.is_empty()
-            || !self.abort_all(&bucket)?
-        {
-            return Ok(Verdict::Refused(Refusal::BucketNotEmpty));
-        }
-        self.catalog().buckets.remove(&bucket);
-        self.catalog().configs.remove(&bucket);
-        Ok(Verdict::New(Op::DeleteBucket { bucket }))
-    }
-
     /// Gives a key a new value, or none.
     fn replace(
         &mut self,

@@ -78,6 +78,18 @@ fn an_expiry_is_a_delete_with_a_position_and_happens_once() {
 }
 
 #[test]
+fn large_objects_expire_a_few_to_a_record() {
+    let mut story = Story::new();
+    let mut schedule = story.rule(rule("")).unwrap();
+    (0..20).for_each(|number| story.write_large(put(&format!("{number}")), 1000));
+    while story.objects() > 0 {
+        let expiry = schedule.step(&story.state, 2 * MINUTE_MS, 1).unwrap().unwrap();
+        story.apply(Record::Expire(expiry));
+        assert!(story.changes.len() <= 5000, "one record freed {} packs", story.changes.len());
+    }
+}
+
+#[test]
 fn a_newer_value_stays_however_old_it_claims_to_be() {
     let (mut story, expiry) = overdue();
     story.write_at(0, [put("live/a")]);

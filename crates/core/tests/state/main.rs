@@ -1,5 +1,6 @@
 //! Stories of records, and the states that come of them.
 
+mod bounds;
 mod formats;
 mod keyring;
 mod ledger;

@@ -1,5 +1,6 @@
 //! A state machine of five servers with one open session, and short ways to feed it.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
@@ -16,6 +17,11 @@ use shardwright_core::set::Excerpt;
 
 pub const VALUE_BYTES: u32 = 100;
 
+thread_local! {
+    /// The bytes of the rows that this test's scans have yielded.
+    pub static SCANNED_BYTES: Cell<usize> = const { Cell::new(0) };
+}
+
 #[derive(Clone, Default)]
 struct Rows(BTreeMap<Vec<u8>, Bytes>);
 
@@ -26,6 +32,7 @@ impl View for Rows {
 
     fn scan(&self, from: &[u8], to: &[u8]) -> Box<dyn Iterator<Item = Result<Row>> + '_> {
         let rows = self.0.range(from.to_vec()..to.to_vec());
+        let rows = rows.inspect(|(_, value)| SCANNED_BYTES.set(SCANNED_BYTES.get() + value.len()));
         Box::new(rows.map(|(key, value)| Ok((key.clone().into(), value.clone()))))
     }
 }
@@ -131,6 +138,15 @@ impl Story {
             packs: pack.into_iter().collect(),
             writes,
         }
+    }
+
+    /// Writes a value that lies in this many packs.
+    pub fn write_large(&mut self, command: Command, packs: u32) {
+        let mut batch = self.batch(1, [command]);
+        let slice = batch.writes[0].slices[0];
+        batch.packs = vec![batch.packs[0].clone(); packs as usize];
+        batch.writes[0].slices = (0..packs).map(|part| Slice { part, ..slice }).collect();
+        assert!(matches!(self.outcome(&batch), Some(Outcome::Applied(_))));
     }
 
     pub fn outcome(&mut self, batch: &Batch) -> Option<Outcome> {

@@ -1,0 +1,45 @@
+//! No record is slow to apply, and what is sent whole stays small, whatever clients have done.
+
+use shardwright_api::{Command, Refusal};
+use shardwright_core::record::{Caps, Record};
+
+use crate::story::{SCANNED_BYTES, Story, append, delete};
+
+const ROOMY: Caps = Caps { history_bytes: u64::MAX, idempotency_keys: u64::MAX };
+
+#[test]
+fn tidying_reads_only_the_history_that_it_removes_and_a_few_megabytes_at_a_time() {
+    let (mut story, long) = (Story::new(), "k".repeat(1000));
+    for _ in 0..200 {
+        story.write((0..100).map(|_| delete(&long)));
+    }
+    let all_bytes = story.state.head.retained.history_bytes;
+    let mut scanned_bytes = |history_bytes| {
+        SCANNED_BYTES.set(0);
+        story.apply(Record::Tidy(Caps { history_bytes, ..ROOMY }));
+        SCANNED_BYTES.get()
+    };
+    assert_eq!(scanned_bytes(all_bytes), 0);
+    assert!(scanned_bytes(all_bytes - 1000) < 300_000);
+    assert!((1 << 20..5 << 20).contains(&scanned_bytes(0)));
+}
+
+#[test]
+fn large_appends_are_trimmed_a_few_to_a_record() {
+    let mut story = Story::new();
+    (0..20).for_each(|_| story.write_large(append(0, None), 1000));
+    story.write([Command::Trim { before: u64::MAX }]);
+    while story.state.head.retained.is_untidy(ROOMY) {
+        story.apply(Record::Tidy(ROOMY));
+        assert!(story.changes.len() <= 2000, "one record freed {} packs", story.changes.len());
+    }
+    assert_eq!(story.state.head.live_bytes(), 0);
+}
+
+#[test]
+fn the_catalog_holds_ten_thousand_buckets_and_no_more() {
+    let (mut story, create) = (Story::new(), |n| Command::CreateBucket { bucket: format!("b{n}") });
+    assert!(story.write((1..10_000).map(create)).iter().all(Result::is_ok));
+    let results = story.write([create(0), Command::DeleteBucket { bucket: "b".into() }, create(0)]);
+    assert!(matches!(results[..], [Err(Refusal::TooManyBuckets), Ok(_), Ok(_)]), "{results:?}");
+}
