@@ -107,3 +107,19 @@ What was wrong, how it was found, and the test that now guards against it.
   and a write that timed out before its errand did raised no doubt. Test:
   `a_subscriber_that_starts_leaves_a_relay_whose_disk_is_full`. Such a relay also kept telling a new set
   that it had not enlisted (1 seed in 3,500); after one such answer, only a current one is taken.
+- **Paused downloads made a server refuse other reads** (review). What a download fetched ahead was polled only
+  when its client read. So it kept its place in the backlog for as long as a player paused, and 8 MiB of that,
+  or three such downloads of large values, was enough for `SlowDown`. Fetching ahead now has tasks of its own.
+  Test: `paused_downloads_do_not_count_as_a_backlog`.
+- **A slow download of an object of over 256 parts was cut short** (review), for the same reason: the lookup of the
+  next parts stood still while its time ran out. Test:
+  `a_download_that_pauses_while_its_next_parts_are_looked_up_goes_on`.
+- **Every `Tidy` record read 1,024 rows of history, even with none to remove** (review). That was little until
+  DeleteObjects and expiry made rows of up to a megabyte, and freeing parts made such records common. Scans are now
+  lazy, and stop at 4 MiB. Test: `tidying_reads_only_the_history_that_it_removes_and_a_few_megabytes_at_a_time`.
+- **Expiry and trimming bounded their records in values, and not in extents** (review), so one record could free
+  millions of packs while every write waited. Tests: `large_objects_expire_a_few_to_a_record`,
+  `large_appends_are_trimmed_a_few_to_a_record`. DeleteObjects still frees all that it names in one record.
+- **Nothing limited the number of buckets** (review), though a subscriber is sent them all in one frame. At a projected
+  470,000 long names none could have followed or started. There may now be 10,000. Test:
+  `the_catalog_holds_ten_thousand_buckets_and_no_more`.

@@ -5,19 +5,19 @@
 //! - In the first set, as a [`voter`] it runs Raft and applies the log to the index, and as a
 //!   [`relay`] it acts for the servers of the other sets, each of which is a [`subscriber`].
 //!   Either way the rest of the server sees an [`order`].
-//! - As a [`reader`] it turns extents back into bytes.
+//! - As a [`reader`] it turns extents back into bytes, for a client's [`download`].
 //!
 //! The decisions that safety rests on are in `shardwright_core`. This crate carries them out, and
 //! reaches time, disk and network only through `shardwright_host`, so the simulator runs it as is.
 
 mod addresses;
-mod assembly;
 mod backlog;
 mod boot;
 mod budget;
 mod chores;
 mod compactor;
 mod context;
+mod download;
 mod expirer;
 #[cfg(test)]
 mod fuzz;

@@ -97,10 +97,13 @@ impl Roll {
                 shape.faults()
             ));
         }
-        (with_disks < shape.threshold()).then(|| format!(
-"no majority: {with_disks} of {servers} servers are reachable with their disks, and {} are needed",
-shape.threshold()
-))
+        let needed = shape.threshold();
+        (with_disks < needed).then(|| {
+            format!(
+                "no majority: {with_disks} of {servers} servers are reachable with their disks, \
+                 and {needed} are needed"
+            )
+        })
     }
 }
 
@@ -122,6 +125,10 @@ pub(crate) fn status(context: &Context, server: Option<&Server>) -> Status {
     Status { nodes: roll.nodes, ..status }
 }
 
+pub(crate) fn stopping() -> Error {
+    Error::Unavailable("this server is stopping".into())
+}
+
 /// The error for a request that ran out of time.
 pub(crate) fn timed_out(context: &Context, order: Option<&Order>) -> Error {
     let fallback = || "too few servers answered in time".into();
@@ -137,4 +144,14 @@ fn problem(context: &Context, order: Option<&Order>) -> Option<String> {
         Some(Order::Subscriber(_)) => Some("no voter that knows of a leader can be reached".into()),
         None => of_set().or_else(|| Some("this server is starting or rejoining".into())),
     }
+}
+
+/// Gives `work` as long as a request may take.
+pub(crate) async fn in_time<T>(
+    context: &Context,
+    order: &Order,
+    work: impl Future<Output = Result<T, Error>>,
+) -> Result<T, Error> {
+    let done = context.host.timeout(context.settings.request_timeout(), work).await;
+    done.unwrap_or_else(|| Err(timed_out(context, Some(order))))
 }

@@ -269,9 +269,7 @@ impl Gateway {
         Err(Error::Unavailable("this server was cut off during the write".into()))
     }
 
-    /// Gives `work` as long as a request may take.
-    async fn in_time<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
-        let done = self.context.host.timeout(self.context.settings.request_timeout(), work).await;
-        done.unwrap_or_else(|| Err(status::timed_out(&self.context, Some(&self.order))))
+    fn in_time<T>(&self, work: impl Future<Output = Result<T>>) -> impl Future<Output = Result<T>> {
+        status::in_time(&self.context, &self.order, work)
     }
 }

@@ -62,8 +62,8 @@ pub(crate) struct Reader {
 pub(crate) enum Source {
     /// A whole value, which is worth caching. If it is new, its `writer` still has it in memory.
     Value { writer: Option<ServerId> },
-    /// A part of a value.
-    Part,
+    /// Anything less.
+    Portion,
 }
 
 /// Bytes that count against the budget until the client has been sent them.

@@ -1,0 +1,246 @@
+//! A read, from a name to a stream of bytes.
+//!
+//! The value is looked up in a state that is current, and the first *portion* of it fetched, before
+//! anything is promised to the client. The rest is fetched a little ahead of the client, by tasks of
+//! their own. A future that is polled only when the client reads would stand still with a paused
+//! player: its time would run out, and it would keep its place in the backlog.
+//!
+//! An object that was uploaded in parts has a layout in place of extents. Its parts are looked up
+//! a page at a time, for the range that is wanted and as the download gets there.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::maybe_done;
+use futures::stream::BoxStream;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use shardwright_api::{
+    Download, Error, Info, Layout, Name, Position, Refusal, Result, Span, UploadId,
+};
+use shardwright_core::ids::ServerId;
+use shardwright_core::question::{Located, PartValues};
+use shardwright_core::rows::{Extent, Value};
+use tokio::sync::oneshot;
+
+use crate::gateway::RECENT;
+use crate::reader::Source;
+use crate::server::Server;
+use crate::status;
+
+/// A download needs no majority to go on with a value, so it waits only this long for one.
+const MOVED_WAIT: Duration = Duration::from_secs(1);
+const PORTIONS_IN_FLIGHT: usize = 2;
+const PAGE_PARTS: usize = 256;
+
+/// A download whose first portion has been fetched, unless that could not be had.
+struct Begun {
+    info: Info,
+    range: Range<u64>,
+    first: Option<Vec<Bytes>>,
+    rest: Rest,
+}
+
+/// A range of one of a value's extents.
+struct Portion {
+    /// The value, and the write that made it.
+    name: Name,
+    position: Position,
+    /// Which of its extents. A move changes the extent, but not this.
+    number: usize,
+    extent: Extent,
+    range: Range<usize>,
+}
+
+/// What is left to fetch.
+#[derive(Default)]
+struct Rest {
+    portions: VecDeque<Portion>,
+    /// The parts after those, which have not been looked up.
+    parts: VecDeque<WantedPart>,
+}
+
+struct WantedPart {
+    upload: UploadId,
+    number: u16,
+    size: u64,
+    range: Range<u64>,
+}
+
+impl Server {
+    /// If the first portion cannot be had, the value may have died since it was looked up, so it is
+    /// looked up again; `fell_short` is set so that a caller who gives up can say why.
+    pub(crate) async fn download(
+        self: Arc<Self>,
+        name: &Name,
+        span: Option<Span>,
+        fell_short: &AtomicBool,
+    ) -> Result<Download> {
+        loop {
+            let Begun { info, range, first, rest } = self.begin_early(name, span).await?;
+            if let Some(first) = first {
+                return Ok(Download { info, range, body: self.body(first, rest) });
+            }
+            fell_short.store(true, Ordering::Relaxed);
+            self.reader.back_off().await;
+        }
+    }
+
+    /// Starts fetching what this server's own state says, while the leader is asked how current
+    /// that is. Nearly always the value has not changed, and the two waits have overlapped.
+    async fn begin_early(self: &Arc<Self>, name: &Name, span: Option<Span>) -> Result<Begun> {
+        let guess = self.order.voter().and_then(|voter| Some((voter, voter.guess(name)?)));
+        let Some((voter, (applied, guess))) = guess else {
+            return self.begin(name, self.order.ask(name.clone()).await?, span).await;
+        };
+        let mut early = Box::pin(maybe_done(self.begin(name, guess.clone(), span)));
+        let changed = tokio::select! {
+            biased;
+            changed = voter.check_guess(name, applied) => changed?,
+            never = async { early.as_mut().await; std::future::pending().await } => never,
+        };
+        if let Some(current) = changed.filter(|current| current.value != guess.value) {
+            // It holds memory, and other readers may be waiting in line for its fetch.
+            drop(early);
+            return self.begin(name, current, span).await;
+        }
+        early.as_mut().await;
+        early.as_mut().take_output().expect("it has just been awaited")
+    }
+
+    async fn begin(
+        self: &Arc<Self>,
+        name: &Name,
+        Located { value, writer }: Located,
+        span: Option<Span>,
+    ) -> Result<Begun> {
+        let range = span.map_or(Ok(0..value.info.size), |span| span.within(value.info.size))?;
+        let mut rest = Rest::default();
+        match &value.layout {
+            Some(layout) => rest.add_parts(layout, &range),
+            None => rest.add_portions(name, &value, &range),
+        }
+        let first = match rest.next(self).await {
+            Ok(Some(Portion { extent, range, .. })) => {
+                let is_whole = value.layout.is_none() && range.len() as u64 == value.info.size;
+                let writer = writer.filter(|&writer| self.is_worth_asking(writer, &value.info));
+                let source = if is_whole { Source::Value { writer } } else { Source::Portion };
+                self.reader.read(&extent, range, source).await?
+            }
+            Ok(None) => Some(Vec::new()),
+            Err(Error::Refused(_)) => None,
+            Err(error) => return Err(error),
+        };
+        Ok(Begun { info: value.info, range, first, rest })
+    }
+
+    /// Whether a value's writer probably still has it in memory, and time to send it. Clocks that
+    /// disagree only cost time.
+    fn is_worth_asking(&self, writer: ServerId, info: &Info) -> bool {
+        let context = &self.context;
+        Duration::from_millis(context.host.wall_ms().saturating_sub(info.modified_ms)) < RECENT
+            && (writer == context.seat.me
+                || !self.order.is_spared(context, writer, info.size as usize))
+    }
+
+    fn body(self: Arc<Self>, first: Vec<Bytes>, rest: Rest) -> BoxStream<'static, Result<Bytes>> {
+        let first = stream::iter(first).map(Ok);
+        if rest.portions.is_empty() && rest.parts.is_empty() {
+            return first.boxed();
+        }
+        let fetches = stream::try_unfold((self, rest), async |(server, mut rest)| {
+            let fetch = |portion| server.apart(server.clone().fetch(portion).map(Ok));
+            let fetch = rest.next(&server).await?.map(fetch);
+            Ok(fetch.map(|fetch| (fetch, (server, rest))))
+        });
+        let rest = fetches.try_buffered(PORTIONS_IN_FLIGHT);
+        first.chain(rest.map_ok(|pieces| stream::iter(pieces).map(Ok)).try_flatten()).boxed()
+    }
+
+    /// Fetches a later portion. The response has begun, so there is nothing to do but keep trying,
+    /// wherever the extent has been moved meanwhile.
+    async fn fetch(self: Arc<Self>, portion: Portion) -> Vec<Bytes> {
+        let Portion { name, position, number, mut extent, range } = portion;
+        loop {
+            if let Ok(Some(pieces)) =
+                self.reader.read(&extent, range.clone(), Source::Portion).await
+            {
+                return pieces;
+            }
+            self.reader.back_off().await;
+            let found = self.context.host.timeout(MOVED_WAIT, self.order.ask(name.clone())).await;
+            if let Some(Ok(Located { value, .. })) = found
+                && value.info.position == position
+            {
+                if value.extents[number].set != extent.set {
+                    tracing::debug!("a download followed its value to another set");
+                }
+                extent = value.extents[number];
+            }
+        }
+    }
+
+    /// Starts `work` in a task of its own, which lasts as long as a request may, or as its result
+    /// is wanted.
+    fn apart<T, F>(self: &Arc<Self>, work: F) -> impl Future<Output = Result<T>> + use<T, F>
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<T>> + Send + 'static,
+    {
+        let (server, (mut done, result)) = (self.clone(), oneshot::channel());
+        self.context.host.spawn(async move {
+            tokio::select! {
+                biased;
+                () = done.closed() => {}
+                result = status::in_time(&server.context, &server.order, work) => drop(done.send(result)),
+            }
+        });
+        result.map(|result| result.unwrap_or_else(|_| Err(status::stopping())))
+    }
+}
+
+impl Rest {
+    fn add_portions(&mut self, name: &Name, value: &Value, wanted: &Range<u64>) {
+        let (position, mut start) = (value.info.position, 0);
+        for (number, &extent) in value.extents.iter().enumerate() {
+            let held = start..start + u64::from(extent.len);
+            if let Some(range) = overlap(&held, wanted) {
+                let (name, range) = (name.clone(), range.start as usize..range.end as usize);
+                self.portions.push_back(Portion { name, position, number, extent, range });
+            }
+            start = held.end;
+        }
+    }
+
+    fn add_parts(&mut self, layout: &Layout, wanted: &Range<u64>) {
+        self.parts.extend(layout.parts().filter_map(|(number, held)| {
+            let (size, range) = (held.end - held.start, overlap(&held, wanted)?);
+            Some(WantedPart { upload: layout.upload, number, size, range })
+        }));
+    }
+
+    /// The next portion. It is refused if the object has died, and its parts with it.
+    async fn next(&mut self, server: &Arc<Server>) -> Result<Option<Portion>> {
+        while self.portions.is_empty()
+            && let Some(&WantedPart { upload, .. }) = self.parts.front()
+        {
+            let numbers = self.parts.iter().take(PAGE_PARTS).map(|part| part.number).collect();
+            let (order, page) = (server.order.clone(), PartValues { upload, numbers });
+            for value in server.apart(async move { order.ask(page).await }).await? {
+                let part = self.parts.pop_front().filter(|part| part.size == value.info.size);
+                let WantedPart { number, range, .. } = part.ok_or(Refusal::Gone)?;
+                self.add_portions(&Name::Part { upload, number }, &value, &range);
+            }
+        }
+        Ok(self.portions.pop_front())
+    }
+}
+
+/// Those of the `held` bytes that are `wanted`, counted from the first held.
+fn overlap(held: &Range<u64>, wanted: &Range<u64>) -> Option<Range<u64>> {
+    let within = |at: u64| at.clamp(held.start, held.end) - held.start;
+    Some(within(wanted.start)..within(wanted.end)).filter(|range| !range.is_empty())
+}

@@ -1,0 +1,88 @@
+//! Stories of clients that read slowly, as a video player does.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::TryStreamExt;
+use futures::stream::BoxStream;
+use shardwright_api::{Attributes, Command, Condition, Key, Layout, Name, Service, Step};
+use shardwright_node::{Node, Settings};
+
+use super::lasting::tell;
+use crate::check;
+use crate::client::{Client, STEADY_BUCKET};
+use crate::history::{Request, Value};
+
+const PACK_BYTES: u64 = 1024;
+
+type Body = BoxStream<'static, shardwright_api::Result<Bytes>>;
+
+fn key() -> Key {
+    Key { bucket: STEADY_BUCKET.into(), key: "film".into() }
+}
+
+async fn open(node: &Node) -> Body {
+    node.get(&Name::Key(key()), None).await.expect("the download begins").body
+}
+
+/// Reads on until this many bytes have been received in all.
+async fn receive(body: &mut Body, received: &mut Vec<u8>, bytes: usize) {
+    while received.len() < bytes {
+        received
+            .extend(body.try_next().await.expect("the download goes on").expect("there is more"));
+    }
+}
+
+/// Each part is one byte.
+async fn put_in_parts(node: &Arc<Node>, bytes: &[u8]) {
+    let command = |step| Command::Multipart { key: key(), step: Box::new(step) };
+    let upload = node.execute(command(Step::Begin { headers: Vec::new() })).await.unwrap();
+    for (number, &byte) in (1..).zip(bytes) {
+        let mut part = node.upload(Some(1)).await.unwrap();
+        part.push(vec![byte].into()).await.unwrap();
+        let attributes = Attributes::default();
+        part.finish(command(Step::Part { upload, number, attributes })).await.unwrap();
+    }
+    let layout = Layout::new(upload, (1..).zip(bytes.iter().map(|_| 1)));
+    let (attributes, condition) = (Attributes::default(), Condition::Always);
+    let complete = Step::Complete { layout, replaced: 0, attributes, condition };
+    node.execute(command(complete)).await.unwrap();
+}
+
+#[test]
+fn a_download_that_pauses_while_its_next_parts_are_looked_up_goes_on() {
+    tell(3, Settings { request_timeout_ms: 1000, ..Settings::default() }, |cluster| async move {
+        check::recovers(&cluster).await;
+        let node = cluster.process(0).expect("it runs").1;
+        let film: Vec<u8> = (0..260).map(|at| at as u8).collect();
+        put_in_parts(&node, &film).await;
+        let (mut body, mut received) = (open(&node).await, Vec::new());
+        for bytes in 250..=film.len() {
+            receive(&mut body, &mut received, bytes).await;
+            cluster.sleep(Duration::from_secs(2)).await;
+        }
+        assert_eq!(received, film);
+    });
+}
+
+#[test]
+fn paused_downloads_do_not_count_as_a_backlog() {
+    const FILM: Value = Value { seed: 1, size: 8 * PACK_BYTES };
+    tell(3, Settings { pack_bytes: PACK_BYTES, ..Settings::default() }, |cluster| async move {
+        check::recovers(&cluster).await;
+        let (attributes, condition) = (FILM.attributes(), Condition::Always);
+        let put = Request::Write(Command::Put { key: key(), attributes, condition });
+        Client::new(&cluster).insist(0, || put.clone()).await;
+        let (node, mut paused) = (cluster.process(0).expect("it runs").1, Vec::new());
+        for _ in 0..1500 {
+            let mut body = open(&node).await;
+            receive(&mut body, &mut Vec::new(), 3 * PACK_BYTES as usize).await;
+            paused.push(body);
+        }
+        cluster.sleep(Duration::from_secs(2)).await;
+        for mut body in paused.drain(..10).chain([open(&node).await]) {
+            while body.try_next().await.expect("the download goes on").is_some() {}
+        }
+    });
+}
