@@ -143,7 +143,7 @@ async fn servers_far_behind_catch_up_by_snapshot_while_writes_go_on() {
         ("log_keep_bytes", 32 * KIB),
         ("log_keep_ms", 0),
         ("checkpoint_bytes", 8 * KIB),
-        ("snapshot_part_bytes", KIB),
+        ("snapshot_page_bytes", KIB),
     ];
     let mut cluster = Cluster::tuned(5, &[&short_log[..], &UNCACHED].concat()).await;
     let mut deleted = Values::write(&cluster.client(), SIZES).await;

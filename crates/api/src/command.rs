@@ -6,9 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Credential;
-
-use crate::Step;
+use crate::{BucketSetting, Credential, Info, Step};
 
 /// A write's place in the one total order: 1, 2, 3… without gaps.
 pub type Position = u64;
@@ -86,7 +84,7 @@ pub struct Likeness {
 
 impl Likeness {
     /// Whether a value is like this.
-    pub fn fits(&self, info: &crate::Info) -> bool {
+    pub fn fits(&self, info: &Info) -> bool {
         self.tags.as_ref().is_none_or(|tags| tags.contains(&info.attributes.etag))
             && self.size.is_none_or(|size| size == info.size)
             && self.modified_s.is_none_or(|seconds| seconds == info.modified_ms / 1000)
@@ -126,6 +124,6 @@ pub enum Change {
     Issue(Arc<Credential>),
     /// Revokes one. `founder` is the founding key's id, which only configuration files hold.
     Revoke { id: String, founder: String },
-    /// Replaces one part of a bucket's configuration.
-    Configure { bucket: String, setting: crate::BucketSetting },
+    /// Replaces one field of a bucket's configuration.
+    Configure { bucket: String, setting: BucketSetting },
 }

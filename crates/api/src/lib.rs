@@ -25,7 +25,7 @@ pub use command::{Attributes, Change, Command, Condition, Etag, Key, Likeness, P
 pub use config::{BucketConfig, BucketSetting, CorsRule, LifecycleRule, Lifetime, Policy};
 pub use error::{Error, Refusal, Result};
 pub use multipart::{
-    Layout, PartListing, PartsRequest, Pending, Pieces, PiecesRequest, Step, UploadId,
+    Layout, ObjectParts, ObjectPartsRequest, PartListing, PartsRequest, Pending, Step, UploadId,
     UploadListing, UploadsRequest,
 };
 pub use read::{Bucket, Download, Info, Line, ListRequest, Listing, LogRequest, Name, Op, Span};
@@ -59,7 +59,7 @@ pub trait Service: Send + Sync + 'static {
     /// Describes a value without fetching it.
     async fn head(&self, name: &Name) -> Result<Info>;
 
-    /// Reads a value, or a part of it.
+    /// Reads a value, or a range of it.
     async fn get(&self, name: &Name, span: Option<Span>) -> Result<Download>;
 
     /// All buckets, by name.
@@ -78,7 +78,7 @@ pub trait Service: Send + Sync + 'static {
     async fn parts(&self, request: PartsRequest) -> Result<PartListing>;
 
     /// An object, and one page of the parts that it was uploaded in.
-    async fn pieces(&self, request: PiecesRequest) -> Result<Pieces>;
+    async fn object_parts(&self, request: ObjectPartsRequest) -> Result<ObjectParts>;
 
     /// One page of the log. It is short only if the log has no more lines.
     async fn log(&self, request: LogRequest) -> Result<Vec<Line>>;

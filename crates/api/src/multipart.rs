@@ -139,7 +139,7 @@ pub struct PartListing {
 /// Which of an object's parts to describe. Here they are counted 1, 2, 3…, whatever their numbers
 /// were in the upload.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct PiecesRequest {
+pub struct ObjectPartsRequest {
     /// The object.
     pub key: Key,
     /// How many to skip.
@@ -150,7 +150,7 @@ pub struct PiecesRequest {
 
 /// An object, and some of its parts. One that was put whole has none.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Pieces {
+pub struct ObjectParts {
     /// The whole object.
     pub info: Info,
     /// The bytes that each part holds of it, and what the part was uploaded with.

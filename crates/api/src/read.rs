@@ -60,7 +60,7 @@ impl Span {
 pub struct Download {
     /// The whole value.
     pub info: Info,
-    /// The part of it that `body` yields.
+    /// The range of it that `body` yields.
     pub range: Range<u64>,
     /// Verified bytes. The first few megabytes are already in hand; after those, an error must
     /// cut the response short.

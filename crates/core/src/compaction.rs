@@ -34,9 +34,9 @@ impl Sparse {
     /// A share is 1/(K−L) of its pack, and a new pack's level is at least `absent`. With 12 of 25
     /// away, rewriting a pack that is half dead would make its shares six times larger.
     pub fn is_worth_moving(&self, shape: Shape, absent: Level) -> bool {
-        let parts = |level: Level| shape.threshold().saturating_sub(level.into()) as u64;
-        u64::from(self.pack.live_bytes) * parts(self.floor)
-            < u64::from(self.pack.len) * parts(absent)
+        let needed = |level: Level| shape.threshold().saturating_sub(level.into()) as u64;
+        u64::from(self.pack.live_bytes) * needed(self.floor)
+            < u64::from(self.pack.len) * needed(absent)
     }
 }
 

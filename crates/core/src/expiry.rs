@@ -15,8 +15,7 @@ use crate::catalog::Catalog;
 use crate::index::Result;
 use crate::query::State;
 use crate::record::{Expiry, Mortal};
-use crate::rows::{self, Value};
-use crate::uploads::key_in;
+use crate::rows::{self, ByKey, Value};
 
 /// The rows of a run, when it is read.
 const RUN_ROWS: usize = 1024;
@@ -58,12 +57,16 @@ impl Duty {
         &self.bucket
     }
 
-    /// What the rows of the keys with a prefix start with.
-    fn rows(&self, prefix: &str) -> Vec<u8> {
+    fn table(&self) -> ByKey {
         match self.mortal {
-            Mortal::Object => rows::object(&self.bucket, prefix),
-            Mortal::Upload => rows::uploads(&self.bucket, prefix),
+            Mortal::Object => ByKey::Objects,
+            Mortal::Upload => ByKey::Uploads,
         }
+    }
+
+    /// What all its rows start with.
+    fn start(&self) -> Vec<u8> {
+        self.table().start(&self.bucket, &self.prefix)
     }
 
     fn life_in(&self, row: &[u8]) -> Result<Life> {
@@ -78,13 +81,6 @@ impl Duty {
             }
         };
         Ok(Life { end_ms: self.lifetime.end_ms(start_ms), number, extents })
-    }
-
-    fn key_in(&self, name: &[u8]) -> Result<String> {
-        match self.mortal {
-            Mortal::Object => Ok(String::from_utf8_lossy(name).into_owned()),
-            Mortal::Upload => key_in(name),
-        }
     }
 
     fn rest_ms(&self) -> u64 {
@@ -120,7 +116,7 @@ pub struct Schedule {
 impl Schedule {
     /// One that knows nothing yet, and so will read every key.
     pub fn new(duty: Duty) -> Schedule {
-        let first = duty.rows(&duty.prefix);
+        let first = duty.start();
         let due_ms = if let Lifetime::Until(end_ms) = duty.lifetime { end_ms } else { 0 };
         let runs = [(first, due_ms)].into();
         Schedule { duty, runs, cursor: Vec::new(), idle_until_ms: due_ms, read_rows: 0 }
@@ -171,7 +167,7 @@ impl Schedule {
         found: &mut Found,
     ) -> Result<()> {
         let duty = &self.duty;
-        let (end, key_start) = (rows::after_all(&duty.rows(&duty.prefix)), duty.rows("").len());
+        let end = rows::after_all(&duty.start());
         let (mut due_ms, mut unread) = (duty.lifetime.end_ms(now_ms), None);
         for (count, row) in state.view.scan(&start, &end).enumerate() {
             let (key, row) = row?;
@@ -182,7 +178,7 @@ impl Schedule {
             self.read_rows += 1;
             let life = duty.life_in(&row)?;
             if life.end_ms <= now_ms {
-                found.push(duty.key_in(&key[key_start..])?, &life);
+                found.push(duty.table().key_in(&duty.bucket, &key)?, &life);
             } else {
                 due_ms = due_ms.min(life.end_ms);
             }

@@ -52,7 +52,6 @@ pub struct Ledger<S> {
     serials: DenseMap<PackId, Serial>,
     short: BTreeMap<Serial, Option<Level>>,
     sparse: BTreeSet<Serial>,
-
     /// With the time at which each was first seen to be decided.
     unclaimed: BTreeMap<PackId, Option<Duration>>,
     /// Up to here, others may have pruned on this server's word.
@@ -74,7 +73,6 @@ impl<S: Shelf> Ledger<S> {
             serials: DenseMap::default(),
             short: BTreeMap::new(),
             sparse: BTreeSet::new(),
-
             unclaimed: BTreeMap::new(),
             owed_through: 0,
         };
@@ -156,7 +154,7 @@ impl<S: Shelf> Ledger<S> {
 
     /// Drops the shares of dead packs, and of packs that can no longer commit. They stay for
     /// `grace` first, for the readers who looked a value up just before it died.
-    pub fn sweep(&mut self, now: Duration, grace: Duration) {
+    pub fn drop_unclaimed(&mut self, now: Duration, grace: Duration) {
         self.unclaimed.retain(|&id, decided| {
             let is_fenced = self.excerpt.is_decided(id.batch) || Flaw::DropUnfenced.is_planted();
             if decided.is_none() && is_fenced {

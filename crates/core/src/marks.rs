@@ -45,7 +45,7 @@ impl Marks {
         let mut cuts: Vec<usize> = (1..short.len()).filter(|&at| space_before(at) > 1).collect();
         cuts.sort_by_key(|&at| std::cmp::Reverse(space_before(at)));
         cuts.truncate(CUTS);
-        cuts.extend((0..=CUTS).map(|part| short.len() * part / CUTS));
+        cuts.extend((0..=CUTS).map(|cut| short.len() * cut / CUTS));
         cuts.sort_unstable();
         cuts.dedup();
         let gaps = cuts.windows(2).map(|cut| &short[cut[0]..cut[1]]).map(|run| Gap {

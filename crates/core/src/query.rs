@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use shardwright_api::{Line, ListRequest, Listing, LogRequest, Name, Op, Position, Refusal};
+use shardwright_api::{Line, LogRequest, Name, Op, Position, Refusal};
 
 use crate::head::Head;
 use crate::ids::{PackId, SetId};
@@ -14,7 +14,7 @@ use crate::rows::{self, ByPosition, Extent, Pack, Value};
 /// An answer or a refusal, unless the index itself fails.
 pub type Answer<T> = Result<std::result::Result<T, Refusal>>;
 
-/// An extent, and the name of the value that it is part of.
+/// An extent, and the name of the value that it belongs to.
 pub type Owned = (Name, Extent);
 
 /// The whole replicated state after one entry. It never changes.
@@ -32,9 +32,7 @@ impl State {
             Name::Key(key) if !self.head.catalog.buckets.contains_key(&key.bucket) => {
                 Ok(Err(Refusal::NoSuchBucket))
             }
-            Name::Key(key) => {
-                Ok(self.get(&rows::object(&key.bucket, &key.key))?.ok_or(Refusal::NoSuchKey))
-            }
+            Name::Key(key) => Ok(self.get(&rows::object(key))?.ok_or(Refusal::NoSuchKey)),
             Name::Position(position) => self.value_at(*position),
             Name::Part { .. } => Ok(self.get(&rows::value(name))?.ok_or(Refusal::Gone)),
         }
@@ -53,7 +51,7 @@ impl State {
         let line = self.log(LogRequest { from: position, limit: 1, appends_only: false })?;
         Ok(match line.as_deref() {
             Ok([Line { op: Op::Put { key, .. }, .. }]) => {
-                let held = self.get(&rows::object(&key.bucket, &key.key))?;
+                let held = self.get(&rows::object(key))?;
                 held.filter(|held| held.info.position == position).ok_or(Refusal::Gone)
             }
             Ok(_) => Err(Refusal::NoSuchPosition),
@@ -69,41 +67,6 @@ impl State {
         Ok(self
             .value(name)?
             .map(|value| Located { writer: value.extents.first().and_then(writer), value }))
-    }
-
-    /// One page of a bucket's keys.
-    pub fn list(&self, request: &ListRequest) -> Answer<Listing> {
-        let ListRequest { bucket, prefix, delimiter, after, limit } = request;
-        if !self.head.catalog.buckets.contains_key(bucket) {
-            return Ok(Err(Refusal::NoSuchBucket));
-        }
-        let (first, key_start) = (rows::object(bucket, prefix), rows::object(bucket, "").len());
-        let end = rows::after_all(&first);
-        let mut from = first.max(rows::object(bucket, &format!("{after}\0")));
-        let (mut listing, mut last) = (Listing::default(), None);
-        // A common prefix is skipped with a new scan, so a page costs no more than its length.
-        'scans: while from < end {
-            for row in self.view.scan(&from, &end) {
-                let (key, row) = row?;
-                let key = String::from_utf8_lossy(&key[key_start..]).into_owned();
-                let common = common_prefix(&key, prefix, delimiter);
-                if common.is_none_or(|common| common > after.as_str()) {
-                    if listing.objects.len() + listing.prefixes.len() == *limit {
-                        listing.next = last;
-                        break 'scans;
-                    }
-                    last = Some(common.unwrap_or(&key).to_owned());
-                    listing.prefixes.extend(common.map(str::to_owned));
-                }
-                if let Some(common) = common {
-                    from = rows::after_all(&rows::object(bucket, common));
-                    continue 'scans;
-                }
-                listing.objects.push((key, rows::info_in(&row)?));
-            }
-            break;
-        }
-        Ok(Ok(listing))
     }
 
     /// One page of the log.
@@ -151,7 +114,7 @@ impl State {
             .collect()
     }
 
-    /// Those of these extents that are still part of their values.
+    /// Those of these extents that still belong to their values.
     pub fn in_place(&self, extents: &[Owned]) -> Result<Vec<Owned>> {
         let mut found = Vec::new();
         for owned @ (name, extent) in extents {
@@ -184,22 +147,22 @@ impl State {
         Ok(found.into_iter().flatten().collect())
     }
 
-    /// The next part of a snapshot: about `bytes` of rows from the key `from` on. The last part
+    /// The next page of a snapshot: about `bytes` of rows from the key `from` on. The last page
     /// ends with the head's row.
     pub fn snapshot_rows(&self, from: &[u8], bytes: usize) -> Result<Vec<Row>> {
-        let (mut part, mut size) = (Vec::new(), 0);
+        let (mut page, mut size) = (Vec::new(), 0);
         if from < rows::HEAD {
             for row in self.view.scan(from, rows::HEAD) {
                 let (key, value) = row?;
                 size += key.len() + value.len();
-                part.push((key, value));
+                page.push((key, value));
                 if size >= bytes {
-                    return Ok(part);
+                    return Ok(page);
                 }
             }
         }
-        part.push((rows::HEAD.into(), rows::encode_head(&self.head).into()));
-        Ok(part)
+        page.push((rows::HEAD.into(), rows::encode_head(&self.head).into()));
+        Ok(page)
     }
 
     pub(crate) fn get(&self, key: &[u8]) -> Result<Option<Value>> {
@@ -210,10 +173,4 @@ impl State {
 fn appended(row: &[u8]) -> Result<Op> {
     let Value { info, .. } = rows::decode(row)?;
     Ok(Op::Append { size: info.size, etag: info.attributes.etag })
-}
-
-/// The key up to and including the first delimiter after the prefix, if there is one.
-pub(crate) fn common_prefix<'a>(key: &'a str, prefix: &str, delimiter: &str) -> Option<&'a str> {
-    let at = key.strip_prefix(prefix)?.find(delimiter).filter(|_| !delimiter.is_empty())?;
-    Some(&key[..prefix.len() + at + delimiter.len()])
 }

@@ -4,8 +4,8 @@
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shardwright_api::{
-    Line, ListRequest, Listing, LogRequest, Name, PartListing, PartsRequest, Pieces, PiecesRequest,
-    UploadId, UploadListing, UploadsRequest,
+    Line, ListRequest, Listing, LogRequest, Name, ObjectParts, ObjectPartsRequest, PartListing,
+    PartsRequest, UploadId, UploadListing, UploadsRequest,
 };
 
 use crate::ids::{PackId, ServerId};
@@ -51,7 +51,7 @@ pub struct ExtentsIn {
     pub limit: usize,
 }
 
-/// Those of these extents that are still part of their values.
+/// Those of these extents that still belong to their values.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct InPlace(pub Vec<Owned>);
 
@@ -110,6 +110,6 @@ questions! {
     ExtentsIn -> Vec<Owned>, Whole: |state, asked| state.extents_in(&asked.packs, asked.limit).map(Ok);
     UploadsRequest -> UploadListing, Page: State::uploads;
     PartsRequest -> PartListing, Page: State::parts;
-    PiecesRequest -> Pieces, Page: State::pieces;
+    ObjectPartsRequest -> ObjectParts, Page: State::object_parts;
     PartValues -> Vec<Value>, Page: |state, asked| state.part_values(asked.upload, &asked.numbers);
 }

@@ -118,17 +118,37 @@ pub(crate) fn idempotency(key: &str) -> Vec<u8> {
     [b"i", key.as_bytes()].concat()
 }
 
-pub(crate) fn object(bucket: &str, key: &str) -> Vec<u8> {
-    [b"o", bucket.as_bytes(), b"\0", key.as_bytes()].concat()
+/// The tables whose rows are keyed by a bucket and a key.
+#[derive(Clone, Copy)]
+#[repr(u8)]
+pub(crate) enum ByKey {
+    Objects = b'o',
+    Uploads = b'u',
 }
 
-/// Where the uploads of the keys that start with `prefix` begin.
-pub(crate) fn uploads(bucket: &str, prefix: &str) -> Vec<u8> {
-    [b"u", bucket.as_bytes(), b"\0", prefix.as_bytes()].concat()
+impl ByKey {
+    /// What the rows of the keys with a prefix start with.
+    pub(crate) fn start(self, bucket: &str, prefix: &str) -> Vec<u8> {
+        [&[self as u8], bucket.as_bytes(), b"\0", prefix.as_bytes()].concat()
+    }
+
+    /// The client's key, in that of one of a bucket's rows.
+    pub(crate) fn key_in(self, bucket: &str, row: &[u8]) -> Result<String> {
+        let suffix_len = match self {
+            ByKey::Objects => 0,
+            ByKey::Uploads => 1 + size_of::<UploadId>(),
+        };
+        let key = row.get(bucket.len() + 2..row.len().saturating_sub(suffix_len));
+        Ok(String::from_utf8_lossy(key.ok_or_else(too_short)?).into_owned())
+    }
+}
+
+pub(crate) fn object(key: &Key) -> Vec<u8> {
+    ByKey::Objects.start(&key.bucket, &key.key)
 }
 
 pub(crate) fn upload(key: &Key, upload: UploadId) -> Vec<u8> {
-    [&uploads(&key.bucket, &key.key), &[0][..], &upload.to_be_bytes()].concat()
+    [&ByKey::Uploads.start(&key.bucket, &key.key), &[0][..], &upload.to_be_bytes()].concat()
 }
 
 pub(crate) fn part(upload: UploadId, number: u16) -> Vec<u8> {
@@ -155,7 +175,7 @@ pub(crate) fn info_in(row: &[u8]) -> Result<Info> {
 /// The row of a value.
 pub(crate) fn value(name: &Name) -> Vec<u8> {
     match name {
-        Name::Key(key) => object(&key.bucket, &key.key),
+        Name::Key(key) => object(key),
         Name::Position(position) => ByPosition::Appends.key(*position),
         Name::Part { upload, number } => part(*upload, *number),
     }
@@ -216,5 +236,9 @@ pub fn decode_head(bytes: &[u8]) -> Result<Head> {
 }
 
 fn tail<const N: usize>(key: &[u8]) -> Result<[u8; N]> {
-    key.last_chunk().copied().ok_or_else(|| IndexError::Invalid("a key is too short".into()))
+    key.last_chunk().copied().ok_or_else(too_short)
+}
+
+fn too_short() -> IndexError {
+    IndexError::Invalid("a key is too short".into())
 }

@@ -79,23 +79,23 @@ impl Server {
             let packs = self.holder.oldest(|pack| pack.serial % ranks == rank, RELAYED_VALUES);
             return Round { victims: fitting(packs.into_iter()), is_urgent: false };
         }
-        let survey = self.holder.survey(|sparse| {
+        let census = self.holder.census(|sparse| {
             sparse.pack.serial % ranks == rank && sparse.is_worth_moving(seat.shape, absent)
         });
-        let live_bytes = survey.live_bytes / ranks;
+        let live_bytes = census.live_bytes / ranks;
         let allowed_bytes = live_bytes
             * compaction::allowance_per_mille(seat.shape, absent, room != Room::Plenty)
             / 1000;
         let choose =
             |packs| compaction::victims(packs, allowed_bytes, settings.compaction_slack_bytes);
 
-        let due = choose([&survey.calm[..], &survey.changing].concat());
+        let due = choose([&census.calm[..], &census.changing].concat());
         let due_bytes: u64 = due.iter().map(|sparse| sparse.pack.dead_bytes()).sum();
-        self.holder.set_compaction_due(survey.applied, due_bytes);
+        self.holder.set_compaction_due(census.applied, due_bytes);
         // A pack that is losing values may well lose the rest, as a stream's old segments do.
         Round {
             victims: fitting(
-                choose(survey.calm).into_iter().map(|sparse| (sparse.id, sparse.pack)),
+                choose(census.calm).into_iter().map(|sparse| (sparse.id, sparse.pack)),
             ),
             is_urgent: !room.admits(Purpose::Write) || due_bytes > live_bytes / 2,
         }

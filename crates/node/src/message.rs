@@ -181,7 +181,7 @@ pub(crate) enum Reply {
     Share(Vec<Sealed>),
     Rebuild(Vec<Sealed>),
     ReadIndex(Commit),
-    /// Each part names its state, so that a late repeat of a first request cannot mix two.
+    /// Each page names its state, so that a late repeat of a first request cannot mix two.
     Snapshot {
         applied: u64,
         rows: Vec<Row>,

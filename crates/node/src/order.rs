@@ -14,7 +14,6 @@ use shardwright_core::question::Question;
 use shardwright_core::record::Record;
 use shardwright_core::rows::Pack;
 use shardwright_core::set::{Excerpt, Size};
-
 use shardwright_core::strain;
 
 use crate::context::{Context, Stop};

@@ -7,8 +7,8 @@ use std::time::Duration;
 use async_trait::async_trait;
 use shardwright_api::{
     Bucket, BucketConfig, Change, Command, Download, Error, HeldKeyring, Info, Keyring, Line,
-    ListRequest, Listing, LogRequest, Meter, Name, PartListing, PartsRequest, Pieces,
-    PiecesRequest, Position, Refusal, Result, Service, Span, Status, Upload, UploadListing,
+    ListRequest, Listing, LogRequest, Meter, Name, ObjectParts, ObjectPartsRequest, PartListing,
+    PartsRequest, Position, Refusal, Result, Service, Span, Status, Upload, UploadListing,
     UploadsRequest,
 };
 
@@ -109,7 +109,7 @@ impl Service for Node {
         self.serve(async |server| server.order.ask(request).await).await
     }
 
-    async fn pieces(&self, request: PiecesRequest) -> Result<Pieces> {
+    async fn object_parts(&self, request: ObjectPartsRequest) -> Result<ObjectParts> {
         self.serve(async |server| server.order.ask(request).await).await
     }
 

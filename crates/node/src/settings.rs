@@ -81,8 +81,8 @@ pub struct Settings {
     pub log_keep_ms: u64,
     /// How much of the Raft log is kept at most. It is all in memory too.
     pub log_keep_bytes: u64,
-    /// The size of one part of a snapshot.
-    pub snapshot_part_bytes: u64,
+    /// The size of one page of a snapshot.
+    pub snapshot_page_bytes: u64,
     /// The cap on history: the log's lines other than appends. The leader's setting counts.
     pub history_bytes: u64,
     /// How many idempotency keys are remembered. The leader's setting counts.
@@ -130,7 +130,7 @@ impl Default for Settings {
             checkpoint_bytes: 8 * MIB,
             log_keep_ms: 30_000,
             log_keep_bytes: 64 * MIB,
-            snapshot_part_bytes: MIB,
+            snapshot_page_bytes: MIB,
             history_bytes: 1024 * MIB,
             idempotency_keys: 1_000_000,
         }
@@ -157,7 +157,7 @@ impl Settings {
             ("compaction_calm_ms", self.compaction_calm_ms, 0, 3_600_000),
             ("feed_rows", self.feed_rows, 1, 1 << 18),
             ("log_keep_bytes", self.log_keep_bytes, 1, 4096 * MIB),
-            ("snapshot_part_bytes", self.snapshot_part_bytes, 1, 8 * MIB),
+            ("snapshot_page_bytes", self.snapshot_page_bytes, 1, 8 * MIB),
         ];
         match limits.into_iter().find(|&(_, value, min, max)| !(min..=max).contains(&value)) {
             Some((name, value, min, max)) => {

@@ -3,7 +3,7 @@
 use hyper::HeaderMap;
 use hyper::header::LAST_MODIFIED;
 use s3s::{S3Result, s3_error};
-use shardwright_api::{Key, Pieces, PiecesRequest, Service};
+use shardwright_api::{Key, ObjectParts, ObjectPartsRequest, Service};
 
 use crate::document::Document;
 use crate::error::from_service;
@@ -21,16 +21,19 @@ pub async fn get(service: &dyn Service, key: Key, request: &HeaderMap) -> S3Resu
     let after = number(request, "x-amz-part-number-marker")?.unwrap_or(0);
     let most = number(request, "x-amz-max-parts")?.unwrap_or(MOST_PARTS).min(MOST_PARTS);
     let limit = if wanted.contains(&"ObjectParts") { most.into() } else { 0 };
-    let pieces = service.pieces(PiecesRequest { key, after, limit }).await.map_err(from_service)?;
+    let object = service
+        .object_parts(ObjectPartsRequest { key, after, limit })
+        .await
+        .map_err(from_service)?;
 
-    let (info, mut document) = (&pieces.info, Document::default());
+    let (info, mut document) = (&object.info, Document::default());
     for name in wanted {
         document = match name {
             "ETag" => document.text(name, info.attributes.etag),
             "ObjectSize" => document.text(name, info.size),
             "StorageClass" => document.text(name, "STANDARD"),
             "ObjectParts" if info.attributes.etag.parts == 0 => document,
-            "ObjectParts" => document.each(name, [parts(&pieces, after, most)?]),
+            "ObjectParts" => document.each(name, [parts(&object, after, most)?]),
             "Checksum" => {
                 let sums = stored::checksums(&info.attributes.headers)?;
                 let typed = |kind| Document::default().checksums(&sums).text("ChecksumType", kind);
@@ -45,7 +48,7 @@ pub async fn get(service: &dyn Service, key: Key, request: &HeaderMap) -> S3Resu
     Ok(reply)
 }
 
-fn parts(Pieces { info, parts }: &Pieces, after: u16, most: u16) -> S3Result<Document> {
+fn parts(ObjectParts { info, parts }: &ObjectParts, after: u16, most: u16) -> S3Result<Document> {
     let (count, mut last, mut listed) = (info.attributes.etag.parts, after, Vec::new());
     for (range, part) in parts {
         last += 1;

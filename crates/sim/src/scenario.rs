@@ -162,7 +162,7 @@ fn settings(dice: &mut Dice) -> Settings {
         checkpoint_bytes: dice.pick(&[100, 1000, 1 << 20]),
         log_keep_ms: dice.pick(&[0, 1000, 30_000]),
         log_keep_bytes: dice.pick(&[1000, 8000, 32_000]),
-        snapshot_part_bytes: dice.pick(&[100, 1000, 1 << 20]),
+        snapshot_page_bytes: dice.pick(&[100, 1000, 1 << 20]),
         history_bytes: dice.pick(&[300, 1 << 30, 1 << 30]),
         foreign_contacts: dice.pick(&[0, 2, 256]),
         feed_rows: dice.pick(&[1, 3, 10, 32_768]),

@@ -8,7 +8,7 @@ use super::Machine;
 use super::writes::Verdict;
 use crate::index::Result;
 use crate::record::{Expiry, Mortal};
-use crate::rows::{self, Value};
+use crate::rows::{self, ByKey, Value};
 
 // Every server keeps a copy of the catalog, and is sent all of it in one message when it changes.
 const MOST_BUCKETS: usize = 10_000;
@@ -32,7 +32,7 @@ impl Machine {
         if !self.head.catalog.buckets.contains_key(&bucket) {
             return Ok(Verdict::Refused(Refusal::NoSuchBucket));
         }
-        let first = rows::object(&bucket, "");
+        let first = ByKey::Objects.start(&bucket, "");
         let object = self.view().scan(&first, &rows::after_all(&first)).next().transpose()?;
         if object.is_some() || !self.abort_all(&bucket)? {
             return Ok(Verdict::Refused(Refusal::BucketNotEmpty));
@@ -80,7 +80,7 @@ impl Machine {
             let key = Key { bucket: bucket.clone(), key };
             match mortal {
                 Mortal::Object => {
-                    let row = rows::object(&key.bucket, &key.key);
+                    let row = rows::object(&key);
                     let Some(Value { info, .. }) = self.draft.get(&row)? else { continue };
                     if info.position == number && is_over(&key, info.modified_ms) {
                         self.vacate(&row, &Condition::Always)?.expect("there is no condition");

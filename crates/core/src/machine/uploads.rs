@@ -10,7 +10,7 @@ use shardwright_api::{
 use super::writes::{Incoming, Verdict};
 use super::{Machine, tidy};
 use crate::index::{IndexError, Result};
-use crate::rows::{self, Sweep, Value};
+use crate::rows::{self, ByKey, Sweep, Value};
 use crate::seal::checksum;
 
 /// A bucket with more pending uploads than this counts as not empty.
@@ -34,7 +34,7 @@ impl Machine {
                 let row = rows::upload(&key, upload);
                 let Some(pending) = self.draft.get(&row)? else { return Ok(NO_SUCH_UPLOAD) };
                 self.abort(row, &pending);
-                Ok(Verdict::Earlier(self.head.position))
+                Ok(Verdict::Done(self.head.position))
             }
         }
     }
@@ -44,7 +44,7 @@ impl Machine {
         let upload = self.head.last_upload;
         let pending = Pending { upload, begun_ms, headers, parts: 0, replaced: 0 };
         self.draft.put(rows::upload(key, upload), &pending);
-        Verdict::Earlier(upload)
+        Verdict::Done(upload)
     }
 
     fn keep_part(
@@ -67,7 +67,7 @@ impl Machine {
         }
         self.keep(row, attributes, incoming);
         self.draft.put(upload_row, &pending);
-        Ok(Verdict::Earlier(self.head.position))
+        Ok(Verdict::Done(self.head.position))
     }
 
     fn complete(
@@ -83,12 +83,12 @@ impl Machine {
         let receipt = format!("\0{:x}.{:x}", layout.upload, checksum(&upload_row));
         let Some(pending) = self.draft.get::<Pending>(&upload_row)? else {
             let first = self.recall(&receipt)?.filter(|&(_, first)| first == etag);
-            return Ok(first.map_or(NO_SUCH_UPLOAD, |(position, _)| Verdict::Earlier(position)));
+            return Ok(first.map_or(NO_SUCH_UPLOAD, |(position, _)| Verdict::Done(position)));
         };
         let Some((parts, size)) = layout.measure().filter(|_| replaced == pending.replaced) else {
             return Ok(Verdict::Refused(Refusal::PartsChanged));
         };
-        let row = rows::object(&key.bucket, &key.key);
+        let row = rows::object(&key);
         if let Err(refusal) = self.vacate(&row, condition)? {
             return Ok(Verdict::Refused(refusal));
         }
@@ -111,7 +111,7 @@ impl Machine {
 
     /// Aborts all of a bucket's uploads; or none, if they are too many for one record.
     pub(super) fn abort_all(&mut self, bucket: &str) -> Result<bool> {
-        let first = rows::uploads(bucket, "");
+        let first = ByKey::Uploads.start(bucket, "");
         let (view, end) = (self.view(), rows::after_all(&first));
         let uploads = view.scan(&first, &end).take(MOST_ABORTED + 1).collect::<Result<Vec<_>>>()?;
         if uploads.len() > MOST_ABORTED {

@@ -16,9 +16,9 @@ use crate::rows::{self, ByPosition, Extent, Pack, Value};
 pub(super) enum Verdict {
     /// It takes the next position.
     New(Op),
-    /// It takes no position: it retries the append at this one, moves its value, or follows it.
-    /// For the step that begins an upload, this is the upload's id.
-    Earlier(Position),
+    /// It takes no position, and is answered with this number: the position of the write that it
+    /// repeats, moves or follows, or the id of the upload that it begins.
+    Done(u64),
     Refused(Refusal),
 }
 
@@ -46,23 +46,23 @@ impl Machine {
         for write in batch.writes {
             let extents = write.slices.iter().map(extent).collect();
             let mut incoming = Incoming { extents, time_ms: batch.time_ms };
-            let effect = match write.action {
+            let verdict = match write.action {
                 Action::Client(command) => self.apply_command(command, &mut incoming)?,
                 Action::Move { name, pack, offset } => {
                     self.relocate(&name, (pack, offset), &mut incoming)?
                 }
                 Action::Change(change) => match self.change(change) {
-                    Ok(()) => Verdict::Earlier(self.head.position),
+                    Ok(()) => Verdict::Done(self.head.position),
                     Err(refusal) => Verdict::Refused(refusal),
                 },
             };
-            results.push(match effect {
+            results.push(match verdict {
                 Verdict::New(op) => {
                     ops.push(op);
                     self.head.position += 1;
                     Ok(self.head.position)
                 }
-                Verdict::Earlier(position) => Ok(position),
+                Verdict::Done(position) => Ok(position),
                 Verdict::Refused(refusal) => Err(refusal),
             });
             self.free(&incoming.extents)?;
@@ -112,7 +112,7 @@ impl Machine {
         if !self.head.catalog.buckets.contains_key(&key.bucket) {
             return Ok(Verdict::Refused(Refusal::NoSuchBucket));
         }
-        let row = rows::object(&key.bucket, &key.key);
+        let row = rows::object(&key);
         let was_held = match self.vacate(&row, condition)? {
             Ok(was_held) => was_held,
             Err(refusal) => return Ok(Verdict::Refused(refusal)),
@@ -156,7 +156,7 @@ impl Machine {
         if let Some(key) = idempotency_key {
             match self.recall(&key)? {
                 Some((first, etag)) if etag == attributes.etag => {
-                    return Ok(Verdict::Earlier(first));
+                    return Ok(Verdict::Done(first));
                 }
                 Some(_) => return Ok(Verdict::Refused(Refusal::IdempotencyMismatch)),
                 None => self.remember(key, attributes.etag),
@@ -197,7 +197,7 @@ impl Machine {
         {
             std::mem::swap(old, copy);
             self.draft.put(row, &value);
-            return Ok(Verdict::Earlier(value.info.position));
+            return Ok(Verdict::Done(value.info.position));
         }
         Ok(Verdict::Refused(Refusal::Gone))
     }

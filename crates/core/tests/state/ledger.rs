@@ -48,7 +48,7 @@ impl Holder {
         self.story.apply(record);
         let changes = self.story.changes.iter().map(|(&(_, id), &pack)| (id, pack));
         self.ledger.follow(self.story.excerpt(), changes);
-        self.ledger.sweep(Duration::ZERO, Duration::ZERO);
+        self.ledger.drop_unclaimed(Duration::ZERO, Duration::ZERO);
         self.held.0.get()
     }
 

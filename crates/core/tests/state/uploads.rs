@@ -1,8 +1,8 @@
 //! Multipart uploads: what takes a position, and when parts are freed.
 
 use shardwright_api::{
-    Attributes, Command, Condition, Etag, Layout, ListRequest, LogRequest, Name, Op, PartsRequest,
-    PiecesRequest, Position, Refusal, Step, UploadId, UploadsRequest,
+    Attributes, Command, Condition, Etag, Layout, ListRequest, LogRequest, Name,
+    ObjectPartsRequest, Op, PartsRequest, Position, Refusal, Step, UploadId, UploadsRequest,
 };
 use shardwright_core::record::{Action, Caps, Record};
 
@@ -74,8 +74,9 @@ fn only_completing_takes_a_position_and_it_is_one_put() {
     let lines = story.state.log(LogRequest { from: 2, limit: 9, appends_only: false });
     let ops: Vec<_> = lines.unwrap().unwrap().into_iter().map(|line| line.op).collect();
     assert!(matches!(ops[..], [Op::Put { size: 300, etag: Etag { parts: 3, .. }, .. }]), "{ops:?}");
-    let pieces = story.state.pieces(&PiecesRequest { key: key("k"), after: 2, limit: 9 });
-    assert_eq!(pieces.unwrap().unwrap().parts, [(200..300, Attributes::default())]);
+    let object =
+        story.state.object_parts(&ObjectPartsRequest { key: key("k"), after: 2, limit: 9 });
+    assert_eq!(object.unwrap().unwrap().parts, [(200..300, Attributes::default())]);
     assert_eq!(story.tidied(), 3);
 }
 

@@ -6,8 +6,8 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use shardwright_api::{
     Attributes, BucketSetting, Change, Command, Condition, Credential, Grant, Key, Layout,
-    LifecycleRule, Lifetime, ListRequest, LogRequest, Name, PartsRequest, PiecesRequest, Proof,
-    Right, Step, UploadsRequest,
+    LifecycleRule, Lifetime, ListRequest, LogRequest, Name, ObjectPartsRequest, PartsRequest,
+    Proof, Right, Step, UploadsRequest,
 };
 use shardwright_code::Shape;
 use shardwright_core::head::Head;
@@ -193,7 +193,7 @@ fn read_all(state: &State) -> bool {
     let parts = PartsRequest { key: key(0), upload: state.head.last_upload, after: 0, limit: 2 };
     sound.extend([
         state.parts(&parts).is_ok(),
-        state.pieces(&PiecesRequest { key: key(0), after: 0, limit: 9 }).is_ok(),
+        state.object_parts(&ObjectPartsRequest { key: key(0), after: 0, limit: 9 }).is_ok(),
         state.uploads(&UploadsRequest { keys: list, after_upload: None }).is_ok(),
     ]);
     !sound.contains(&false)

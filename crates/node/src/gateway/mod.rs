@@ -2,8 +2,9 @@
 //!
 //! 1. An [`upload`] reserves memory and gathers the value.
 //! 2. A [`batcher`] joins the values that are waiting into one pack.
-//! 3. [`placement`] picks a set, nearly always this server's own. [`disperse`] codes the pack and sends shares until it is covered on disk.
-//! 4. The batch's record is proposed, and its outcome read from a voter's state.
+//! 3. [`placement`] picks a set, nearly always this server's own.
+//! 4. [`disperse`] codes the pack and sends shares until it is covered on disk.
+//! 5. The batch's record is proposed, and its outcome read from a voter's state.
 //!
 //! Shares come first and order second, so every entry in any Raft log can already be rebuilt.
 

@@ -3,7 +3,7 @@
 
 mod intake;
 mod repair;
-mod survey;
+mod sparse;
 mod upkeep;
 
 use std::ops::Range;
@@ -46,7 +46,7 @@ pub(crate) struct Holder {
     read_threads: Arc<Semaphore>,
     /// Whether the ledger has been current at least once since the start.
     caught_up: AtomicBool,
-    compaction: Mutex<survey::Compaction>,
+    compaction: Mutex<sparse::Compaction>,
     /// When the log last grew by a write or a pack.
     last_write: Mutex<Moment>,
     pace: Mutex<repair::Pace>,
@@ -181,7 +181,7 @@ impl Holder {
         );
         let settled = !recovering
             && status.reclaim_bytes == 0
-            && compaction.surveyed_at == ledger.excerpt().applied
+            && compaction.census_at == ledger.excerpt().applied
             && ledger.is_balanced()
             && self.unannounced(&ledger).is_none();
         let settled_at = settled.then(|| ledger.excerpt().applied);

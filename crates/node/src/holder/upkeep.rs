@@ -4,6 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use shardwright_api::Position;
+use shardwright_core::ids::Serial;
 use shardwright_core::ledger::Ledger;
 use shardwright_core::marks::Marks;
 use shardwright_core::record::Record;
@@ -30,6 +32,22 @@ impl Holder {
         let (marks, me) = (ledger.marks(), ledger.excerpt().member(self.context.seat.me));
         (me.incarnation != self.incarnation || me.marks != marks).then_some(marks)
     }
+
+    /// Tells the ledger of damage, has it drop what is dead, and notes whether the log has grown
+    /// beyond the position and serial that were last `written`.
+    fn tend_ledger(&self, written: &mut (Position, Serial)) {
+        let (damaged, mut ledger) = (self.shares.take_damaged(), self.ledger.lock());
+        for pack in damaged {
+            tracing::debug!(%pack, "a share is damaged, and will be repaired");
+            self.damaged_shares.fetch_add(1, Ordering::Relaxed);
+            ledger.damaged(pack);
+        }
+        ledger.drop_unclaimed(self.host().now(), GRACE);
+        let latest = (ledger.excerpt().position, ledger.excerpt().set.last_serial);
+        if std::mem::replace(written, latest) != latest {
+            *self.last_write.lock() = self.host().now();
+        }
+    }
 }
 
 pub(super) async fn announce(holder: Arc<Holder>, order: Order) {
@@ -48,20 +66,7 @@ pub(super) async fn reclaim(holder: Arc<Holder>) -> Result<(), Stop> {
     let steady_pause = Duration::from_millis(segment_bytes * 1000 / STEADY_BYTES_PER_S);
     let (mut written, mut last_steady) = ((0, 0), host.now());
     loop {
-        let damaged = holder.shares.take_damaged();
-        {
-            let mut ledger = holder.ledger.lock();
-            for pack in damaged {
-                tracing::debug!(%pack, "a share is damaged, and will be repaired");
-                holder.damaged_shares.fetch_add(1, Ordering::Relaxed);
-                ledger.damaged(pack);
-            }
-            ledger.sweep(host.now(), GRACE);
-            let now = (ledger.excerpt().position, ledger.excerpt().set.last_serial);
-            if std::mem::replace(&mut written, now) != now {
-                *holder.last_write.lock() = host.now();
-            }
-        }
+        holder.tend_ledger(&mut written);
         let usage = holder.shares.usage();
         let is_steady_due = host.since(last_steady) >= steady_pause
             && usage.waste_bytes > usage.held_bytes / STEADY_WASTE_DIVISOR + 4 * segment_bytes;

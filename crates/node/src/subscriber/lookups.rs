@@ -11,7 +11,6 @@ use shardwright_host::Lane;
 use tokio::sync::{Notify, Semaphore, oneshot};
 
 use super::Subscriber;
-
 use crate::relay::{Errand, Relayed};
 
 /// With one message in flight a read would wait for half a round more; with many, none is shared.

@@ -49,7 +49,6 @@ struct Known {
     doubted: Option<ServerId>,
     /// The last leader that a relay has named, and when.
     leader: Option<(ServerId, Moment)>,
-
     /// When the first errand that needs a leader was sent, of those since one was last done.
     waiting_since: Option<Moment>,
     /// A moving average of the time that those take.

@@ -1,7 +1,7 @@
 //! Catching up a server that the log no longer reaches.
 //!
 //! Raft only makes the offer. The follower then pulls the rows of one of the leader's states, a
-//! part at a time, into a staged index, so neither side holds a snapshot in memory and writes go
+//! page at a time, into a staged index, so neither side holds a snapshot in memory and writes go
 //! on. Meanwhile the leader keeps the log from that state on, or the follower might never finish.
 
 use std::collections::BTreeMap;
@@ -24,9 +24,9 @@ use super::{Voter, wire};
 use crate::message::{Reply, Request};
 use crate::peers::Responder;
 
-const PART_WAIT: Duration = Duration::from_secs(1);
-const PART_ATTEMPTS: u32 = 4;
-/// How long after its last part a transfer is remembered: time to install it and ask for the log.
+const PAGE_WAIT: Duration = Duration::from_secs(1);
+const PAGE_ATTEMPTS: u32 = 4;
+/// How long after its last page a transfer is remembered: time to install it and ask for the log.
 const LINGER: Duration = Duration::from_secs(15);
 
 /// The snapshots that this server is sending: at most one to each peer.
@@ -68,7 +68,7 @@ impl Voter {
         transfer.used = now;
         let state = transfer.state.clone();
         self.context.host.spawn_blocking(Box::new(move || {
-            match state.snapshot_rows(&from, context.settings.snapshot_part_bytes as usize) {
+            match state.snapshot_rows(&from, context.settings.snapshot_page_bytes as usize) {
                 Ok(rows) => responder.reply(Reply::Snapshot { applied: state.head.applied, rows }),
                 Err(error) => context.stop(error.into()),
             }
@@ -90,9 +90,9 @@ async fn pull(voter: &Voter, mut offer: Message) -> Option<Fetched> {
     let (transfer, mut from, mut source) = (host.random(), Bytes::new(), None);
     let mut staged = host.blocking(move || index.stage()).await.inspect_err(warn).ok()?;
     let head = loop {
-        let (applied, part) = ask(voter, server_of(offer.from), transfer, &from).await?;
-        let (key, row) = part.last().filter(|_| *source.get_or_insert(applied) == applied)?.clone();
-        let extended = host.blocking(move || staged.extend(part).map(|()| staged));
+        let (applied, page) = ask(voter, server_of(offer.from), transfer, &from).await?;
+        let (key, row) = page.last().filter(|_| *source.get_or_insert(applied) == applied)?.clone();
+        let extended = host.blocking(move || staged.extend(page).map(|()| staged));
         staged = extended.await.inspect_err(warn).ok()?;
         if key == rows::HEAD {
             break rows::decode_head(&row).inspect_err(warn).ok()?;
@@ -113,10 +113,10 @@ async fn ask(
     transfer: u64,
     from: &Bytes,
 ) -> Option<(u64, Vec<Row>)> {
-    for attempt in 1..=PART_ATTEMPTS {
+    for attempt in 1..=PAGE_ATTEMPTS {
         let request = Request::Snapshot { transfer, from: from.clone() };
         let reply = voter.context.peers.call(leader, Lane::Background, request);
-        match voter.context.host.timeout(PART_WAIT * attempt, reply).await {
+        match voter.context.host.timeout(PAGE_WAIT * attempt, reply).await {
             Some(Reply::Snapshot { applied, rows }) => return Some((applied, rows)),
             None if voter.leader() == Some(leader) => {}
             _ => break,

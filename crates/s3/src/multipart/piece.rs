@@ -4,7 +4,7 @@ use hyper::Method;
 use hyper::header::{CONTENT_LENGTH, HeaderValue, RANGE};
 use hyper::http::request::Parts;
 use s3s::{S3Result, s3_error};
-use shardwright_api::{Key, Name, Pieces, PiecesRequest, Service};
+use shardwright_api::{Key, Name, ObjectParts, ObjectPartsRequest, Service};
 
 use super::part_number;
 use super::scheme::TYPE;
@@ -28,22 +28,22 @@ pub async fn read(
     }
     // The range is that of one version of the object, so the bytes must be of the same.
     for _ in 0..ATTEMPTS {
-        let wanted = PiecesRequest { key: key.clone(), after: number - 1, limit: 1 };
-        let pieces = service.pieces(wanted).await.map_err(from_service)?;
-        let narrowed = narrow(request, number, &pieces)?;
+        let wanted = ObjectPartsRequest { key: key.clone(), after: number - 1, limit: 1 };
+        let found = service.object_parts(wanted).await.map_err(from_service)?;
+        let narrowed = narrow(request, number, &found)?;
         let mut reply = object::read(service, Name::Key(key.clone()), &narrowed, query).await?;
-        if reply.headers().get(reply::POSITION) == Some(&pieces.info.position.into()) {
-            describe(&pieces, request, &mut reply)?;
+        if reply.headers().get(reply::POSITION) == Some(&found.info.position.into()) {
+            describe(&found, request, &mut reply)?;
             return Ok(reply);
         }
     }
     Err(s3_error!(ServiceUnavailable, "the object keeps changing"))
 }
 
-fn narrow(request: &Parts, number: u16, pieces: &Pieces) -> S3Result<Parts> {
+fn narrow(request: &Parts, number: u16, found: &ObjectParts) -> S3Result<Parts> {
     let mut narrowed = request.clone();
     narrowed.headers.remove("if-range");
-    match pieces.parts.first() {
+    match found.parts.first() {
         // HTTP has no empty range.
         Some((range, _)) if range.is_empty() => narrowed.method = Method::HEAD,
         Some((range, _)) => {
@@ -57,7 +57,11 @@ fn narrow(request: &Parts, number: u16, pieces: &Pieces) -> S3Result<Parts> {
     Ok(narrowed)
 }
 
-fn describe(Pieces { info, parts }: &Pieces, request: &Parts, reply: &mut Reply) -> S3Result<()> {
+fn describe(
+    ObjectParts { info, parts }: &ObjectParts,
+    request: &Parts,
+    reply: &mut Reply,
+) -> S3Result<()> {
     let Some((range, part)) = parts.first().filter(|_| reply.status().is_success()) else {
         return Ok(());
     };

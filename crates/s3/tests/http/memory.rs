@@ -212,8 +212,8 @@ impl Service for Memory {
         self.with(|_| Err(Refusal::NoSuchUpload))
     }
 
-    async fn pieces(&self, request: PiecesRequest) -> Result<Pieces> {
-        Ok(Pieces { info: self.head(&Name::Key(request.key)).await?, parts: Vec::new() })
+    async fn object_parts(&self, request: ObjectPartsRequest) -> Result<ObjectParts> {
+        Ok(ObjectParts { info: self.head(&Name::Key(request.key)).await?, parts: Vec::new() })
     }
 
     async fn log(&self, request: LogRequest) -> Result<Vec<Line>> {

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use shardwright_core::compaction::Sparse;
 use shardwright_core::ids::PackId;
-
 use shardwright_core::rows::Pack;
 use shardwright_host::Moment;
 
@@ -13,7 +12,7 @@ use super::Holder;
 use crate::order::Changes;
 
 /// Some of the set's sparse packs, at one Raft index.
-pub(crate) struct Survey {
+pub(crate) struct Census {
     pub(crate) applied: u64,
     /// Of the whole set.
     pub(crate) live_bytes: u64,
@@ -31,14 +30,14 @@ pub(super) struct Compaction {
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct Progress {
-    /// The Raft index of the last survey, and the dead bytes that it found worth compacting.
-    pub(super) surveyed_at: u64,
+    /// The Raft index of the last census, and the dead bytes that it found worth compacting.
+    pub(super) census_at: u64,
     pub(super) due_bytes: u64,
     pub(super) compacted_bytes: u64,
 }
 
 impl Holder {
-    pub(crate) fn survey(&self, includes: impl Fn(&Sparse) -> bool) -> Survey {
+    pub(crate) fn census(&self, includes: impl Fn(&Sparse) -> bool) -> Census {
         let ledger = self.ledger.lock();
         let (applied, live_bytes) =
             (ledger.excerpt().applied, ledger.excerpt().set.size.live_bytes);
@@ -49,7 +48,7 @@ impl Holder {
         let (shrunk, now) = (&mut self.compaction.lock().shrunk, self.host().now());
         shrunk.retain(|_, at| now < *at + calm_after);
         let (changing, calm) = sparse.into_iter().partition(|pack| shrunk.contains_key(&pack.id));
-        Survey { applied, live_bytes, calm, changing }
+        Census { applied, live_bytes, calm, changing }
     }
 
     /// The oldest of the set's packs that pass a test.
@@ -64,7 +63,7 @@ impl Holder {
     /// Keeps this server from calling itself settled while there is compacting to do.
     pub(crate) fn set_compaction_due(&self, applied: u64, dead_bytes: u64) {
         let progress = &mut self.compaction.lock().progress;
-        (progress.surveyed_at, progress.due_bytes) = (applied, dead_bytes);
+        (progress.census_at, progress.due_bytes) = (applied, dead_bytes);
     }
 
     pub(crate) fn compaction_due_bytes(&self) -> u64 {
