@@ -1,7 +1,7 @@
 //! Opening and closing sessions.
 //!
-//! A gateway's *home* session is in its own set, whose servers hear it and so can fence it when it
-//! falls silent. Nobody watches its *guest* sessions in other sets, so those end with the home one.
+//! A gateway's *resident* session is in its own set, whose servers hear it and so can fence it when it
+//! falls silent. Nobody watches its *guest* sessions in other sets, so those end with the resident one.
 
 use std::sync::Arc;
 
@@ -12,9 +12,9 @@ use crate::session::Session;
 
 impl Machine {
     pub(super) fn open_session(&mut self, set: SetId, server: ServerId, nonce: u64, seen: u64) {
-        let (sets, home) = (&self.head.sets, server.set(self.head.shape));
-        let has_home = || sets.get(&home).is_some_and(|home| home.session_of(server).is_some());
-        let Some(state) = sets.get(&set).filter(|_| set == home || has_home()) else { return };
+        let (sets, own) = (&self.head.sets, server.set(self.head.shape));
+        let is_resident = || sets.get(&own).is_some_and(|own| own.session_of(server).is_some());
+        let Some(state) = sets.get(&set).filter(|_| set == own || is_resident()) else { return };
         match state.session_of(server) {
             Some((id, open)) if id.0 > seen || open.nonce == nonce => return,
             Some((id, _)) => self.close_session(set, id),

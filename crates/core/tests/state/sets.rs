@@ -27,7 +27,7 @@ pub fn change(story: &mut Story, change: Change) -> Result<(), Refusal> {
 }
 
 #[test]
-fn a_guests_pack_is_undecided_for_the_set_that_holds_it_until_the_guest_is_fenced_at_home() {
+fn a_guests_pack_is_undecided_for_the_set_that_holds_it_until_the_guest_is_fenced_by_its_own() {
     let mut story = guest();
     let batch = story.batch(1, [put("k")]);
     assert!(!story.excerpt().is_decided(batch.id));

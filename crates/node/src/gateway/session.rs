@@ -1,6 +1,6 @@
 //! The gateway's side of its sessions: numbering batches, and releasing those that it is done with.
 //!
-//! It always has a home session, in its own set. It has a guest session in another set only while
+//! It always has a resident session, in its own set. It has a guest session in another set only while
 //! it is writing there.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -28,7 +28,7 @@ type Opening = Arc<Watch<Option<Option<Arc<Session>>>>>;
 pub(super) struct Sessions {
     context: Arc<Context>,
     order: Order,
-    home: Watch<Option<Arc<Session>>>,
+    resident: Watch<Option<Arc<Session>>>,
     guests: Mutex<BTreeMap<SetId, Opening>>,
 }
 
@@ -56,22 +56,24 @@ pub(super) struct Ticket {
 
 impl Sessions {
     pub(super) fn start(context: &Arc<Context>, order: &Order) -> Arc<Sessions> {
-        let (order, home, guests) = (order.clone(), Watch::new(None), Mutex::default());
-        let sessions = Arc::new(Sessions { context: context.clone(), order, home, guests });
-        context.host.spawn(sessions.clone().keep_home());
+        let (order, resident, guests) = (order.clone(), Watch::new(None), Mutex::default());
+        let sessions = Arc::new(Sessions { context: context.clone(), order, resident, guests });
+        context.host.spawn(sessions.clone().reside());
         sessions
     }
 
     pub(super) async fn ready(&self) {
-        self.home.wait(Clone::clone).await;
+        self.resident.wait(Clone::clone).await;
     }
 
     /// A ticket for a batch in a set, unless there is no session to be had there just now.
     pub(super) async fn ticket(self: &Arc<Self>, set: SetId) -> Option<Ticket> {
-        let home =
-            self.home.wait(|home| home.clone().filter(|home| !home.batches.lock().is_over)).await;
-        if set == home.set {
-            return home.ticket();
+        let resident = self
+            .resident
+            .wait(|resident| resident.clone().filter(|resident| !resident.batches.lock().is_over))
+            .await;
+        if set == resident.set {
+            return resident.ticket();
         }
         let opening = self
             .guests
@@ -86,14 +88,14 @@ impl Sessions {
         opening.wait(Clone::clone).await?.ticket()
     }
 
-    async fn keep_home(self: Arc<Self>) {
+    async fn reside(self: Arc<Self>) {
         loop {
             match self.open(self.context.seat.set()).await {
-                Some(home) => {
-                    self.home.set(Some(home.clone()));
-                    self.tend(&home).await;
-                    home.batches.lock().is_over = true;
-                    self.home.set(None);
+                Some(resident) => {
+                    self.resident.set(Some(resident.clone()));
+                    self.tend(&resident).await;
+                    resident.batches.lock().is_over = true;
+                    self.resident.set(None);
                 }
                 None => self.context.host.sleep(INTERVAL).await,
             }
@@ -110,19 +112,19 @@ impl Sessions {
     }
 
     /// Releases the last batches when no new one does. Returns when the session has been closed.
-    async fn tend(&self, home: &Session) {
+    async fn tend(&self, resident: &Session) {
         let mut before = Release::default();
         loop {
             self.context.host.sleep(INTERVAL).await;
-            let (excerpt, release) = (self.order.excerpt(), home.release());
-            if excerpt.is_closed(home.id) || home.batches.lock().is_over {
+            let (excerpt, release) = (self.order.excerpt(), resident.release());
+            if excerpt.is_closed(resident.id) || resident.batches.lock().is_over {
                 return;
             }
-            let replicated = excerpt.set.sessions.get(&home.id);
+            let replicated = excerpt.set.sessions.get(&resident.id);
             if release == before
                 && replicated.is_some_and(|open| !open.released().includes(&release))
             {
-                self.order.suggest(Record::Release(home.set, home.id, release.clone()));
+                self.order.suggest(Record::Release(resident.set, resident.id, release.clone()));
             }
             before = release;
         }
@@ -144,13 +146,13 @@ impl Sessions {
 
     /// Returns when a guest session is idle or closed.
     async fn stay(&self, guest: &Arc<Session>) {
-        let (home, mut next, mut quiet) = (self.home.wait(Clone::clone).await, 0, 0);
+        let (resident, mut next, mut quiet) = (self.resident.wait(Clone::clone).await, 0, 0);
         loop {
             self.context.host.sleep(INTERVAL).await;
-            let is_homeless = home.batches.lock().is_over;
+            let is_evicted = resident.batches.lock().is_over;
             let mut batches = guest.batches.lock();
             quiet = if std::mem::replace(&mut next, batches.next) == next { quiet + 1 } else { 0 };
-            batches.is_over |= is_homeless || quiet == GUEST_IDLE && batches.open.is_empty();
+            batches.is_over |= is_evicted || quiet == GUEST_IDLE && batches.open.is_empty();
             if batches.is_over {
                 return;
             }

@@ -52,7 +52,7 @@ fn is_settled(cluster: &Cluster, id: usize, status: &Status, servers: usize) -> 
     }
 }
 
-/// Whether every drain is over and its servers have left, and each gateway has just its home session.
+/// Whether every drain is over and its servers have left, and each gateway has just its resident session.
 fn sets_are_in_order(cluster: &Cluster) -> Result<(), String> {
     let (head, present) = (cluster.head().ok_or("no voter runs")?, cluster.present());
     if let Some(id) =
