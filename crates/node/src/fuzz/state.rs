@@ -138,15 +138,15 @@ fn any_expiry(random: &mut StdRng, head: &Head) -> Expiry {
 /// A record that makes sense in this state.
 fn any_record(random: &mut StdRng, head: &Head) -> Record {
     let (server, nonce) = (ServerId(random.random_range(0..7)), random.random());
-    let (home, set) = (server.set(head.shape), SetId(u16::from(random.random_ratio(1, 4))));
+    let (own, set) = (server.set(head.shape), SetId(u16::from(random.random_ratio(1, 4))));
     let (Some(member), Some(state)) = (head.member(server), head.sets.get(&set)) else {
         return Record::Enlist(SetId(1));
     };
     let Some((session, _)) = state.session_of(server) else {
-        let set = if head.sets[&home].session_of(server).is_some() { set } else { home };
+        let set = if head.sets[&own].session_of(server).is_some() { set } else { own };
         return Record::OpenSession { set, server, nonce, seen: head.applied };
     };
-    let (incarnation, through) = (member.incarnation, head.sets[&home].last_serial);
+    let (incarnation, through) = (member.incarnation, head.sets[&own].last_serial);
     match random.random_range(0..19) {
         18 => Record::Expire(any_expiry(random, head)),
         0 => Record::CloseSession(set, session),
@@ -162,10 +162,11 @@ fn any_record(random: &mut StdRng, head: &Head) -> Record {
     }
 }
 
-/// Applies records of which about half are mutated. Returns the state, and how many of those decoded.
-fn live_through(random: &mut StdRng, index: &Arc<dyn Index>) -> (State, u64) {
+/// Applies records of which about half are mutated. Returns the state, the records, and how many
+/// of the mutated ones decoded.
+fn live_through(random: &mut StdRng, index: &Arc<dyn Index>) -> (State, Vec<Record>, u64) {
     let mut machine = Machine::open(index.clone(), Shape::new(5).unwrap()).unwrap();
-    let ((mut state, _), mut mutants) = (machine.publish(), 0);
+    let ((mut state, _), mut records, mut mutants) = (machine.publish(), Vec::new(), 0);
     for _ in 0..400 {
         let sound = any_record(random, &state.head).encode();
         let bytes = if random.random() { mutate(random, &sound) } else { sound.clone() };
@@ -174,9 +175,10 @@ fn live_through(random: &mut StdRng, index: &Arc<dyn Index>) -> (State, u64) {
         let applied = machine.apply(state.head.applied + 1, 1, Payload::Record(record.clone()));
         applied.unwrap_or_else(|error| panic!("{error}, after {record:?}"));
         (state, _) = machine.publish();
+        records.push(record);
     }
     machine.checkpoint();
-    (state, mutants)
+    (state, records, mutants)
 }
 
 /// Reads every table, and says whether all were sound.
@@ -210,12 +212,18 @@ fn any_record_that_decodes_can_be_applied_and_leaves_a_sound_state() {
     let mut mutants = 0;
     for seed in 0..scaled(500) {
         let (_dir, index) = empty_index();
-        let (state, decoded) = live_through(&mut StdRng::seed_from_u64(seed), &index);
+        let (state, _, decoded) = live_through(&mut StdRng::seed_from_u64(seed), &index);
         mutants += decoded;
         assert!(read_all(&state), "seed {seed}");
         for id in (0..3).map(SetId) {
             let packs = state.packs(id).unwrap();
             assert!(packs.iter().all(|(_, pack)| pack.live_bytes <= pack.len), "seed {seed}");
+            let ids: Vec<_> = packs.iter().map(|&(id, _)| id).collect();
+            let extents = state.extents_in(&ids, usize::MAX).unwrap();
+            for (id, pack) in &packs {
+                let lens = extents.iter().filter(|(_, is)| is.pack == *id).map(|(_, is)| is.len);
+                assert_eq!(lens.sum::<u32>(), pack.live_bytes, "seed {seed}, pack {id}");
+            }
             let live_bytes = packs.iter().map(|(_, pack)| u64::from(pack.live_bytes)).sum();
             let size = state.head.sizes().get(&id).copied().unwrap_or_default();
             assert_eq!(size, Size { packs: packs.len() as u64, live_bytes }, "seed {seed}");
@@ -228,11 +236,35 @@ fn any_record_that_decodes_can_be_applied_and_leaves_a_sound_state() {
 }
 
 #[test]
+fn the_state_does_not_depend_on_where_rounds_end_or_voters_restart() {
+    for seed in 0..scaled(100) {
+        let ([(_dir, index), (_other_dir, other)], mut random) =
+            ([empty_index(), empty_index()], StdRng::seed_from_u64(seed));
+        let (state, records, _) = live_through(&mut random, &index);
+        let open = || Machine::open(other.clone(), state.head.shape).unwrap();
+        let mut machine = open();
+        for (record, entry) in records.into_iter().zip(1..) {
+            machine.apply(entry, 1, Payload::Record(record)).unwrap();
+            match random.random_range(0..60) {
+                0 => {
+                    machine.checkpoint();
+                    machine = open();
+                }
+                1 | 2 => drop(machine.publish()),
+                _ => {}
+            }
+        }
+        let rows = |state: &State| state.snapshot_rows(b"", usize::MAX).unwrap();
+        assert!(rows(&state) == rows(&machine.publish().0), "seed {seed}");
+    }
+}
+
+#[test]
 fn a_mutated_row_is_read_or_called_damaged() {
     let mut damaged = 0;
     for seed in 0..scaled(50) {
         let ((_dir, index), mut random) = (empty_index(), StdRng::seed_from_u64(seed));
-        let (state, _) = live_through(&mut random, &index);
+        let (state, ..) = live_through(&mut random, &index);
         let rows = state.snapshot_rows(b"", usize::MAX).unwrap();
         for _ in 0..200 {
             let (key, sound) = &rows[random.random_range(0..rows.len())];
