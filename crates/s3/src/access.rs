@@ -6,16 +6,15 @@
 //! the list of buckets, and the lines of the log.
 
 use hyper::Method;
-use hyper::http::request::Parts;
 use s3s::{S3Error, S3Result, s3_error};
 use shardwright_api::{Error, Grant, Line, LogRequest, Op, Position, Refusal, Right, Service};
 
-use crate::caller::Caller;
+use crate::caller::{Caller, Identified};
 use crate::copy;
 use crate::error::from_service;
 use crate::query::Query;
-use crate::sigv4;
-use crate::supported::{LIST_OBJECTS, RESERVED};
+use crate::request::{RESERVED, Request};
+use crate::supported::LIST_OBJECTS;
 
 /// What a request needs its caller to have.
 #[derive(Clone, Copy)]
@@ -33,24 +32,21 @@ enum Need<'a> {
 }
 
 impl<'a> Need<'a> {
-    fn of(method: &Method, path: &'a str, query: &Query) -> Need<'a> {
-        let path = path.strip_prefix('/').unwrap_or(path);
-        let (bucket, key) = path.split_once('/').unwrap_or((path, ""));
-        let reads = matches!(*method, Method::GET | Method::HEAD);
+    fn of(request: &Request<'a>) -> Need<'a> {
+        let Request { head, bucket, key, .. } = *request;
+        let (reads, posts) = (request.reads(), head.method == Method::POST);
         match (bucket, key) {
             ("", "") if reads => Need::Filtered,
             ("", _) => Need::Cluster,
             (RESERVED, "status" | "metrics" | "") if reads => Need::Watch,
             (RESERVED, "log") if reads => Need::Filtered,
-            (RESERVED, "log") if method == Method::POST => Need::Bucket(Right::Write, RESERVED),
+            (RESERVED, "log") if posts => Need::Bucket(Right::Write, RESERVED),
             (RESERVED, route) => match route.strip_prefix("log/").map(str::parse) {
                 Some(Ok(position)) if reads => Need::ValueAt(position),
                 _ => Need::Cluster,
             },
             (_, "") if reads => Need::Bucket(Right::Read, bucket),
-            (_, "") if method == Method::POST && query.get("delete").is_some() => {
-                Need::Bucket(Right::Write, bucket)
-            }
+            (_, "") if posts && request.query.has("delete") => Need::Bucket(Right::Write, bucket),
             (_, "") => Need::Bucket(Right::Admin, bucket),
             _ => Need::Object(if reads { Right::Read } else { Right::Write }, bucket, key),
         }
@@ -59,10 +55,7 @@ impl<'a> Need<'a> {
     /// Whether the bucket is open to anyone for this. The parameters are listed, since most turn a
     /// GET into another operation, and `response-*` would let a stranger relabel a value.
     fn is_waived(self, service: &dyn Service, query: &Query) -> bool {
-        let has_only = |known: &[&str]| {
-            let mut names = query.iter().map(|(name, _)| name);
-            names.all(|n| n == "x-id" || known.contains(&n) || sigv4::PARAMETERS.contains(&n))
-        };
+        let has_only = |known: &[&str]| query.beyond(known).is_none();
         match self {
             Need::Object(Right::Read, bucket, key) if has_only(&["partNumber", "versionId"]) => {
                 service.bucket(bucket).is_some_and(|config| config.is_open(key))
@@ -84,7 +77,7 @@ impl<'a> Need<'a> {
             Need::Filtered => reads_buckets(grant),
             Need::ValueAt(_) if caller.may_read_all() => true,
             Need::ValueAt(position) => {
-                reads_buckets(grant) && may_read_at(service, caller, position).await?
+                reads_buckets(grant) && Box::pin(may_read_at(service, caller, position)).await?
             }
             Need::Watch => grant.allows_everywhere(Right::Watch),
             Need::Cluster => grant.allows_everywhere(Right::Admin),
@@ -92,17 +85,13 @@ impl<'a> Need<'a> {
     }
 }
 
-/// Lets a request through, or says why not. `path` is decoded, and starts with the bucket.
-/// `is_confirmed` says that the caller was found in a keyring that is recent.
+/// Lets a request through, or says why not.
 pub async fn authorise(
     service: &dyn Service,
-    caller: &Caller,
-    is_confirmed: bool,
-    head: &Parts,
-    path: &str,
-    query: &Query<'_>,
+    Identified { caller, is_confirmed, .. }: &Identified,
+    request: &Request<'_>,
 ) -> S3Result<()> {
-    let need = Need::of(&head.method, path, query);
+    let (need, Request { head, query, .. }) = (Need::of(request), request);
     if !need.is_met(service, caller).await? {
         // A server whose keyring is recent has heard of any closing of a bucket too.
         if need.is_waived(service, query) {
@@ -123,7 +112,7 @@ pub async fn authorise(
         Need::Watch => Ok(()),
         // Or a key that has just been revoked could make itself a successor.
         Need::Cluster => caller.confirm_now(service).await,
-        _ if is_confirmed => Ok(()),
+        _ if *is_confirmed => Ok(()),
         _ => caller.confirm(service).await,
     }
 }

@@ -1,7 +1,6 @@
 //! Objects' ACLs. An object has none of its own: anyone may read it if its bucket says so. Its ACL
 //! can therefore be read, and set to what it is already.
 
-use hyper::HeaderMap;
 use s3s::dto::{AccessControlPolicy, Grant};
 use s3s::{S3Error, S3Result, s3_error};
 use shardwright_api::{Key, Service};
@@ -9,6 +8,7 @@ use shardwright_api::{Key, Service};
 use crate::bucket::owner;
 use crate::error::from_service;
 use crate::policy;
+use crate::request::{Request, header};
 
 pub fn grants(service: &dyn Service, key: &Key) -> Vec<Grant> {
     policy::grants(owner(), is_open(service, key))
@@ -20,10 +20,9 @@ pub fn check_document(service: &dyn Service, key: &Key, acl: AccessControlPolicy
 }
 
 /// Refuses a request for an object whose `x-amz-acl` would not be honoured.
-pub async fn check_canned(service: &dyn Service, path: &str, headers: &HeaderMap) -> S3Result<()> {
-    let Some(acl) = headers.get("x-amz-acl") else { return Ok(()) };
-    let object = path.strip_prefix('/').and_then(|path| path.split_once('/'));
-    let Some((bucket, key)) = object.filter(|(_, key)| !key.is_empty()) else {
+pub async fn check_canned(service: &dyn Service, request: &Request<'_>) -> S3Result<()> {
+    let Request { head, bucket, key, .. } = *request;
+    let Some(acl) = header(&head.headers, "x-amz-acl")?.filter(|_| !key.is_empty()) else {
         return Ok(());
     };
     // In S3 too a policy opens objects that are private, but a bucket's ACL does not.

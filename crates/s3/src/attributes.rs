@@ -7,8 +7,8 @@ use shardwright_api::{Key, ObjectParts, ObjectPartsRequest, Service};
 
 use crate::document::Document;
 use crate::error::from_service;
-use crate::query::header;
 use crate::reply::{self, Reply};
+use crate::request::header;
 use crate::stored;
 
 const MOST_PARTS: u16 = 1000;
@@ -43,8 +43,7 @@ pub async fn get(service: &dyn Service, key: Key, request: &HeaderMap) -> S3Resu
         };
     }
     let mut reply = reply::at(info.position, document.reply("GetObjectAttributesResponse"));
-    let modified = httpdate::fmt_http_date(reply::time(info.modified_ms));
-    reply.headers_mut().insert(LAST_MODIFIED, reply::text(modified));
+    reply.headers_mut().insert(LAST_MODIFIED, reply::date(info.modified_ms));
     Ok(reply)
 }
 

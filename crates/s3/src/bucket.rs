@@ -18,6 +18,8 @@ use crate::{acl, deletes, reply};
 
 /// S3's first region, whose old habits clients rely on.
 const CLASSIC_REGION: &str = "us-east-1";
+/// There is one account, and it owns everything.
+pub const ACCOUNT: &str = "shardwright";
 
 pub struct Buckets {
     pub service: Arc<dyn Service>,
@@ -37,14 +39,21 @@ impl S3 for Buckets {
         }
         let output = CreateBucketOutput { location: Some(format!("/{bucket}")) };
         let create = Command::CreateBucket { bucket: bucket.clone() };
+        // Clients create buckets again as a matter of course, so that must not close one. Nor may
+        // it seem to.
+        let asks_public = acl.map(|acl| acl.as_str() == BucketCannedACL::PUBLIC_READ);
+        let is_public = || self.service.bucket(&bucket).is_some_and(|config| config.is_public);
         let response = match self.service.execute(create).await {
             Ok(position) => at(position, output),
-            Err(Error::Refused(Refusal::BucketExists)) if self.region == CLASSIC_REGION => {
+            Err(Error::Refused(Refusal::BucketExists))
+                if self.region == CLASSIC_REGION
+                    && (asks_public != Some(false) || !is_public()) =>
+            {
                 S3Response::new(output)
             }
             Err(error) => return Err(from_service(error)),
         };
-        if acl.is_some_and(|acl| acl.as_str() == BucketCannedACL::PUBLIC_READ) {
+        if asks_public == Some(true) {
             let open = Change::Configure { bucket, setting: BucketSetting::Public(true) };
             // The bucket has been made, so this is no longer a refusal.
             let failed = |why| s3_error!(ServiceUnavailable, "the bucket may not be open: {why}");
@@ -197,9 +206,8 @@ impl Buckets {
     }
 }
 
-/// There is one account, and it owns everything.
 pub fn owner() -> Owner {
-    Owner { id: Some("shardwright".into()), display_name: Some("shardwright".into()) }
+    Owner { id: Some(ACCOUNT.into()), display_name: Some(ACCOUNT.into()) }
 }
 
 fn at<T>(position: Position, output: T) -> S3Response<T> {

@@ -3,14 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use hyper::http::request::Parts;
 use s3s::{S3Error, S3Result, s3_error};
 use sha2::{Digest, Sha256};
 use shardwright_api::{Credential, Grant, HeldKeyring, Keyring, Proof, Right, Secret, Service};
 use subtle::ConstantTimeEq;
 
 use crate::error::from_service;
-use crate::query::{Query, header};
+use crate::request::{Request, credentials};
 use crate::sigv4::{Claim, Signature, Verifier};
 use crate::wire::Wire;
 use crate::{Limits, Options};
@@ -93,20 +92,18 @@ impl Identifier {
         Identifier { founder, verifier: Verifier::new(limits) }
     }
 
-    pub fn founder(&self) -> &Credential {
-        &self.founder
+    pub fn founder(&self) -> Arc<Credential> {
+        self.founder.clone()
     }
 
-    /// Authenticates a request whose decoded path, as it was signed, is `path`.
     pub async fn identify(
         &self,
         service: &dyn Service,
-        head: &Parts,
-        path: &str,
-        query: &Query<'_>,
+        request: &Request<'_>,
         wire: &mut Wire,
     ) -> S3Result<Identified> {
-        if let Some(token) = bearer(head)? {
+        let head = request.head;
+        if let Some(token) = credentials(&head.headers, "bearer") {
             let id = token.strip_prefix(TOKEN_MARK).and_then(|rest| rest.split_once('_'));
             let (credential, held) = self.find(service, id.ok_or_else(unknown)?.0).await?;
             match &credential.proof {
@@ -116,14 +113,14 @@ impl Identifier {
             let (caller, claim) = (Caller::Holder(credential), Claim::unsigned(head)?);
             return Ok(Identified { caller, claim, is_confirmed: held.is_recent });
         }
-        let Some(signature) = Signature::find(head, query)? else {
+        let Some(signature) = Signature::find(head, &request.query)? else {
             let (caller, claim) = (Caller::Anyone, Claim::unsigned(head)?);
             return Ok(Identified { caller, claim, is_confirmed: true });
         };
         let (credential, held) = self.find(service, signature.access_key).await?;
         let Proof::Key(secret) = &credential.proof else { return Err(unknown()) };
         let key = self.verifier.key(&signature, secret, held.keyring.revision);
-        let claim = self.verifier.verify(&signature, key, head, path, query, wire).await?;
+        let claim = self.verifier.verify(&signature, key, request, wire).await?;
         let caller = match Arc::ptr_eq(&credential, &self.founder) {
             true => Caller::Founder(credential),
             false => Caller::Holder(credential),
@@ -149,11 +146,6 @@ impl Identifier {
         }
         Ok((held.keyring.credentials.get(id).ok_or_else(unknown)?.clone(), held))
     }
-}
-
-fn bearer(head: &Parts) -> S3Result<Option<&str>> {
-    let parts = header(&head.headers, "authorization")?.and_then(|value| value.split_once(' '));
-    Ok(parts.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer")).map(|(_, t)| t.trim()))
 }
 
 /// A token is random and long, so a slow hash would add nothing.

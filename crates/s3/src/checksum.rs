@@ -12,8 +12,8 @@ use s3s::{S3Result, s3_error};
 use serde::{Deserialize, Serialize};
 use shardwright_api::Etag;
 
-use crate::query::header;
 use crate::reply;
+use crate::request::header;
 
 type NewHasher = fn() -> Box<dyn Hasher>;
 
@@ -109,6 +109,11 @@ impl fmt::Display for Checksum {
     }
 }
 
+/// Whether a read asks to be told the checksum.
+pub fn is_wanted(request: &HeaderMap) -> bool {
+    matches!(header(request, "x-amz-checksum-mode"), Ok(Some("ENABLED")))
+}
+
 /// Adds checksums to an answer's headers.
 pub fn announce(checksums: &[Checksum], headers: &mut HeaderMap) {
     for checksum in checksums {
@@ -157,6 +162,7 @@ pub struct Verified {
     pub checksums: Vec<Checksum>,
 }
 
+#[derive(Default)]
 pub struct Checksums {
     md5: Md5State,
     content_md5: Option<[u8; 16]>,
@@ -256,7 +262,7 @@ mod tests {
         let rng = &mut StdRng::seed_from_u64(0);
         for length in (0..1000).chain([65_535, 1 << 20]) {
             let value: Vec<u8> = rng.random_iter().take(length).collect();
-            let mut checksums = Checksums::expected_by(&HeaderMap::new()).unwrap();
+            let mut checksums = Checksums::default();
             value.chunks(rng.random_range(1..=length + 1)).for_each(|part| checksums.update(part));
             assert_eq!(checksums.verify(&[]).unwrap().etag.md5, s3s::crypto::Md5::checksum(&value));
         }

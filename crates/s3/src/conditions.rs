@@ -10,8 +10,8 @@ use s3s::{S3Result, s3_error};
 use shardwright_api::{Condition, Etag, Info, Likeness, Refusal, Span};
 
 use crate::error::from_service;
-use crate::query::header;
 use crate::reply;
+use crate::request::header;
 
 /// The tags of a write travel to every voter.
 const MAX_TAGS: usize = 16;

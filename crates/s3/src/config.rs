@@ -15,29 +15,16 @@ use crate::bucket::owner;
 use crate::error::from_service;
 use crate::query::{self, Query};
 use crate::reply::Reply;
+use crate::request::split;
 use crate::{cors, lifecycle, policy};
 
-/// The parameters that name these operations.
-pub const PARAMETERS: &[&str] = &["cors", "lifecycle", "policy", "acl"];
-
-/// Whether a request is for one of these operations.
-pub fn is_named(request: &Parts, query: &Query) -> bool {
-    target(request.uri.path()).1.is_empty() && PARAMETERS.iter().any(|n| query.get(n).is_some())
-}
-
-/// The bucket and the key in a path. Either may be empty.
-fn target(path: &str) -> (&str, &str) {
-    let path = path.strip_prefix('/').unwrap_or(path);
-    path.split_once('/').unwrap_or((path, ""))
-}
-
 pub fn preflight(service: &dyn Service, request: &Parts, path: &str) -> S3Result<Reply> {
-    cors::preflight(&service.bucket(target(path).0).unwrap_or_default().cors, &request.headers)
+    cors::preflight(&service.bucket(split(path).0).unwrap_or_default().cors, &request.headers)
 }
 
 /// Adds to any answer what its bucket's configuration says.
 pub fn annotate(service: &dyn Service, request: &Parts, reply: &mut Reply) {
-    let (bucket, key) = target(request.uri.path());
+    let (bucket, key) = split(request.uri.path());
     let Some(config) = service.bucket(bucket) else { return };
     cors::decorate(&config.cors, request, reply.headers_mut());
     // A segment that is missing now may be there in a moment, so a cache must not remember that.
@@ -55,8 +42,7 @@ pub fn annotate(service: &dyn Service, request: &Parts, reply: &mut Reply) {
 
 /// Whether a request to a key reads or writes a whole object, and not some step of an upload.
 fn shows_object(request: &Parts) -> bool {
-    let is_of_upload =
-        Query::parse(&request.uri).is_ok_and(|query| query.get("uploadId").is_some());
+    let is_of_upload = Query::parse(&request.uri).is_ok_and(|query| query.has("uploadId"));
     match request.method {
         Method::GET | Method::HEAD | Method::PUT => !is_of_upload,
         Method::POST => is_of_upload,

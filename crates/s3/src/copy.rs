@@ -14,8 +14,7 @@ use s3s::dto::CopySource;
 use s3s::xml::{Serialize, Serializer};
 use s3s::{S3Error, S3Result, s3_error};
 use shardwright_api::{
-    Attributes, Command, Condition, Download, Error, Info, Key, Name, Position, Refusal, Service,
-    Span,
+    Command, Condition, Download, Error, Info, Key, Name, Position, Refusal, Service, Span,
 };
 use tokio::time::timeout;
 
@@ -24,8 +23,9 @@ use crate::conditions::{self, Read};
 use crate::document::{self, Document};
 use crate::error::from_service;
 use crate::multipart::Slot;
-use crate::query::{Query, header};
+use crate::query::Query;
 use crate::reply::{self, Reply};
+use crate::request::header;
 use crate::supported::check_version;
 use crate::{Limits, stored};
 
@@ -175,7 +175,7 @@ async fn transfer(
     Download { info, range, mut body }: Download,
     target: Target,
 ) -> Copied {
-    let mut checksums = Checksums::expected_by(&HeaderMap::new())?;
+    let mut checksums = Checksums::default();
     checksums.also_compute(match &target {
         Target::Object { algorithm, .. } => *algorithm,
         Target::Part(slot) => slot.algorithm,
@@ -191,9 +191,8 @@ async fn transfer(
     let verified = checksums.verify(&[])?;
     let position = match target {
         Target::Part(slot) => upload.finish(slot.fill(&verified)).await.map(|_| None),
-        Target::Object { key, mut headers, condition, is_guarded, .. } => {
-            stored::add_checksums(&mut headers, &verified.checksums);
-            let attributes = Attributes { etag: verified.etag, headers };
+        Target::Object { key, headers, condition, is_guarded, .. } => {
+            let attributes = stored::attributes(headers, &verified);
             match upload.finish(Command::Put { key, attributes, condition }).await {
                 Err(Error::Refused(_)) if is_guarded => return Err(source_changed()),
                 position => position.map(Some),

@@ -10,8 +10,8 @@ use s3s::{S3Result, s3_error};
 use shardwright_api::CorsRule;
 
 use crate::error::custom;
-use crate::query::header;
 use crate::reply::{self, Reply};
+use crate::request::header;
 
 const MAX_RULES: usize = 100;
 const METHODS: [&str; 5] = ["GET", "HEAD", "PUT", "POST", "DELETE"];

@@ -23,6 +23,7 @@ use tokio::sync::watch;
 use tokio::time::timeout;
 
 use crate::reply::Reply;
+use crate::request::credentials;
 
 /// A playlist changes with every segment. One second still lets a cache shield the cluster.
 const CHANGING: &str = "max-age=1";
@@ -52,9 +53,8 @@ fn media(path: &str) -> Option<(&'static str, &'static str)> {
 
 /// Whether a request is a write with a token, genuine or not.
 pub fn is_writing<B>(request: &Request<B>) -> bool {
-    let scheme = || request.headers().get(AUTHORIZATION)?.as_bytes().get(..7);
     matches!(*request.method(), Method::PUT | Method::DELETE)
-        && scheme().is_some_and(|scheme| scheme.eq_ignore_ascii_case(b"bearer "))
+        && credentials(request.headers(), "bearer").is_some()
 }
 
 /// A token's hash, and the number of one of its writes.

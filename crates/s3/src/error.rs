@@ -1,14 +1,14 @@
 //! Failures as HTTP answers: XML for S3, and JSON with the same codes for our own routes.
 
-use std::hash::{BuildHasher, RandomState};
-
 use hyper::StatusCode;
 use hyper::header::CONTENT_RANGE;
+use hyper::http::request::Parts;
 use s3s::{S3Error, S3ErrorCode};
 use serde_json::json;
 use shardwright_api::{Error, Refusal};
 
 use crate::reply::{self, Reply};
+use crate::request::{self, RESERVED};
 
 /// An error with a code that S3 does not have.
 pub fn custom(status: StatusCode, code: &'static str, message: impl Into<String>) -> S3Error {
@@ -60,36 +60,34 @@ fn refusal(error: &S3Error) -> Option<Refusal> {
     error.source()?.downcast_ref().copied()
 }
 
-/// Gives a failure an id, by which its client can find it in the server's log.
-pub fn identify(error: &mut S3Error) -> String {
-    let id = format!("{:016X}", RandomState::new().hash_one(()));
-    error.set_request_id(&id);
-    id
+/// Logs a failure under a new id, and words it in the language of the request's route.
+pub fn answer(request: &Parts, mut failure: S3Error) -> Reply {
+    let (id, path) = (format!("{:016X}", rand::random::<u64>()), request.uri.path());
+    failure.set_request_id(&id);
+    tracing::debug!(id, method = %request.method, path, %failure, "refused");
+
+    let refusal = refusal(&failure);
+    let mut reply = match request::split(path) {
+        (RESERVED, route) if !route.is_empty() => as_json(&failure, refusal),
+        _ => as_xml(failure),
+    };
+    reply.headers_mut().insert("x-amz-request-id", reply::text(id));
+    if let Some(Refusal::BadRange { size }) = refusal {
+        reply.headers_mut().insert(CONTENT_RANGE, reply::text(format!("bytes */{size}")));
+    }
+    reply
 }
 
-pub fn as_xml(error: S3Error) -> Reply {
-    let (refusal, id) = (refusal(&error), error.request_id().map(str::to_owned));
-    let reply = error.to_http_response();
-    advise(reply.unwrap_or_else(|_| reply::empty(StatusCode::INTERNAL_SERVER_ERROR)), refusal, id)
+fn as_xml(error: S3Error) -> Reply {
+    error.to_http_response().unwrap_or_else(|_| reply::empty(StatusCode::INTERNAL_SERVER_ERROR))
 }
 
-pub fn as_json(error: S3Error) -> Reply {
+fn as_json(error: &S3Error, refusal: Option<Refusal>) -> Reply {
     let mut body = json!({ "code": error.code().as_str(), "message": error.message() });
-    if let Some(Refusal::Trimmed { oldest }) = refusal(&error) {
+    if let Some(Refusal::Trimmed { oldest }) = refusal {
         body["oldest"] = oldest.into();
     }
     let mut reply = reply::json(&body);
     *reply.status_mut() = error.status_code().unwrap_or(StatusCode::INTERNAL_SERVER_ERROR);
-    advise(reply, refusal(&error), error.request_id().map(str::to_owned))
-}
-
-/// Adds the failure's id, and tells a client that asked for a bad range how long the value is.
-fn advise(mut reply: Reply, refusal: Option<Refusal>, id: Option<String>) -> Reply {
-    if let Some(id) = id {
-        reply.headers_mut().insert("x-amz-request-id", reply::text(id));
-    }
-    if let Some(Refusal::BadRange { size }) = refusal {
-        reply.headers_mut().insert(CONTENT_RANGE, reply::text(format!("bytes */{size}")));
-    }
     reply
 }

@@ -1,13 +1,18 @@
 //! Virtual hosts: `BUCKET.DOMAIN/KEY` is another way to write `DOMAIN/BUCKET/KEY`.
 //!
-//! Such a request is rewritten as it arrives, so that only its signature need know.
+//! Such a request is rewritten as it arrives, so that only its signature need know. The two forms
+//! differ in one way: to a browser, a virtual host is an origin of its own.
 
-use hyper::header::HOST;
+use hyper::HeaderMap;
+use hyper::header::{CONTENT_SECURITY_POLICY, CONTENT_TYPE, HOST, HeaderValue};
 use hyper::http::request::Parts;
 use s3s::path::check_bucket_name;
 use s3s::{S3Result, s3_error};
 
-use crate::supported::RESERVED;
+use crate::request::RESERVED;
+
+/// A page may do all that pages do, but belongs to no origin.
+const SANDBOX: &str = "sandbox allow-scripts allow-forms allow-popups allow-modals allow-downloads";
 
 /// How many bytes at the start of a request's path came from its host.
 #[derive(Clone, Copy)]
@@ -35,6 +40,29 @@ pub fn rewrite(head: &mut Parts, domains: &[String]) -> S3Result<()> {
 /// A request's path, decoded or not, as its client sent it.
 pub fn as_sent<'a>(head: &Parts, path: &'a str) -> &'a str {
     head.extensions.get().map_or(path, |&Inserted(bytes)| &path[bytes..])
+}
+
+/// Outside a virtual host, a stored page would share its origin with the status page, and its
+/// scripts could watch the cluster as whoever opened it.
+pub fn confine(request: &Parts, answer: &mut HeaderMap) {
+    let is_inert = answer.get_all(CONTENT_TYPE).iter().all(|kind| is_inert(kind.as_bytes()));
+    if !is_inert && request.extensions.get::<Inserted>().is_none() {
+        answer.insert(CONTENT_SECURITY_POLICY, HeaderValue::from_static(SANDBOX));
+    }
+}
+
+/// Whether no browser takes this media type for a page. One that it cannot parse, it guesses. A
+/// sandbox would do no harm to the rest, but for keeping browsers' own viewers from showing them.
+fn is_inert(kind: &[u8]) -> bool {
+    let is_plain = |subtype: &[u8]| {
+        !subtype.is_empty()
+            && subtype.iter().all(|b| b.is_ascii_alphanumeric() || b"-.".contains(b))
+    };
+    let mut media = [&b"video/"[..], b"audio/", b"image/"].into_iter();
+    matches!(
+        kind,
+        b"application/octet-stream" | b"application/pdf" | b"application/vnd.apple.mpegurl"
+    ) || media.any(|start| kind.strip_prefix(start).is_some_and(is_plain))
 }
 
 /// What precedes the longest domain that the host is in.

@@ -19,7 +19,7 @@ const MAX_KEYS: i32 = 1000;
 pub async fn v1(service: &dyn Service, input: ListObjectsInput) -> S3Result<ListObjectsOutput> {
     let ListObjectsInput { bucket, prefix, delimiter, marker, max_keys, encoding_type, .. } = input;
     let request = request(bucket, prefix, delimiter, marker, max_keys)?;
-    let encode = encoder(encoding_type.as_ref())?;
+    let encode = encoder(encoding_type.as_ref().map(EncodingType::as_str))?;
     let page = Page::fetch(service, &request, encode, Some(owner())).await?;
     // Clients do not decode this one field, so it is encoded only if XML cannot carry it.
     let is_plain = request.prefix.chars().all(|c| c >= ' ' || c == '\n' || c == '\t');
@@ -44,7 +44,7 @@ pub async fn v2(service: &dyn Service, input: ListObjectsV2Input) -> S3Result<Li
         Some(token) => Some(from_token(token)?),
     };
     let request = request(input.bucket, input.prefix, input.delimiter, after, input.max_keys)?;
-    let encode = encoder(input.encoding_type.as_ref())?;
+    let encode = encoder(input.encoding_type.as_ref().map(EncodingType::as_str))?;
     let owner = (input.fetch_owner == Some(true)).then(owner);
     let page = Page::fetch(service, &request, encode, owner).await?;
     Ok(ListObjectsV2Output {
@@ -72,7 +72,7 @@ pub async fn versions(
     let ListObjectVersionsInput { bucket, prefix, delimiter, key_marker, max_keys, .. } = input;
     check_version(input.version_id_marker.as_deref().filter(|marker| !marker.is_empty()))?;
     let request = request(bucket, prefix, delimiter, key_marker, max_keys)?;
-    let encode = encoder(input.encoding_type.as_ref())?;
+    let encode = encoder(input.encoding_type.as_ref().map(EncodingType::as_str))?;
     let page = Page::fetch(service, &request, encode, Some(owner())).await?;
     let version = |Object { key, size, e_tag, last_modified, owner, .. }| ObjectVersion {
         key,
@@ -176,8 +176,8 @@ pub fn from_token(token: &str) -> S3Result<String> {
 /// How to write keys, some of which XML cannot carry as they are.
 pub type Encoder = fn(String) -> String;
 
-pub fn encoder(encoding: Option<&EncodingType>) -> S3Result<Encoder> {
-    match encoding.map(EncodingType::as_str) {
+pub fn encoder(encoding: Option<&str>) -> S3Result<Encoder> {
+    match encoding {
         None => Ok(|key| key),
         Some("url") => Ok(|key| utf8_percent_encode(&key, ESCAPED_IN_PATH).to_string()),
         Some(_) => Err(s3_error!(InvalidArgument, "the only encoding-type is url")),

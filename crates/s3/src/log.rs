@@ -10,14 +10,15 @@ use hyper::header::ETAG;
 use s3s::{S3Error, S3Result, s3_error};
 use serde::Serialize;
 use serde_json::json;
-use shardwright_api::{Attributes, Command, Line, LogRequest, Op, Position, Service};
+use shardwright_api::{Command, Line, LogRequest, Op, Position, Service};
 use tokio::time::timeout;
 
 use crate::caller::{Caller, RECHECK};
 use crate::error::from_service;
 use crate::payload::Payload;
-use crate::query::{Query, header};
+use crate::query::Query;
 use crate::reply::{self, Reply};
+use crate::request::header;
 use crate::{access, stored};
 
 const DEFAULT_LIMIT: u64 = 1000;
@@ -28,7 +29,7 @@ const MAX_IDEMPOTENCY_KEY_BYTES: usize = 256;
 pub async fn append(
     service: &dyn Service,
     request: &HeaderMap,
-    payload: Payload<'_>,
+    payload: &mut Payload<'_>,
 ) -> S3Result<Reply> {
     let idempotency_key = header(request, "idempotency-key")?.map(str::to_owned);
     if idempotency_key.as_ref().is_some_and(|k| k.is_empty() || k.len() > MAX_IDEMPOTENCY_KEY_BYTES)
@@ -36,10 +37,9 @@ pub async fn append(
         let most = MAX_IDEMPOTENCY_KEY_BYTES;
         return Err(s3_error!(InvalidArgument, "Idempotency-Key must have 1 to {most} bytes"));
     }
-    let mut headers = stored::encode(request)?;
+    let headers = stored::encode(request)?;
     let (upload, verified) = payload.upload(service).await?;
-    stored::add_checksums(&mut headers, &verified.checksums);
-    let attributes = Attributes { etag: verified.etag, headers };
+    let attributes = stored::attributes(headers, &verified);
     let position = upload.finish(Command::Append { attributes, idempotency_key }).await;
     let mut reply = written(position.map_err(from_service)?);
     reply.headers_mut().insert(ETAG, reply::quoted(verified.etag));

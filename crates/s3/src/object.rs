@@ -6,20 +6,20 @@ use hyper::header::{self, HeaderValue};
 use hyper::http::request::Parts;
 use hyper::{HeaderMap, Method, StatusCode};
 use s3s::{S3Result, s3_error};
-use shardwright_api::{Attributes, Command, Error, Info, Key, Name, Refusal, Service};
+use shardwright_api::{Command, Error, Info, Key, Name, Refusal, Service};
 
 use crate::conditions::{self, Read};
 use crate::error::from_service;
 use crate::payload::Payload;
 use crate::query::Query;
 use crate::reply::{self, Reply};
-use crate::{checksum, stored};
+use crate::{checksum, hosts, stored};
 
 pub async fn put(
     service: &dyn Service,
     key: Key,
     request: &HeaderMap,
-    payload: Payload<'_>,
+    payload: &mut Payload<'_>,
 ) -> S3Result<Reply> {
     if !request.contains_key(header::CONTENT_LENGTH)
         && !request.contains_key(header::TRANSFER_ENCODING)
@@ -27,10 +27,9 @@ pub async fn put(
         return Err(s3_error!(MissingContentLength, "a PUT needs Content-Length"));
     }
     let condition = conditions::of_write(request)?;
-    let mut headers = stored::encode(request)?;
+    let headers = stored::encode(request)?;
     let (upload, verified) = payload.upload(service).await?;
-    stored::add_checksums(&mut headers, &verified.checksums);
-    let attributes = Attributes { etag: verified.etag, headers };
+    let attributes = stored::attributes(headers, &verified);
     let position = upload.finish(Command::Put { key, attributes, condition }).await;
 
     let mut reply = reply::at(position.map_err(from_service)?, reply::empty(StatusCode::OK));
@@ -103,7 +102,7 @@ fn describe(
     if let Some(Range { start, end }) = range {
         let text = format!("bytes {start}-{}/{}", end - 1, info.size);
         headers.insert(header::CONTENT_RANGE, reply::text(text));
-    } else if request.headers.get("x-amz-checksum-mode").is_some_and(|mode| mode == "ENABLED") {
+    } else if checksum::is_wanted(&request.headers) {
         checksum::announce(&stored::checksums(&info.attributes.headers)?, headers);
     }
     for (parameter, value) in query.iter() {
@@ -113,6 +112,7 @@ fn describe(
             headers.insert(name, value.parse().map_err(invalid)?);
         }
     }
+    hosts::confine(request, headers);
     Ok(reply)
 }
 
@@ -123,8 +123,7 @@ fn not_modified(info: &Info) -> S3Result<Reply> {
 fn identify(info: &Info, status: StatusCode) -> S3Result<Reply> {
     let mut reply = reply::at(info.position, reply::empty(status));
     let headers = reply.headers_mut();
-    let modified = httpdate::fmt_http_date(reply::time(info.modified_ms));
-    headers.insert(header::LAST_MODIFIED, reply::text(modified));
+    headers.insert(header::LAST_MODIFIED, reply::date(info.modified_ms));
     headers.insert(header::ETAG, reply::quoted(info.attributes.etag));
     stored::decode(&info.attributes.headers, headers)?;
     Ok(reply)

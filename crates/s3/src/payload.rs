@@ -12,16 +12,13 @@ use shardwright_api::{Service, Upload};
 use crate::checksum::{Checksums, Verified};
 use crate::chunked::Decoder;
 use crate::error::{custom, from_service};
-use crate::query::header;
+use crate::request::header;
 use crate::sigv4::Claim;
 use crate::wire::Wire;
 
-/// The size of a body that is not a value, such as a list of 10,000 parts and their checksums.
-const MAX_DOCUMENT_BYTES: u64 = 4 << 20;
-
 pub struct Payload<'a> {
     wire: &'a mut Wire,
-    decoder: Option<Decoder>,
+    decoder: Option<Box<Decoder>>,
     undecoded: Bytes,
     signed_hash: Option<(Sha256, [u8; 32])>,
     pub checksums: Checksums,
@@ -40,7 +37,7 @@ impl<'a> Payload<'a> {
         let (decoder, signed_hash) = match claim {
             Claim::Nothing => (None, None),
             Claim::Hash(hash) => (None, Some((Sha256::new(), hash))),
-            Claim::Chunks(chain) => (Some(Decoder::new(chain)), None),
+            Claim::Chunks(chain) => (Some(Box::new(Decoder::new(chain))), None),
         };
         // Holding a plain body to a decoded length too keeps undeclared framing out of values.
         let declared_bytes = match header(headers, "x-amz-decoded-content-length")? {
@@ -62,7 +59,7 @@ impl<'a> Payload<'a> {
     }
 
     /// Streams the content to the service as a value. The caller finishes the upload.
-    pub async fn upload(mut self, service: &dyn Service) -> S3Result<(Box<dyn Upload>, Verified)> {
+    pub async fn upload(&mut self, service: &dyn Service) -> S3Result<(Box<dyn Upload>, Verified)> {
         self.check_size()?;
         let mut upload = service.upload(self.declared_bytes).await.map_err(from_service)?;
         while let Some(bytes) = self.next().await? {
@@ -72,8 +69,8 @@ impl<'a> Payload<'a> {
     }
 
     /// Reads content that is not a value. Usually there is none.
-    pub async fn document(mut self) -> S3Result<Bytes> {
-        self.limit_bytes = MAX_DOCUMENT_BYTES;
+    pub async fn document(&mut self, limit_bytes: u64) -> S3Result<Bytes> {
+        self.limit_bytes = limit_bytes;
         self.check_size()?;
         let mut document = Vec::new();
         while let Some(bytes) = self.next().await? {
@@ -116,15 +113,16 @@ impl<'a> Payload<'a> {
         Ok(())
     }
 
-    fn verify(self) -> S3Result<Verified> {
-        let trailers = self.decoder.map(Decoder::finish).transpose()?.unwrap_or_default();
+    fn verify(&mut self) -> S3Result<Verified> {
+        let trailers =
+            self.decoder.take().map(|decoder| decoder.finish()).transpose()?.unwrap_or_default();
         if self.declared_bytes.is_some_and(|declared| declared != self.received_bytes) {
             return Err(s3_error!(IncompleteBody, "the body is shorter than declared"));
         }
-        if self.signed_hash.is_some_and(|(hash, signed)| hash.finalize() != signed) {
+        if self.signed_hash.take().is_some_and(|(hash, signed)| hash.finalize() != signed) {
             let message = "x-amz-content-sha256 does not match the body";
             return Err(custom(StatusCode::BAD_REQUEST, "XAmzContentSHA256Mismatch", message));
         }
-        self.checksums.verify(&trailers)
+        std::mem::take(&mut self.checksums).verify(&trailers)
     }
 }

@@ -1,11 +1,13 @@
-//! A request's query string, decoded once, and the like for single headers.
+//! A request's query string, decoded once.
 
 use std::borrow::Cow;
 use std::str::FromStr;
 
-use hyper::{HeaderMap, Uri};
+use hyper::Uri;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str};
 use s3s::{S3Result, s3_error};
+
+use crate::sigv4;
 
 /// What S3 escapes in a parameter.
 pub const ESCAPED: &AsciiSet =
@@ -37,6 +39,17 @@ impl<'a> Query<'a> {
         self.iter().find(|(name, _)| *name == wanted).map(|(_, value)| value)
     }
 
+    pub fn has(&self, name: &str) -> bool {
+        self.get(name).is_some()
+    }
+
+    /// A parameter that is none of `known`, nor one that any request may have. Some SDKs repeat the
+    /// operation's name in `x-id`.
+    pub fn beyond(&self, known: &[&str]) -> Option<&str> {
+        let mut names = self.iter().map(|(name, _)| name);
+        names.find(|n| *n != "x-id" && !known.contains(n) && !sigv4::PARAMETERS.contains(n))
+    }
+
     pub fn parsed<T: FromStr>(&self, name: &str) -> S3Result<Option<T>> {
         let invalid = |value| s3_error!(InvalidArgument, "{value:?} is not a valid {name}");
         self.get(name).map(|value| value.parse().map_err(|_| invalid(value))).transpose()
@@ -46,14 +59,4 @@ impl<'a> Query<'a> {
 /// Undoes percent-encoding.
 pub fn decode(raw: &str) -> S3Result<Cow<'_, str>> {
     percent_decode_str(raw).decode_utf8().map_err(|_| s3_error!(InvalidURI, "the URI is not UTF-8"))
-}
-
-/// A header that must be text and may appear once.
-pub fn header<'a>(headers: &'a HeaderMap, name: &str) -> S3Result<Option<&'a str>> {
-    let mut values = headers.get_all(name).iter();
-    match (values.next().map(|value| value.to_str()), values.next()) {
-        (None, _) => Ok(None),
-        (Some(Ok(value)), None) => Ok(Some(value)),
-        _ => Err(s3_error!(InvalidArgument, "the header {name} must be ASCII and appear once")),
-    }
 }

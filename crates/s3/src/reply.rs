@@ -61,6 +61,10 @@ pub fn quoted(etag: Etag) -> HeaderValue {
     text(format!("\"{etag}\""))
 }
 
+pub fn date(since_1970_ms: u64) -> HeaderValue {
+    text(httpdate::fmt_http_date(time(since_1970_ms)))
+}
+
 /// A stored time, in the whole seconds of HTTP and within the years that it can print.
 pub fn time(since_1970_ms: u64) -> SystemTime {
     const END_OF_9999_S: u64 = 253_402_300_799;

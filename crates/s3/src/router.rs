@@ -1,40 +1,38 @@
-//! One request, from its head to its answer: authenticate, check, dispatch, and tidy up.
+//! One request, from its head to its answer.
+//!
+//! [`Router::route`] is the order in which it is judged. [`Router::answer`] is what happens to every
+//! request whatever the verdict: it is counted, gets its bucket's headers, and has its body drained.
 
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use bytes::Bytes;
+use hyper::Method;
 use hyper::body::Incoming;
-use hyper::header::{CONNECTION, CONTENT_LENGTH, HeaderValue};
+use hyper::header::{CONNECTION, HeaderValue};
 use hyper::http::request::Parts;
-use hyper::{Method, Request, StatusCode, Uri};
-use s3s::service::{S3Service, S3ServiceBuilder};
-use s3s::{S3Error, S3ErrorCode, S3Result, s3_error};
+use s3s::{S3ErrorCode, S3Result, s3_error};
 use serde_json::json;
 use shardwright_api::Service;
 use tokio::time::{Instant, sleep_until};
 
 use crate::brake::Brake;
-use crate::bucket::Buckets;
-use crate::caller::{Caller, Identified, Identifier};
-use crate::config::{self, Configs};
+use crate::caller::{Identified, Identifier};
+use crate::dispatch::Dispatcher;
 use crate::encoder::Encoders;
-use crate::monitor::{self, Counted, Kind, Monitor, Requests, View};
-use crate::multipart::{self, Verb};
+use crate::monitor::{self, Kind, Monitor, Requests, View};
 use crate::payload::Payload;
-use crate::query::{self, Query};
 use crate::reply::{self, Reply};
+use crate::request::{self, Request};
 use crate::supported::Operation;
 use crate::wire::Wire;
-use crate::{Limits, Options, access, acl, attributes, error, hosts, keys, log, object, sigv4};
+use crate::{Limits, Options, access, acl, config, error, hosts, query};
 
 pub struct Router {
     service: Arc<dyn Service>,
-    identifier: Identifier,
-    xml: S3Service,
-    configs: S3Service,
     domains: Vec<String>,
+    identifier: Identifier,
+    dispatcher: Dispatcher,
     encoders: Encoders,
     brake: Brake,
     monitor: Monitor,
@@ -45,20 +43,20 @@ pub struct Router {
 
 impl Router {
     pub fn new(service: Arc<dyn Service>, options: Options, limits: Limits) -> Router {
-        let buckets = Buckets { service: service.clone(), region: options.region.clone() };
-        let xml = S3ServiceBuilder::new(buckets).build();
-        let configs = S3ServiceBuilder::new(Configs(service.clone())).build();
+        let identifier = Identifier::new(&options, limits);
+        let (founder, is_closing) = (identifier.founder(), Arc::<AtomicBool>::default());
+        let dispatcher =
+            Dispatcher::new(service.clone(), options.region, founder, is_closing.clone(), limits);
         Router {
             service,
-            identifier: Identifier::new(&options, limits),
             domains: options.domains,
-            xml,
-            configs,
+            identifier,
+            dispatcher,
             encoders: Encoders::default(),
             brake: Brake::new(),
             monitor: options.monitor,
             requests: Requests::new(),
-            is_closing: Arc::default(),
+            is_closing,
             limits,
         }
     }
@@ -68,19 +66,16 @@ impl Router {
         self.is_closing.store(true, Ordering::Relaxed);
     }
 
-    pub async fn answer_encoder(&self, peer: IpAddr, request: Request<Incoming>) -> Reply {
+    pub async fn answer_encoder(&self, peer: IpAddr, request: hyper::Request<Incoming>) -> Reply {
         self.encoders.write(request, |request| self.answer(peer, request)).await
     }
 
-    pub async fn answer(&self, peer: IpAddr, request: Request<Incoming>) -> Reply {
+    pub async fn answer(&self, peer: IpAddr, request: hyper::Request<Incoming>) -> Reply {
         let (mut head, body) = request.into_parts();
         let mut wire = Wire::new(&head.headers, body, self.limits);
         let began = Instant::now();
         let mut counted = self.requests.begin(self.service.meter(), began);
-        let outcome = match hosts::rewrite(&mut head, &self.domains) {
-            Ok(()) => self.dispatch(peer, &head, &mut wire, &mut counted).await,
-            Err(failure) => Err(failure),
-        };
+        let outcome = self.route(peer, &mut head, &mut wire, &mut counted.kind).await;
         let is_held_back = match &outcome {
             Ok(_) => {
                 self.brake.note_served(wire.sent_bytes());
@@ -91,14 +86,9 @@ impl Router {
                     && self.brake.note_refused(wire.sent_bytes())
             }
         };
-        let mut reply = outcome.unwrap_or_else(|mut failure| {
-            let id = error::identify(&mut failure);
-            tracing::debug!(id, method = %head.method, path = head.uri.path(), %failure, "refused");
+        let mut reply = outcome.unwrap_or_else(|failure| {
             counted.refused(&failure);
-            match head.uri.path().strip_prefix("/shardwright/") {
-                None | Some("") => error::as_xml(failure),
-                Some(_) => error::as_json(failure),
-            }
+            error::answer(&head, failure)
         });
         config::annotate(&*self.service, &head, &mut reply);
         counted.answered(&reply, wire.sent_bytes());
@@ -111,82 +101,49 @@ impl Router {
         reply
     }
 
-    async fn dispatch(
+    /// Sets `kind` as soon as that is known, so that a request that is abandoned has one.
+    async fn route(
         &self,
         peer: IpAddr,
-        head: &Parts,
+        head: &mut Parts,
         wire: &mut Wire,
-        counted: &mut Counted<'_>,
+        kind: &mut Kind,
     ) -> S3Result<Reply> {
         let service = &*self.service;
+        hosts::rewrite(head, &self.domains)?;
         let path = query::decode(head.uri.path())?;
-        if path == "/shardwright/health" && matches!(head.method, Method::GET | Method::HEAD) {
-            counted.kind = Kind::Watch;
+
+        // Load balancers and browsers ask these without any credential.
+        if path == "/shardwright/health" && request::reads(head) {
+            *kind = Kind::Watch;
             return health(service).await;
         }
         if head.method == Method::OPTIONS {
             return config::preflight(service, head, &path);
         }
-        let query = Query::parse(&head.uri)?;
-        counted.kind = Kind::of(head, &path, &query);
-        if let Some(view) = View::of(&head.method, &path, &query) {
-            return Box::pin(self.watch(view, peer, head, &path, &query, wire)).await;
+        let request = &Request::new(head, &path)?;
+        *kind = Kind::of(request);
+        if let Some(view) = View::of(request) {
+            return Box::pin(self.watch(view, peer, request, wire)).await;
         }
-        let Identified { caller, claim, is_confirmed } =
-            self.identifier.identify(service, head, &path, &query, wire).await?;
-        access::authorise(service, &caller, is_confirmed, head, &path, &query).await?;
-        wire.expect_from(&self.service, &caller);
-        let operation = Operation::of(&head.method, &path, &query, &head.headers)?;
-        acl::check_canned(service, &path, &head.headers).await?;
-        let mut payload = Payload::new(&head.headers, wire, claim, self.limits.value_bytes)?;
 
-        let document = match operation {
-            Operation::Put(key) => return object::put(service, key, &head.headers, payload).await,
-            Operation::Append => return log::append(service, &head.headers, payload).await,
-            Operation::Multipart(Verb::PutPart, key) => {
-                return Box::pin(multipart::put_part(service, key, &query, payload)).await;
-            }
-            Operation::Multipart(Verb::Complete, _) => {
-                payload.checksums.forget_stated();
-                payload.document().await?
-            }
-            _ => payload.document().await?,
-        };
-        match operation {
-            Operation::Read(name) => object::read(service, name, head, &query).await,
-            Operation::Delete(key) => object::delete(service, key, &head.headers).await,
-            Operation::Attributes(key) => attributes::get(service, key, &head.headers).await,
-            Operation::ReadPart(key) => {
-                Box::pin(multipart::read_part(service, key, head, &query)).await
-            }
-            Operation::Multipart(verb, key) => {
-                Box::pin(multipart::answer(service, (verb, key), &head.headers, &query, document))
-                    .await
-            }
-            Operation::ListUploads(bucket) => {
-                Box::pin(multipart::list_uploads(service, bucket, &query)).await
-            }
-            Operation::Copy(copy) => {
-                Box::pin(copy.run(self.service.clone(), &head.headers, &query, &self.limits)).await
-            }
-            Operation::ReadLog => {
-                log::read(self.service.clone(), caller, &query, self.is_closing.clone()).await
-            }
-            Operation::Trim => log::trim(service, &query).await,
-            Operation::Status => Ok(reply::json(&service.survey().await)),
-            Operation::Change(change) => {
-                service.change(change).await.map_err(error::from_service)?;
-                Ok(reply::empty(StatusCode::NO_CONTENT))
-            }
-            Operation::Keys(operation) => {
-                keys::answer(service, self.identifier.founder(), operation, &document).await
-            }
-            // Boxed, so that the hot path does not carry this large future around.
-            Operation::Xml | Operation::CreateBucket | Operation::Config => {
-                Box::pin(self.delegate(caller, head, &query, document)).await
-            }
-            Operation::Put(_) | Operation::Append => unreachable!("answered above"),
+        let Identified { caller, claim, .. } = self.admit(request, wire).await?;
+        let operation = Operation::of(request)?;
+        acl::check_canned(service, request).await?;
+        wire.expect_from(&self.service, &caller);
+        let mut payload = Payload::new(&head.headers, wire, claim, self.limits.value_bytes)?;
+        self.dispatcher.perform(operation, request, caller, &mut payload).await
+    }
+
+    /// Finds out who sent a request, and refuses it unless they may.
+    async fn admit(&self, request: &Request<'_>, wire: &mut Wire) -> S3Result<Identified> {
+        let identified = self.identifier.identify(&*self.service, request, wire).await?;
+        access::authorise(&*self.service, &identified, request).await?;
+        // By sending it slowly, one could read long after a bucket was closed or a URL expired.
+        if request.reads() && wire.length() != Some(0) {
+            return Err(s3_error!(InvalidRequest, "a GET or a HEAD cannot have a body"));
         }
+        Ok(identified)
     }
 
     /// Shows the metrics or the status page, to whoever may see them.
@@ -194,49 +151,16 @@ impl Router {
         &self,
         view: View,
         peer: IpAddr,
-        head: &Parts,
-        path: &str,
-        query: &Query<'_>,
+        request: &Request<'_>,
         wire: &mut Wire,
     ) -> S3Result<Reply> {
-        let service = &*self.service;
-        if !self.monitor.admits(peer, &head.headers) {
-            if let Some(challenge) = monitor::challenge(&head.headers, query) {
+        if !self.monitor.admits(peer, &request.head.headers) {
+            if let Some(challenge) = monitor::challenge(request) {
                 return Ok(challenge);
             }
-            let Identified { caller, is_confirmed, .. } =
-                self.identifier.identify(service, head, path, query, wire).await?;
-            access::authorise(service, &caller, is_confirmed, head, path, query).await?;
+            self.admit(request, wire).await?;
         }
-        Ok(self.monitor.show(view, service, &self.requests).await)
-    }
-
-    /// Hands a request to `s3s` without its signature, which is not for `s3s` to judge again.
-    async fn delegate(
-        &self,
-        caller: Caller,
-        head: &Parts,
-        query: &Query<'_>,
-        document: Bytes,
-    ) -> S3Result<Reply> {
-        let xml = if config::is_named(head, query) { &self.configs } else { &self.xml };
-        let parameters = query.iter().filter(|(name, _)| !sigv4::PARAMETERS.contains(name));
-        let query =
-            form_urlencoded::Serializer::new(String::new()).extend_pairs(parameters).finish();
-        let uri = Uri::try_from(format!("{}?{query}", head.uri.path()));
-        let length = document.len();
-
-        let mut request = Request::new(document.into());
-        *request.method_mut() = head.method.clone();
-        *request.uri_mut() = uri.map_err(|_| s3_error!(InvalidURI, "the URI is too long"))?;
-        *request.headers_mut() = head.headers.clone();
-        request.headers_mut().remove("authorization");
-        request.extensions_mut().insert(caller);
-        // With the type of a form, `s3s` would take any POST for an upload.
-        request.headers_mut().remove("content-type");
-        request.headers_mut().insert(CONTENT_LENGTH, length.into());
-        let failed = |error| S3Error::with_source(s3s::S3ErrorCode::InternalError, error);
-        xml.call(request).await.map_err(|error| failed(error.into()))
+        Ok(self.monitor.show(view, &*self.service, &self.requests).await)
     }
 }
 

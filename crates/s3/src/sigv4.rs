@@ -26,7 +26,8 @@ use tokio::sync::Semaphore;
 
 use crate::Limits;
 use crate::hosts::as_sent;
-use crate::query::{ESCAPED, ESCAPED_IN_PATH, Query, header};
+use crate::query::{ESCAPED, ESCAPED_IN_PATH, Query};
+use crate::request::{Request, header};
 use crate::wire::Wire;
 
 const ALGORITHM: &str = "AWS4-HMAC-SHA256";
@@ -98,19 +99,17 @@ impl Verifier {
         Verifier { derived: RwLock::default(), held_budget_bytes }
     }
 
-    /// Authenticates a request whose decoded path is `path`.
     pub async fn verify(
         &self,
         signature: &Signature<'_>,
         key: SigningKey,
-        head: &Parts,
-        path: &str,
-        query: &Query<'_>,
+        request: &Request<'_>,
         wire: &mut Wire,
     ) -> S3Result<Claim> {
+        let Request { head, query, .. } = request;
         signature.check_time(OffsetDateTime::now_utc())?;
         signature.check_coverage(head)?;
-        let check = |payload: &str| signature.covers(&key, head, path, query, payload);
+        let check = |payload: &str| signature.covers(&key, request, payload);
 
         let declared = header(&head.headers, "x-amz-content-sha256")?;
         match (declared, signature.lifetime) {
@@ -120,7 +119,8 @@ impl Verifier {
                 signature.claim(declared.unwrap_or(UNSIGNED), key)
             }
             // Generic signers, older curl among them, sign the body's hash without declaring it.
-            (None, None) => match check(&hex(&wire.hold(&self.held_budget_bytes).await?)) {
+            (None, None) => match check(&hex(&Box::pin(wire.hold(&self.held_budget_bytes)).await?))
+            {
                 true => Ok(Claim::Nothing),
                 false => Err(s3_error!(
                     SignatureDoesNotMatch,
@@ -177,7 +177,7 @@ impl<'a> Signature<'a> {
             }
             (None, Some(algorithm)) => (algorithm, Self::in_query(query)),
             (Some(_), Some(_)) => return Err(s3_error!(InvalidArgument, "signed in two ways")),
-            (None, None) if query.get("Signature").is_some() => ("AWS", None),
+            (None, None) if query.has("Signature") => ("AWS", None),
             (None, None) => return Ok(None),
         };
         if algorithm != ALGORITHM {
@@ -251,14 +251,8 @@ impl<'a> Signature<'a> {
 
     /// Older curl signs the path and the query as they were typed, not in their canonical form.
     /// Both forms decode to the same request, so either is accepted.
-    fn covers(
-        &self,
-        key: &SigningKey,
-        head: &Parts,
-        path: &str,
-        query: &Query,
-        body: &str,
-    ) -> bool {
+    fn covers(&self, key: &SigningKey, request: &Request, body: &str) -> bool {
+        let Request { head, path, query, .. } = request;
         let covers_target = |path: &str, query: &str| {
             let request = hex(&self.hash_request(head, path, query, body));
             signs(key, &[ALGORITHM, &self.time, self.scope, &request], self.hex)

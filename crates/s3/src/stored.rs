@@ -7,8 +7,9 @@ use hyper::HeaderMap;
 use hyper::header::{self, HeaderName, HeaderValue};
 use s3s::{S3Result, s3_error};
 use serde::{Deserialize, Serialize};
+use shardwright_api::Attributes;
 
-use crate::checksum::{Algorithm, Checksum};
+use crate::checksum::{Algorithm, Checksum, Verified};
 
 const VERSION: u8 = 1;
 pub const METADATA_PREFIX: &str = "x-amz-meta-";
@@ -71,6 +72,12 @@ pub fn encode(headers: &HeaderMap) -> S3Result<Vec<u8>> {
         return Err(s3_error!(MetadataTooLarge, "headers may total {MAX_STORED_BYTES} bytes"));
     }
     Ok(stored)
+}
+
+/// All that is kept with a value, given its encoded headers.
+pub fn attributes(mut headers: Vec<u8>, verified: &Verified) -> Attributes {
+    add_checksums(&mut headers, &verified.checksums);
+    Attributes { etag: verified.etag, headers }
 }
 
 /// Keeps a value's checksums with its headers.

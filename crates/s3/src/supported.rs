@@ -4,7 +4,8 @@
 //! `DELETE /bucket`, and a PUT may ask for encryption. So these are lists of what is understood,
 //! and anything else gets NotImplemented instead of being ignored.
 
-use hyper::{HeaderMap, Method, StatusCode};
+use hyper::http::request::Parts;
+use hyper::{Method, StatusCode};
 use s3s::path::{ParseS3PathError, S3Path, parse_path_style};
 use s3s::{S3Error, S3Result, s3_error};
 use shardwright_api::{Change, Key, Name};
@@ -14,10 +15,9 @@ use crate::error::custom;
 use crate::keys::KeyOperation;
 use crate::multipart::Verb;
 use crate::query::Query;
-use crate::{checksum, config, sigv4, stored};
+use crate::request::{RESERVED, Request};
+use crate::{checksum, stored};
 
-/// The bucket name under which our own routes live.
-pub const RESERVED: &str = "shardwright";
 /// What S3 calls the one version of an object in a bucket without versioning.
 pub const ONLY_VERSION: &str = "null";
 
@@ -50,6 +50,7 @@ const LIST_UPLOADS: &[&str] = &[
     "upload-id-marker",
     "encoding-type",
 ];
+const LIST_PARTS: &[&str] = &["uploadId", "max-parts", "part-number-marker"];
 /// A value in the log takes all but the first.
 const READ: &[&str] = &[
     "partNumber",
@@ -70,6 +71,8 @@ pub enum Operation {
     Attributes(Key),
     /// A GET or a HEAD of one of the parts that an object was uploaded in.
     ReadPart(Key),
+    PutPart(Key),
+    /// Any other step of an upload.
     Multipart(Verb, Key),
     ListUploads(String),
     Copy(Box<Copy>),
@@ -81,20 +84,16 @@ pub enum Operation {
     Change(Change),
     /// One of those in `config`.
     Config,
-    CreateBucket,
     /// One of those in `bucket`.
     Xml,
 }
 
 impl Operation {
-    pub fn of(method: &Method, path: &str, query: &Query, headers: &HeaderMap) -> S3Result<Self> {
-        let (operation, parameters) = route(method, parse_path(path)?, query)?;
+    pub fn of(request: &Request) -> S3Result<Operation> {
+        let (Parts { method, headers, .. }, query) = (request.head, &request.query);
+        let (operation, parameters) = route(method, parse_path(request.path)?, query)?;
         let operation = operation.with_source(copy::source(headers)?);
-        // Some SDKs repeat the operation's name in `x-id`.
-        let known = |name| {
-            name == "x-id" || parameters.contains(&name) || sigv4::PARAMETERS.contains(&name)
-        };
-        if let Some((name, _)) = query.iter().find(|(name, _)| !known(name)) {
+        if let Some(name) = query.beyond(parameters) {
             return Err(s3_error!(NotImplemented, "the parameter {name:?} is not supported here"));
         }
         check_version(query.get("versionId"))?;
@@ -111,7 +110,7 @@ impl Operation {
     fn with_source(self, source: Option<Key>) -> Operation {
         let (source, target, is_part) = match (source, self) {
             (Some(source), Operation::Put(key)) => (source, key, false),
-            (Some(source), Operation::Multipart(Verb::PutPart, key)) => (source, key, true),
+            (Some(source), Operation::PutPart(key)) => (source, key, true),
             (_, other) => return other,
         };
         Operation::Copy(Box::new(Copy { source, target, is_part }))
@@ -136,6 +135,8 @@ impl Operation {
             }
             "if-unmodified-since" => matches!(self, Read(_) | ReadPart(_)),
             "content-range" => false,
+            // `hyper` undoes this one, and would leave any other in the value.
+            "transfer-encoding" => value.eq_ignore_ascii_case(b"chunked"),
             // For an object, `acl` judges it further.
             "x-amz-acl" if value == b"public-read" => !matches!(self, Append),
             // These ask for what is so anyway.
@@ -159,53 +160,54 @@ impl Operation {
 type Route = (Operation, &'static [&'static str]);
 
 fn route(method: &Method, path: S3Path, query: &Query) -> S3Result<Route> {
-    let has = |name| query.get(name).is_some();
-    Ok(match (path, method.as_str()) {
-        (S3Path::Object { bucket, key }, method) if &*bucket == RESERVED => {
-            own_route(method, &key)?
-        }
-        (S3Path::Bucket { bucket }, _) if &*bucket == RESERVED => return Err(reserved()),
+    match (path, method.as_str()) {
+        (S3Path::Object { bucket, key }, method) if &*bucket == RESERVED => own_route(method, &key),
+        (S3Path::Bucket { bucket }, _) if &*bucket == RESERVED => Err(reserved()),
         (S3Path::Object { bucket, key }, method) => {
-            let key = Key { bucket: bucket.into(), key: key.into() };
-            if let Some((verb, parameters)) = Verb::of(method, query) {
-                return Ok((Operation::Multipart(verb, key), parameters));
-            }
-            match method {
-                "GET" | "HEAD" if has("partNumber") => (Operation::ReadPart(key), READ),
-                "GET" | "PUT" if has("acl") => (Operation::Xml, &["acl", "versionId"]),
-                "GET" if has("tagging") => (Operation::Xml, &["tagging", "versionId"]),
-                "GET" if has("attributes") => {
-                    (Operation::Attributes(key), &["attributes", "versionId"])
-                }
-                "PUT" => (Operation::Put(key), &[]),
-                "GET" | "HEAD" => (Operation::Read(Name::Key(key)), READ),
-                "DELETE" => (Operation::Delete(key), &["versionId"]),
-                _ => return Err(unknown()),
-            }
+            object_route(method, Key { bucket: bucket.into(), key: key.into() }, query)
         }
-        (S3Path::Bucket { .. }, "POST") if has("delete") => (Operation::Xml, &["delete"]),
-        (S3Path::Bucket { .. }, method)
-            if let Some(named) = config::PARAMETERS.chunks(1).find(|name| has(name[0])) =>
-        {
-            match (method, named) {
-                ("DELETE", ["acl"]) => return Err(unknown()),
-                ("GET" | "PUT" | "DELETE", _) => (Operation::Config, named),
-                _ => return Err(unknown()),
-            }
+        (S3Path::Bucket { bucket }, method) => bucket_route(method, bucket.into(), query),
+        (S3Path::Root, "GET") => {
+            Ok((Operation::Xml, &["prefix", "max-buckets", "continuation-token"]))
         }
-        (S3Path::Bucket { .. }, "PUT") => (Operation::CreateBucket, &[]),
-        (S3Path::Bucket { .. }, "HEAD" | "DELETE") => (Operation::Xml, &[]),
-        (S3Path::Bucket { bucket }, "GET") if has("uploads") => {
-            (Operation::ListUploads(bucket.into()), LIST_UPLOADS)
-        }
-        (S3Path::Bucket { .. }, "GET") if has("location") => (Operation::Xml, &["location"]),
-        (S3Path::Bucket { .. }, "GET") if has("versioning") => (Operation::Xml, &["versioning"]),
-        (S3Path::Bucket { .. }, "GET") if has("versions") => (Operation::Xml, LIST_VERSIONS),
-        (S3Path::Bucket { .. }, "GET") if query.get("list-type") == Some("2") => {
-            (Operation::Xml, LIST_OBJECTS)
-        }
-        (S3Path::Bucket { .. }, "GET") => (Operation::Xml, LIST_OBJECTS_V1),
-        (S3Path::Root, "GET") => (Operation::Xml, &["prefix", "max-buckets", "continuation-token"]),
+        (S3Path::Root, _) => Err(unknown()),
+    }
+}
+
+fn object_route(method: &str, key: Key, query: &Query) -> S3Result<Route> {
+    let has = |name| query.has(name);
+    Ok(match method {
+        "POST" if has("uploads") => (Operation::Multipart(Verb::Begin, key), &["uploads"]),
+        "PUT" if has("uploadId") => (Operation::PutPart(key), &["uploadId", "partNumber"]),
+        "POST" if has("uploadId") => (Operation::Multipart(Verb::Complete, key), &["uploadId"]),
+        "DELETE" if has("uploadId") => (Operation::Multipart(Verb::Abort, key), &["uploadId"]),
+        "GET" if has("uploadId") => (Operation::Multipart(Verb::ListParts, key), LIST_PARTS),
+        "GET" | "HEAD" if has("partNumber") => (Operation::ReadPart(key), READ),
+        "GET" | "PUT" if has("acl") => (Operation::Xml, &["acl", "versionId"]),
+        "GET" if has("tagging") => (Operation::Xml, &["tagging", "versionId"]),
+        "GET" if has("attributes") => (Operation::Attributes(key), &["attributes", "versionId"]),
+        "PUT" => (Operation::Put(key), &[]),
+        "GET" | "HEAD" => (Operation::Read(Name::Key(key)), READ),
+        "DELETE" => (Operation::Delete(key), &["versionId"]),
+        _ => return Err(unknown()),
+    })
+}
+
+fn bucket_route(method: &str, bucket: String, query: &Query) -> S3Result<Route> {
+    let has = |name| query.has(name);
+    Ok(match method {
+        "POST" if has("delete") => (Operation::Xml, &["delete"]),
+        "GET" | "PUT" | "DELETE" if has("cors") => (Operation::Config, &["cors"]),
+        "GET" | "PUT" | "DELETE" if has("lifecycle") => (Operation::Config, &["lifecycle"]),
+        "GET" | "PUT" | "DELETE" if has("policy") => (Operation::Config, &["policy"]),
+        "GET" | "PUT" if has("acl") => (Operation::Config, &["acl"]),
+        "PUT" | "HEAD" | "DELETE" => (Operation::Xml, &[]),
+        "GET" if has("uploads") => (Operation::ListUploads(bucket), LIST_UPLOADS),
+        "GET" if has("location") => (Operation::Xml, &["location"]),
+        "GET" if has("versioning") => (Operation::Xml, &["versioning"]),
+        "GET" if has("versions") => (Operation::Xml, LIST_VERSIONS),
+        "GET" if query.get("list-type") == Some("2") => (Operation::Xml, LIST_OBJECTS),
+        "GET" => (Operation::Xml, LIST_OBJECTS_V1),
         _ => return Err(unknown()),
     })
 }

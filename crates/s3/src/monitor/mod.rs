@@ -13,15 +13,15 @@ use hyper::header::{
     WWW_AUTHENTICATE,
 };
 use hyper::http::uri::Authority;
-use hyper::{HeaderMap, Method, StatusCode};
+use hyper::{HeaderMap, StatusCode};
 use prometheus::TextEncoder;
 use prometheus::proto::MetricFamily;
 use shardwright_api::{Service, Status};
 use subtle::ConstantTimeEq;
 
-pub use self::requests::{Counted, Kind, Requests};
-use crate::query::Query;
+pub use self::requests::{Kind, Requests};
 use crate::reply::{self, Reply};
+use crate::request::{Request, credentials};
 
 const PAGE: &str = concat!(
     include_str!("page.html"),
@@ -58,11 +58,11 @@ pub enum View {
 }
 
 impl View {
-    pub fn of(method: &Method, path: &str, query: &Query) -> Option<View> {
-        match path.strip_prefix("/shardwright/")? {
-            _ if !matches!(*method, Method::GET | Method::HEAD) => None,
+    pub fn of(request: &Request) -> Option<View> {
+        match request.path.strip_prefix("/shardwright/")? {
+            _ if !request.reads() => None,
             "metrics" => Some(View::Metrics),
-            "" if query.get("json").is_some() => Some(View::Figures),
+            "" if request.query.has("json") => Some(View::Figures),
             "" => Some(View::Page),
             _ => None,
         }
@@ -96,8 +96,9 @@ impl Monitor {
 }
 
 /// The answer to a browser that has not given the right token yet: it makes it ask for one.
-pub fn challenge(headers: &HeaderMap, query: &Query) -> Option<Reply> {
-    let has_none = !headers.contains_key(AUTHORIZATION) && query.get("X-Amz-Signature").is_none();
+pub fn challenge(request: &Request) -> Option<Reply> {
+    let headers = &request.head.headers;
+    let has_none = !headers.contains_key(AUTHORIZATION) && !request.query.has("X-Amz-Signature");
     (has_none || password(headers).is_some()).then(|| {
         let text =
             "Give the cluster's monitor token, as a bearer token or as any user's password.\n";
@@ -140,11 +141,6 @@ fn bearer(headers: &HeaderMap) -> Option<Vec<u8>> {
 fn password(headers: &HeaderMap) -> Option<Vec<u8>> {
     let pair = base64_simd::STANDARD.decode_to_vec(credentials(headers, "basic")?).ok()?;
     pair.splitn(2, |&byte| byte == b':').nth(1).map(Vec::from)
-}
-
-fn credentials<'a>(headers: &'a HeaderMap, wanted: &str) -> Option<&'a str> {
-    let (scheme, rest) = headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
-    scheme.eq_ignore_ascii_case(wanted).then(|| rest.trim())
 }
 
 #[cfg(test)]

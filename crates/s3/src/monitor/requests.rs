@@ -3,7 +3,6 @@
 
 use std::sync::OnceLock;
 
-use hyper::http::request::Parts;
 use prometheus::core::Collector;
 use prometheus::proto::MetricFamily;
 use prometheus::{
@@ -13,8 +12,8 @@ use s3s::{S3Error, S3ErrorCode};
 use shardwright_api::{Dial, Meter};
 use tokio::time::Instant;
 
-use crate::query::Query;
 use crate::reply::Reply;
+use crate::request::{RESERVED, Request};
 
 const BUCKETS_S: [f64; 14] =
     [0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.175, 0.25, 0.5, 1., 2.5, 5., 10.];
@@ -62,16 +61,15 @@ const KINDS: [&str; Kind::Other as usize + 1] = [
 
 impl Kind {
     /// It goes by the target alone, so that requests which are refused have a kind too.
-    pub fn of(head: &Parts, path: &str, query: &Query) -> Kind {
-        let path = path.strip_prefix('/').unwrap_or(path);
-        let (bucket, key) = path.split_once('/').unwrap_or((path, ""));
-        let has = |name| query.get(name).is_some();
+    pub fn of(request: &Request) -> Kind {
+        let Request { head, bucket, key, .. } = *request;
+        let has = |name| request.query.has(name);
         match (bucket, key, head.method.as_str()) {
-            ("shardwright", "" | "metrics" | "status" | "health", _) => Kind::Watch,
-            ("shardwright", "log", "POST") => Kind::Append,
-            ("shardwright", "log", _) => Kind::Log,
-            ("shardwright", _, "GET") if key.starts_with("log/") => Kind::Get,
-            ("shardwright", ..) | (.., "OPTIONS") => Kind::Other,
+            (RESERVED, "" | "metrics" | "status" | "health", _) => Kind::Watch,
+            (RESERVED, "log", "POST") => Kind::Append,
+            (RESERVED, "log", _) => Kind::Log,
+            (RESERVED, _, "GET") if key.starts_with("log/") => Kind::Get,
+            (RESERVED, ..) | (.., "OPTIONS") => Kind::Other,
             (.., "PUT") if head.headers.contains_key("x-amz-copy-source") => Kind::Copy,
             (.., "PUT") if has("uploadId") => Kind::Part,
             _ if has("uploadId") || has("uploads") => Kind::Multipart,

@@ -17,8 +17,9 @@ use super::scheme::{Scheme, TYPE};
 use super::{MOST_PARTS, Plan, naming, perform};
 use crate::checksum::{Algorithm, Checksum};
 use crate::error::from_service;
-use crate::query::{ESCAPED_IN_PATH, header};
+use crate::query::ESCAPED_IN_PATH;
 use crate::reply::{self, Reply};
+use crate::request::header;
 use crate::{conditions, stored};
 
 const LEAST_PART_BYTES: u64 = 5 << 20;

@@ -1,6 +1,5 @@
 //! ListParts and ListMultipartUploads.
 
-use percent_encoding::utf8_percent_encode;
 use s3s::{S3Result, s3_error};
 use shardwright_api::{
     Info, Key, ListRequest, PartsRequest, Pending, Service, UploadId, UploadsRequest,
@@ -8,15 +7,14 @@ use shardwright_api::{
 
 use super::scheme::Scheme;
 use super::{Plan, id_text, naming, parse_id};
+use crate::bucket::ACCOUNT;
 use crate::document::Document;
 use crate::error::from_service;
-use crate::query::{ESCAPED_IN_PATH, Query};
+use crate::query::Query;
 use crate::reply::{self, Reply};
-use crate::stored;
+use crate::{listing, stored};
 
 const MOST_LISTED: usize = 1000;
-/// There is one account, and it owns everything.
-const OWNER: &str = "shardwright";
 
 pub async fn parts(
     service: &dyn Service,
@@ -48,11 +46,8 @@ pub async fn parts(
 
 pub async fn uploads(service: &dyn Service, bucket: String, query: &Query<'_>) -> S3Result<Reply> {
     let text = |name| query.get(name).unwrap_or_default();
-    let encode: fn(&str) -> String = match query.get("encoding-type") {
-        None => |key| key.to_owned(),
-        Some("url") => |key| utf8_percent_encode(key, ESCAPED_IN_PATH).to_string(),
-        Some(_) => return Err(s3_error!(InvalidArgument, "the only encoding-type is url")),
-    };
+    let encoder = listing::encoder(query.get("encoding-type"))?;
+    let encode = |key: &str| encoder(key.to_owned());
     let request = page_wanted(bucket, query)?;
     let document = Document::default()
         .text("Bucket", &request.keys.bucket)
@@ -94,7 +89,7 @@ fn page_wanted(bucket: String, query: &Query) -> S3Result<UploadsRequest> {
 }
 
 fn describe(pending: &Pending, document: Document) -> S3Result<Document> {
-    let owner = || [Document::default().text("ID", OWNER).text("DisplayName", OWNER)];
+    let owner = || [Document::default().text("ID", ACCOUNT).text("DisplayName", ACCOUNT)];
     let document = document
         .text("UploadId", id_text(pending.upload))
         .text("StorageClass", "STANDARD")

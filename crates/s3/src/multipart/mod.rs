@@ -8,13 +8,12 @@ mod list;
 mod piece;
 mod scheme;
 
-use bytes::Bytes;
 use hyper::header::ETAG;
 use hyper::{HeaderMap, StatusCode};
 use s3s::{S3Result, s3_error};
 use serde::{Deserialize, Serialize};
 use shardwright_api::{
-    Attributes, Command, Key, PartsRequest, Pending, Position, Refusal, Service, Step, UploadId,
+    Command, Key, PartsRequest, Pending, Position, Refusal, Service, Step, UploadId,
 };
 
 pub use self::list::uploads as list_uploads;
@@ -26,36 +25,22 @@ use crate::error::from_service;
 use crate::payload::Payload;
 use crate::query::Query;
 use crate::reply::{self, Reply};
+use crate::request::Request;
 use crate::stored;
 
 const MOST_PARTS: u16 = 10_000;
 const VERSION: u8 = 1;
 
-/// What a request does to an upload.
+/// What a request does to an upload, other than put a part.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Verb {
     Begin,
-    PutPart,
     Complete,
     Abort,
     ListParts,
 }
 
 impl Verb {
-    /// The verb of a request for an object, if it has one, and the parameters that it understands.
-    pub fn of(method: &str, query: &Query) -> Option<(Verb, &'static [&'static str])> {
-        let has = |name| query.get(name).is_some();
-        Some(match method {
-            "POST" if has("uploads") => (Verb::Begin, &["uploads"]),
-            _ if !has("uploadId") => return None,
-            "PUT" => (Verb::PutPart, &["uploadId", "partNumber"]),
-            "POST" => (Verb::Complete, &["uploadId"]),
-            "DELETE" => (Verb::Abort, &["uploadId"]),
-            "GET" => (Verb::ListParts, &["uploadId", "max-parts", "part-number-marker"]),
-            _ => return None,
-        })
-    }
-
     /// Whether this is a header that few operations understand, and that this one does.
     pub fn honours(self, header: &str) -> bool {
         match self {
@@ -67,30 +52,28 @@ impl Verb {
                 header,
                 "if-match" | "if-none-match" | "x-amz-mp-object-size" | scheme::TYPE
             ),
-            Verb::PutPart | Verb::Abort | Verb::ListParts => false,
+            Verb::Abort | Verb::ListParts => false,
         }
     }
 }
 
-/// Answers any request but [`Verb::PutPart`], whose body is not a document.
 pub async fn answer(
     service: &dyn Service,
-    (verb, key): (Verb, Key),
-    request: &HeaderMap,
-    query: &Query<'_>,
-    document: Bytes,
+    verb: Verb,
+    key: Key,
+    Request { head, query, .. }: &Request<'_>,
+    document: &[u8],
 ) -> S3Result<Reply> {
     match verb {
-        Verb::Begin => begin(service, key, request).await,
+        Verb::Begin => begin(service, key, &head.headers).await,
         Verb::Complete => {
-            complete::complete(service, key, upload_id(query)?, request, &document).await
+            complete::complete(service, key, upload_id(query)?, &head.headers, document).await
         }
         Verb::Abort => {
             perform(service, &key, Step::Abort { upload: upload_id(query)? }).await?;
             Ok(reply::empty(StatusCode::NO_CONTENT))
         }
         Verb::ListParts => list::parts(service, key, upload_id(query)?, query).await,
-        Verb::PutPart => unreachable!("its body is a value"),
     }
 }
 
@@ -145,9 +128,7 @@ impl Slot {
 
     /// The command that puts these bytes here.
     pub fn fill(self, verified: &Verified) -> Command {
-        let mut headers = Vec::new();
-        stored::add_checksums(&mut headers, &verified.checksums);
-        let attributes = Attributes { etag: verified.etag, headers };
+        let attributes = stored::attributes(Vec::new(), verified);
         let step = Step::Part { upload: self.upload, number: self.number, attributes };
         Command::Multipart { key: self.key, step: Box::new(step) }
     }
@@ -157,7 +138,7 @@ pub async fn put_part(
     service: &dyn Service,
     key: Key,
     query: &Query<'_>,
-    mut payload: Payload<'_>,
+    payload: &mut Payload<'_>,
 ) -> S3Result<Reply> {
     let slot = Slot::find(service, key, query).await?;
     payload.checksums.also_compute(slot.algorithm);

@@ -69,7 +69,7 @@ fn describe(
     headers.insert("x-amz-mp-parts-count", info.attributes.etag.parts.into());
     headers.insert(CONTENT_LENGTH, (range.end - range.start).into());
     Algorithm::all().for_each(|algorithm| drop(headers.remove(algorithm.header())));
-    if request.headers.get("x-amz-checksum-mode").is_some_and(|mode| mode == "ENABLED")
+    if checksum::is_wanted(&request.headers)
         && let Some(whole) = stored::checksums(&info.attributes.headers)?.first()
     {
         checksum::announce(&stored::checksums(&part.headers)?, headers);

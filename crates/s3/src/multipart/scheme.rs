@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::checksum::{Algorithm, Checksum};
 use crate::document::Document;
-use crate::query::header;
+use crate::request::header;
 
 pub const TYPE: &str = "x-amz-checksum-type";
 

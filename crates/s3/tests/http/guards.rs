@@ -240,3 +240,11 @@ fn what_is_unsupported_is_never_ignored() {
         }
     }
 }
+
+#[test]
+fn a_transfer_coding_that_is_not_undone_is_refused() {
+    let coded =
+        put().header("x-amz-content-sha256", "UNSIGNED-PAYLOAD").swap_body("1\r\nz\r\n0\r\n\r\n");
+    let coded = coded.without("content-length").header("transfer-encoding", "gzip, chunked");
+    Server::start().refuses(coded, 501, "NotImplemented");
+}

@@ -1,5 +1,6 @@
 //! The front end, over real sockets and a service in memory.
 
+mod access;
 mod buckets;
 mod client;
 mod connections;

@@ -27,6 +27,7 @@ pub struct State {
     pub uploads_begun: usize,
     pub log_reads: usize,
     pub keyring: Arc<Keyring>,
+    pub configs: BTreeMap<String, Arc<BucketConfig>>,
 }
 
 #[derive(Clone, Default)]
@@ -194,9 +195,8 @@ impl Service for Memory {
         self.with(|state| Ok(state.buckets.keys().map(bucket).collect()))
     }
 
-    // Buckets' configuration is tested against real servers.
-    fn bucket(&self, _: &str) -> Option<Arc<BucketConfig>> {
-        None
+    fn bucket(&self, name: &str) -> Option<Arc<BucketConfig>> {
+        self.state.lock().configs.get(name).cloned()
     }
 
     async fn list(&self, request: &ListRequest) -> Result<Listing> {
@@ -255,6 +255,10 @@ impl Service for Memory {
             Change::Issue(credential) => Arc::make_mut(&mut state.keyring).issue(credential),
             Change::Revoke { id, founder } => {
                 Arc::make_mut(&mut state.keyring).revoke(&id, &founder)
+            }
+            Change::Configure { bucket, setting } => {
+                Arc::make_mut(state.configs.entry(bucket).or_default()).set(setting);
+                Ok(())
             }
             _ => Ok(()),
         })

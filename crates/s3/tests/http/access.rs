@@ -1,0 +1,145 @@
+//! Tokens and strangers at the edges of what they may do.
+
+use std::net::Shutdown;
+use std::time::Duration;
+
+use serde_json::json;
+use socket2::SockRef;
+
+use crate::client::{Request, Server, request};
+
+fn set_acl(server: &Server, acl: &str) {
+    server.send(request("PUT /pail?acl").header("x-amz-acl", acl)).expect(200);
+}
+
+/// Makes requests with a token that may write under `live/` in `pail`.
+fn encoder(server: &Server) -> impl Fn(&str) -> Request + use<> {
+    let grant = json!({ "right": "write", "buckets": ["pail"], "prefix": "live/" });
+    let wanted = json!({ "kind": "token", "grant": grant }).to_string();
+    let made = server.send(request("POST /shardwright/keys").body(wanted)).expect(200).json();
+    let bearer = format!("Bearer {}", made["secret"].as_str().unwrap());
+    move |line| {
+        request(line).without("x-amz-content-sha256").header("authorization", &bearer).anonymous()
+    }
+}
+
+#[test]
+fn no_spelling_takes_a_token_out_of_its_prefix() {
+    let server = Server::start();
+    server.send(request("PUT /tub")).expect(200);
+    server.send(request("PUT /pail/secret").body("secret")).expect(200);
+    let with_token = encoder(&server);
+    for line in [
+        "GET /pail/secret",
+        "GET /pail%2Fsecret",
+        "GET /pail/live",
+        "GET /pail//live/a",
+        "GET /pail?prefix=live/",
+        "GET /pail?uploads&prefix=live/",
+        "GET /shardwright/log",
+        "GET /shardwright/log/3",
+        "GET /",
+        "POST /pail?delete",
+        "PUT /pail%2F?acl",
+        "PUT /pail%2F%2F?acl",
+        "PUT /tub/live/a",
+    ] {
+        server.refuses(with_token(line), 403, "AccessDenied");
+    }
+    let elsewhere = with_token("PUT /pail/live/a").header("host", "tub.localhost");
+    server.refuses(elsewhere, 403, "AccessDenied");
+    let copy = |source| with_token("PUT /pail/live/a").header("x-amz-copy-source", source);
+    server.refuses(copy("pail/secret"), 403, "AccessDenied");
+    // Dots mean nothing in a key.
+    server.refuses(copy("pail/live/../secret"), 404, "NoSuchKey");
+    server.refuses(with_token("GET /pail/live/%2E%2E/secret"), 404, "NoSuchKey");
+    server.refuses(with_token("GET /pail/live/../secret?acl"), 404, "NoSuchKey");
+}
+
+#[test]
+fn an_encoder_that_hangs_up_in_the_middle_of_a_body_stores_nothing() {
+    let server = Server::start();
+    let with_token = encoder(&server);
+    let whole = b"4\r\n1234\r\n5\r\n56789\r\n0\r\n\r\n";
+    let streamed = |name: &str, body: &[u8]| {
+        let put = with_token(&format!("PUT /pail/live/{name}")).swap_body(body);
+        put.without("content-length").header("transfer-encoding", "chunked")
+    };
+    for (length, resets) in (0..whole.len() - 2).flat_map(|at| [(at, false), (at, true)]) {
+        let begun = server.memory.state.lock().uploads_begun;
+        let mut connection = server.connect();
+        connection.write(&streamed("a.ts", &whole[..length]).bytes());
+        while server.memory.state.lock().uploads_begun == begun {
+            std::thread::yield_now();
+        }
+        match resets {
+            true => SockRef::from(connection.0.get_ref()).set_linger(Some(Duration::ZERO)),
+            false => connection.0.get_ref().shutdown(Shutdown::Both),
+        }
+        .unwrap();
+        drop(connection);
+        // A playlist is answered only when the writes before it have ended.
+        server.send(streamed("a.m3u8", whole)).expect(200);
+        server.refuses(request("GET /pail/live/a.ts"), 404, "NoSuchKey");
+    }
+}
+
+#[test]
+fn a_stranger_cannot_keep_a_read_waiting_until_the_bucket_is_closed() {
+    let server = Server::start();
+    set_acl(&server, "public-read");
+    let read = request("GET /pail/a").body("?").header("expect", "100-continue").anonymous();
+    let mut connection = server.connect();
+    connection.write(&read.head_bytes());
+    let mut answer = connection.answer(false);
+    set_acl(&server, "private");
+    server.send(request("PUT /pail/a").body("written after the closing")).expect(200);
+    if answer.status == 100 {
+        connection.write(&read.body);
+        answer = connection.answer(false);
+    }
+    answer.expect_error(400, "InvalidRequest");
+}
+
+#[test]
+fn a_url_for_a_request_without_a_body_does_not_buy_memory() {
+    let server = Server::start();
+    let stuffed = |line| request(line).presigned(60).swap_body(vec![0; 1 << 20]);
+    server.refuses(stuffed("GET /pail/a"), 400, "InvalidRequest");
+    server.refuses(stuffed("DELETE /pail/a"), 400, "EntityTooLarge");
+}
+
+#[test]
+fn an_object_that_could_be_a_page_does_not_share_the_status_pages_origin() {
+    let server = Server::start();
+    let is_confined = |read: Request| {
+        let policy = server.send(read).expect(200).headers.remove("content-security-policy");
+        policy.is_some_and(|policy| policy.starts_with("sandbox") && !policy.contains("origin"))
+    };
+    for (kind, could_be_a_page) in [
+        ("text/html", true),
+        ("image/svg+xml", true),
+        ("unknown/unknown", true),
+        ("video/mp4, text/html", true),
+        ("video/mp2t", false),
+        ("application/pdf", false),
+    ] {
+        server.send(request("PUT /pail/a").header("content-type", kind)).expect(200);
+        let at_position = request(&format!("GET /shardwright/log/{}", server.position()));
+        let reserved_host = request("GET /pail/a").header("host", "shardwright.localhost");
+        for read in [request("GET /pail/a"), at_position, reserved_host] {
+            assert_eq!(is_confined(read), could_be_a_page, "{kind}");
+        }
+        assert!(!is_confined(request("GET /a").header("host", "pail.localhost")));
+    }
+    assert!(is_confined(request("GET /pail/a?response-content-type=text%2Fhtml")));
+}
+
+#[test]
+fn an_open_bucket_is_not_said_to_have_been_made_private() {
+    let server = Server::start();
+    let create = || request("PUT /pail").header("x-amz-acl", "private");
+    server.send(create()).expect(200);
+    set_acl(&server, "public-read");
+    server.refuses(create(), 409, "BucketAlreadyOwnedByYou");
+}
