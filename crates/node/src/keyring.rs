@@ -94,6 +94,7 @@ impl Keeper {
                 self.adopt(&order.current().await.catalog.keyring);
                 self.held.write().1 = began + LEASE;
                 self.reads_ended.set(read + 1);
+                tracing::debug!("confirmed the keyring");
                 if self.is_used.swap(false, Ordering::Relaxed) {
                     idle_at = began + IDLE;
                 }

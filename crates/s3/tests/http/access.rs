@@ -143,3 +143,25 @@ fn an_open_bucket_is_not_said_to_have_been_made_private() {
     set_acl(&server, "public-read");
     server.refuses(create(), 409, "BucketAlreadyOwnedByYou");
 }
+
+/// That a crowd of these shares a few reads is a story in the simulator.
+#[test]
+fn only_an_unknown_id_asks_for_the_current_keyring_and_only_once() {
+    let server = Server::start();
+    let with_token = encoder(&server);
+    let reads_for = |request: Request, status| {
+        let before = server.memory.state.lock().keyring_reads;
+        server.send(request).expect(status);
+        server.memory.state.lock().keyring_reads - before
+    };
+    let (put, mut guessed) = (request("PUT /pail/live/a"), request("PUT /pail/live/a"));
+    guessed.secret = "guess";
+    assert_eq!(reads_for(put.clone(), 200), 0);
+    assert_eq!(reads_for(with_token("PUT /pail/live/a"), 200), 0);
+    assert_eq!(reads_for(guessed, 403), 0);
+    assert_eq!(reads_for(put.clone().anonymous(), 403), 0);
+    let unknown_key = put.clone().signed().headers["authorization"].replace("=key/", "=who/");
+    for unknown in [&*unknown_key, "Bearer swt_WHO_secret"] {
+        assert_eq!(reads_for(put.clone().signed().header("authorization", unknown), 403), 1);
+    }
+}

@@ -26,6 +26,7 @@ pub struct State {
     pub cut_downloads: bool,
     pub uploads_begun: usize,
     pub log_reads: usize,
+    pub keyring_reads: usize,
     pub keyring: Arc<Keyring>,
     pub configs: BTreeMap<String, Arc<BucketConfig>>,
 }
@@ -165,6 +166,7 @@ impl Service for Memory {
     }
 
     async fn current_keyring(&self) -> Result<Arc<Keyring>> {
+        self.state.lock().keyring_reads += 1;
         Ok(self.keyring().keyring)
     }
 
