@@ -1,5 +1,6 @@
 //! The pieces that answers are made of.
 
+use std::fmt::Write;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
@@ -58,7 +59,9 @@ pub fn text(text: String) -> HeaderValue {
 }
 
 pub fn quoted(etag: Etag) -> HeaderValue {
-    text(format!("\"{etag}\""))
+    let mut quoted = String::with_capacity(40);
+    write!(quoted, "\"{etag}\"").expect("a string takes any text");
+    text(quoted)
 }
 
 pub fn date(since_1970_ms: u64) -> HeaderValue {

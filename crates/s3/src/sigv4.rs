@@ -189,9 +189,17 @@ impl<'a> Signature<'a> {
     }
 
     fn in_header(fields: &'a str, time: Option<Cow<'a, str>>) -> Option<Signature<'a>> {
-        let field = |name| fields.split(',').find_map(|field| field.trim().strip_prefix(name));
-        let (access_key, scope) = split_credential(field("Credential=")?)?;
-        let (signed_headers, hex) = (field("SignedHeaders=")?, field("Signature=")?);
+        let (mut credential, mut signed_headers, mut hex) = (None, None, None);
+        for (name, value) in fields.split(',').filter_map(|field| field.trim().split_once('=')) {
+            match name {
+                "Credential" => credential.get_or_insert(value),
+                "SignedHeaders" => signed_headers.get_or_insert(value),
+                "Signature" => hex.get_or_insert(value),
+                _ => continue,
+            };
+        }
+        let ((access_key, scope), signed_headers, hex) =
+            (split_credential(credential?)?, signed_headers?, hex?);
         Some(Signature { access_key, scope, time: time?, lifetime: None, signed_headers, hex })
     }
 
