@@ -87,8 +87,7 @@ impl Put {
         let options = PutOptions { condition, content_type: self.content_type };
         let bar = byte_bar("Sending", bytes);
         let sending = bar.clone();
-        let written =
-            client.put_file_watched(bucket, key, file, options, move |more| sending.inc(more));
+        let written = client.put_file(bucket, key, file, options, move |more| sending.inc(more));
         let written = written.await.map_err(write_failed)?;
         bar.finish_and_clear();
         let (name, place, size) = (&self.name, at(written.position), units::bytes(bytes));

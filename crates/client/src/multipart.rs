@@ -52,19 +52,9 @@ impl Upload {
 }
 
 impl<R: Route> Client<R> {
-    /// Writes a regular file of any size, in parts if it is large.
+    /// Writes a regular file of any size, in parts if it is large. `on_sent` is told of each further
+    /// run of bytes; what is sent again is not counted.
     pub async fn put_file(
-        &self,
-        bucket: &str,
-        key: &str,
-        file: File,
-        options: PutOptions,
-    ) -> Result<Written> {
-        self.put_file_watched(bucket, key, file, options, drop).await
-    }
-
-    /// The same, telling `on_sent` of each further run of bytes. What is sent again is not counted.
-    pub async fn put_file_watched(
         &self,
         bucket: &str,
         key: &str,
