@@ -123,3 +123,18 @@ What was wrong, how it was found, and the test that now guards against it.
 - **Nothing limited the number of buckets** (review), though a subscriber is sent them all in one frame. At a projected
   470,000 long names none could have followed or started. There may now be 10,000. Test:
   `the_catalog_holds_ten_thousand_buckets_and_no_more`.
+- **A stranger could read what was written after a bucket was closed** (review). A GET was allowed when
+  its head arrived and carried out when its body had, which could be hours later. The same outlasted a
+  presigned URL. A GET or HEAD may now have no body. Test:
+  `a_stranger_cannot_keep_a_read_waiting_until_the_bucket_is_closed`.
+- **A stranger could have 4 MiB held for each connection** (review), as the body of a read of an open
+  bucket, or of any request that they had a URL for. Only operations that take a document get room for
+  one. Test: `a_url_for_a_request_without_a_body_does_not_buy_memory`.
+- **A stored web page shared its origin with the status page** (review). Anyone with a token could store
+  a script that would read the status and metrics as the operator who opened it. Such pages are now
+  sandboxed. The test looks at the header; no browser was tried. Test:
+  `an_object_that_could_be_a_page_does_not_share_the_status_pages_origin`.
+- **Creating an open bucket again as `private` succeeded, and left it open** (review). It is now a 409.
+  Test: `an_open_bucket_is_not_said_to_have_been_made_private`.
+- **`Transfer-Encoding: gzip, chunked` stored the compressed bytes as the value** (review). Test:
+  `a_transfer_coding_that_is_not_undone_is_refused`.

@@ -10,16 +10,18 @@ use s3s::service::{S3Service, S3ServiceBuilder};
 use s3s::{S3Error, S3ErrorCode, S3Result, s3_error};
 use shardwright_api::{Credential, Service};
 
+use crate::auth::caller::Caller;
+use crate::auth::{keys, sigv4};
+use crate::body::payload::Payload;
 use crate::bucket::Buckets;
-use crate::caller::Caller;
-use crate::config::Configs;
-use crate::error::from_service;
+use crate::bucket::config::Configs;
 use crate::multipart::{self, Verb};
-use crate::payload::Payload;
+use crate::object::attributes;
+use crate::reply::error::from_service;
 use crate::reply::{self, Reply};
 use crate::request::Request;
 use crate::supported::Operation;
-use crate::{Limits, attributes, keys, log, object, sigv4};
+use crate::{Limits, log, object};
 
 /// The size of a body that is not a value, such as a list of 10,000 parts and their checksums.
 const MAX_DOCUMENT_BYTES: u64 = 4 << 20;

@@ -3,53 +3,34 @@
 //! A request passes through the modules in this order:
 //!
 //! 1. `server` accepts its connection, and bounds what a slow client can hold.
-//! 2. `router` has `caller` find out who sent it (with `sigv4`, if it is signed), `access` decide
-//!    whether they may, and `supported` refuse what would be ignored.
-//! 3. `payload` yields its body, and ends without an error only if the body was whole and right.
-//! 4. `object`, `log` or `bucket` calls the service. `bucket` holds the operations that speak XML,
-//!    which the `s3s` library routes, parses and answers.
+//! 2. `router` takes its head apart as a `request`. It has `auth` find out who sent it and decide
+//!    whether they may, and `supported` name its operation and refuse what would be ignored.
+//! 3. `body` yields its content, and ends without an error only if that was whole and right.
+//! 4. `dispatch` hands it to `object`, `multipart`, `bucket` or `log`, which call the service and
+//!    make a `reply`. `bucket` holds the operations that the `s3s` library parses and answers.
 //!
 //! The service is asked to write only after every check has passed, so a 4xx answer means that
 //! nothing was written. `docs/http.md` describes the routes.
 
-mod access;
-mod acl;
-mod attributes;
+mod auth;
+mod body;
 mod brake;
 mod bucket;
-mod caller;
-mod checksum;
-mod chunked;
-mod conditions;
-mod config;
 mod connections;
-mod copy;
-mod cors;
-mod deletes;
 mod dispatch;
-mod document;
 mod encoder;
-mod error;
 mod hosts;
 mod https;
-mod keys;
-mod lifecycle;
-mod listing;
 mod log;
 mod monitor;
 mod multipart;
 mod object;
-mod payload;
-mod policy;
 mod query;
 mod reply;
 mod request;
 mod router;
 mod server;
-mod sigv4;
-mod stored;
 mod supported;
-mod wire;
 
 use std::io;
 use std::sync::Arc;

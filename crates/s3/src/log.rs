@@ -13,13 +13,14 @@ use serde_json::json;
 use shardwright_api::{Command, Line, LogRequest, Op, Position, Service};
 use tokio::time::timeout;
 
-use crate::caller::{Caller, RECHECK};
-use crate::error::from_service;
-use crate::payload::Payload;
+use crate::auth::access;
+use crate::auth::caller::{Caller, RECHECK};
+use crate::body::payload::Payload;
+use crate::object::stored;
 use crate::query::Query;
+use crate::reply::error::from_service;
 use crate::reply::{self, Reply};
 use crate::request::header;
-use crate::{access, stored};
 
 const DEFAULT_LIMIT: u64 = 1000;
 const PAGE_LINES: u64 = 1000;

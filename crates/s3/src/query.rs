@@ -7,7 +7,7 @@ use hyper::Uri;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str};
 use s3s::{S3Result, s3_error};
 
-use crate::sigv4;
+use crate::auth::sigv4;
 
 /// What S3 escapes in a parameter.
 pub const ESCAPED: &AsciiSet =

@@ -16,17 +16,21 @@ use serde_json::json;
 use shardwright_api::Service;
 use tokio::time::{Instant, sleep_until};
 
+use crate::auth::access;
+use crate::auth::caller::{Identified, Identifier};
+use crate::body::payload::Payload;
+use crate::body::wire::Wire;
 use crate::brake::Brake;
-use crate::caller::{Identified, Identifier};
+use crate::bucket::config;
 use crate::dispatch::Dispatcher;
 use crate::encoder::Encoders;
 use crate::monitor::{self, Kind, Monitor, Requests, View};
-use crate::payload::Payload;
+use crate::object::acl;
+use crate::reply::error;
 use crate::reply::{self, Reply};
 use crate::request::{self, Request};
 use crate::supported::Operation;
-use crate::wire::Wire;
-use crate::{Limits, Options, access, acl, config, error, hosts, query};
+use crate::{Limits, Options, hosts, query};
 
 pub struct Router {
     service: Arc<dyn Service>,

@@ -10,13 +10,14 @@ use s3s::path::{ParseS3PathError, S3Path, parse_path_style};
 use s3s::{S3Error, S3Result, s3_error};
 use shardwright_api::{Change, Key, Name};
 
-use crate::copy::{self, Copy};
-use crate::error::custom;
-use crate::keys::KeyOperation;
+use crate::auth::keys::KeyOperation;
+use crate::body::checksum;
 use crate::multipart::Verb;
+use crate::object::copy::{self, Copy};
+use crate::object::stored;
 use crate::query::Query;
+use crate::reply::error::custom;
 use crate::request::{RESERVED, Request};
-use crate::{checksum, stored};
 
 /// What S3 calls the one version of an object in a bucket without versioning.
 pub const ONLY_VERSION: &str = "null";

@@ -8,11 +8,12 @@ use shardwright_api::{
 use super::scheme::Scheme;
 use super::{Plan, id_text, naming, parse_id};
 use crate::bucket::ACCOUNT;
-use crate::document::Document;
-use crate::error::from_service;
+use crate::bucket::listing;
+use crate::object::stored;
 use crate::query::Query;
+use crate::reply::document::Document;
+use crate::reply::error::from_service;
 use crate::reply::{self, Reply};
-use crate::{listing, stored};
 
 const MOST_LISTED: usize = 1000;
 

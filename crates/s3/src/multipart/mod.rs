@@ -19,14 +19,14 @@ use shardwright_api::{
 pub use self::list::uploads as list_uploads;
 pub use self::piece::read as read_part;
 use self::scheme::Scheme;
-use crate::checksum::{Algorithm, Verified};
-use crate::document::Document;
-use crate::error::from_service;
-use crate::payload::Payload;
+use crate::body::checksum::{Algorithm, Verified};
+use crate::body::payload::Payload;
+use crate::object::stored;
 use crate::query::Query;
+use crate::reply::document::Document;
+use crate::reply::error::from_service;
 use crate::reply::{self, Reply};
 use crate::request::Request;
-use crate::stored;
 
 const MOST_PARTS: u16 = 10_000;
 const VERSION: u8 = 1;

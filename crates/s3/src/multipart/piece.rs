@@ -8,11 +8,12 @@ use shardwright_api::{Key, Name, ObjectParts, ObjectPartsRequest, Service};
 
 use super::part_number;
 use super::scheme::TYPE;
-use crate::checksum::{self, Algorithm};
-use crate::error::from_service;
+use crate::body::checksum::{self, Algorithm};
+use crate::object;
+use crate::object::stored;
 use crate::query::Query;
+use crate::reply::error::from_service;
 use crate::reply::{self, Reply};
-use crate::{object, stored};
 
 const ATTEMPTS: usize = 4;
 

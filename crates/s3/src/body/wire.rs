@@ -15,7 +15,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout};
 
 use crate::Limits;
-use crate::caller::{Caller, RECHECK};
+use crate::auth::caller::{Caller, RECHECK};
 
 /// Reading this much of a refused body is cheaper for both sides than a new connection.
 const DRAIN_BYTES: u64 = 8 << 20;

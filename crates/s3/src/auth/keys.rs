@@ -13,8 +13,8 @@ use shardwright_api::{
     Proof, Right, Secret, Service,
 };
 
-use crate::caller::{TOKEN_MARK, hash_token};
-use crate::error::from_service;
+use crate::auth::caller::{TOKEN_MARK, hash_token};
+use crate::reply::error::from_service;
 use crate::reply::{self, Reply};
 
 const ID_CHARACTERS: usize = 20;

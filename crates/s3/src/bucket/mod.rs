@@ -2,6 +2,13 @@
 //! says NotImplemented for each method that is not written here. Requests reach it already
 //! authenticated, with their bodies verified.
 
+pub mod config;
+mod cors;
+mod deletes;
+mod lifecycle;
+pub mod listing;
+pub mod policy;
+
 use std::sync::Arc;
 
 use async_trait::async_trait;
@@ -11,10 +18,11 @@ use shardwright_api::{
     BucketSetting, Change, Command, Error, Key, Name, Position, Refusal, Service,
 };
 
-use crate::caller::Caller;
-use crate::error::from_service;
-use crate::listing::{self, check_bucket, from_token, token};
-use crate::{acl, deletes, reply};
+use self::listing::{check_bucket, from_token, token};
+use crate::auth::caller::Caller;
+use crate::object::acl;
+use crate::reply;
+use crate::reply::error::from_service;
 
 /// S3's first region, whose old habits clients rely on.
 const CLASSIC_REGION: &str = "us-east-1";

@@ -25,10 +25,10 @@ use time::{Duration, OffsetDateTime, PrimitiveDateTime};
 use tokio::sync::Semaphore;
 
 use crate::Limits;
+use crate::body::wire::Wire;
 use crate::hosts::as_sent;
 use crate::query::{ESCAPED, ESCAPED_IN_PATH, Query};
 use crate::request::{Request, header};
-use crate::wire::Wire;
 
 const ALGORITHM: &str = "AWS4-HMAC-SHA256";
 const UNSIGNED: &str = "UNSIGNED-PAYLOAD";

@@ -4,8 +4,8 @@ use s3s::dto::{self, DeleteObjectsInput, DeleteObjectsOutput, DeletedObject, Obj
 use s3s::{S3Error, S3Result, s3_error};
 use shardwright_api::{Command, Condition, Key, Position, Refusal, Service};
 
-use crate::conditions;
-use crate::error::from_service;
+use crate::object::conditions;
+use crate::reply::error::from_service;
 use crate::supported::check_version;
 
 const MAX_KEYS: usize = 1000;

@@ -9,12 +9,12 @@ use s3s::{S3Result, s3_error};
 use sha2::{Digest, Sha256};
 use shardwright_api::{Service, Upload};
 
-use crate::checksum::{Checksums, Verified};
-use crate::chunked::Decoder;
-use crate::error::{custom, from_service};
+use crate::auth::sigv4::Claim;
+use crate::body::checksum::{Checksums, Verified};
+use crate::body::chunked::Decoder;
+use crate::body::wire::Wire;
+use crate::reply::error::{custom, from_service};
 use crate::request::header;
-use crate::sigv4::Claim;
-use crate::wire::Wire;
 
 pub struct Payload<'a> {
     wire: &'a mut Wire,

@@ -9,10 +9,10 @@ use hyper::Method;
 use s3s::{S3Error, S3Result, s3_error};
 use shardwright_api::{Error, Grant, Line, LogRequest, Op, Position, Refusal, Right, Service};
 
-use crate::caller::{Caller, Identified};
-use crate::copy;
-use crate::error::from_service;
+use crate::auth::caller::{Caller, Identified};
+use crate::object::copy;
 use crate::query::Query;
+use crate::reply::error::from_service;
 use crate::request::{RESERVED, Request};
 use crate::supported::LIST_OBJECTS;
 

@@ -6,8 +6,8 @@ use s3s::{S3Error, S3Result, s3_error};
 use shardwright_api::{Key, Service};
 
 use crate::bucket::owner;
-use crate::error::from_service;
-use crate::policy;
+use crate::bucket::policy;
+use crate::reply::error::from_service;
 use crate::request::{Request, header};
 
 pub fn grants(service: &dyn Service, key: &Key) -> Vec<Grant> {

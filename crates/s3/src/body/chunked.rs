@@ -9,7 +9,7 @@ use bytes::{Buf, Bytes};
 use s3s::{S3Error, S3Result, s3_error};
 use sha2::{Digest, Sha256};
 
-use crate::sigv4::Chain;
+use crate::auth::sigv4::Chain;
 
 const MAX_LINE_BYTES: usize = 256;
 const MAX_TRAILER_LINES: usize = 16;

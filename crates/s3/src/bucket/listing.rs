@@ -9,9 +9,9 @@ use s3s::{S3Result, s3_error};
 use shardwright_api::{ListRequest, Listing, Service};
 
 use crate::bucket::owner;
-use crate::error::from_service;
 use crate::query::ESCAPED_IN_PATH;
 use crate::reply;
+use crate::reply::error::from_service;
 use crate::supported::{ONLY_VERSION, check_version};
 
 const MAX_KEYS: i32 = 1000;

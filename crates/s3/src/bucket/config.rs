@@ -12,11 +12,11 @@ use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
 use shardwright_api::{BucketConfig, BucketSetting, Change, Refusal, Service};
 
 use crate::bucket::owner;
-use crate::error::from_service;
+use crate::bucket::{cors, lifecycle, policy};
 use crate::query::{self, Query};
 use crate::reply::Reply;
+use crate::reply::error::from_service;
 use crate::request::split;
-use crate::{cors, lifecycle, policy};
 
 pub fn preflight(service: &dyn Service, request: &Parts, path: &str) -> S3Result<Reply> {
     cors::preflight(&service.bucket(split(path).0).unwrap_or_default().cors, &request.headers)

@@ -9,7 +9,7 @@ use s3s::dto::CORSRule;
 use s3s::{S3Result, s3_error};
 use shardwright_api::CorsRule;
 
-use crate::error::custom;
+use crate::reply::error::custom;
 use crate::reply::{self, Reply};
 use crate::request::header;
 

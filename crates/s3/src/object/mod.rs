@@ -1,4 +1,10 @@
-//! PutObject, GetObject, HeadObject and DeleteObject: the hot path, which has no XML in it.
+//! Objects. Here are PutObject, GetObject, HeadObject and DeleteObject: the hot path, without XML.
+
+pub mod acl;
+pub mod attributes;
+pub mod conditions;
+pub mod copy;
+pub mod stored;
 
 use std::ops::Range;
 
@@ -8,12 +14,13 @@ use hyper::{HeaderMap, Method, StatusCode};
 use s3s::{S3Result, s3_error};
 use shardwright_api::{Command, Error, Info, Key, Name, Refusal, Service};
 
-use crate::conditions::{self, Read};
-use crate::error::from_service;
-use crate::payload::Payload;
+use self::conditions::Read;
+use crate::body::checksum;
+use crate::body::payload::Payload;
+use crate::hosts;
 use crate::query::Query;
+use crate::reply::error::from_service;
 use crate::reply::{self, Reply};
-use crate::{checksum, hosts, stored};
 
 pub async fn put(
     service: &dyn Service,

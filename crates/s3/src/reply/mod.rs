@@ -1,5 +1,8 @@
 //! The pieces that answers are made of.
 
+pub mod document;
+pub mod error;
+
 use std::fmt::Write;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 

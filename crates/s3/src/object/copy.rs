@@ -18,16 +18,17 @@ use shardwright_api::{
 };
 use tokio::time::timeout;
 
-use crate::checksum::{Algorithm, Checksums, Verified};
-use crate::conditions::{self, Read};
-use crate::document::{self, Document};
-use crate::error::from_service;
+use crate::Limits;
+use crate::body::checksum::{Algorithm, Checksums, Verified};
 use crate::multipart::Slot;
+use crate::object::conditions::{self, Read};
+use crate::object::stored;
 use crate::query::Query;
+use crate::reply::document::{self, Document};
+use crate::reply::error::from_service;
 use crate::reply::{self, Reply};
 use crate::request::header;
 use crate::supported::check_version;
-use crate::{Limits, stored};
 
 const SOURCE: &str = "x-amz-copy-source";
 const CONDITIONS: [&str; 4] =

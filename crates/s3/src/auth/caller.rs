@@ -8,10 +8,10 @@ use sha2::{Digest, Sha256};
 use shardwright_api::{Credential, Grant, HeldKeyring, Keyring, Proof, Right, Secret, Service};
 use subtle::ConstantTimeEq;
 
-use crate::error::from_service;
+use crate::auth::sigv4::{Claim, Signature, Verifier};
+use crate::body::wire::Wire;
+use crate::reply::error::from_service;
 use crate::request::{Request, credentials};
-use crate::sigv4::{Claim, Signature, Verifier};
-use crate::wire::Wire;
 use crate::{Limits, Options};
 
 /// How often a request that goes on for long checks that its credential still stands.
