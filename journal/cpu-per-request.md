@@ -42,3 +42,23 @@ Larger packs. A pack costs 50 messages and 25 catalog entries whatever it holds,
 clients a write costs 1.3 ms in place of 1.7 to 2.1.
 
 For reads, [a home server for each value](homes.md), so that the 25 caches add up and a miss is one message.
+
+## What keys, metrics and the rest cost a plain request
+
+One noisy timing said that they had added 8 to 10%. So we counted instructions with callgrind: one server with one
+worker, and 1,000 signed requests of each kind for 1 KiB, one after another. These are thousands for each request in
+the connection's task, which is the front end and the first part of the service's work. Three runs agreed within 1%,
+but for the last row's GET (74.6, 74.6, 76.2).
+
+| | PUT | GET | DELETE |
+|---|---|---|---|
+| before those features | 82.5 | 88.1 | 61.2 |
+| with them | 89.6 | 95.4 | 68.5 |
+| now | 84.2 | 74.6 | 63.0 |
+
+They had added 7,000 to each, which is 8 to 12% of that task and 4 to 6% of the whole server's instructions. Most came
+back from one place: each of about twenty lookups of a header had its name parsed and hashed, and comparing names
+instead took 8,800 down to 3,900 for a GET. A GET's further 13,600 is from the service: every download copied room for a
+large future that few need, and no longer does. Callgrind overstates that copy, and SHA-256 too (24,200 of each figure),
+which it runs without the processor's instructions for it. It cannot show contention for the locks on the keyring and
+the buckets' configuration, which each request takes for reading; that was not measured.
