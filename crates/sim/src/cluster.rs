@@ -34,6 +34,8 @@ pub struct Server {
     pub disk: MemoryDisk,
     pub timing: Arc<Mutex<Timing>>,
     pub process: Option<(Pid, Arc<Node>)>,
+    /// How many machines have had its seat before it. All have the same address.
+    pub tenure: u64,
     /// The highest incarnation that it has been seen to have.
     incarnation: u32,
     /// The incarnation whose disk was wiped or rolled back, until a later one says that it is up.
@@ -94,6 +96,7 @@ impl Cluster {
             disk: MemoryDisk::new(dice.bits()),
             timing: Arc::default(),
             process: None,
+            tenure: 0,
             incarnation: 1,
             lost: None,
             rotten: false,
@@ -174,7 +177,7 @@ impl Cluster {
             host: Host::new(ServerRuntime { world, pid, server: id, cluster, timing, started }),
             disk: shelf.disk.shared(),
             index: Arc::new(shelf),
-            network: self.wires.port(id),
+            network: self.wires.port(id, server.tenure),
             address: format!("s{id}"),
         };
         let node = Node::start(self.seat(id), self.settings.clone(), surroundings);

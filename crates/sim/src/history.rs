@@ -64,6 +64,13 @@ pub enum Request {
     Buckets,
 }
 
+impl Request {
+    /// Whether it may be made again, and still take effect only once.
+    pub fn is_repeatable(&self) -> bool {
+        matches!(self, Request::Write(Command::Append { idempotency_key: Some(_), .. }))
+    }
+}
+
 /// The bytes of values are not here: clients compare them on arrival.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Answer {

@@ -61,6 +61,8 @@ struct State {
     /// For each process, the servers that it has been told of or has heard from. Its configuration
     /// names only its own set and the voters.
     located: Vec<BTreeSet<usize>>,
+    /// For each seat, the tenure of the last machine to start in it.
+    tenures: Vec<u64>,
 }
 
 impl State {
@@ -97,12 +99,14 @@ impl Wires {
             sent_bytes: 0,
             listeners: vec![None; servers],
             located: vec![BTreeSet::new(); servers],
+            tenures: vec![0; servers],
         };
         Arc::new(Wires { world, shape, state: Mutex::new(state) })
     }
 
     /// A server's way out.
-    pub fn port(self: &Arc<Self>, server: usize) -> Arc<dyn Network> {
+    pub fn port(self: &Arc<Self>, server: usize, tenure: u64) -> Arc<dyn Network> {
+        self.state.lock().tenures[server] = tenure;
         Arc::new(Port { wires: self.clone(), server })
     }
 
@@ -208,5 +212,15 @@ impl Network for Port {
     fn locate(&self, server: ServerId, address: &str) {
         assert_eq!(address, format!("s{server}"), "a server is looked for at another's address");
         self.wires.state.lock().located[self.server].insert(server.0.into());
+    }
+
+    fn tenure(&self) -> u64 {
+        self.wires.state.lock().tenures[self.server]
+    }
+
+    /// A replaced machine never runs again, so there is nobody to shut out.
+    fn supersede(&self, server: ServerId, tenure: u64) {
+        let present = self.wires.state.lock().tenures[usize::from(server.0)];
+        assert!(tenure <= present, "the machine that has the seat of {server} is shut out");
     }
 }

@@ -166,6 +166,7 @@ fn settings(dice: &mut Dice) -> Settings {
         history_bytes: dice.pick(&[300, 1 << 30, 1 << 30]),
         foreign_contacts: dice.pick(&[0, 2, 256]),
         feed_rows: dice.pick(&[1, 3, 10, 32_768]),
+        stop_notice_ms: dice.pick(&[0, 500]),
         ..Settings::default()
     }
 }

@@ -12,13 +12,12 @@ pub fn requests(oracle: &Oracle, history: &[Operation]) -> Vec<Operation> {
     let Some(Key { bucket, key: prefix }) = &oracle.mortal else { return Vec::new() };
     let request = |(op, position): (&Op, u64)| {
         let Op::Delete { key } = op else { return None };
-        // Not appends: a repeated one is told an old position.
+        // A repeated append is told an old position, which may be from before it was asked for.
         let written = || {
-            history.iter().filter_map(|operation| match (&operation.request, &operation.answer) {
-                (
-                    Request::Write(Command::Put { .. } | Command::Delete { .. }),
-                    &Answer::Written(at),
-                ) => Some((at, operation.called)),
+            history.iter().filter_map(|operation| match operation.answer {
+                Answer::Written(at) if !operation.request.is_repeatable() => {
+                    Some((at, operation.called))
+                }
                 _ => None,
             })
         };

@@ -79,7 +79,7 @@ impl Contents {
     }
 }
 
-/// Whether a condition is true of a key that holds this.
+/// Whether a condition is true of a key that holds this. No client asks when a value was written.
 pub fn holds(condition: &Condition, held: Option<Etag>) -> bool {
     match condition {
         Condition::Always => true,
@@ -87,7 +87,10 @@ pub fn holds(condition: &Condition, held: Option<Etag>) -> bool {
         Condition::Present => held.is_some(),
         Condition::Matches(tags) => held.is_some_and(|tag| tags.contains(&tag)),
         Condition::Differs(tags) => held.is_none_or(|tag| !tags.contains(&tag)),
-        Condition::Resembles(_) => unreachable!("simulated clients know values only by their tags"),
+        Condition::Resembles(likeness) => held.is_some_and(|tag| {
+            likeness.tags.as_ref().is_none_or(|tags| tags.contains(&tag))
+                && likeness.size.is_none_or(|size| size == Value::of(tag).size)
+        }),
     }
 }
 

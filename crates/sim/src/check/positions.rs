@@ -52,7 +52,7 @@ pub fn check(model: &Model, history: &[Operation]) -> Result<Vec<Option<Effect>>
         effects[writer] = Some(Effect { position, by_turn: frontier.reached(position) });
     }
     for (operation, _) in history.iter().zip(&effects).filter(|(_, effect)| effect.is_none()) {
-        if matches!(operation.answer, Answer::Written(_)) && !is_repeatable(&operation.request) {
+        if matches!(operation.answer, Answer::Written(_)) && !operation.request.is_repeatable() {
             return Err(format!("the order has no place for {operation:?}"));
         }
     }
@@ -83,14 +83,11 @@ fn place_answers(model: &Model, history: &[Operation]) -> Result<Frontier, Strin
 
 fn generality(command: &Command) -> u8 {
     match command {
-        Command::Delete { condition: Condition::Always, .. } => 2,
-        Command::Delete { condition: Condition::Present | Condition::Absent, .. } => 1,
+        Command::Delete { condition: Condition::Always, .. } => 3,
+        Command::Delete { condition: Condition::Present | Condition::Absent, .. } => 2,
+        Command::Delete { condition: Condition::Resembles(like), .. } if like.tags.is_none() => 1,
         _ => 0,
     }
-}
-
-fn is_repeatable(request: &Request) -> bool {
-    matches!(request, Request::Write(Command::Append { idempotency_key: Some(_), .. }))
 }
 
 #[cfg(test)]

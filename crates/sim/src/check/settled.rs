@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use futures::channel::oneshot;
 use shardwright_api::{NodeState, Phase, Service, Status};
 use shardwright_code::Code;
-use shardwright_core::ids::{PackId, SetId};
+use shardwright_core::ids::{PackId, ServerId, SetId};
 use shardwright_store::RaftLog;
 
 use super::durability::open_shares;
@@ -16,6 +16,7 @@ use crate::index;
 pub async fn check(cluster: &Cluster) -> Result<(), String> {
     all_say_so(cluster)?;
     sets_are_in_order(cluster)?;
+    machines_are_known(cluster)?;
     survey_says_so(cluster).await?;
     cluster.sets().into_iter().try_for_each(|set| is_at_floor(cluster, set))
 }
@@ -75,6 +76,21 @@ fn sets_are_in_order(cluster: &Cluster) -> Result<(), String> {
         }
     }
     Ok(())
+}
+
+/// Whether the catalog names the machine that has each seat now, which shuts out those before it.
+fn machines_are_known(cluster: &Cluster) -> Result<(), String> {
+    let head = cluster.head().ok_or("no voter runs")?;
+    cluster.present().into_iter().try_for_each(|id| {
+        let (known, tenure) =
+            (head.catalog.addresses.get(&ServerId(id as u16)), cluster.server(id).tenure);
+        match known.is_some_and(|known| known.tenure == tenure) {
+            true => Ok(()),
+            false => {
+                Err(format!("server {id} has tenure {tenure}, and the catalog says {known:?}"))
+            }
+        }
+    })
 }
 
 /// Whether every disk of a set has one good fragment of each of its live packs, and no more than the

@@ -12,7 +12,8 @@ use shardwright_api::{
     Service, Step, UploadId, UploadsRequest,
 };
 
-use super::{Client, FICKLE_BUCKET, STEADY_BUCKET, upload};
+use super::front::upload;
+use super::{Client, FICKLE_BUCKET, STEADY_BUCKET};
 use crate::history::{Answer, Request, Value};
 use crate::trace::count;
 

@@ -6,6 +6,7 @@
 
 mod disks;
 mod lasting;
+mod stops;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,6 +25,7 @@ use crate::world::Pid;
 #[derive(Clone, Copy, Debug)]
 enum Fault {
     Crash,
+    GracefulStop,
     Blackout,
     CrashWhileWriting,
     Pause,
@@ -50,6 +52,7 @@ impl Menace {
         use Fault::*;
         let usual = [
             (Crash, 5),
+            (GracefulStop, 4),
             (Blackout, 1),
             (CrashWhileWriting, 4),
             (Pause, 3),
@@ -105,6 +108,7 @@ impl Saboteur {
                 self.tally(if end == End::Kill { "kill" } else { "power cut" }, &victims);
                 self.outage(&victims, end, |_, _| {}).await;
             }
+            Fault::GracefulStop => self.stop_gracefully(&victims).await,
             Fault::Blackout => {
                 count("fault: power cut of every server");
                 self.outage(&Vec::from_iter(self.cluster.ids()), End::PowerCut, |_, _| {}).await;
@@ -141,8 +145,15 @@ impl Saboteur {
             }
             Fault::Wipe => {
                 self.keep_to_budget(&mut victims);
-                self.tally("wiped disk", &victims);
-                let wipe = |cluster: &Cluster, id| replace_disk(cluster, id, &DiskImage::default());
+                let is_new_machine = self.dice.chance(0.3);
+                self.tally(
+                    if is_new_machine { "replaced machine" } else { "wiped disk" },
+                    &victims,
+                );
+                let wipe = |cluster: &Cluster, id| {
+                    replace_disk(cluster, id, &DiskImage::default());
+                    cluster.server(id).tenure += u64::from(is_new_machine);
+                };
                 self.outage(&victims, End::PowerCut, wipe).await;
             }
             Fault::Rollback => self.roll_back(victims).await,

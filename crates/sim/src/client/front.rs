@@ -1,0 +1,91 @@
+//! What stands in for the HTTP front end. It runs in the server's process, and dies with it.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{Stream, TryStreamExt};
+use shardwright_api::{Command, Error, Info, Position, Result, Service};
+
+use crate::dice::Dice;
+use crate::history::{Answer, Request, Value, Version};
+use crate::trace::count;
+use crate::world::{Pid, World};
+
+pub(super) async fn serve(
+    service: Arc<dyn Service>,
+    request: Request,
+    slowness: f64,
+    world: World,
+) -> Result<Answer> {
+    Ok(match request {
+        Request::Write(command) => Answer::Written(match Value::carried_by(&command) {
+            Some(value) => upload(&*service, command, value.bytes(), world).await?,
+            None => service.execute(command).await?,
+        }),
+        Request::Head(name) => Answer::Described(version(&service.head(&name).await?)),
+        Request::Get(name, span) => {
+            let download = service.get(&name, span).await?;
+            let (version, range) = (version(&download.info), download.range);
+            let body = receive(download.body, slowness, world).await;
+            // Its headers have gone out, so any error now only cuts the response short.
+            let body = body.map_err(|error| Error::Unavailable(error.to_string()))?;
+            let expected = version.1.bytes().slice(range.start as usize..range.end as usize);
+            assert!(body == expected, "altered: bytes {range:?} of {version:?} are not as written");
+            Answer::Fetched(version, range)
+        }
+        Request::List(request) => {
+            let listing = service.list(&request).await?;
+            let objects = listing.objects.iter().map(|(key, info)| (key.clone(), version(info)));
+            Answer::Listed { objects: objects.collect(), more: listing.next.is_some() }
+        }
+        Request::Log(request) => Answer::Lines(service.log(request).await?),
+        Request::Buckets => Answer::Buckets(
+            service.buckets().await?.into_iter().map(|bucket| bucket.name).collect(),
+        ),
+    })
+}
+
+/// Reads a body, sometimes so slowly that its later extents move or die, or their set is removed.
+async fn receive(
+    mut body: impl Stream<Item = Result<Bytes>> + Unpin,
+    slowness: f64,
+    world: World,
+) -> Result<Vec<u8>> {
+    let (mut dice, mut received) = (world.roll(Dice::fork), Vec::new());
+    let mut is_slow = dice.chance(slowness);
+    // Each piece is let go at once, since it counts against the server's memory.
+    while let Some(piece) = body.try_next().await?.map(|piece| piece.to_vec()) {
+        received.extend(piece);
+        if std::mem::take(&mut is_slow) {
+            count("client: slow download");
+            world.sleep(Pid::HARNESS, dice.millis(100..=8000)).await;
+        }
+    }
+    Ok(received)
+}
+
+pub(super) async fn upload(
+    service: &dyn Service,
+    command: Command,
+    mut rest: Bytes,
+    world: World,
+) -> Result<Position> {
+    let mut dice = world.roll(Dice::fork);
+    let mut upload = service.upload(dice.chance(0.7).then_some(rest.len() as u64)).await?;
+    while !rest.is_empty() {
+        let len = if dice.chance(0.5) { rest.len() } else { 1 + dice.below(rest.len()) };
+        upload.push(rest.split_to(len)).await?;
+        // A slow sender leaves covered packs waiting to be ordered, while disks come and go.
+        if dice.chance(0.05) {
+            world.sleep(Pid::HARNESS, dice.millis(100..=8000)).await;
+        }
+    }
+    upload.finish(command).await
+}
+
+fn version(info: &Info) -> Version {
+    let value = Value::of(info.attributes.etag);
+    let intact = info.size == value.size && info.attributes == value.attributes();
+    assert!(intact, "altered: {info:?} is not as written");
+    (info.position, value)
+}

@@ -1,0 +1,44 @@
+//! Servers that are asked to stop, and tell their peers before they go.
+
+use futures::channel::oneshot;
+use futures::future::join_all;
+
+use super::Saboteur;
+use crate::cluster::End;
+use crate::trace::say;
+
+impl Saboteur {
+    /// All at once, as when a rack is shut down, or in turn, as in an upgrade.
+    pub(super) async fn stop_gracefully(&mut self, victims: &[usize]) {
+        let is_rolling = self.dice.chance(0.5);
+        let mut stops = Vec::new();
+        for &id in victims {
+            let cluster = self.cluster.clone();
+            let stop = Saboteur { cluster, dice: self.dice.fork(), until: self.until }.dismiss(id);
+            if !is_rolling {
+                stops.push(stop);
+            } else if self.cluster.world.now() < self.until {
+                stop.await;
+            }
+        }
+        join_all(stops).await;
+    }
+
+    /// Any other fault may strike meanwhile, and end the process before it has said farewell.
+    async fn dismiss(mut self, id: usize) {
+        let Some((pid, node)) = self.cluster.process(id) else { return };
+        say(format_args!("s{id} is asked to stop"));
+        let (world, last_requests) = (self.cluster.world.clone(), self.dice.millis(1..=2000));
+        let (leave, left) = oneshot::channel();
+        self.cluster.world.spawn(pid, async move {
+            node.give_notice().await;
+            world.sleep(pid, last_requests).await;
+            node.say_farewell().await;
+            _ = leave.send(());
+        });
+        if left.await.is_ok() && self.cluster.process(id).is_some_and(|(now, _)| now == pid) {
+            self.tally("graceful stop", &[id]);
+            self.outage(&[id], End::Kill, |_, _| {}).await;
+        }
+    }
+}
