@@ -138,3 +138,6 @@ What was wrong, how it was found, and the test that now guards against it.
   Test: `an_open_bucket_is_not_said_to_have_been_made_private`.
 - **`Transfer-Encoding: gzip, chunked` stored the compressed bytes as the value** (review). Test:
   `a_transfer_coding_that_is_not_undone_is_refused`.
+- **A large PUT whose set filled under it waited 8 s for a 503** (review). All its packs must lie in one set, and it
+  kept offering the next to that one. It is now refused at once if a new attempt would go elsewhere. It still has to
+  be sent again. Test: `a_large_put_whose_set_fills_is_told_at_once_to_try_again`.

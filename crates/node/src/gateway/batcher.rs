@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use shardwright_api::{Command, Error, Position, Result};
+use shardwright_api::{Command, Position, Result};
 use shardwright_core::record::Action;
 use tokio::sync::{Notify, oneshot};
 
@@ -19,6 +19,7 @@ use super::pack::Packed;
 use crate::backlog::Queued;
 use crate::budget::Reservation;
 use crate::message::Purpose;
+use crate::status;
 
 /// A batch's part of the gateway's window. Dropping it also tells the batcher to go on.
 pub(super) struct Turn {
@@ -60,7 +61,7 @@ impl Batcher {
         let (done, result) = oneshot::channel();
         self.waiting.lock().push_back(Waiting { command, value, memory, queued, done });
         self.arrived.notify_one();
-        result.await.unwrap_or_else(|_| Err(Error::Unavailable("the server is stopping".into())))
+        result.await.unwrap_or_else(|_| Err(status::stopping()))
     }
 
     /// How many of the waiting writes fit in a batch, and their values' bytes.

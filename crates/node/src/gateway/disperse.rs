@@ -54,10 +54,19 @@ impl Gateway {
     }
 
     /// Has a server of another set disperse a pack there.
-    pub(super) async fn send_to(&self, set: SetId, pack: PackId, bytes: &Bytes) -> Option<Cover> {
+    pub(super) async fn send_to(
+        &self,
+        set: SetId,
+        pack: PackId,
+        bytes: &Bytes,
+    ) -> Result<Option<Cover>> {
         let (peers, request) =
             (&self.context.peers, || Request::Disperse { pack, bytes: bytes.clone() });
-        let take = |reply| if let Reply::Disperse(cover) = reply { Some(cover) } else { None };
+        let take = |reply| match reply {
+            Reply::Disperse(cover) => Some(Ok(cover)),
+            Reply::Full => Some(Err(Error::Full)),
+            _ => None,
+        };
         let contacts = peers.contacts(set, None, self.order.leader());
         let hedge = FOREIGN_HEDGE + self.usual_foreign_wait() * 2;
         let (host, started) = (&self.context.host, self.context.host.now());
@@ -66,7 +75,7 @@ impl Gateway {
             .await;
         let usual = (self.usual_foreign_wait() * 3 + host.since(started)) / 4;
         *self.foreign_wait.lock() = usual.min(self.context.settings.request_timeout() / 8);
-        cover?
+        cover.flatten().transpose()
     }
 
     fn usual_foreign_wait(&self) -> Duration {

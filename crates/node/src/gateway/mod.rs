@@ -54,6 +54,13 @@ const BARE_BYTES: u64 = 32 << 20;
 /// The packs that this server may be coding for other gateways at once.
 const FORWARDED_BYTES: u64 = 32 << 20;
 
+/// Why a set has not taken a pack.
+enum Miss {
+    /// Too few of its servers answered.
+    Unready,
+    Full,
+}
+
 pub(crate) struct Gateway {
     context: Arc<Context>,
     order: Order,
@@ -182,7 +189,7 @@ impl Gateway {
                 let (mut packs, mut queued) = (Vec::new(), Vec::new());
                 if !bytes.is_empty() {
                     let id = PackId { batch: ticket.id, part: 0 };
-                    let Some(pack) = self.cover(set, id, &bytes, purpose).await? else { continue };
+                    let Ok(pack) = self.cover(set, id, &bytes, purpose).await? else { continue };
                     packs.push(pack);
                     // The next pack need not wait for Raft.
                     queued = turn.take().map(Turn::end).unwrap_or_default();
@@ -201,8 +208,7 @@ impl Gateway {
     async fn ticket(&self, set: SetId) -> Option<Ticket> {
         let ticket = self.sessions.ticket(set).await;
         if ticket.is_none() {
-            self.placement.forget(set);
-            self.context.host.sleep(RETRY_WAIT).await;
+            self.miss(set).await;
         }
         ticket
     }
@@ -215,11 +221,11 @@ impl Gateway {
         id: PackId,
         bytes: &Bytes,
         purpose: Purpose,
-    ) -> Result<Option<NewPack>> {
+    ) -> Result<Result<NewPack, Miss>> {
         let (seat, len, checksum) = (self.context.seat, bytes.len() as u32, checksum(bytes));
         let (counters, started) = (&self.context.counters, self.context.host.now());
         let cover = match (self.context.settings.dispersal, purpose) {
-            _ if set != seat.set() => Ok(self.send_to(set, id, bytes).await),
+            _ if set != seat.set() => self.send_to(set, id, bytes).await,
             (Disperser::Leader, Purpose::Write) if let Some(voter) = self.order.voter() => {
                 self.forward(voter, id, bytes).await
             }
@@ -231,13 +237,19 @@ impl Gateway {
             _ => self.disperse(id, bytes, purpose).await,
         };
         let cover = match cover {
-            Err(Error::Full) if purpose == Purpose::Write && self.may_find_room().await => None,
-            cover => cover?,
+            Ok(cover) => cover.ok_or(Miss::Unready),
+            Err(Error::Full) if set != seat.set() => Err(Miss::Full),
+            Err(Error::Full) if purpose == Purpose::Write && self.may_find_room().await => {
+                Err(Miss::Full)
+            }
+            Err(error) => return Err(error),
         };
-        let Some(cover) = cover else {
-            self.placement.forget(set);
-            self.context.host.sleep(RETRY_WAIT).await;
-            return Ok(None);
+        let cover = match cover {
+            Ok(cover) => cover,
+            Err(miss) => {
+                self.miss(set).await;
+                return Ok(Err(miss));
+            }
         };
         if set != seat.set() {
             counters.guest_packs.inc();
@@ -246,7 +258,13 @@ impl Gateway {
             counters.cover_time.observe(self.context.host.since(started).as_secs_f64());
             self.recent.add(id, bytes.clone(), self.context.host.now());
         }
-        Ok(Some(NewPack { len, checksum, cover }))
+        Ok(Ok(NewPack { len, checksum, cover }))
+    }
+
+    /// Stops counting on a set, and waits a little.
+    async fn miss(&self, set: SetId) {
+        self.placement.forget(set);
+        self.context.host.sleep(RETRY_WAIT).await;
     }
 
     /// Proposes a batch whose packs are covered, until its outcome is known.

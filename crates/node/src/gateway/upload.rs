@@ -7,16 +7,17 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use shardwright_api::{Command, Error, Position, Result, Upload};
-use shardwright_core::ids::PackId;
+use shardwright_core::ids::{PackId, SetId};
 use shardwright_core::record::{Action, NewPack, Slice, Write};
 use shardwright_core::session::Outcome;
 use tokio::sync::oneshot;
 
 use super::session::Ticket;
-use super::{Gateway, WRITE_OVERHEAD_BYTES};
+use super::{Gateway, Miss, WRITE_OVERHEAD_BYTES};
 use crate::backlog::Queued;
 use crate::budget::Reservation;
 use crate::message::Purpose;
+use crate::status;
 
 /// How many of a large value's packs may be on their way while the next one fills.
 const PARTS_IN_FLIGHT: usize = 2;
@@ -114,15 +115,7 @@ impl Incoming {
         let (done, covered) = oneshot::channel();
         large.dispersing.push_back(covered);
         self.gateway.context.host.spawn(async move {
-            // The earlier parts are in this set, so it is waited for.
-            let cover = async {
-                loop {
-                    if let Some(pack) = gateway.cover(set, id, &pack, Purpose::Write).await? {
-                        return Ok(pack);
-                    }
-                }
-            };
-            let _ = done.send(gateway.in_time(cover).await);
+            let _ = done.send(gateway.in_time(gateway.cover_in(set, id, &pack)).await);
             drop((window, queued));
         });
         Ok(())
@@ -165,13 +158,29 @@ impl Incoming {
     }
 }
 
+impl Gateway {
+    /// Gets a pack covered in the set that its value's earlier packs are in. That is waited for,
+    /// unless it is full and a new attempt would go elsewhere.
+    async fn cover_in(&self, set: SetId, id: PackId, bytes: &Bytes) -> Result<NewPack> {
+        loop {
+            match self.cover(set, id, bytes, Purpose::Write).await? {
+                Ok(pack) => return Ok(pack),
+                Err(Miss::Full) if self.place(Purpose::Write).await != set => {
+                    let reason = "the set that was taking this value has filled: send it again";
+                    return Err(Error::Unavailable(reason.into()));
+                }
+                Err(Miss::Full | Miss::Unready) => {}
+            }
+        }
+    }
+}
+
 impl Large {
     /// Waits until at most `in_flight` packs are still on their way.
     async fn settle(&mut self, in_flight: usize) -> Result<()> {
         while self.dispersing.len() > in_flight {
             let covered = self.dispersing.pop_front().expect("there is one").await;
-            self.covered
-                .push(covered.map_err(|_| Error::Unavailable("the server is stopping".into()))??);
+            self.covered.push(covered.map_err(|_| status::stopping())??);
         }
         Ok(())
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::TryStreamExt;
-use shardwright_api::{Change, Command, Condition, Key, Name, Service};
+use shardwright_api::{Change, Command, Condition, Error, Key, Name, Service};
 use shardwright_host::Lane;
 use shardwright_node::Settings;
 
@@ -94,5 +94,34 @@ fn a_subscriber_that_starts_leaves_a_relay_whose_disk_is_full() {
         fill_disks(&cluster, &[full], leader).await;
         cluster.start(3 + full);
         Client::new(&cluster).insist(3 + full, || check::put(&cluster)).await;
+    });
+}
+
+/// Fills a set's disks in the middle of a large put through server 3.
+async fn fill_during_put(cluster: &Cluster, mut set: std::ops::Range<usize>) {
+    let node = cluster.process(3).expect("it runs").1;
+    let mut upload = node.upload(None).await.unwrap();
+    upload.push(LARGE.bytes()).await.unwrap();
+    set.clone().for_each(|id| cluster.disk(id).set_capacity(Some(0)));
+    cluster.sleep(Duration::from_secs(1)).await;
+    assert!(set.all(|id| cluster.own_status(id).is_some_and(|status| status.full)));
+
+    let started = cluster.world.now();
+    let pushed = upload.push(LARGE.bytes()).await;
+    assert!(matches!(pushed, Err(Error::Unavailable(_))), "{pushed:?}");
+    assert!(cluster.world.now() < started + Duration::from_secs(2), "it waited for {pushed:?}");
+}
+
+/// Its earlier packs are in that set, so it cannot go on in another. But a new attempt can.
+#[test]
+fn a_large_put_whose_set_fills_is_told_at_once_to_try_again() {
+    tell(|cluster| async move {
+        check::recovers(&cluster).await;
+        fill_during_put(&cluster, 3..6).await;
+        let (attributes, condition) = (LARGE.attributes(), Condition::Always);
+        let put = Request::Write(Command::Put { key: key(), attributes, condition });
+        Client::new(&cluster).insist(3, || put.clone()).await;
+        // Its gateway is now a guest of the first set.
+        fill_during_put(&cluster, 0..3).await;
     });
 }
