@@ -92,7 +92,7 @@ pub struct PackId {
     /// The batch that brings it.
     pub batch: BatchId,
     /// Its number in that batch. Only a batch with a large value has more than one pack.
-    pub part: u32,
+    pub number: u32,
 }
 
 impl PackId {
@@ -101,16 +101,16 @@ impl PackId {
         let mut bytes = [0; 20];
         bytes[..8].copy_from_slice(&self.batch.session.0.to_be_bytes());
         bytes[8..16].copy_from_slice(&self.batch.sequence.to_be_bytes());
-        bytes[16..].copy_from_slice(&self.part.to_be_bytes());
+        bytes[16..].copy_from_slice(&self.number.to_be_bytes());
         bytes
     }
 
     /// The reverse of [`PackId::to_bytes`].
     pub fn from_bytes(bytes: [u8; 20]) -> PackId {
-        let number = |bytes: &[u8]| bytes.iter().fold(0, |sum, &byte| sum << 8 | u64::from(byte));
-        let session = SessionId(number(&bytes[..8]));
-        let batch = BatchId { session, sequence: number(&bytes[8..16]) };
-        PackId { batch, part: number(&bytes[16..]) as u32 }
+        let read = |bytes: &[u8]| bytes.iter().fold(0, |sum, &byte| sum << 8 | u64::from(byte));
+        let session = SessionId(read(&bytes[..8]));
+        let batch = BatchId { session, sequence: read(&bytes[8..16]) };
+        PackId { batch, number: read(&bytes[16..]) as u32 }
     }
 
     /// The row of the code that the server at `place` holds. Rows rotate from pack to pack, so
@@ -126,12 +126,12 @@ impl PackId {
 
     fn rotation(self, shape: Shape) -> usize {
         let turn = self.batch.session.0.wrapping_add(self.batch.sequence);
-        (turn.wrapping_add(self.part.into()) % shape.servers() as u64) as usize
+        (turn.wrapping_add(self.number.into()) % shape.servers() as u64) as usize
     }
 }
 
 impl fmt::Display for PackId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}.{}.{}", self.batch.session, self.batch.sequence, self.part)
+        write!(f, "{}.{}.{}", self.batch.session, self.batch.sequence, self.number)
     }
 }

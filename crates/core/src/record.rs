@@ -60,7 +60,7 @@ pub struct Batch {
     pub release: Release,
     /// The gateway's wall clock, in milliseconds since 1970.
     pub time_ms: u64,
-    /// The packs that hold the values, by part.
+    /// The packs that hold the values, by number.
     pub packs: Vec<NewPack>,
     /// The writes, in order.
     pub writes: Vec<Write>,
@@ -119,8 +119,8 @@ pub enum Action {
 /// A run of bytes in one of a batch's packs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Slice {
-    /// Which pack.
-    pub part: u32,
+    /// The pack's number in the batch.
+    pub number: u32,
     /// Where it starts.
     pub offset: u32,
     /// Its length.

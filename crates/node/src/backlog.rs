@@ -50,7 +50,7 @@ struct Gauge {
     sample_bytes: u64,
     /// The first and the latest time that a request found no room.
     crowded: Option<(Moment, Moment)>,
-    stages: [Ledger; 3],
+    stages: [Queue; 3],
 }
 
 #[derive(Clone, Copy)]
@@ -63,7 +63,7 @@ enum Stage {
 
 /// The work at one stage: when each piece came and its bytes, oldest first.
 #[derive(Default)]
-struct Ledger {
+struct Queue {
     pieces: BTreeMap<u64, (Moment, u64)>,
     count: u64,
     bytes: u64,
@@ -181,7 +181,7 @@ impl Gauge {
         (now > since + self.limit).then_some(number)
     }
 
-    fn at(&self, stage: Stage) -> &Ledger {
+    fn at(&self, stage: Stage) -> &Queue {
         &self.stages[stage as usize]
     }
 
@@ -190,17 +190,17 @@ impl Gauge {
     }
 
     fn add(&mut self, stage: Stage, now: Moment, bytes: u64) -> u64 {
-        let ledger = &mut self.stages[stage as usize];
-        ledger.count += 1;
-        ledger.bytes += bytes;
-        ledger.pieces.insert(ledger.count, (now, bytes));
-        ledger.count
+        let queue = &mut self.stages[stage as usize];
+        queue.count += 1;
+        queue.bytes += bytes;
+        queue.pieces.insert(queue.count, (now, bytes));
+        queue.count
     }
 
     fn remove(&mut self, stage: Stage, now: Moment, number: u64) {
-        let ledger = &mut self.stages[stage as usize];
-        let Some((_, bytes)) = ledger.pieces.remove(&number) else { return };
-        ledger.bytes -= bytes;
+        let queue = &mut self.stages[stage as usize];
+        let Some((_, bytes)) = queue.pieces.remove(&number) else { return };
+        queue.bytes -= bytes;
         if let Stage::Entered = stage {
             self.note_cleared(now, bytes);
         }

@@ -26,7 +26,7 @@ fn open(dir: &Path) -> ShareStore {
 /// Appends for a while, and returns how long each commit took.
 fn append(store: &ShareStore, share: &Bytes, shares: u64, level: Level) -> Vec<Duration> {
     let delivery = |sequence| {
-        let pack = PackId { batch: BatchId { session: SessionId(100_000), sequence }, part: 0 };
+        let pack = PackId { batch: BatchId { session: SessionId(100_000), sequence }, number: 0 };
         let bytes = |layer| share.slice(..share.len() / if layer == 0 { 1 } else { 11 });
         let seal = |layer| Sealed::new(Label { pack, server: SERVER, layer }, bytes(layer));
         Delivery { pack, first_layer: 0, layers: (0..=level).map(seal).collect() }

@@ -136,10 +136,10 @@ impl Machine {
         let set = &self.head.sets[&batch.set];
         batch.packs.iter().all(|pack| set.is_covered(self.head.shape, &pack.cover))
             && slices.all(|slice| {
-                let (part, start) = (slice.part as usize, u64::from(slice.offset));
-                let Some(pack) = batch.packs.get(part) else { return false };
+                let (number, start) = (slice.number as usize, u64::from(slice.offset));
+                let Some(pack) = batch.packs.get(number) else { return false };
                 let end = start + u64::from(slice.len);
-                let previous_end = std::mem::replace(&mut ends[part], end);
+                let previous_end = std::mem::replace(&mut ends[number], end);
                 previous_end <= start && start < end && end <= pack.len.into()
             })
     }

@@ -36,9 +36,9 @@ impl Machine {
         // Each pack enters the table as if all its values were live. The refused ones then leave
         // it as a deleted value would.
         let extent = |slice: &Slice| {
-            let (pack, Slice { part, offset, len, checksum }) =
-                (&batch.packs[slice.part as usize], *slice);
-            let id = PackId { batch: batch.id, part };
+            let (pack, Slice { number, offset, len, checksum }) =
+                (&batch.packs[slice.number as usize], *slice);
+            let id = PackId { batch: batch.id, number };
             Extent { set: batch.set, pack: id, pack_len: pack.len, offset, len, checksum }
         };
         self.add_packs(&batch);
@@ -221,16 +221,16 @@ impl Machine {
     fn add_packs(&mut self, batch: &Batch) {
         let mut used = vec![0u32; batch.packs.len()];
         for slice in batch.writes.iter().flat_map(|write| &write.slices) {
-            used[slice.part as usize] += slice.len;
+            used[slice.number as usize] += slice.len;
         }
-        for ((new, live_bytes), part) in batch.packs.iter().zip(used).zip(0..) {
+        for ((new, live_bytes), number) in batch.packs.iter().zip(used).zip(0..) {
             let set = self.set(batch.set).expect("the batch's session is in it");
             set.last_serial += 1;
             let (serial, level) = (set.last_serial, new.cover.level);
             let pack = Pack { serial, len: new.len, checksum: new.checksum, level, live_bytes };
             set.size.live_bytes += u64::from(live_bytes);
             set.size.packs += u64::from(live_bytes > 0);
-            self.put_pack(batch.set, PackId { batch: batch.id, part }, pack);
+            self.put_pack(batch.set, PackId { batch: batch.id, number }, pack);
         }
     }
 

@@ -13,7 +13,7 @@ use shardwright_core::session::Release;
 use crate::story::{Story, append, delete, put};
 use crate::uploads::{begin, complete, part};
 
-const PACK: PackId = PackId { batch: BatchId { session: SessionId(1), sequence: 2 }, part: 3 };
+const PACK: PackId = PackId { batch: BatchId { session: SessionId(1), sequence: 2 }, number: 3 };
 const LABEL: Label = Label { pack: PACK, server: ServerId(4), layer: 5 };
 
 #[test]
@@ -84,6 +84,6 @@ fn a_seal_opens_only_in_its_own_place() {
     assert!(sealed.open(LABEL, BLOCK_BYTES).is_err());
     assert!(sealed.open(Label { layer: 4, ..LABEL }, 0).is_err());
     assert!(sealed.open(Label { server: ServerId(3), ..LABEL }, 0).is_err());
-    assert!(sealed.open(Label { pack: PackId { part: 2, ..PACK }, ..LABEL }, 0).is_err());
+    assert!(sealed.open(Label { pack: PackId { number: 2, ..PACK }, ..LABEL }, 0).is_err());
     assert!(Sealed { bytes: sealed.bytes.slice(..BLOCK_BYTES), ..sealed }.open(LABEL, 0).is_err());
 }

@@ -38,7 +38,7 @@ impl Holder {
     fn holding(level: Option<Level>) -> Holder {
         let mut story = Story::new();
         let (batch, held) = (story.batch(2, [put("k")]), Held(Rc::new(Cell::new(level))));
-        let packs = level.map(|_| PackId { batch: batch.id, part: 0 }).into_iter().collect();
+        let packs = level.map(|_| PackId { batch: batch.id, number: 0 }).into_iter().collect();
         let ledger = Ledger::new(held.clone(), packs, story.excerpt(), Vec::new());
         Holder { story, batch, held, ledger }
     }

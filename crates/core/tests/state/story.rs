@@ -118,7 +118,7 @@ impl Story {
         let mut write = |command: Command| {
             let has_value = matches!(command, Command::Put { .. } | Command::Append { .. })
                 || matches!(&command, Command::Multipart { step, .. } if matches!(**step, Step::Part { .. }));
-            let slice = Slice { part: 0, offset: len, len: VALUE_BYTES, checksum: 0 };
+            let slice = Slice { number: 0, offset: len, len: VALUE_BYTES, checksum: 0 };
             len += VALUE_BYTES * u32::from(has_value);
             Write {
                 action: Action::Client(command),
@@ -145,7 +145,7 @@ impl Story {
         let mut batch = self.batch(1, [command]);
         let slice = batch.writes[0].slices[0];
         batch.packs = vec![batch.packs[0].clone(); packs as usize];
-        batch.writes[0].slices = (0..packs).map(|part| Slice { part, ..slice }).collect();
+        batch.writes[0].slices = (0..packs).map(|number| Slice { number, ..slice }).collect();
         assert!(matches!(self.outcome(&batch), Some(Outcome::Applied(_))));
     }
 

@@ -85,7 +85,8 @@ fn any_key_change(random: &mut StdRng) -> Change {
 
 fn any_batch(random: &mut StdRng, head: &Head, set: SetId, session: SessionId) -> Batch {
     let mut write = |number| {
-        let slice = Slice { part: 0, offset: number * VALUE_BYTES, len: VALUE_BYTES, checksum: 0 };
+        let slice =
+            Slice { number: 0, offset: number * VALUE_BYTES, len: VALUE_BYTES, checksum: 0 };
         let action = if random.random_ratio(1, 5) {
             let batch = BatchId {
                 session,
@@ -95,7 +96,7 @@ fn any_batch(random: &mut StdRng, head: &Head, set: SetId, session: SessionId) -
                 number @ 0..4 => Name::Key(key(number)),
                 _ => Name::Part { upload: head.last_upload, number: 1 },
             };
-            Action::Move { name, pack: PackId { batch, part: 0 }, offset: slice.offset }
+            Action::Move { name, pack: PackId { batch, number: 0 }, offset: slice.offset }
         } else if random.random_ratio(1, 20) {
             let (objects, uploads) = (Some(Lifetime::Seconds(1)), Some(Lifetime::Days(1)));
             let rule = LifecycleRule { is_enabled: true, objects, uploads, ..Default::default() };

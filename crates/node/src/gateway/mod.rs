@@ -188,7 +188,7 @@ impl Gateway {
                 let Some(ticket) = self.ticket(set).await else { continue };
                 let (mut packs, mut queued) = (Vec::new(), Vec::new());
                 if !bytes.is_empty() {
-                    let id = PackId { batch: ticket.id, part: 0 };
+                    let id = PackId { batch: ticket.id, number: 0 };
                     let Ok(pack) = self.cover(set, id, &bytes, purpose).await? else { continue };
                     packs.push(pack);
                     // The next pack need not wait for Raft.

@@ -32,7 +32,7 @@ impl Packed {
         let mut offset = 0;
         let write = |(action, value): (Action, Bytes)| {
             let slice =
-                Slice { part: 0, offset, len: value.len() as u32, checksum: checksum(&value) };
+                Slice { number: 0, offset, len: value.len() as u32, checksum: checksum(&value) };
             offset += slice.len;
             Write { action, slices: (slice.len > 0).then_some(slice).into_iter().collect() }
         };

@@ -20,7 +20,7 @@ use crate::message::Purpose;
 use crate::status;
 
 /// How many of a large value's packs may be on their way while the next one fills.
-const PARTS_IN_FLIGHT: usize = 2;
+const PACKS_IN_FLIGHT: usize = 2;
 /// Memory is reserved this much at a time, so a client that trickles holds little of it.
 const STEP_BYTES: usize = 256 << 10;
 
@@ -73,7 +73,7 @@ impl Incoming {
         let pack_bytes = gateway.context.settings.pack_bytes as usize;
         while !bytes.is_empty() {
             if self.buffer.len() == pack_bytes {
-                gateway.in_time(self.send_part()).await?;
+                gateway.in_time(self.send_pack()).await?;
                 self.buffer.reserve_exact(pack_bytes);
             }
             let piece;
@@ -91,7 +91,7 @@ impl Incoming {
         Ok(())
     }
 
-    async fn send_part(&mut self) -> Result<()> {
+    async fn send_pack(&mut self) -> Result<()> {
         let gateway = self.gateway.clone();
         let large = match &mut self.large {
             Some(large) => large,
@@ -105,12 +105,12 @@ impl Incoming {
                 none.insert(Large { ticket, covered: Vec::new(), dispersing: VecDeque::new() })
             }
         };
-        large.settle(PARTS_IN_FLIGHT - 1).await?;
+        large.settle(PACKS_IN_FLIGHT - 1).await?;
         let queued = gateway.backlog.enter(self.buffer.len());
         self.place = None;
         let window = gateway.enter_window(self.buffer.len()).await;
-        let part = (large.covered.len() + large.dispersing.len()) as u32;
-        let (set, id) = (large.ticket.set, PackId { batch: large.ticket.id, part });
+        let number = (large.covered.len() + large.dispersing.len()) as u32;
+        let (set, id) = (large.ticket.set, PackId { batch: large.ticket.id, number });
         let pack = Bytes::from(std::mem::take(&mut self.buffer));
         let (done, covered) = oneshot::channel();
         large.dispersing.push_back(covered);
@@ -130,11 +130,11 @@ impl Incoming {
             let batcher = if self.buffer.is_empty() { &gateway.bare } else { &gateway.values };
             return batcher.write(command, self.buffer.into(), self.memory, queued).await;
         }
-        self.send_part().await?;
-        let mut large = self.large.expect("a part has been sent");
+        self.send_pack().await?;
+        let mut large = self.large.expect("a pack has been sent");
         large.settle(0).await?;
-        let whole = |(pack, part): (&NewPack, u32)| Slice {
-            part,
+        let whole = |(pack, number): (&NewPack, u32)| Slice {
+            number,
             offset: 0,
             len: pack.len,
             checksum: pack.checksum,
@@ -152,7 +152,7 @@ impl Incoming {
 
     fn check(&self) -> Result<()> {
         match self.is_broken {
-            true => Err(Error::Unavailable("an earlier part of the upload failed".into())),
+            true => Err(Error::Unavailable("earlier bytes of the value were not taken".into())),
             false => Ok(()),
         }
     }

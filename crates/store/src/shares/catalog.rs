@@ -17,7 +17,7 @@ use super::segment::{Extent, SegmentId};
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Key {
     batch: BatchId,
-    part: u32,
+    number: u32,
     layer: Level,
 }
 
@@ -33,16 +33,16 @@ struct Slot {
 const _: () = assert!(size_of::<Key>() + size_of::<Slot>() == 40);
 
 fn key(pack: PackId, layer: Level) -> Key {
-    Key { batch: pack.batch, part: pack.part, layer }
+    Key { batch: pack.batch, number: pack.number, layer }
 }
 
 fn split(&Extent { pack, layer, top, len, offset, segment }: &Extent) -> (Key, Slot) {
     (key(pack, layer), Slot { segment, offset, len, top })
 }
 
-fn join((Key { batch, part, layer }, slot): (Key, Slot)) -> Extent {
+fn join((Key { batch, number, layer }, slot): (Key, Slot)) -> Extent {
     let Slot { segment, offset, len, top } = slot;
-    Extent { pack: PackId { batch, part }, layer, top, len, offset, segment }
+    Extent { pack: PackId { batch, number }, layer, top, len, offset, segment }
 }
 
 pub struct Catalog {
@@ -149,7 +149,8 @@ mod tests {
     use super::super::segment::Listing;
     use super::*;
 
-    const PACK: PackId = PackId { batch: BatchId { session: SessionId(1), sequence: 1 }, part: 0 };
+    const PACK: PackId =
+        PackId { batch: BatchId { session: SessionId(1), sequence: 1 }, number: 0 };
 
     /// Layers from `layer` to `top`, made durable in a segment of their own.
     fn written(catalog: &mut Catalog, layer: Level, top: Level) -> Extent {

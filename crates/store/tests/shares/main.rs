@@ -22,7 +22,7 @@ const SERVER: ServerId = ServerId(7);
 const ALL: std::ops::Range<usize> = 0..usize::MAX;
 
 fn pack(number: u64) -> PackId {
-    PackId { batch: BatchId { session: SessionId(3), sequence: number }, part: 0 }
+    PackId { batch: BatchId { session: SessionId(3), sequence: number }, number: 0 }
 }
 
 /// The bytes of a layer, which depend only on which it is.
