@@ -141,3 +141,8 @@ What was wrong, how it was found, and the test that now guards against it.
 - **A large PUT whose set filled under it waited 8 s for a 503** (review). All its packs must lie in one set, and it
   kept offering the next to that one. It is now refused at once if a new attempt would go elsewhere. It still has to
   be sent again. Test: `a_large_put_whose_set_fills_is_told_at_once_to_try_again`.
+- **A resumed `cluster up` gave clients a revoked key** (review). It wrote `cluster.json` anew, from the founding key.
+  Test: `up_resumes_with_the_key_that_replaced_the_founding_one`.
+- **`status` named no problem when a set other than the first had lost too many disks** (review). Its empty servers
+  rejoin, since the voters have a majority, and so did not look diskless. Test:
+  `a_set_that_has_lost_too_many_disks_says_so_until_its_values_are_given_up`.

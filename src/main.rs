@@ -1,6 +1,10 @@
 //! The `shardwright` command: servers, clusters of them, and their clients.
+//!
+//! It only parses, wires and prints. `server` turns files of configuration into running processes,
+//! and `client` turns arguments into calls of `shardwright_client`.
 
 mod client;
+mod files;
 mod progress;
 mod server;
 
@@ -59,7 +63,7 @@ fn run(cli: Cli) -> anyhow::Result<()> {
 }
 
 fn main() -> ExitCode {
-    match Cli::try_parse().map_or_else(|error| error.exit(), run) {
+    match run(Cli::parse()) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");

@@ -10,7 +10,9 @@ use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
-use shardwright_client::{Client, ClusterFile, Config, Phase, SingleClient};
+use shardwright_client::{
+    Client, ClusterFile, Config, CredentialKind, Grant, NewCredential, Phase, Right, SingleClient,
+};
 use tempfile::TempDir;
 use tokio::time::sleep;
 
@@ -177,6 +179,24 @@ async fn up_resumes_with_the_same_data_even_if_one_directory_is_gone() {
     let (_up, after) = site.up().await;
     assert_eq!(after.secret_key, before.secret_key);
     assert_eq!(client(&after).value_at(position).await.unwrap(), "kept");
+}
+
+#[tokio::test]
+async fn up_resumes_with_the_key_that_replaced_the_founding_one() {
+    let site = Site::new();
+    let (mut up, founded) = site.up().await;
+    let grant = Grant { right: Right::Admin, buckets: None, prefix: None };
+    let wanted = NewCredential { kind: CredentialKind::Key, label: String::new(), grant };
+    let heir = client(&founded).create_credential(&wanted).await.unwrap();
+    site.succeeds(&format!("key revoke {} --dir c", founded.access_key));
+    let edited = ClusterFile { access_key: heir.id, secret_key: heir.secret.0, ..founded };
+    edited.save(&site.path("c/cluster.json")).unwrap();
+
+    for how in [Signal::INT, Signal::TERM] {
+        assert!(up.stop(how).success());
+        up = site.up().await.0;
+        site.succeeds("key list --dir c");
+    }
 }
 
 #[tokio::test]

@@ -1,25 +1,19 @@
 //! `bench`: runs a workload, or merges the results of its shards.
 
-use std::fs;
 use std::io::{self, Write};
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
-use clap::{Args, Subcommand};
+use anyhow::{Result, ensure};
+use clap::Subcommand;
 use shardwright_bench::{Report, Target, Workload};
 
-use super::connect::Connect;
+use super::connect::Connected;
+use crate::files::read_text;
 
-#[derive(Args)]
-pub struct Bench {
-    #[command(subcommand)]
-    action: Action,
-    #[command(flatten)]
-    connect: Connect,
-}
+pub type Bench = Connected<Action>;
 
 #[derive(Subcommand)]
-enum Action {
+pub enum Action {
     #[command(flatten)]
     Run(Box<Workload>),
     /// Add up the shards of one run.
@@ -38,11 +32,8 @@ impl Bench {
                 shardwright_bench::run(&Target { endpoints, config }, &workload)?
             }
             Action::Merge { files } => {
-                let read = |path: &PathBuf| {
-                    fs::read_to_string(path)
-                        .with_context(|| format!("cannot read {}", path.display()))
-                };
-                Report::merge(&files.iter().map(read).collect::<Result<Vec<_>>>()?)?
+                let outputs = files.iter().map(|path| read_text(path));
+                Report::merge(&outputs.collect::<Result<Vec<_>>>()?)?
             }
         };
         writeln!(io::stdout(), "\n{report}\n{}", report.to_json())?;

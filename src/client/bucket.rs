@@ -3,42 +3,47 @@
 use std::io::{self, Write};
 
 use anyhow::Result;
-use clap::{Args, Subcommand};
+use clap::Subcommand;
 use shardwright_client::Expiry;
 
-use super::connect::Connect;
+use super::connect::Connected;
 use super::write_failed;
 
-#[derive(Args)]
-pub struct Bucket {
-    #[command(subcommand)]
-    action: Action,
-    #[command(flatten)]
-    connect: Connect,
-}
+pub type Bucket = Connected<Action>;
 
 #[derive(Subcommand)]
-enum Action {
+pub enum Action {
     /// Make a bucket.
-    Create { bucket: String },
+    Create {
+        /// The bucket's name.
+        bucket: String,
+    },
     /// Let anyone read its objects, but not list them. This replaces its policy.
     Open {
+        /// The bucket's name.
         bucket: String,
         /// Only the keys that start with this. May be repeated [default: all keys]
         #[arg(long)]
         prefix: Vec<String>,
     },
     /// Stop anonymous reading. Within five seconds, no server begins another such read.
-    Close { bucket: String },
+    Close {
+        /// The bucket's name.
+        bucket: String,
+    },
     /// Delete its objects when they reach an age. This replaces its lifecycle rules.
     Expire {
+        /// The bucket's name.
         bucket: String,
         /// Such as live/=90s, clips/=12h, or 7d for all keys. The units are s, m, h and d.
         #[arg(required = true, value_name = "[PREFIX=]AGE", value_parser = parse_expiry)]
         rules: Vec<Expiry>,
     },
     /// Remove its lifecycle rules.
-    Keep { bucket: String },
+    Keep {
+        /// The bucket's name.
+        bucket: String,
+    },
 }
 
 impl Bucket {

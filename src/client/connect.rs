@@ -5,12 +5,21 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use clap::Args;
+use clap::{Args, Subcommand};
 use shardwright_client::{Client, ClusterFile, Config, Retries, Trust};
 
 /// Somebody is waiting at a terminal, so give up sooner than a program would; but not before an
 /// attempt has timed out, or a paused server could be the only one asked.
 const PATIENCE: Duration = Duration::from_secs(12);
+
+// A command with several actions. The options may stand before or after the action.
+#[derive(Args)]
+pub struct Connected<Action: Subcommand> {
+    #[command(subcommand)]
+    pub action: Action,
+    #[command(flatten)]
+    pub connect: Connect,
+}
 
 #[derive(Args)]
 #[command(next_help_heading = "Finding the cluster")]

@@ -1,4 +1,5 @@
-//! `shardwright key` and `shardwright token`.
+//! `shardwright key` and `shardwright token`. They differ only in how a new one is described, and
+//! in how its secret is printed.
 
 use std::io::{self, Write};
 
@@ -6,27 +7,15 @@ use anyhow::Result;
 use clap::{Args, Subcommand, ValueEnum};
 use shardwright_client::{CredentialKind, Grant, ListedCredential, NewCredential, Right};
 
-use super::connect::Connect;
+use super::connect::{Connect, Connected};
 use super::write_failed;
 
-#[derive(Args)]
-pub struct Key {
-    #[command(subcommand)]
-    action: Action<NewKey>,
-    #[command(flatten)]
-    connect: Connect,
-}
+pub type Key = Connected<Action<NewKey>>;
 
-#[derive(Args)]
-pub struct Token {
-    #[command(subcommand)]
-    action: Action<NewToken>,
-    #[command(flatten)]
-    connect: Connect,
-}
+pub type Token = Connected<Action<NewToken>>;
 
 #[derive(Subcommand)]
-enum Action<New: Args> {
+pub enum Action<New: Args> {
     /// Make one, and print its secret. That is never shown again.
     Create(New),
     /// List them, without their secrets.
@@ -43,7 +32,7 @@ enum Action<New: Args> {
 }
 
 #[derive(Args)]
-struct NewKey {
+pub struct NewKey {
     /// What it may do. Each right includes those before it.
     #[arg(long)]
     right: RightName,
@@ -57,7 +46,7 @@ struct NewKey {
 }
 
 #[derive(Args)]
-struct NewToken {
+pub struct NewToken {
     /// What it may do. A token cannot be an admin.
     #[arg(long, default_value = "write")]
     right: RightName,
@@ -145,7 +134,14 @@ impl<New: Args> Action<New> {
                     false => all.iter().try_for_each(|one| writeln!(out, "{}", line(one)))?,
                 }
             }
-            Action::Revoke { id } => client.revoke_credential(&id).await.map_err(write_failed)?,
+            Action::Revoke { id } => {
+                let (_, config) = connect.resolve()?;
+                client.revoke_credential(&id).await.map_err(write_failed)?;
+                if let Some(path) = connect.cluster_file_path().filter(|_| id == config.access_key)
+                {
+                    eprintln!("That was the key in {}. Put another one there.", path.display());
+                }
+            }
         }
         Ok(())
     }

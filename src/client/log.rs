@@ -1,4 +1,4 @@
-//! `log append`, `read`, `get`, `tail` and `trim`.
+//! `shardwright log`: the one order of all writes, to append to, read, follow and trim.
 
 use std::io::{self, Write};
 use std::path::PathBuf;
@@ -7,7 +7,7 @@ use anyhow::Result;
 use clap::{Args, Subcommand};
 use shardwright_client::{Client, Error, LogLine, LogOp, LogQuery, Payload, Position, Refusal};
 
-use super::connect::Connect;
+use super::connect::Connected;
 use super::{streams, units, write_failed};
 
 const PAGE_LINES: usize = 1000;
@@ -16,16 +16,10 @@ const TAIL_LINES: u64 = 10;
 /// Appended text up to this size is shown beside its line.
 const PREVIEW_BYTES: u64 = 200;
 
-#[derive(Args)]
-pub struct Log {
-    #[command(subcommand)]
-    action: Action,
-    #[command(flatten)]
-    connect: Connect,
-}
+pub type Log = Connected<Action>;
 
 #[derive(Subcommand)]
-enum Action {
+pub enum Action {
     /// Append a value, and print its position.
     Append {
         /// The value [default: standard input].
@@ -49,7 +43,10 @@ enum Action {
         view: View,
     },
     /// Write the value at a position to standard output.
-    Get { position: Position },
+    Get {
+        /// That of an append or a put, as `log read` shows it.
+        position: Position,
+    },
     /// Print lines as they are written, until interrupted.
     Tail {
         /// The first position [default: ten lines back].
@@ -67,7 +64,7 @@ enum Action {
 }
 
 #[derive(Args)]
-struct View {
+pub struct View {
     /// Only appends, not the history of objects.
     #[arg(long)]
     appends: bool,

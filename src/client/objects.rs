@@ -38,6 +38,7 @@ pub struct Put {
 
 #[derive(Args)]
 pub struct Get {
+    /// What to fetch.
     #[arg(value_name = "BUCKET/KEY")]
     name: Name,
     /// Where to write it [default: standard output].
@@ -63,6 +64,7 @@ pub struct Ls {
 
 #[derive(Args)]
 pub struct Rm {
+    /// What to delete. A bucket must be empty.
     #[arg(value_name = "BUCKET[/KEY]")]
     name: Name,
     /// Take KEY for a prefix, and delete every object that has it. The bucket stays.

@@ -120,6 +120,14 @@ impl Overview<'_> {
         }
     }
 
+    /// The cluster's own, and then any other that a set has.
+    fn problems(&self) -> impl Iterator<Item = String> {
+        let others = self.sets().filter(|set| set.problem != self.status.problem);
+        let others =
+            others.filter_map(|set| Some(format!("set {}: {}", set.id, set.problem.as_ref()?)));
+        self.status.problem.clone().into_iter().chain(others)
+    }
+
     fn flow(&self, flow: &Flow) -> String {
         let seconds = self.status.traffic.seconds.max(1);
         let served = flow.p50_us.zip(flow.p99_us).map(|(p50_us, p99_us)| {
@@ -159,7 +167,6 @@ impl Overview<'_> {
             (set.id == 0, "votes".to_owned()),
             (set.phase == Phase::Draining, "draining".to_owned()),
             (full > 0, format!("{full} full")),
-            (set.problem.is_some(), set.problem.clone().unwrap_or_default()),
         ]);
         let [live, disk, repair, prune] = [
             set.live_bytes,
@@ -228,7 +235,7 @@ impl fmt::Display for Overview<'_> {
         writeln!(f, "upkeep    {}", self.backlog())?;
         writeln!(f, "writes    {}", self.flow(&self.status.traffic.writes))?;
         writeln!(f, "reads     {}", self.flow(&self.status.traffic.reads))?;
-        self.status.problem.iter().try_for_each(|problem| writeln!(f, "PROBLEM   {problem}"))
+        self.problems().try_for_each(|problem| writeln!(f, "PROBLEM   {problem}"))
     }
 }
 
@@ -299,7 +306,7 @@ reads     none
         };
         let nodes = (0..25).chain(50..75).map(node).collect();
         let (leader, live_bytes, settled) = (Some(3), 12_000_000, true);
-        let status = shardwright_client::Status {
+        let mut status = shardwright_client::Status {
             leader,
             live_bytes,
             settled,
@@ -328,5 +335,9 @@ reads     none
         assert_eq!(Overview { status: &status, all: false }.to_string(), expected);
         let all = Overview { status: &status, all: true }.to_string();
         assert_eq!(all.lines().count(), expected.lines().count() + 49);
+
+        status.sets[2].problem = Some("no majority".into());
+        let troubled = Overview { status: &status, all: false }.to_string();
+        assert_eq!(troubled, format!("{expected}PROBLEM   set 2: no majority\n"));
     }
 }

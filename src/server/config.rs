@@ -2,7 +2,6 @@
 //!
 //! Paths in it are relative to the file, so a cluster's directory can be copied to other machines.
 
-use std::fs;
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -16,6 +15,7 @@ use shardwright_node::{Seat, Settings};
 use shardwright_s3::{Https, Monitor};
 
 use super::logging::{LogFormat, LogLevel};
+use crate::files::read_text;
 
 const MAX_DELAY_MS: f64 = 1000.0;
 const MAX_THREADS: usize = 1024;
@@ -222,15 +222,12 @@ fn check_address(address: &str) -> Result<()> {
     Ok(())
 }
 
-fn read_text(path: &Path) -> Result<String> {
-    fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
-}
-
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use super::*;
 
-    const SHORTEST: &str = r#"
+    /// Every key that is required, and no other.
+    pub const SHORTEST: &str = r#"
         cluster = "ff00000000000001"
         id = 2
         data_dir = "data"
@@ -246,7 +243,7 @@ mod tests {
     fn paths_are_relative_to_the_file() {
         let dir = tempfile::tempdir().unwrap();
         let path = dir.path().join("server.toml");
-        fs::write(&path, SHORTEST).unwrap();
+        std::fs::write(&path, SHORTEST).unwrap();
         let config = Config::load(&path).unwrap();
         assert_eq!(config.data_dir, dir.path().join("data"));
         assert_eq!(config.tls.key, dir.path().join("tls/me.key"));

@@ -6,19 +6,7 @@ use shardwright_node::Settings;
 use toml::{Table, Value};
 
 use super::config::Config;
-
-/// Every key that is required, and no other.
-const SHORTEST: &str = r#"
-    cluster = "1"
-    id = 0
-    data_dir = "data"
-    s3_listen = "a:1"
-    peer_listen = "a:2"
-    peers = ["a:2"]
-    access_key = "access"
-    secret_key = "secret"
-    tls = { ca = "ca", cert = "cert", key = "key" }
-"#;
+use super::config::tests::SHORTEST;
 
 #[derive(Debug, PartialEq)]
 enum Preset {

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use shardwright_api::{NodeStatus, Phase, SetStatus, Status, Tally};
+use shardwright_api::{NodeState, NodeStatus, Phase, SetStatus, Status, Tally};
+use shardwright_code::Shape;
 use shardwright_core::ids::SetId;
 use shardwright_host::Lane;
 
@@ -44,7 +45,8 @@ pub(crate) async fn survey(server: &Server) -> Status {
     let mut tally = Tally::default();
     for ((&set, &phase), roll) in excerpt.catalog.phases.iter().zip(rolls) {
         let size = sizes.get(&set).copied().unwrap_or_default();
-        let problem = roll.as_ref().and_then(|roll| roll.problem(seat.shape));
+        let problem =
+            roll.as_ref().and_then(|it| it.problem(seat.shape).or_else(|| it.loss(seat.shape)));
         status.sets.push(SetStatus {
             id: set.0,
             phase,
@@ -65,6 +67,22 @@ pub(crate) async fn survey(server: &Server) -> Status {
 }
 
 impl Roll {
+    /// Outside the first set, any number of empty disks can rejoin. What shows that too many were
+    /// lost is that they cannot be refilled.
+    fn loss(&self, shape: Shape) -> Option<String> {
+        let is_refilling = |node: &&NodeStatus| {
+            node.state == NodeState::Recovering && node.incarnation > 1 && node.repair_packs > 0
+        };
+        let (lost, faults) = (self.nodes.iter().filter(is_refilling).count(), shape.faults());
+        (lost > faults.into()).then(|| {
+            format!(
+                "{lost} of {} servers have lost their disks, and at most {faults} may; values may \
+                 be lost unless a disk is put back",
+                shape.servers()
+            )
+        })
+    }
+
     /// That of a set in which nobody answers.
     fn silent(server: &Server, set: SetId) -> Roll {
         let servers = set.servers(server.context.seat.shape);

@@ -38,7 +38,7 @@ pub struct Args {
     #[command(flatten)]
     hosts: Hosts,
     /// With hosts: the lowest S3 port to use on each.
-    #[arg(long, default_value = "9000")]
+    #[arg(long, default_value_t = super::DEFAULT_PORT)]
     port: NonZero<u16>,
     /// Server i keeps its data in BASE/node-i [default: as server 0 does]
     #[arg(long, value_name = "BASE")]
@@ -119,11 +119,9 @@ impl Addition<'_> {
         nodes.extend(init::describe(dir, &configs, &placements));
         dir.publish(&self.voter, nodes)?;
 
-        say(format_args!("Wrote the files of set {} to {}.\n", set.0, dir.path().display()));
+        say!("Wrote the files of set {} to {}.\n", set.0, dir.path().display());
         init::instruct(dir, &configs, &placements);
-        say(format_args!(
-            "\nThe set joins when its servers start. No other server needs a change."
-        ));
+        say!("\nThe set joins when its servers start. No other server needs a change.");
         Ok(())
     }
 
@@ -153,10 +151,13 @@ async fn wait_for(dir: &Directory, configs: &[Config]) -> Result<()> {
     if let Some(id) = failed.unwrap_or_else(|_| starting.first()) {
         bail!("server {id} of set {set} does not serve:\n{}", last_words(&dir.log_path(id)));
     }
-    say(format_args!(
+    say!(
         "Set {set} takes writes: servers {} to {}, with S3 on {} to {}.",
-        first.id, last.id, first.s3_listen, last.s3_listen
-    ));
+        first.id,
+        last.id,
+        first.s3_listen,
+        last.s3_listen
+    );
     Ok(())
 }
 

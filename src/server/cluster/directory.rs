@@ -1,7 +1,8 @@
-//! A cluster's directory.
+//! A cluster's directory: all that its servers and their clients need, ready to be copied.
 //!
 //! ```text
 //! cluster.json                  for clients
+//! cluster.stopped.json          the same while `cluster up` is stopped, if its key was changed
 //! monitor-token, targets.json   for Prometheus
 //! node-3.toml                   one server's configuration
 //! tls/ca.pem, tls/ca.key        the authority; no server needs its key
@@ -14,29 +15,25 @@
 //! ```
 
 use std::fs::{self, File};
-use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::time::UNIX_EPOCH;
-use std::{iter, thread};
+use std::{io, iter, thread};
 
 use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
-use serde_json::json;
-use shardwright_client::{ClusterFile, ClusterNode};
 use shardwright_code::Shape;
 use shardwright_core::ids::{ServerId, SetId};
 use shardwright_net::Authority;
 
 use super::terminal::server_bar;
-use super::{https, roster};
+use super::{https, listing, roster};
+use crate::files::{read_text, write_private};
 use crate::server::config::Config;
 use crate::server::data_dir;
 
 /// How many servers' files are written at once.
 const WRITERS: usize = 64;
-const MONITOR_TOKEN: &str = "monitor-token";
-const TARGETS: &str = "targets.json";
 
 pub struct Directory {
     path: PathBuf,
@@ -76,10 +73,6 @@ impl Directory {
         self.path.join(format!("node-{id}.log"))
     }
 
-    pub fn cluster_file_path(&self) -> PathBuf {
-        self.path.join(ClusterFile::NAME)
-    }
-
     /// This file exists if `cluster up` made the cluster.
     pub fn born_path(&self) -> PathBuf {
         self.path.join("born")
@@ -95,10 +88,8 @@ impl Directory {
         let mut paths = Vec::new();
         for entry in fs::read_dir(&self.path)? {
             let path = entry?.path();
-            let is_common = ["tls", roster::NAME, ClusterFile::NAME, MONITOR_TOKEN, TARGETS]
-                .iter()
-                .any(|name| path.ends_with(name));
-            if is_common || owner(&path).is_some() {
+            let mut common = ["tls", roster::NAME].iter().chain(&listing::NAMES);
+            if common.any(|name| path.ends_with(name)) || owner(&path).is_some() {
                 paths.push(path);
             }
         }
@@ -129,10 +120,7 @@ impl Directory {
     }
 
     pub fn read_authority(&self) -> Result<Authority> {
-        let read = |name| {
-            let path = self.path.join(name);
-            fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))
-        };
+        let read = |name| read_text(&self.path.join(name));
         Ok(Authority::from_pem(&read("tls/ca.pem")?, &read("tls/ca.key")?)?)
     }
 
@@ -150,8 +138,7 @@ impl Directory {
     /// Replaces a server's key and certificate with ones that shut out whoever has the old.
     pub fn certify_successor(&self, config: &Config) -> Result<()> {
         let (cert, key) = (self.path.join(&config.tls.cert), self.path.join(&config.tls.key));
-        let old = fs::read_to_string(&cert);
-        let old = old.with_context(|| format!("cannot read {}", cert.display()))?;
+        let old = read_text(&cert)?;
         let unix_s = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
         let credentials = self.read_authority()?.issue_to_successor(&old, unix_s)?;
         write_private(&key, &credentials.key_pem)?;
@@ -182,57 +169,6 @@ impl Directory {
     pub fn read_set(&self, shape: Shape, set: SetId) -> Result<Vec<Config>> {
         set.servers(shape).map(|id| self.read_config(id)).collect()
     }
-
-    /// A server's entry in `cluster.json`.
-    pub fn describe(&self, config: &Config, endpoint: String, pid: Option<u32>) -> ClusterNode {
-        let (id, set, data_dir) = (config.id.0, config.set().0, self.path.join(&config.data_dir));
-        ClusterNode { id, set, endpoint, pid, config: self.config_path(config.id), data_dir }
-    }
-
-    pub fn read_cluster_file(&self) -> Result<ClusterFile> {
-        let path = self.cluster_file_path();
-        ClusterFile::load(&path).with_context(|| format!("cannot read {}", path.display()))
-    }
-
-    /// What `cluster.json` says, since the operator may have put another key or authority there;
-    /// or, while there is none, what `any` server's configuration implies.
-    fn known_to_clients(&self, any: &Config) -> ClusterFile {
-        self.read_cluster_file().unwrap_or_else(|_| {
-            let Config { access_key, secret_key, https, .. } = any.clone();
-            let (https, ca) = (https.is_some(), https.and_then(|_| https::authority_path(self)));
-            ClusterFile { access_key, secret_key, https, ca, nodes: Vec::new() }
-        })
-    }
-
-    /// How to talk to the cluster that `any` server belongs to.
-    pub fn client_config(&self, any: &Config) -> shardwright_client::Config {
-        let config = shardwright_client::Config::from(&self.known_to_clients(any));
-        shardwright_client::Config { region: any.region.clone(), ..config }
-    }
-
-    /// Writes `cluster.json`, and the same for Prometheus.
-    pub fn publish(&self, any: &Config, nodes: Vec<ClusterNode>) -> Result<()> {
-        if let Some(token) = &any.monitor_token {
-            write_private(&self.path.join(MONITOR_TOKEN), token)?;
-        }
-        let file = ClusterFile { nodes, ..self.known_to_clients(any) };
-        write_targets(&self.path, &file)?;
-        let path = self.cluster_file_path();
-        file.save(&path).with_context(|| format!("cannot write {}", path.display()))
-    }
-}
-
-/// Lists the servers in the form of Prometheus's discovery by file.
-pub fn write_targets(dir: &Path, file: &ClusterFile) -> Result<()> {
-    let target = |ClusterNode { id, set, endpoint, .. }: &ClusterNode| {
-        let mut labels = json!({ "server": id.to_string(), "set": set.to_string() });
-        if file.https {
-            labels["__scheme__"] = "https".into();
-        }
-        json!({ "targets": [endpoint], "labels": labels }).to_string()
-    };
-    let targets: Vec<_> = file.nodes.iter().map(target).collect();
-    write_private(&dir.join(TARGETS), &format!("[\n{}\n]\n", targets.join(",\n")))
 }
 
 /// The server that an entry belongs to.
@@ -254,18 +190,4 @@ fn in_parallel(
         let threads: Vec<_> = (0..WRITERS.min(configs.len())).map(|_| scope.spawn(drain)).collect();
         threads.into_iter().try_for_each(|thread| thread.join().expect("a thread panicked"))
     })
-}
-
-/// Replaces a file atomically and durably. Only its owner may read it.
-pub fn write_private(path: &Path, text: &str) -> Result<()> {
-    let dir = path.parent().expect("a file is in a directory");
-    let write = || {
-        // A temporary file is born with mode 0600.
-        let mut file = tempfile::NamedTempFile::new_in(dir)?;
-        file.write_all(text.as_bytes())?;
-        file.as_file().sync_all()?;
-        file.persist(path)?;
-        File::open(dir)?.sync_all()
-    };
-    write().with_context(|| format!("cannot write {}", path.display()))
 }

@@ -11,6 +11,7 @@ use shardwright_client::{ClusterFile, Phase, SetStatus};
 use shardwright_core::ids::SetId;
 use tokio::time::sleep;
 
+use super::listing::write_targets;
 use super::roster::Pen;
 use super::terminal::say;
 use crate::client::connect::Connect;
@@ -41,7 +42,7 @@ pub async fn run(Args { set, cancel, no_wait, connect }: Args) -> Result<()> {
     let client = connect.client()?;
     if cancel {
         client.keep_set(set).await.with_context(|| format!("cannot keep set {set}"))?;
-        say(format_args!("Set {set} takes values again."));
+        say!("Set {set} takes values again.");
         return Ok(());
     }
     let (endpoints, config) = connect.resolve()?;
@@ -51,7 +52,7 @@ pub async fn run(Args { set, cancel, no_wait, connect }: Args) -> Result<()> {
     };
     match client.drain_set(set).await {
         Ok(()) if no_wait => {
-            say(format_args!("Set {set} is draining. Without --no-wait, this command follows it."));
+            say!("Set {set} is draining. Without --no-wait, this command follows it.");
             return Ok(());
         }
         Ok(()) => follow(set, look).await?,
@@ -63,7 +64,7 @@ pub async fn run(Args { set, cancel, no_wait, connect }: Args) -> Result<()> {
         let complaint = || format!("set {set} is removed, but {} still lists it", path.display());
         strike(&path, SetId(set)).with_context(complaint)?;
     }
-    say(format_args!("Set {set} is empty and removed. Its servers' data can be deleted."));
+    say!("Set {set} is empty and removed. Its servers' data can be deleted.");
     Ok(())
 }
 
@@ -104,7 +105,7 @@ fn strike(path: &Path, set: SetId) -> Result<()> {
     if path.exists() {
         let mut file = ClusterFile::load(&path)?;
         file.nodes.retain(|node| node.set != set.0);
-        dir.map(|dir| super::directory::write_targets(dir, &file)).transpose()?;
+        dir.map(|dir| write_targets(dir, &file)).transpose()?;
         file.save(&path)?;
     }
     Ok(())

@@ -5,13 +5,14 @@
 //! take 50 ports in a row, and 1,000 take 2,000.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs;
 use std::net::IpAddr;
 use std::num::NonZero;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use shardwright_code::Shape;
+
+use crate::files::read_text;
 
 /// The machines that a command is to put servers on.
 #[derive(clap::Args)]
@@ -28,8 +29,7 @@ impl Hosts {
     /// Empty if neither option was given.
     pub fn list(&self) -> Result<Vec<String>> {
         let Some(path) = &self.hosts_file else { return Ok(self.hosts.clone()) };
-        let text = fs::read_to_string(path);
-        let text = text.with_context(|| format!("cannot read {}", path.display()))?;
+        let text = read_text(path)?;
         let lines = text.lines().map(|line| line.split('#').next().unwrap_or_default().trim());
         let hosts: Vec<String> = lines.filter(|line| !line.is_empty()).map(String::from).collect();
         ensure!(!hosts.is_empty(), "{} lists no hosts", path.display());

@@ -4,14 +4,14 @@
 //! which is handed to clients has any bearing on who may join the cluster.
 
 use std::collections::BTreeSet;
-use std::fs;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use shardwright_core::ids::ServerId;
 use shardwright_net::HttpsAuthority;
 
-use super::directory::{Directory, write_private};
+use super::directory::Directory;
+use crate::files::{read_text, remove, write_private};
 use crate::server::config::{Config, HttpsFiles};
 
 const CA_CERT: &str = "tls/https-ca.pem";
@@ -54,8 +54,8 @@ pub fn certify(dir: &Directory, configs: &[Config]) -> Result<()> {
 pub fn withdraw(dir: &Directory, config: &Config) -> Result<()> {
     let usual = usual_files(config.id);
     let cert = dir.path().join(&usual.cert);
-    if config.https == Some(usual) && authority_path(dir).is_some() && cert.exists() {
-        fs::remove_file(&cert).with_context(|| format!("cannot remove {}", cert.display()))?;
+    if config.https == Some(usual) && authority_path(dir).is_some() {
+        remove(&cert)?;
     }
     Ok(())
 }
@@ -63,9 +63,7 @@ pub fn withdraw(dir: &Directory, config: &Config) -> Result<()> {
 fn open_authority(dir: &Directory) -> Result<HttpsAuthority> {
     let key = dir.path().join(CA_KEY);
     if authority_path(dir).is_some() {
-        let pem = fs::read_to_string(&key);
-        let pem = pem.with_context(|| format!("cannot read {}", key.display()))?;
-        return Ok(HttpsAuthority::from_key_pem(&pem)?);
+        return Ok(HttpsAuthority::from_key_pem(&read_text(&key)?)?);
     }
     let (authority, cert_pem) = HttpsAuthority::generate()?;
     write_private(&key, &authority.key_pem())?;

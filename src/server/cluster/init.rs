@@ -30,7 +30,7 @@ pub struct Args {
     dir: PathBuf,
     /// The S3 port of the first server on each host. With N servers, each listens for its peers N
     /// above its S3 port.
-    #[arg(long, default_value = "9000")]
+    #[arg(long, default_value_t = super::DEFAULT_PORT)]
     port: NonZero<u16>,
     /// Server i keeps its data in BASE/node-i [default: beside its configuration]
     #[arg(long, value_name = "BASE")]
@@ -62,7 +62,7 @@ pub fn run(args: Args) -> Result<()> {
     let (sets, nodes, path) =
         (hosts.len() / shape.servers(), shape.servers(), dir.path().display());
     let cut = if sets > 1 { format!(", in {sets} sets of {nodes},") } else { String::new() };
-    say(format_args!("Wrote the files of {} servers{cut} to {path}.\n", configs.len()));
+    say!("Wrote the files of {} servers{cut} to {path}.\n", configs.len());
     instruct(&dir, &configs, &placements);
     Ok(())
 }
@@ -77,15 +77,15 @@ pub fn describe(dir: &Directory, configs: &[Config], placements: &[Placement]) -
 pub fn instruct(dir: &Directory, configs: &[Config], placements: &[Placement]) {
     for (Config { id, .. }, at) in configs.iter().zip(placements).take(SERVERS_LISTED) {
         let (s3, peers) = (at.s3_address(), at.peer_address());
-        say(format_args!("  server {:<2}  S3 on {s3}, peers on {peers}", id.0));
+        say!("  server {:<2}  S3 on {s3}, peers on {peers}", id.0);
     }
     if configs.len() > SERVERS_LISTED {
-        say(format_args!("  and {} more, as in cluster.json", configs.len() - SERVERS_LISTED));
+        say!("  and {} more, as in cluster.json", configs.len() - SERVERS_LISTED);
     }
     let is_secure = configs.iter().any(|config| config.https.is_some());
     let https =
         if is_secure { "\nFor HTTPS it also needs tls/node-i-https.pem and .key." } else { "" };
-    say(format_args!(
+    say!(
         "
 Server i needs node-i.toml, tls/ca.pem, tls/node-i.pem and tls/node-i.key, laid out as here.{https}
 On its machine, run:
@@ -97,5 +97,5 @@ Then, from anywhere:
 
   shardwright status --cluster {}",
         dir.cluster_file_path().display()
-    ));
+    );
 }

@@ -54,12 +54,12 @@ pub fn ensure_ports_free(configs: &[Config]) -> Result<()> {
     if let Some(range) = ephemeral_ports()
         && addresses().any(|address| port_of(address).is_ok_and(|port| range.contains(&port.get())))
     {
-        say(format_args!(
+        say!(
             "Outgoing connections take ports from {} to {}, and may take a server's before it \
              starts. A lower --port is safer.",
             range.start(),
             range.end()
-        ));
+        );
     }
     for address in addresses() {
         let complaint = || format!("cannot listen on {address} (try another --port)");

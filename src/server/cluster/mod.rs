@@ -8,6 +8,7 @@ mod fit;
 mod hosts;
 mod https;
 mod init;
+mod listing;
 mod loopback;
 mod overrides;
 mod replace;
@@ -17,12 +18,16 @@ mod supervisor;
 mod terminal;
 mod up;
 
+use std::num::NonZero;
+
 use anyhow::Result;
 
 use crate::client::block_on;
 
 /// The servers in a set, unless told otherwise.
 const DEFAULT_NODES: usize = 25;
+/// The S3 port of the first server on a machine, unless told otherwise.
+const DEFAULT_PORT: NonZero<u16> = NonZero::new(9000).unwrap();
 
 /// What to do with a cluster.
 #[derive(clap::Subcommand)]

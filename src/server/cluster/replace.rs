@@ -28,7 +28,7 @@ pub struct Args {
     #[arg(long)]
     dir: PathBuf,
     /// The lowest S3 port to use, if --host names none.
-    #[arg(long, default_value = "9000")]
+    #[arg(long, default_value_t = super::DEFAULT_PORT)]
     port: NonZero<u16>,
     /// It keeps its data in BASE/node-ID [default: where the old machine did]
     #[arg(long, value_name = "BASE")]
@@ -81,7 +81,7 @@ fn instruct(dir: &Directory, config: &Config, placement: &Placement) {
     let https = config.https.iter().flat_map(|files| [&files.cert, &files.key]);
     let files = [&config.tls.ca, &config.tls.cert, &config.tls.key].into_iter().chain(https);
     let files: String = files.map(|file| format!(" {}", file.display())).collect();
-    say(format_args!(
+    say!(
         "Server {id} now has S3 on {s3}, and peers on {peers}.
 
 Copy these from {} to the new machine, laid out as they are:
@@ -100,5 +100,5 @@ No other server needs a restart or its rewritten file. Once the new machine has 
 one is shut out for good. Give clients and load balancers the new address.",
         dir.path().display(),
         dir.cluster_file_path().display()
-    ));
+    );
 }

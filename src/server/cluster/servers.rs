@@ -141,8 +141,7 @@ impl Starting {
         };
         let (count, log) = (self.clients.len(), dir.log_path(id));
         let log = log.display();
-        self.bar
-            .suspend(|| say(format_args!("Still waiting for {count} of the servers; see {log}")));
+        self.bar.suspend(|| say!("Still waiting for {count} of the servers; see {log}"));
         self.reported_at = Instant::now();
     }
 }

@@ -105,8 +105,8 @@ impl<'a> Supervisor<'a> {
             // The rest of the cluster is worth more than a set that will not start.
             let configs = self.dir.read_set(self.shape, set);
             match configs.and_then(|all| all.iter().try_for_each(|config| self.launch(config))) {
-                Ok(()) => say(format_args!("Set {} has been added.", set.0)),
-                Err(error) => say(format_args!("Cannot start set {}: {error:#}", set.0)),
+                Ok(()) => say!("Set {} has been added.", set.0),
+                Err(error) => say!("Cannot start set {}: {error:#}", set.0),
             }
         }
         roster.removed.iter().for_each(|&set| self.dismiss(set));
@@ -138,21 +138,21 @@ impl<'a> Supervisor<'a> {
             self.servers.kill(id);
         }
         if self.members.len() < before {
-            say(format_args!("Set {} has been removed, and its servers have stopped.", set.0));
+            say!("Set {} has been removed, and its servers have stopped.", set.0);
         }
     }
 
     fn mourn(&self, mut deaths: Vec<Death>) {
         deaths.retain(|death| self.members.contains_key(&death.id));
         for Death { id, status } in deaths.iter().take(DEATHS_TOLD) {
-            say(format_args!(
+            say!(
                 "Server {id} has ended ({status}). Bring it back with: {} node --config {}",
                 program(),
                 self.dir.config_path(*id).display()
-            ));
+            );
         }
         if deaths.len() > DEATHS_TOLD {
-            say(format_args!("So have {} more servers.", deaths.len() - DEATHS_TOLD));
+            say!("So have {} more servers.", deaths.len() - DEATHS_TOLD);
         }
     }
 }

@@ -1,16 +1,17 @@
 //! Talking to whoever ran a `cluster` command.
 
-use std::fmt::Arguments;
-use std::io::{self, Write};
-
 use indicatif::ProgressBar;
 
 use crate::progress::bar;
 
-/// The work goes on even if nobody reads its output any more.
-pub fn say(line: Arguments) {
-    writeln!(io::stdout(), "{line}").ok();
+/// Like `println!`, but the work goes on even if nobody reads its output any more.
+macro_rules! say {
+    ($($line:tt)*) => {{
+        use std::io::Write;
+        writeln!(std::io::stdout(), $($line)*).ok();
+    }};
 }
+pub(super) use say;
 
 /// This program, as it was called, so that commands can be pasted.
 pub fn program() -> String {

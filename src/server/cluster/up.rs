@@ -7,7 +7,6 @@
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
-use std::io;
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
 
@@ -23,12 +22,11 @@ use super::overrides::Overrides;
 use super::roster::{Pen, Roster};
 use super::supervisor::Supervisor;
 use super::terminal::{program, say};
-use super::{DEFAULT_NODES, configs, https};
+use super::{DEFAULT_NODES, DEFAULT_PORT, configs};
 use crate::client::block_on;
+use crate::files::remove;
 use crate::server::config::Config;
 use crate::server::process;
-
-const DEFAULT_PORT: NonZero<u16> = NonZero::new(9000).unwrap();
 
 #[derive(clap::Args)]
 #[command(after_help = "A cluster that is resumed keeps its earlier options, unless given anew.")]
@@ -73,9 +71,9 @@ pub fn run(args: Args) -> Result<()> {
             () = signals.next() => Ok(()),
             failure = supervise => failure,
         };
-        // Its pids are about to mean nothing. A full disk may refuse the pen, but not the removal.
+        // A full disk may refuse the pen, but not the removal.
         let _pen = Pen::take(dir.path());
-        let removal = remove(&dir.cluster_file_path());
+        let removal = dir.unpublish(&configs[0]);
         supervisor.stop().await;
         outcome.and(removal)
     })
@@ -136,7 +134,7 @@ fn resume(dir: &Directory, roster: &Roster, args: &Args) -> Result<Vec<Config>> 
         relocate(&mut configs, Loopback { port, ..layout })?;
     }
     configs.iter_mut().try_for_each(|config| args.overrides.apply(config))?;
-    remove(&dir.cluster_file_path())?;
+    dir.unpublish(&configs[0])?;
     ensure_ports_free(&configs)?;
     if configs != saved {
         dir.save_all(&configs)?;
@@ -153,15 +151,9 @@ fn relocate(configs: &mut [Config], layout: Loopback) -> Result<()> {
     Ok(())
 }
 
-fn remove(path: &Path) -> Result<()> {
-    match if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) } {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-        outcome => outcome.with_context(|| format!("cannot remove {}", path.display())),
-    }
-}
-
 fn welcome(dir: &Directory, first: &Config, members: &[ClusterNode]) {
-    let Config { access_key, secret_key, region, s3_listen, delay_ms, peers, .. } = first;
+    let Config { region, s3_listen, delay_ms, peers, .. } = first;
+    let ClusterFile { access_key, secret_key, https, ca, .. } = dir.known_to_clients(first);
     let (servers, nodes, faults, program) =
         (members.len(), peers.len(), peers.len() / 2, program());
     let size = match servers / nodes {
@@ -169,12 +161,11 @@ fn welcome(dir: &Directory, first: &Config, members: &[ClusterNode]) {
         sets => format!("{servers}, in {sets} sets. Any {faults} of each set may fail"),
     };
     let (path, cluster_file) = (dir.path().display(), dir.cluster_file_path());
-    let scheme = if first.https.is_some() { "https" } else { "http" };
-    let ca = first.https.as_ref().and_then(|_| https::authority_path(dir));
+    let scheme = if https { "https" } else { "http" };
     let trust =
         ca.map(|ca| format!("\n  export AWS_CA_BUNDLE={}", ca.display())).unwrap_or_default();
     let cluster = format!("--cluster {}", cluster_file.display());
-    say(format_args!(
+    say!(
         "The cluster is up, in {path}. Servers: {size}.
 
   export AWS_ACCESS_KEY_ID={access_key}
@@ -184,16 +175,16 @@ fn welcome(dir: &Directory, first: &Config, members: &[ClusterNode]) {
   echo hello | aws s3 cp - s3://demo/hello
   {program} status {cluster}
 
-Its status page is http://{s3_listen}/shardwright/
+Its status page is {scheme}://{s3_listen}/shardwright/
 "
-    ));
+    );
     if faults > 0 {
         let pids = members[servers - faults..].iter().filter_map(|node| node.pid);
         let victims: Vec<String> = pids.map(|pid| pid.to_string()).collect();
-        say(format_args!("To try failures:\n\n  kill -9 {}\n", victims.join(" ")));
+        say!("To try failures:\n\n  kill -9 {}\n", victims.join(" "));
     }
     if *delay_ms > 0.0 {
-        say(format_args!("A round trip between servers takes an extra {delay_ms} ms."));
+        say!("A round trip between servers takes an extra {delay_ms} ms.");
     }
-    say(format_args!("Ctrl-C stops the cluster. The same command resumes it."));
+    say!("Ctrl-C stops the cluster. The same command resumes it.");
 }

@@ -6,7 +6,8 @@ use shardwright_client::Status;
 
 use super::{FAULTS, MIX, Scene};
 use crate::faults::{some_of, wait_ms};
-use crate::harness::{KIB, MIB, UNCACHED, files};
+use crate::harness::{BUCKET, KIB, MIB, UNCACHED, files};
+use crate::history::Name;
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn subscribers_with_empty_and_old_disks_are_refilled_under_load() {
@@ -64,4 +65,29 @@ async fn nothing_is_lost_when_every_set_is_killed_under_load() {
     }
     traffic.finish().await;
     scene.conclude().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_set_that_has_lost_too_many_disks_says_so_until_its_values_are_given_up() {
+    let mut scene = Scene::new(&UNCACHED).await;
+    let Name::Key(key) = scene.put_in(1, MIB).await else { unreachable!() };
+    scene.cluster.settled().await;
+    let victims = some_of(&scene.cluster.set(1), FAULTS + 1);
+    scene.cluster.kill(&victims);
+    scene.cluster.wipe(&victims);
+    scene.cluster.start(&victims);
+
+    let says_so = |status: &Status| {
+        let have_rejoined = victims.iter().all(|&id| status.nodes[id].incarnation > 1);
+        let problem = status.sets[1].problem.as_deref().unwrap_or_default();
+        have_rejoined && problem.contains("have lost their disks")
+    };
+    scene.cluster.until(0, "the loss to show", says_so).await;
+    let client = scene.cluster.client_of(&[0]);
+    assert!(client.head(BUCKET, &key).await.unwrap().is_some());
+    for object in client.list_all(BUCKET, "").await.unwrap() {
+        client.delete(BUCKET, &object.key).await.unwrap();
+    }
+    scene.cluster.recovered().await;
+    scene.cluster.until(0, "the problem to go", |status| status.sets[1].problem.is_none()).await;
 }

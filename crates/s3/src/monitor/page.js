@@ -177,7 +177,7 @@ function setCells(set) {
     ...["repair_bytes", "reclaim_bytes"].map(field => bytesOrDash(sum(running(nodes), field))),
     traffic.writes.requests ? `${bytes(rate(traffic, traffic.writes.bytes))}/s` : "–",
     wait(traffic.writes.p99_us),
-    set.problem ? el("span", "bad", "no majority")
+    set.problem ? el("span", "bad", set.problem.startsWith("no majority") ? "no majority" : "disks lost")
       : set.phase === "draining" ? el("span", "warn", "draining") : set.id === 0 ? "votes" : "",
   ];
 }

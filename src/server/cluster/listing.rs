@@ -1,0 +1,101 @@
+//! How a cluster's directory lists its servers: `cluster.json` for clients, and the same for
+//! Prometheus.
+//!
+//! The list is ours, but the key and the authority in `cluster.json` are the operator's to change,
+//! so rewriting the file keeps them.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use serde_json::json;
+use shardwright_client::{ClusterFile, ClusterNode};
+
+use super::directory::Directory;
+use super::https;
+use crate::files::{remove, write_private};
+use crate::server::config::Config;
+
+const MONITOR_TOKEN: &str = "monitor-token";
+const TARGETS: &str = "targets.json";
+/// What `cluster.json` is called while `cluster up` is stopped, if it has a key worth keeping.
+const SHELVED: &str = "cluster.stopped.json";
+pub const NAMES: [&str; 4] = [ClusterFile::NAME, SHELVED, MONITOR_TOKEN, TARGETS];
+
+impl Directory {
+    pub fn cluster_file_path(&self) -> PathBuf {
+        self.path().join(ClusterFile::NAME)
+    }
+
+    pub fn read_cluster_file(&self) -> Result<ClusterFile> {
+        let path = self.cluster_file_path();
+        ClusterFile::load(&path).with_context(|| format!("cannot read {}", path.display()))
+    }
+
+    /// A server's entry in `cluster.json`.
+    pub fn describe(&self, config: &Config, endpoint: String, pid: Option<u32>) -> ClusterNode {
+        let (id, set, data_dir) = (config.id.0, config.set().0, self.path().join(&config.data_dir));
+        ClusterNode { id, set, endpoint, pid, config: self.config_path(config.id), data_dir }
+    }
+
+    /// What `cluster.json` says; or, while there is none, what `any` server's configuration implies.
+    pub fn known_to_clients(&self, any: &Config) -> ClusterFile {
+        self.read_cluster_file().unwrap_or_else(|_| {
+            let (access_key, secret_key) = match ClusterFile::load(&self.path().join(SHELVED)) {
+                Ok(shelved) => (shelved.access_key, shelved.secret_key),
+                Err(_) => (any.access_key.clone(), any.secret_key.clone()),
+            };
+            let ca = any.https.as_ref().and_then(|_| https::authority_path(self));
+            ClusterFile {
+                access_key,
+                secret_key,
+                https: any.https.is_some(),
+                ca,
+                nodes: Vec::new(),
+            }
+        })
+    }
+
+    /// How to talk to the cluster that `any` server belongs to.
+    pub fn client_config(&self, any: &Config) -> shardwright_client::Config {
+        let config = shardwright_client::Config::from(&self.known_to_clients(any));
+        shardwright_client::Config { region: any.region.clone(), ..config }
+    }
+
+    pub fn publish(&self, any: &Config, nodes: Vec<ClusterNode>) -> Result<()> {
+        if let Some(token) = &any.monitor_token {
+            write_private(&self.path().join(MONITOR_TOKEN), token)?;
+        }
+        let file = ClusterFile { nodes, ..self.known_to_clients(any) };
+        write_targets(self.path(), &file)?;
+        let path = self.cluster_file_path();
+        file.save(&path).with_context(|| format!("cannot write {}", path.display()))?;
+        remove(&self.path().join(SHELVED))
+    }
+
+    /// Takes `cluster.json` away, since scripts wait for it and its pids mean nothing any more. A
+    /// key other than the founding one is kept for next time: that one may have been revoked.
+    pub fn unpublish(&self, any: &Config) -> Result<()> {
+        let path = self.cluster_file_path();
+        match self.read_cluster_file() {
+            Ok(file) if file.access_key != any.access_key => {
+                fs::rename(&path, self.path().join(SHELVED))
+                    .with_context(|| format!("cannot rename {}", path.display()))
+            }
+            _ => remove(&path),
+        }
+    }
+}
+
+/// Lists the servers in the form of Prometheus's discovery by file.
+pub fn write_targets(dir: &Path, file: &ClusterFile) -> Result<()> {
+    let target = |ClusterNode { id, set, endpoint, .. }: &ClusterNode| {
+        let mut labels = json!({ "server": id.to_string(), "set": set.to_string() });
+        if file.https {
+            labels["__scheme__"] = "https".into();
+        }
+        json!({ "targets": [endpoint], "labels": labels }).to_string()
+    };
+    let targets: Vec<_> = file.nodes.iter().map(target).collect();
+    write_private(&dir.join(TARGETS), &format!("[\n{}\n]\n", targets.join(",\n")))
+}
