@@ -6,7 +6,7 @@ value, the first attempt overwrites that. The store is linearizable and its user
 value return. This was reasoned out, not observed. The generator's tests imitate it with a server
 that carries out writes late.
 
-**Options.**
+**Options.** They differ in what can go wrong, so none was timed.
 
 - Repeat everything, as S3 SDKs do. Simple, and harmless for keys that get one value. Available as
   `Retries::repeat_overwrites`.

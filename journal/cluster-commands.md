@@ -1,6 +1,6 @@
 # The commands for many sets
 
-`cluster up` has to run 1,000 processes, and gain and lose sets while it runs. These are choices of
+**Problem.** `cluster up` has to run 1,000 processes, and gain and lose sets while it runs. These are choices of
 design; none of the alternatives was built or timed.
 
 **Telling a running `cluster up`.** A Unix socket in the directory was the first thought. Its path may

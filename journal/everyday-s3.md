@@ -1,6 +1,8 @@
 # Everyday S3
 
-What it took for other people's clients and ceph/s3-tests to work. [docs/s3.md](../docs/s3.md) has the result.
+**Problem.** Put, get, list and delete are not enough for the clients that people already have. The AWS CLI, boto3, rclone,
+s3cmd and ceph/s3-tests showed what else they need, and none of it may slow a plain request.
+[docs/s3.md](../docs/s3.md) has the result. The alternatives below were rejected by argument, not timed.
 
 ## DeleteObjects is one record
 
@@ -39,8 +41,8 @@ in which it was written looked so. Listings now give milliseconds.
 
 ## The cost to plain requests
 
-Servers' CPU for each 1 KiB request, in µs: 3 servers on tmpfs, 256 requests in flight, 3 s a run, on 32 cores that
-other work kept at a load of 30 to 80.
+Servers' CPU for each 1 KiB request, in µs: 3 servers on tmpfs, 256 requests in flight, 3 s a run, on 32 cores at
+a load average of 30 to 80.
 
 | | PUT before | PUT after | GET before | GET after |
 |---|---|---|---|---|

@@ -1,11 +1,12 @@
 # Failing real servers under load
 
-Five tests in `tests/processes/faults` run 25 processes, record every request and answer, and check
+The simulator has no real sockets, files or threads, so it cannot vouch for the shipped program under load.
+Five tests in `tests/processes/faults` therefore run 25 processes, record every request and answer, and check
 the record. The short forms are part of `cargo test`. The long forms are:
 
     SHARDWRIGHT_LONG=1 cargo test --release --test processes faults -- --nocapture --test-threads 1
 
-Their figures are from loopback on one 32-core machine with one disk, which was busy with other work
+Their figures are from loopback on one 32-core machine with one disk, which was busy
 throughout (a load average of 80 to 330). So the times are pessimistic, and "the full rate" was low.
 
 ## Checking a history
@@ -176,11 +177,11 @@ once. Each kept 2.3 GB live, and ended by reading every live value from 13 serve
 The first five passed all twelve checks. Twelve servers were wiped 18 times, and were always back within
 22 s, at load averages of 52 to 202. That is with at most 2.3 GB live: the time grows with the data.
 
-**Unresolved: the last two runs break promise 5 as it is worded.** For 15 s, 12 servers were down, so each
+**The last two runs break promise 5 as it is worded.** For 15 s, 12 servers were down, so each
 of the others stored every value whole. Then four of those died and the 12 returned. The cluster said
 `settled` with four down. In the first run the 21 that were up held 2.14 times the live bytes, and the four
 dead ones another 1.25 times, which nothing can prune until they return. The promise counts all the
-directories; it can hold only for those of servers that are up.
+directories; it can hold only for those of servers that are up. That is now one of [its stated limits](../docs/guarantees.md#limits).
 
 ## The audit, on 25 machines
 
@@ -226,7 +227,7 @@ and then 12 of each set's 13 holders wiped. Which set took a value is told from 
 `status`, so the tests need nothing that an operator lacks.
 
 Together they took 56 s on the 32-core machine, at a load average of about 100, and 423 s on two of its
-cores, which others were using too. They found a subscriber that locked itself up and a 507 while a set was
+cores, which were busy too. They found a subscriber that locked itself up and a 507 while a set was
 empty ([bugs](bugs.md)), and showed the orphans of a dead guest whose own set had no majority left to fence
 it. We expected the cure for the last to fence a guest in the middle of a slow upload. It does not, and the
 test that was to show it has stayed.

@@ -29,7 +29,7 @@ everything else.
 bytes with values of 80 (40 of them random), a lookup before each change, batches of 100, a checkpoint
 every 60,000; then three quarters are deleted. All with LZ4 and 88 MiB of cache; the others with filters
 and block indexes pinned. CPU is the whole process's, compaction and the making of keys included.
-One run each, side by side, on a shared 32-core machine with a load average near 13. At a load near 28
+One run each, side by side, on a 32-core machine with a load average near 13. At a load near 28
 our CPU figures were about 40% higher and our slowest batch 32 ms.
 
 | 1,000 streams / random order | ours | `lsm-tree` | `fjall` |

@@ -28,7 +28,7 @@ pays the round trip.
 The status is the exception. It is wanted most when there is no majority, so it goes by the copy at hand.
 
 **Cost.** CPU time of all three servers for each request, in µs, in three alternating runs of 4 s. Data in memory, on
-a 32-core machine that was heavily loaded with other work, so only a large difference would show.
+a 32-core machine that was heavily loaded, so only a large difference would show.
 
 | | before | after |
 |---|---|---|

@@ -42,7 +42,7 @@ Nothing is rounded up beyond a whole byte. A lone 64 KiB pack costs 1.9234 at le
 ## Time
 
 GB of pack a second on one core, as whole / layered. From `examples/speed.rs`, the best of four
-alternating runs, on a shared 32-core Xeon VM with GFNI. Packs are warm in the cache, allocation is
+alternating runs, on a busy 32-core Xeon VM with GFNI. Packs are warm in the cache, allocation is
 included, and glibc was told to keep freed memory (see below). Decoding is from the last K−L rows,
 which hold the fewest plain pieces.
 

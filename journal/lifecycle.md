@@ -1,7 +1,10 @@
 # Expiry, open buckets and encoders
 
-All times and rates here are from five servers (three, for the last two tables) on one 32-core machine that was doing much
-else: its load average was between 85 and 275. They show orders of magnitude, no more.
+**Problem.** A stream's old segments must go by themselves, its viewers have no keys, and its encoder cannot sign. None of
+that may bend linearizability, or slow a PUT.
+
+All times and rates here are from five servers (three, for the last two tables) on one 32-core machine, at a load
+average of 85 to 275. They show orders of magnitude, no more.
 
 ## Who decides that an object has expired
 

@@ -2,7 +2,7 @@
 
 **Problem.** The targets are 100,000 reads/s and gigabytes a second of writes, often from the
 servers' own machine, with every byte verified. Whatever the generator spends, the servers lose.
-Figures are single short runs on a 32-core machine that was busy with other work.
+Figures are single short runs on a busy 32-core machine.
 
 **Content.** Storing values, or hashing them, was ruled out on paper: a hash must be computed on both
 sides and remembered per version. A value is instead the exclusive or of two windows onto fixed

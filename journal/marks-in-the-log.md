@@ -14,6 +14,8 @@ however stale the gossip is. Working through restarts showed what it costs:
 
 ## The options
 
+Only the third was built, so there are no figures to compare.
+
 1. Gossip, with floors saved locally and sent to newcomers.
 2. The leader collects watermarks and proposes floors.
 3. Each server proposes its own marks, and the state machine derives the floors.

@@ -5,7 +5,7 @@ cut into 25 pieces. A message costs about the same whatever its size up to sever
 the transport must batch by load. It must also hold 96 connections in little memory, and a peer
 that is dead, paused or cut off must cost the others neither memory nor time.
 
-All figures are from one shared 32-core virtual machine, over loopback, with other work running.
+All figures are from one busy 32-core virtual machine, over loopback.
 They are one-second runs; repeats differed by up to a third.
 
 ## Batching

@@ -4,6 +4,7 @@
 
 Raft assumes that a server remembers its votes and its log. Pruning assumes that it holds what it
 vouched for. An empty disk breaks both, visibly. An old copy of a disk breaks both, and looks fine.
+These are questions of safety, so the options were settled by argument and have no figures.
 
 ## Who picks the new incarnation
 

@@ -1,5 +1,8 @@
 # The Raft log: one frame a commit, linked segments, zeros ahead
 
+**Problem.** The log's sync is on the path of every write, and after a crash the log must tell a torn write, which is
+harmless, from damage, which is not.
+
 ## Making the sync cheap
 
 Every write waits for a majority's log syncs, on disks that are busy with shares. A sync after an append

@@ -1,5 +1,8 @@
 # The way of a read
 
+**Problem.** A linearizable read needs the leader's word and up to 13 servers' fragments, and the main job reads every
+segment three times just after it is written.
+
 Figures are from 25 servers on 4-core virtual machines unless it says otherwise.
 
 ## Where a new segment comes from

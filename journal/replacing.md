@@ -12,6 +12,8 @@ A new machine can take a seat by rejoining, and say where it is in a record. Rea
 
 ## Telling two machines apart
 
+Only the last was built, so there are no figures to compare.
+
 | option | trouble |
 |---|---|
 | A server whose seat was taken stops instead of rejoining. | It cannot tell that from a restored old disk, which must rejoin. And an old machine with an empty disk knows nothing. |

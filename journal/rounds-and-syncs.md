@@ -48,7 +48,7 @@ noise.** We had expected more of the rests, but near the limit rounds are slow a
 
 Further from the limit they may save more. At 250 MB/s on a busy Xeon, before a rest could end early, the
 servers took 11.4 and 12.5 cores with both changes and 14.4 twice without, and the median read rose from 1.8
-to 3.5 ms. But five other runs there, four of them with rests, bogged down beside other work, so this is only a hint.
+to 3.5 ms. But five other runs there, four of them with rests, bogged down under that machine's load, so this is only a hint.
 Run side by side at a load average near 200, six times, both versions bogged down alike.
 
 ## Applying

@@ -1,6 +1,9 @@
 # The S3 front end
 
-All figures are from one shared 32-core Xeon VM while other builds kept its load average at 20 to 65. They are
+**Problem.** S3's protocol is large, and a library should do most of it. But the front end also guards the data, must take
+any body in bounded memory, and touches every byte.
+
+All figures are from one 32-core Xeon VM at a load average of 20 to 65. They are
 single short runs, good for rough proportions only.
 
 ## How much to leave to s3s
@@ -68,4 +71,4 @@ memory each.
 
 Every voter keeps them, so a byte costs 25. A value with the default type and no metadata stores nothing, and
 one with a common type, such as `video/mp4`, three bytes. For the same reason the `x-amz-checksum-*` that SDKs
-send with every PUT are verified but not kept.
+send with every PUT were at first verified but not kept. [Now they are](everyday-s3.md#checksums-are-kept-only-if-they-were-sent).

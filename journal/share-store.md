@@ -33,8 +33,8 @@ reclaiming removes segments in which nothing is held, after copying out the rema
 
 ## What a second file costs
 
-25 threads, each appending 96 KB a commit to files of its own. ext4 on a virtual disk, 32 cores, other
-work running. Commits a second in all, in three runs of one second:
+25 threads, each appending 96 KB a commit to files of its own. ext4 on a virtual disk, 32 busy
+cores. Commits a second in all, in three runs of one second:
 
 | | runs |
 |---|---|

@@ -1,6 +1,7 @@
 # The simulator
 
-[docs/simulator.md](../docs/simulator.md) says what it does. This is why, and what came of it.
+**Problem.** The dangerous faults are rare orders of events, such as a prune that races a lost disk. Real processes meet few
+of them, and cannot repeat one. [docs/simulator.md](../docs/simulator.md) says what the simulator does. This is why, and what came of it.
 
 ## Choices
 
@@ -27,7 +28,7 @@ rot counts as failed to the end. Many short runs make that cheap.
 ## 100,000 seeds
 
 Seeds 0 to 99,999 at commit `e22d970`: none failed. They simulated 590 hours in 6,280 CPU-seconds, or
-63 ms a seed, which took 9.4 minutes on 16 threads of a machine that was busy with other work. On 32
+63 ms a seed, which took 9.4 minutes on 16 threads of a busy machine. On 32
 idle cores that projects to a little over 3 minutes. 55,078 seeds had 3 servers, 39,923 had 5, 3,007
 had 7, 1,005 had 25 and 987 had one.
 
@@ -67,7 +68,7 @@ Three servers, the same commit, counting only the failure that the flaw threaten
 | `RejoinWithOneFragment` | 6 of 1,000 |
 | `CountLostDisk` | 9 of 5,000 |
 
-The last needs a covered pack to wait for its record while a server is wiped and recovers. So the 500
+The last needs a covered pack to wait for its record while a server is wiped and recovers. So the few hundred
 seeds of the test command could miss a real bug of that kind: run 100,000 after changing a rule.
 
 ## What we got wrong

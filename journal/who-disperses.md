@@ -1,6 +1,7 @@
 # Who codes, and what a pack is
 
-Three trade-offs on the way of a write. All figures are from 25 servers and 12 clients, each on a
+**Problem.** In the baseline every coded byte left through the leader, and it missed the limits of `live` at 50 MB/s.
+These are the trade-offs on the way of a write. All figures are from 25 servers and 12 clients, each on a
 4-core virtual machine of its own, with fsync on; [strain.md](strain.md) says how noisy those are.
 
 ## The leader, or any server

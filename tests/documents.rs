@@ -1,0 +1,110 @@
+//! Holds the documents to the tree: their links lead somewhere, and the tests that they name exist.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use pulldown_cmark::{Event, Options, Parser, Tag, TagEnd};
+use walkdir::{DirEntry, WalkDir};
+
+const ROOT: &str = env!("CARGO_MANIFEST_DIR");
+/// Tests are named by sentences. Nothing else has so many words in its name.
+const WORDS_IN_A_TEST: usize = 5;
+
+#[derive(Default)]
+struct Document {
+    links: Vec<String>,
+    anchors: Vec<String>,
+    code: Vec<String>,
+}
+
+impl Document {
+    fn read(path: &Path) -> Document {
+        let (text, mut document) = (fs::read_to_string(path).unwrap(), Document::default());
+        let mut words = String::new();
+        for event in Parser::new_ext(&text, Options::ENABLE_TABLES) {
+            match event {
+                Event::Start(Tag::Link { dest_url, .. } | Tag::Image { dest_url, .. }) => {
+                    document.links.push(dest_url.to_string());
+                }
+                Event::Start(Tag::Heading { .. }) => words.clear(),
+                Event::End(TagEnd::Heading(_)) => document.anchors.push(anchor(&words)),
+                Event::Text(text) => words += &text,
+                Event::Code(code) => {
+                    words += &code;
+                    document.code.push(code.to_string());
+                }
+                _ => {}
+            }
+        }
+        document
+    }
+}
+
+/// As GitHub makes it.
+fn anchor(heading: &str) -> String {
+    let is_kept = |c: &char| c.is_alphanumeric() || "-_".contains(*c);
+    heading.to_lowercase().replace(' ', "-").chars().filter(is_kept).collect()
+}
+
+fn files(extension: &str) -> Vec<PathBuf> {
+    let is_ours = |entry: &DirEntry| {
+        let name = entry.file_name().to_string_lossy();
+        let is_made = ["target", "dist", "shardwright-data"].contains(&&*name);
+        entry.depth() == 0 || !(is_made || name.starts_with('.'))
+    };
+    let all = WalkDir::new(ROOT).into_iter().filter_entry(is_ours);
+    let paths = all.map(|entry| entry.unwrap().into_path());
+    let found = Vec::from_iter(paths.filter(|path| path.extension() == Some(extension.as_ref())));
+    assert!(!found.is_empty(), "there are no .{extension} files");
+    found
+}
+
+#[test]
+fn every_relative_link_leads_to_a_file_and_its_heading() {
+    let mut broken = Vec::new();
+    for path in files("md") {
+        for link in Document::read(&path).links.iter().filter(|link| !link.contains("://")) {
+            let (file, anchor) = link.split_once('#').unwrap_or((link, ""));
+            let target = if file.is_empty() { path.clone() } else { path.with_file_name(file) };
+            let has_anchor = || Document::read(&target).anchors.iter().any(|it| it == anchor);
+            if !(target.exists() && (anchor.is_empty() || has_anchor())) {
+                broken.push(format!("{}: {link}", path.display()));
+            }
+        }
+    }
+    assert!(broken.is_empty(), "{broken:#?}");
+}
+
+#[test]
+fn every_test_that_a_document_names_exists() {
+    let sources: String =
+        files("rs").iter().map(|path| fs::read_to_string(path).unwrap()).collect();
+    // Not only functions, since macros make some tests.
+    let words: BTreeSet<_> = sources.split(|c: char| !c.is_alphanumeric() && c != '_').collect();
+    let mut missing = Vec::new();
+    // The tests in that one are ceph's.
+    for path in files("md").iter().filter(|path| !path.ends_with("docs/s3.md")) {
+        for name in Document::read(path).code {
+            let is_test = name.split('_').count() >= WORDS_IN_A_TEST
+                && name.chars().all(|c| c.is_ascii_lowercase() || c == '_')
+                && !name.starts_with("shardwright_");
+            if is_test && !words.contains(&*name) {
+                missing.push(format!("{}: {name}", path.display()));
+            }
+        }
+    }
+    assert!(missing.is_empty(), "{missing:#?}");
+}
+
+#[test]
+fn the_journal_lists_each_entry_once() {
+    let index = Path::new(ROOT).join("journal/README.md");
+    let links = Document::read(&index).links;
+    for entry in
+        files("md").iter().filter(|&path| path.parent() == index.parent() && *path != index)
+    {
+        let mentions = links.iter().filter(|link| entry.ends_with(link)).count();
+        assert_eq!(mentions, 1, "{}", entry.display());
+    }
+}
