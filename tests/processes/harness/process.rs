@@ -54,7 +54,10 @@ impl Process {
     fn spawn(command: &mut Command) -> Process {
         #[cfg(target_os = "linux")]
         die_with_this_thread(command);
-        Process(command.spawn().unwrap_or_else(|error| panic!("cannot run {command:?}: {error}")))
+        Process(command.spawn().unwrap_or_else(|error| {
+            let program = command.get_program().display();
+            panic!("this test needs {program}; .ci/run shows how to install it ({error})")
+        }))
     }
 
     pub fn pid(&self) -> u32 {
