@@ -60,6 +60,29 @@ fn any_pattern_of_deletion_settles_within_two_percent() {
 }
 
 #[test]
+fn upper_layers_that_lie_beside_layer_0_are_freed_too() {
+    let dir = tempfile::tempdir().unwrap();
+    let store = open_real(dir.path(), 8 * MIB);
+    append_all(&store, 0..2000);
+    (0..2000).for_each(|number| store.keep(pack(number), None));
+    settle(&store);
+
+    // Those died young, so these are expected to. But they last, and are only pruned.
+    append_all(&store, 2000..5000);
+    (2000..5000).for_each(|number| store.keep(pack(number), Some(0)));
+    let before = store.usage();
+    assert_settles_tight(&store, dir.path());
+    let copied_bytes = store.usage().written_bytes - before.written_bytes;
+    assert!(copied_bytes >= before.held_bytes, "the layers were kept apart after all");
+
+    drop(store);
+    let store = open_real(dir.path(), 8 * MIB);
+    for pack in (2000..5000).map(pack) {
+        assert_eq!(store.read(pack, 0, ALL), Some(layer(pack, 0, LENS[0])));
+    }
+}
+
+#[test]
 fn the_small_segments_of_many_restarts_are_merged() {
     let disk = MemoryDisk::new(0);
     (0..50).for_each(|number| open(&disk).append(&[delivery(number, 0, &[10])]).unwrap());
