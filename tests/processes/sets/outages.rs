@@ -144,9 +144,13 @@ async fn without_a_majority_of_the_first_set_no_server_answers_anything() {
 
 #[track_caller]
 fn assert_unavailable<T: Debug>(server: usize, outcome: Result<T, Error>) {
+    // An answer to HEAD has no body, so only its status is told.
+    let is_503 = |told: &str| {
+        told.contains("(503 ") || told.ends_with("(503)") || told.ends_with("HTTP 503")
+    };
     match outcome {
         Err(Error::Overloaded) => {}
-        Err(Error::Unknown(reason)) if reason.contains("(503") || reason.ends_with("HTTP 503") => {}
+        Err(Error::Unknown(reason)) if is_503(&reason) => {}
         other => panic!("server {server} should say 503, but says {:.200}", format!("{other:?}")),
     }
 }

@@ -67,6 +67,13 @@ async fn a_caller_needs_another_servers_certificate_and_a_known_protocol() {
         }
     }
     assert_undisturbed(&cluster, &mut a).await;
+
+    // The same call is heard with our own authority's certificate, so that alone made the difference.
+    let mut newcomer = cluster.call(ours(ServerId(9)), "shardwright/3/write").await.unwrap();
+    newcomer.write_all(b"\x04\0\0\0good").await.unwrap();
+    newcomer.flush().await.unwrap();
+    let heard = Event::Frame(ServerId(9), Lane::Write, "good".into());
+    while a.next().await != heard {}
 }
 
 #[tokio::test]
