@@ -1,3 +1,5 @@
+//! The disk in memory loses what a real one may, and nothing else.
+
 use std::collections::BTreeSet;
 
 use super::*;

@@ -1,3 +1,5 @@
+//! The index against a plain map, and through crashes and rot.
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 

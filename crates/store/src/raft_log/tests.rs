@@ -1,3 +1,5 @@
+//! The Raft log through crashes, rot and full disks.
+
 use std::collections::BTreeSet;
 
 use rand::rngs::SmallRng;

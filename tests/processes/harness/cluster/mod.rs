@@ -1,17 +1,16 @@
 //! A cluster made with `cluster init`, `format` and `node`, whose servers are children of the test.
 
+mod faults;
+mod waiting;
+
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::process::{Command, ExitStatus};
+use std::process::Command;
 
-use anyhow::{Context, ensure};
 use rand::seq::SliceRandom;
-use rustix::process::Signal;
-use shardwright_client::{
-    Client, ClusterFile, Config, NodeState, NodeStatus, Retries, SingleClient, Status,
-};
+use shardwright_client::{Client, ClusterFile, Config, Retries, SingleClient};
 
-use super::{BUCKET, PATIENCE, Process, Site, UNCACHED, eventually, files, shardwright, succeeds};
+use super::{BUCKET, PATIENCE, Process, Site, UNCACHED, files, shardwright, succeeds};
 
 /// Servers are named by their ids, from 0.
 pub struct Cluster {
@@ -225,156 +224,6 @@ impl Cluster {
         // Each server would otherwise take the machine for its own.
         command.arg("--config").arg(self.config(id)).env("TOKIO_WORKER_THREADS", "2");
         command
-    }
-}
-
-/// Faults.
-impl Cluster {
-    /// Starts dead servers with the ordinary command, and does not wait for them.
-    pub fn start(&mut self, ids: &[usize]) {
-        ids.iter().for_each(|&id| self.start_with(id, &mut self.command("node", id)));
-    }
-
-    pub fn start_with(&mut self, id: usize, command: &mut Command) {
-        assert!(matches!(self.servers[id], Server::Dead), "server {id} is alive");
-        self.servers[id] = Server::Running(Process::logged(command, &self.log_path(id)));
-    }
-
-    /// SIGKILL, to all of them at once.
-    pub fn kill(&mut self, ids: &[usize]) {
-        self.assert_none_has_ended();
-        let doomed: Vec<_> = ids.iter().map(|&id| self.take(id)).collect();
-        doomed.iter().for_each(|process| process.signal(Signal::KILL));
-    }
-
-    pub fn pause(&mut self, ids: &[usize]) {
-        for &id in ids {
-            let process = self.take(id);
-            process.pause();
-            self.servers[id] = Server::Paused(process);
-        }
-    }
-
-    pub fn resume(&mut self, ids: &[usize]) {
-        for &id in ids {
-            let process = self.take(id);
-            process.signal(Signal::CONT);
-            self.servers[id] = Server::Running(process);
-        }
-    }
-
-    /// Kills as many other servers as the cluster can bear, so that it needs all of these.
-    pub fn depend_on(&mut self, ids: &[usize]) {
-        self.kill(&self.all_but(ids)[..self.servers.len() / 2]);
-    }
-
-    /// Leaves dead servers with empty directories.
-    pub fn wipe(&self, ids: &[usize]) {
-        for &id in ids {
-            assert!(matches!(self.servers[id], Server::Dead), "server {id} is alive");
-            fs::remove_dir_all(self.data_dir(id)).unwrap();
-            fs::create_dir(self.data_dir(id)).unwrap();
-        }
-    }
-
-    /// Waits for a server to end by itself. Any other server that does so fails the test.
-    pub async fn exit(&mut self, id: usize) -> ExitStatus {
-        self.take(id).exit().await
-    }
-
-    /// Hands over servers that may end by themselves at any moment. Here they count as dead.
-    pub fn release(&mut self, ids: &[usize]) -> Vec<Process> {
-        ids.iter().map(|&id| self.take(id)).collect()
-    }
-
-    fn take(&mut self, id: usize) -> Process {
-        match std::mem::replace(&mut self.servers[id], Server::Dead) {
-            Server::Running(process) | Server::Paused(process) => process,
-            Server::Dead => panic!("server {id} is dead"),
-        }
-    }
-
-    fn assert_none_has_ended(&mut self) {
-        for (id, server) in self.servers.iter_mut().enumerate() {
-            if let Server::Running(process) = server {
-                assert_eq!(process.ended(), None, "server {id} has ended by itself");
-            }
-        }
-    }
-}
-
-/// Waiting.
-impl Cluster {
-    /// Waits until every running server says that it can serve.
-    pub async fn serving(&mut self) {
-        for id in self.running() {
-            eventually(&format!("server {id} to serve"), async || {
-                self.assert_none_has_ended();
-                Ok(self.at(id).health().await?)
-            })
-            .await;
-        }
-    }
-
-    /// Waits until a running server takes itself for the leader, and a majority confirms it.
-    pub async fn leader(&mut self) -> usize {
-        eventually("a leader", async || {
-            self.assert_none_has_ended();
-            let leader = self.client().status().await?.leader.context("there is none")?.into();
-            ensure!(self.running().contains(&leader), "it is still {leader}");
-            self.at(leader).health().await?;
-            ensure!(
-                self.at(leader).status().await?.leader == Some(leader as u16),
-                "it has changed"
-            );
-            Ok(leader)
-        })
-        .await
-    }
-
-    /// Waits until the status at server `id` satisfies `holds`.
-    pub async fn until(
-        &mut self,
-        id: usize,
-        what: &str,
-        holds: impl Fn(&Status) -> bool,
-    ) -> Status {
-        let client = self.at(id);
-        eventually(what, async || {
-            self.assert_none_has_ended();
-            let status = client.status().await?;
-            ensure!(holds(&status), "server {id} says {status:#?}");
-            Ok(status)
-        })
-        .await
-    }
-
-    /// Waits until no running server counts as a failure any more, by its own account.
-    pub async fn recovered(&mut self) {
-        self.serving().await;
-        for id in self.running() {
-            let is_up = |node: &NodeStatus| (node.id, node.state) == (id as u16, NodeState::Up);
-            self.until(id, "recovery", |status| status.nodes.iter().any(is_up)).await;
-        }
-    }
-
-    /// Waits until a server has been given at least this incarnation.
-    pub async fn rejoined(&mut self, id: usize, incarnation: u32) {
-        let what = format!("incarnation {incarnation} of server {id}");
-        self.until(id, &what, |status| status.nodes[id].incarnation >= incarnation).await;
-    }
-
-    /// Waits until the running servers have nothing left to repair, prune or reclaim.
-    pub async fn settled(&mut self) -> Status {
-        self.recovered().await;
-        let running = self.running();
-        let is_as_expected = |node: &NodeStatus| match running.contains(&node.id.into()) {
-            true => node.state == NodeState::Up,
-            false => node.state == NodeState::Down,
-        };
-        let is_settled =
-            |status: &Status| status.settled && status.nodes.iter().all(is_as_expected);
-        self.until(running[0], "the cluster to settle", is_settled).await
     }
 }
 

@@ -1,0 +1,83 @@
+//! What a test can do to servers. One that ends when nothing was done to it fails the test.
+
+use std::fs;
+use std::process::{Command, ExitStatus};
+
+use rustix::process::Signal;
+
+use super::{Cluster, Server};
+use crate::harness::Process;
+
+impl Cluster {
+    /// Starts dead servers with the ordinary command, and does not wait for them.
+    pub fn start(&mut self, ids: &[usize]) {
+        ids.iter().for_each(|&id| self.start_with(id, &mut self.command("node", id)));
+    }
+
+    pub fn start_with(&mut self, id: usize, command: &mut Command) {
+        assert!(matches!(self.servers[id], Server::Dead), "server {id} is alive");
+        self.servers[id] = Server::Running(Process::logged(command, &self.log_path(id)));
+    }
+
+    /// SIGKILL, to all of them at once.
+    pub fn kill(&mut self, ids: &[usize]) {
+        self.assert_none_has_ended();
+        let doomed: Vec<_> = ids.iter().map(|&id| self.take(id)).collect();
+        doomed.iter().for_each(|process| process.signal(Signal::KILL));
+    }
+
+    pub fn pause(&mut self, ids: &[usize]) {
+        for &id in ids {
+            let process = self.take(id);
+            process.pause();
+            self.servers[id] = Server::Paused(process);
+        }
+    }
+
+    pub fn resume(&mut self, ids: &[usize]) {
+        for &id in ids {
+            let process = self.take(id);
+            process.signal(Signal::CONT);
+            self.servers[id] = Server::Running(process);
+        }
+    }
+
+    /// Kills as many other servers as the cluster can bear, so that it needs all of these.
+    pub fn depend_on(&mut self, ids: &[usize]) {
+        self.kill(&self.all_but(ids)[..self.servers.len() / 2]);
+    }
+
+    /// Leaves dead servers with empty directories.
+    pub fn wipe(&self, ids: &[usize]) {
+        for &id in ids {
+            assert!(matches!(self.servers[id], Server::Dead), "server {id} is alive");
+            fs::remove_dir_all(self.data_dir(id)).unwrap();
+            fs::create_dir(self.data_dir(id)).unwrap();
+        }
+    }
+
+    /// Waits for a server to end by itself. Any other server that does so fails the test.
+    pub async fn exit(&mut self, id: usize) -> ExitStatus {
+        self.take(id).exit().await
+    }
+
+    /// Hands over servers that may end by themselves at any moment. Here they count as dead.
+    pub fn release(&mut self, ids: &[usize]) -> Vec<Process> {
+        ids.iter().map(|&id| self.take(id)).collect()
+    }
+
+    fn take(&mut self, id: usize) -> Process {
+        match std::mem::replace(&mut self.servers[id], Server::Dead) {
+            Server::Running(process) | Server::Paused(process) => process,
+            Server::Dead => panic!("server {id} is dead"),
+        }
+    }
+
+    pub(super) fn assert_none_has_ended(&mut self) {
+        for (id, server) in self.servers.iter_mut().enumerate() {
+            if let Server::Running(process) = server {
+                assert_eq!(process.ended(), None, "server {id} has ended by itself");
+            }
+        }
+    }
+}

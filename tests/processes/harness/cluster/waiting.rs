@@ -1,0 +1,81 @@
+//! Waiting for a state of the cluster, by asking its servers and never by sleeping.
+
+use anyhow::{Context, ensure};
+use shardwright_client::{NodeState, NodeStatus, Status};
+
+use super::Cluster;
+use crate::harness::eventually;
+
+impl Cluster {
+    /// Waits until every running server says that it can serve.
+    pub async fn serving(&mut self) {
+        for id in self.running() {
+            eventually(&format!("server {id} to serve"), async || {
+                self.assert_none_has_ended();
+                Ok(self.at(id).health().await?)
+            })
+            .await;
+        }
+    }
+
+    /// Waits until a running server takes itself for the leader, and a majority confirms it.
+    pub async fn leader(&mut self) -> usize {
+        eventually("a leader", async || {
+            self.assert_none_has_ended();
+            let leader = self.client().status().await?.leader.context("there is none")?.into();
+            ensure!(self.running().contains(&leader), "it is still {leader}");
+            self.at(leader).health().await?;
+            ensure!(
+                self.at(leader).status().await?.leader == Some(leader as u16),
+                "it has changed"
+            );
+            Ok(leader)
+        })
+        .await
+    }
+
+    /// Waits until the status at server `id` satisfies `holds`.
+    pub async fn until(
+        &mut self,
+        id: usize,
+        what: &str,
+        holds: impl Fn(&Status) -> bool,
+    ) -> Status {
+        let client = self.at(id);
+        eventually(what, async || {
+            self.assert_none_has_ended();
+            let status = client.status().await?;
+            ensure!(holds(&status), "server {id} says {status:#?}");
+            Ok(status)
+        })
+        .await
+    }
+
+    /// Waits until no running server counts as a failure any more, by its own account.
+    pub async fn recovered(&mut self) {
+        self.serving().await;
+        for id in self.running() {
+            let is_up = |node: &NodeStatus| (node.id, node.state) == (id as u16, NodeState::Up);
+            self.until(id, "recovery", |status| status.nodes.iter().any(is_up)).await;
+        }
+    }
+
+    /// Waits until a server has been given at least this incarnation.
+    pub async fn rejoined(&mut self, id: usize, incarnation: u32) {
+        let what = format!("incarnation {incarnation} of server {id}");
+        self.until(id, &what, |status| status.nodes[id].incarnation >= incarnation).await;
+    }
+
+    /// Waits until the running servers have nothing left to repair, prune or reclaim.
+    pub async fn settled(&mut self) -> Status {
+        self.recovered().await;
+        let running = self.running();
+        let is_as_expected = |node: &NodeStatus| match running.contains(&node.id.into()) {
+            true => node.state == NodeState::Up,
+            false => node.state == NodeState::Down,
+        };
+        let is_settled =
+            |status: &Status| status.settled && status.nodes.iter().all(is_as_expected);
+        self.until(running[0], "the cluster to settle", is_settled).await
+    }
+}
