@@ -89,3 +89,12 @@ Seeds 1,000,000 to 1,099,999 passed at `77ceacb`: 613 simulated hours, with 13.7
 values moved by compaction, 241,000 kills, 310,000 power cuts, 372,000 partitions, 257,000 pauses, 207,000
 wiped and 36,000 rolled-back disks, and 137,000 flipped bits. 991 of them had 25 servers. A server can be
 strained only in a set of nine or more, so 3,000 further seeds ran with `--servers 9`, and passed.
+
+## Stops, successors and deletes in bulk
+
+Graceful stops, machines with a higher tenure, `execute_all` and the conditions `Differs` and `Resembles`
+were at first tested only outside the simulator. With them in it, seeds 5,000,000 to 5,011,999 passed, at
+133 ms of CPU a seed on a busy machine, and found nothing. To see that the new checks can fail we made
+each of the two conditions always true, and had a successor keep its tenure to itself. Seeds 0, 2 and 4
+caught those. A successor keeps the old address, and the old machine never wakes: shutting it out is
+the business of TLS, which is not simulated.
