@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use rustix::io::Errno;
 use rustix::process::{Pid, test_kill_process};
-use shardwright_client::{ClusterFile, ClusterNode, Status};
+use shardwright_client::{ClusterFile, ClusterNode, NodeState, Status};
 use shardwright_code::Shape;
 use shardwright_core::ids::{ServerId, SetId};
 use tokio::time::{sleep, timeout};
@@ -27,6 +27,7 @@ use crate::client::survey::survey;
 use crate::server::config::Config;
 
 const START_PATIENCE: Duration = Duration::from_secs(120);
+const RECOVERY_PATIENCE: Duration = Duration::from_secs(5);
 const POLL_PAUSE: Duration = Duration::from_millis(50);
 
 #[derive(clap::Args)]
@@ -151,6 +152,7 @@ async fn wait_for(dir: &Directory, configs: &[Config]) -> Result<()> {
     if let Some(id) = failed.unwrap_or_else(|_| starting.first()) {
         bail!("server {id} of set {set} does not serve:\n{}", last_words(&dir.log_path(id)));
     }
+    timeout(RECOVERY_PATIENCE, counted_as_up(dir, configs)).await.ok();
     say!(
         "Set {set} takes writes: servers {} to {}, with S3 on {} to {}.",
         first.id,
@@ -159,6 +161,20 @@ async fn wait_for(dir: &Directory, configs: &[Config]) -> Result<()> {
         last.s3_listen
     );
     Ok(())
+}
+
+/// New servers serve a moment before they count as up, and meanwhile `status` calls their set failed.
+async fn counted_as_up(dir: &Directory, configs: &[Config]) {
+    let endpoints = dir.known_to_clients(&configs[0]).endpoints();
+    let (keys, set) = (dir.client_config(&configs[0]), configs[0].set().0);
+    loop {
+        let nodes = survey(&endpoints, &keys).await.unwrap_or_default().nodes;
+        let up = nodes.iter().filter(|node| node.set == set && node.state == NodeState::Up);
+        if up.count() == configs.len() {
+            return;
+        }
+        sleep(POLL_PAUSE).await;
+    }
 }
 
 /// Waits for a set's entries in `cluster.json`. Gives up if `cluster up` stops first.
