@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::channel::oneshot;
 use shardwright_api::{Change, Error, Service};
 
 use crate::cluster::Cluster;
@@ -74,18 +73,16 @@ pub async fn change(cluster: &Cluster, server: usize, change: Change) -> bool {
     if is_drain {
         shift(Stage::Kept, Stage::Draining);
     }
-    let (reply, answer) = oneshot::channel();
-    cluster.world.spawn(pid, async move { drop(reply.send(node.change(change).await)) });
-    let answer = answer.await;
+    let answer = cluster.world.call(pid, async move { node.change(change).await }).await;
     say(format_args!("the operator hears: {answer:?}"));
     match (&answer, is_drain) {
-        (Ok(Ok(())), true) => count("operator: began to drain a set"),
-        (Ok(Ok(())), false) => {
+        (Some(Ok(())), true) => count("operator: began to drain a set"),
+        (Some(Ok(())), false) => {
             count("operator: kept a set after all");
             shift(Stage::Draining, Stage::Kept);
         }
-        (Ok(Err(Error::Refused(_))), _) | (_, false) => {}
+        (Some(Err(Error::Refused(_))), _) | (_, false) => {}
         (_, true) => shift(Stage::Draining, Stage::Doubtful),
     }
-    matches!(answer, Ok(Ok(())))
+    matches!(answer, Some(Ok(())))
 }

@@ -194,9 +194,21 @@ impl World {
         &self,
         future: F,
     ) -> impl Future<Output = ()> + Send + use<F> {
-        let (done, ended) = oneshot::channel();
-        self.spawn(Pid::HARNESS, future.map(move |()| _ = done.send(())));
-        ended.map(drop)
+        self.call(Pid::HARNESS, future).map(drop)
+    }
+
+    /// Starts a task in a process. Its outcome is `None` if the process ends first.
+    pub fn call<F>(
+        &self,
+        pid: Pid,
+        future: F,
+    ) -> impl Future<Output = Option<F::Output>> + Send + use<F>
+    where
+        F: Future<Output: Send> + Send + 'static,
+    {
+        let (reply, outcome) = oneshot::channel();
+        self.spawn(pid, future.map(move |outcome| _ = reply.send(outcome)));
+        outcome.map(Result::ok)
     }
 
     pub fn spawn_boxed(&self, pid: Pid, future: BoxFuture<'static, ()>) {

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use futures::channel::oneshot;
 use shardwright_api::{NodeState, Phase, Service, Status};
 use shardwright_code::Code;
 use shardwright_core::ids::{PackId, ServerId, SetId};
@@ -32,9 +31,8 @@ async fn survey_says_so(cluster: &Cluster) -> Result<(), String> {
     let present = cluster.present();
     let id = cluster.world.roll(|dice| dice.pick(&present));
     let (pid, node) = cluster.process(id).ok_or(format!("server {id} is down"))?;
-    let (reply, status) = oneshot::channel();
-    cluster.world.spawn(pid, async move { drop(reply.send(node.survey().await)) });
-    let status = status.await.map_err(|_| format!("server {id} has stopped"))?;
+    let status = cluster.world.call(pid, async move { node.survey().await }).await;
+    let status = status.ok_or(format!("server {id} has stopped"))?;
     is_settled(cluster, id, &status, present.len())
 }
 

@@ -1,6 +1,5 @@
 //! Servers that are asked to stop, and tell their peers before they go.
 
-use futures::channel::oneshot;
 use futures::future::join_all;
 
 use super::Saboteur;
@@ -29,14 +28,12 @@ impl Saboteur {
         let Some((pid, node)) = self.cluster.process(id) else { return };
         say(format_args!("s{id} is asked to stop"));
         let (world, last_requests) = (self.cluster.world.clone(), self.dice.millis(1..=2000));
-        let (leave, left) = oneshot::channel();
-        self.cluster.world.spawn(pid, async move {
+        let left = self.cluster.world.call(pid, async move {
             node.give_notice().await;
             world.sleep(pid, last_requests).await;
             node.say_farewell().await;
-            _ = leave.send(());
         });
-        if left.await.is_ok() && self.cluster.process(id).is_some_and(|(now, _)| now == pid) {
+        if left.await.is_some() && self.cluster.process(id).is_some_and(|(now, _)| now == pid) {
             self.tally("graceful stop", &[id]);
             self.outage(&[id], End::Kill, |_, _| {}).await;
         }

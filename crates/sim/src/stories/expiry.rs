@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::channel::oneshot;
 use shardwright_api::{
     BucketSetting, Change, Command, Condition, Key, LifecycleRule, Lifetime, Name, Refusal, Service,
 };
@@ -32,9 +31,9 @@ async fn make_rule(cluster: Arc<Cluster>) {
     let change = Change::Configure { bucket: STEADY_BUCKET.into(), setting };
     loop {
         if let Some((pid, node)) = cluster.process(0) {
-            let ((reply, answer), change) = (oneshot::channel(), change.clone());
-            cluster.world.spawn(pid, async move { drop(reply.send(node.change(change).await)) });
-            if let Ok(Ok(())) = answer.await {
+            let change = change.clone();
+            let answer = cluster.world.call(pid, async move { node.change(change).await });
+            if let Some(Ok(())) = answer.await {
                 return;
             }
         }
