@@ -3,37 +3,15 @@
 import collections
 import functools
 
+import feature_checks
 import linearize
-from history import refused
+from finding import Finding
+from history import UNORDERED, refused
 from recorder import succeeded, undecided
-from values import digest, value
+from values import digest, written_by
 
 DISK_LIMIT = 2.5
 DISK_MIN_LIVE_BYTES = 2e9
-PASSED, VIOLATED, NOT_EXERCISED = "passed", "VIOLATED", "not exercised"
-
-
-class Finding:
-    def __init__(self):
-        self.evidence = collections.Counter()
-        self.violations = []
-        self.needed = []
-
-    def needs(self, *kinds):
-        """Without evidence of each of these kinds the promise was not put to the test."""
-        self.needed += kinds
-        self.evidence.update(dict.fromkeys(kinds, 0))
-
-    def expect(self, kind, holds, reason, subject):
-        self.evidence[kind] += 1
-        if not holds:
-            self.violations.append({"reason": reason, "subject": subject})
-
-    @property
-    def verdict(self):
-        if self.violations:
-            return VIOLATED
-        return PASSED if self.needed and all(self.evidence[kind] for kind in self.needed) else NOT_EXERCISED
 
 
 def durable(history, finding):
@@ -55,7 +33,8 @@ def _describes(history, position, write):
         return False
     if "key" in write and entry.get("bucket") != history.bucket:
         return False
-    return write["op"] == "delete" or (history.digests.get(position), entry.get("size")) == (write["digest"], write["size"])
+    logged = (history.digests.get(position), entry.get("size"))
+    return write["op"] == "delete" or ("digest" in write and logged == (write["digest"], write["size"]))
 
 
 def unaltered(history, finding):
@@ -69,11 +48,11 @@ def unaltered(history, finding):
         if "digest" not in write:
             finding.expect("whole values", False, "no value was written at that position", read)
             continue
-        kind, wanted = "whole values", (200, write["digest"], write["size"])
+        kind, wanted = "whole values", (200, write.get("content", write["digest"]), write["size"])
         if read["op"] == "head":
             kind, wanted = "heads", (200, None, write["size"])
         elif "range" in read:
-            part = value(write["value"], write["size"])[read["range"][0] : read["range"][1] + 1]
+            part = written_by(write)[read["range"][0] : read["range"][1] + 1]
             kind, wanted = "ranges", (206, digest(part), len(part))
         same = (read["status"], read.get("got_digest"), read["got_size"]) == wanted
         same_etag = read["op"] == "value_at" or read.get("etag") == write["digest"]
@@ -145,7 +124,7 @@ def one_order(history, finding):
     holders = {}
     for write in history.writes:
         if "position" in write:
-            identity = write.get("digest", id(write))
+            identity = (write.get("digest", id(write)), write.get("key"))
             alone = holders.setdefault(write["position"], identity) == identity
             finding.expect("positions handed out", alone, "another write was given this position", write)
 
@@ -154,7 +133,7 @@ def refusals(history, finding):
     finding.needs("writes answered 4xx")
     logged = {history.digests.get(position) for position in history.log}
     for write in history.writes:
-        if "digest" in write and all(map(refused, history.attempts[write["digest"]])):
+        if "digest" in write and "source" not in write and all(map(refused, history.attempts[write["digest"]])):
             kind = {0: "writes never sent", 4: "writes answered 4xx", 5: "writes shed"}[(write["status"] or 0) // 100]
             finding.expect(kind, write["digest"] not in logged, "it is in the log", write)
         if write.get("wrong_md5"):
@@ -163,17 +142,20 @@ def refusals(history, finding):
 
 def at_most_once(history, finding):
     finding.needs("writes in doubt", "appends retried")
-    counts = collections.Counter(history.digests.get(position) for position in history.log)
+    counts = collections.Counter(history.digests.get(p) for p in history.log if "source" not in history.authors.get(p, {}))
     for value_digest, attempts in history.attempts.items():
         doubtful = any(undecided(attempt) and not refused(attempt) for attempt in attempts)
         kind = "appends retried" if len(attempts) > 1 else "writes in doubt" if doubtful else "other writes"
+        if "parts" in attempts[0]:
+            kind = "completions"
         answers = {attempt["position"] for attempt in attempts if "position" in attempt}
         reason = f"in the log {counts[value_digest]} times, answered with {sorted(answers)}"
         finding.expect(kind, counts[value_digest] <= 1 and len(answers) <= 1, reason, attempts[-1])
         finding.evidence["in doubt and took effect"] += doubtful and counts[value_digest] > 0
     for position, entry in history.log.items():
         asked = position in history.authors and _describes(history, position, history.authors[position])
-        finding.expect("entries traced to a request", asked, "no request accounts for this entry", entry)
+        if not history.is_expiry(position):
+            finding.expect("entries traced to a request", asked, "no request accounts for this entry", entry)
 
 
 def no_false_404(history, finding):
@@ -190,8 +172,8 @@ def needs_majority(history, finding):
     for begin, end in history.windows("no-majority"):
         for request in history.requests:
             if begin < request["begin"] < end and request.get("sent", True):
-                kind = "writes" if request["op"] in ("put", "delete", "append") else "reads"
-                answered = linearize.observes(request) and request["end"] < end
+                kind = "writes" if request["op"] in ("put", "delete", "append", *UNORDERED) else "reads"
+                answered = (linearize.observes(request) or succeeded(request)) and request["end"] < end
                 finding.expect(f"{kind} that reached a server", not answered, "answered without a majority", request)
     for note in history.notes:
         if note["note"] == "beyond-repair":
@@ -224,7 +206,7 @@ def recovers(history, finding):
 
 CHECKS = [
     durable, unaltered, survives, linearizable, conditions, one_order, refusals, at_most_once, no_false_404,
-    needs_majority, disk, recovers,
+    needs_majority, disk, recovers, *feature_checks.CHECKS,
 ]  # fmt: skip
 NEED_NO_LOG = (survives, needs_majority, recovers)
 

@@ -50,7 +50,8 @@ class Client:
         self.timeout_s = timeout_s
         self.connections = {}
 
-    def request(self, endpoint, method, path, query=None, headers=None, body=b""):
+    def request(self, endpoint, method, path, query=None, headers=None, body=b"", credential=None):
+        """A `credential` stands in for our own: a key's id and secret, a token alone, or nothing at all."""
         path, query = quote(path), encode_query(query or {})
         headers = {
             **(headers or {}),
@@ -58,7 +59,11 @@ class Client:
             "x-amz-date": time.strftime("%Y%m%dT%H%M%SZ", time.gmtime()),
             "x-amz-content-sha256": hashlib.sha256(body).hexdigest(),
         }
-        headers["authorization"] = authorization(*self.keys, method, path, query, headers)
+        credential = self.keys if credential is None else credential
+        if len(credential) == 2:
+            headers["authorization"] = authorization(*credential, method, path, query, headers)
+        elif credential:
+            headers["authorization"] = f"Bearer {credential[0]}"
         connection = self.connections.pop(endpoint, None)
         connection = connection or http.client.HTTPConnection(endpoint, timeout=self.timeout_s)
         sent = False

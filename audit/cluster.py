@@ -22,24 +22,87 @@ def _state(pid):
 class Cluster:
     def __init__(self, binary, directory, logs, sets, size, port, tuning):
         self.binary, self.directory, self.logs = binary, Path(directory), Path(logs)
-        self.sets, self.size, self.port, self.tuning = sets, size, port, tuning
-        self.children, self.pids = [], {}
+        self.sets, self.size, self.next_port, self.tuning = sets, size, port, tuning
+        self.children, self.pids, self.processes, self.nodes, self.newest = [], {}, {}, {}, -1
 
     def start(self):
-        options = ["--sets", self.sets, "--nodes", self.size, "--dir", self.directory, "--port", self.port]
-        options += [word for setting in self.tuning for word in ("--tune", setting)]
-        up = self._spawn("cluster", "cluster", "up", *options)
-        description, deadline = self.directory / "cluster.json", time.monotonic() + 90
-        while not description.exists():
-            if up.poll() is not None or time.monotonic() > deadline:
+        """By `cluster init`, as on real machines: only then can one be replaced, and its exit status be seen."""
+        self._lay_out("init", self.sets, "--nodes", self.size)
+        cluster = json.loads((self.directory / "cluster.json").read_text())
+        self.target = Target([], cluster["access_key"], cluster["secret_key"], [])
+        self._bear(self._read_nodes())
+        self.retarget()
+        deadline = time.monotonic() + 90
+        while not all(map(self.target.healthy, self.target.endpoints)):
+            if time.monotonic() > deadline:
                 raise SystemExit(f"the cluster did not start; see {self.logs}")
             time.sleep(0.2)
-        time.sleep(0.2)
-        cluster = json.loads(description.read_text())
-        self.nodes = {node["id"]: node for node in cluster["nodes"]}
-        self.pids = {node["id"]: node["pid"] for node in cluster["nodes"]}
-        endpoints, data_dirs = ([node[field] for node in cluster["nodes"]] for field in ("endpoint", "data_dir"))
-        self.target = Target(endpoints, cluster["access_key"], cluster["secret_key"], data_dirs)
+
+    def add_set(self):
+        self._lay_out("add-set", 1)
+        servers = self._read_nodes()
+        self._bear(servers)
+        self.retarget()
+        return servers
+
+    def forget(self, servers):
+        self.kill(servers)
+        for server in servers:
+            shutil.rmtree(self.nodes.pop(server)["data_dir"])
+        self.retarget()
+
+    def replace(self, server):
+        """Gives its place to a new address and an empty directory. Returns the old process, and its directory."""
+        node, host = self.nodes[server], self._hosts(1)[0]
+        old = self.processes.pop(server), node["data_dir"]
+        del self.pids[server]
+        base = self.directory / f"machine-{self.next_port}"
+        self.command("cluster", "replace", server, "--host", host, "--dir", self.directory, "--data-dir", base)
+        node.update(endpoint=host, data_dir=str(base / f"node-{server}"))
+        self.retarget()
+        return old
+
+    def retarget(self):
+        self.target.endpoints[:] = [node["endpoint"] for node in self.nodes.values()]
+        self.target.data_dirs[:] = [node["data_dir"] for node in self.nodes.values()]
+
+    def _hosts(self, count):
+        """Leaves room for the peers' ports, which lie as far above as there are servers."""
+        first, self.next_port = self.next_port, self.next_port + 2 * count + len(self.nodes) + self.size
+        return [f"127.0.0.1:{first + n}" for n in range(count)]
+
+    def _lay_out(self, verb, sets, *options):
+        hosts = ",".join(self._hosts(sets * self.size))
+        tuning = [word for setting in self.tuning for word in ("--tune", setting)]
+        self.command("cluster", verb, "--hosts", hosts, "--dir", self.directory, "--data-dir", self.directory, *tuning, *options)
+
+    def _read_nodes(self):
+        """Takes in the servers that are new in cluster.json."""
+        described = json.loads((self.directory / "cluster.json").read_text())["nodes"]
+        new = [node for node in described if node["id"] > self.newest]
+        for node in new:
+            files = self.directory / f"node-{node['id']}"
+            self.nodes[node["id"]] = {**node, "config": f"{files}.toml", "data_dir": str(files)}
+        self.newest = new[-1]["id"]
+        return [node["id"] for node in new]
+
+    def _bear(self, servers):
+        formats = [self._spawn("cluster", "format", "--config", self.nodes[server]["config"]) for server in servers]
+        if any([child.wait() for child in formats]):
+            raise SystemExit(f"format failed; see {self.logs}")
+        self.restart(servers)
+
+    def _confine(self, server):
+        """To loopback, and to a share of the cores, as `cluster up` would."""
+        config = Path(self.nodes[server]["config"])
+        text = config.read_text().replace('"0.0.0.0:', '"127.0.0.1:')
+        threads = max(2, 2 * os.cpu_count() // (self.sets * self.size))
+        config.write_text(text if "threads =" in text else f"threads = {threads}\n{text}")
+        return config
+
+    def command(self, *arguments):
+        if self._spawn("cluster", *arguments).wait():
+            raise SystemExit(f"{arguments[:2]} failed; see {self.logs}")
 
     def _spawn(self, log_name, *arguments):
         self.logs.mkdir(parents=True, exist_ok=True)
@@ -55,8 +118,6 @@ class Cluster:
             if child.poll() is None:
                 os.killpg(child.pid, signal.SIGKILL)
             child.wait()
-        for log in self.directory.glob("*.log"):
-            shutil.copy(log, self.logs / f"first-{log.name}")
 
     def running(self, server):
         return server in self.pids and _state(self.pids[server]) != "Z"
@@ -79,12 +140,16 @@ class Cluster:
     def pause(self, servers):
         self._signal(servers, signal.SIGSTOP, "TZ")
 
+    def terminate(self, servers):
+        self._signal(servers, signal.SIGTERM, "")
+
     def resume(self, servers):
         self._signal(servers, signal.SIGCONT, "")
 
     def restart(self, servers):
         for server in servers:
-            self.pids[server] = self._spawn(f"node-{server}", "node", "--config", self.nodes[server]["config"]).pid
+            self.processes[server] = self._spawn(f"node-{server}", "node", "--config", self._confine(server))
+            self.pids[server] = self.processes[server].pid
 
     def wipe(self, server):
         shutil.rmtree(self.nodes[server]["data_dir"])
@@ -111,6 +176,14 @@ class Cluster:
                 byte = os.pread(file.fileno(), 1, offset)[0]
                 os.pwrite(file.fileno(), bytes([byte ^ (1 << random.randrange(8))]), offset)
         return [f"{path.relative_to(root)}@{offset}" for path, offset in places]
+
+
+def exit_status(process, deadline):
+    """None if it is still running at the deadline."""
+    try:
+        return process.wait(max(0, deadline - time.monotonic()))
+    except subprocess.TimeoutExpired:
+        return None
 
 
 def _thread_count(pid):

@@ -12,6 +12,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import readback
+from operations import Operations
 from recorder import Recorder, note, read_meta
 from workload import HOT_KEYS
 
@@ -19,7 +20,7 @@ RECOVERY_S = 60
 PATIENCE_S = 20
 
 
-class Faults:
+class Faults(Operations):
     def __init__(self, cluster, directory, seed):
         self.cluster, self.target, self.directory = cluster, cluster.target, directory
         self.random = random.Random(seed)
@@ -31,11 +32,11 @@ class Faults:
         self.away = []
         self.began = time.monotonic()
 
-    def inject(self, seconds, names):
+    def inject(self, seconds, names, whole_deck):
         """Deals the faults like a deck, so that each comes once before any comes twice."""
         deck, names = [], [name for name in names if name != "lose_a_set" or len(self.sets) > 1]
         time.sleep(3)
-        while time.monotonic() < self.began + seconds:
+        while time.monotonic() < self.began + seconds or (whole_deck and deck):
             deck = deck or self.random.sample(names, len(names))
             print(deck[-1], flush=True)
             getattr(self, deck.pop())()
@@ -269,19 +270,24 @@ class Faults:
 
     @contextlib.contextmanager
     def asking(self, servers):
+        with self.asking_at(list(map(self.endpoint, servers))):
+            yield
+
+    @contextlib.contextmanager
+    def asking_at(self, endpoints):
         """Puts a few requests to each server, and at the end of the block waits patiently for the answers."""
         meta = read_meta(self.directory)
 
-        def ask(server, question, *arguments):
+        def ask(endpoint, question, *arguments):
             with Recorder(self.target, self.directory, meta["bucket"], "asked", PATIENCE_S) as recorder:
-                getattr(recorder, question)(self.endpoint(server), *arguments)
+                getattr(recorder, question)(endpoint, *arguments)
 
         questions = [
             ("get", HOT_KEYS[0]), ("head", HOT_KEYS[-1]), ("list", "hot/"), ("value_at", meta["first"]),
             ("read_log", meta["first"], 1), ("put", HOT_KEYS[1], 100),
         ]  # fmt: skip
         with ThreadPoolExecutor(len(self.everyone) * len(questions)) as pool:
-            asked = [pool.submit(ask, server, *question) for server in servers for question in questions]
+            asked = [pool.submit(ask, endpoint, *question) for endpoint in endpoints for question in questions]
             yield
         for future in asked:
             future.result()
@@ -323,4 +329,5 @@ class Faults:
 NAMES = [
     "kill_leader", "pause_leader", "kill_half_then_the_other", "lose_majority", "kill_all", "wipe", "roll_back",
     "corrupt", "leave_one_holder", "wipe_then_rely_on_them", "kill_all_and_damage", "lose_a_set",
+    "revoke_behind_their_backs", "rolling_restart", "replace_machines", "add_and_drain_a_set",
 ]  # fmt: skip

@@ -8,6 +8,9 @@ from pathlib import Path
 from recorder import read_meta, succeeded
 
 WRITES = ("put", "delete", "append")
+UPLOAD_STEPS = ("begin_upload", "part", "abort")
+UNORDERED = (*UPLOAD_STEPS, "grant", "revoke", "delete_objects")
+"""Requests with no place of their own in the log."""
 
 
 def load(directory):
@@ -24,18 +27,54 @@ def refused(request):
     return request.get("sent") is False or shed or 400 <= (request["status"] or 0) < 500
 
 
+def _begin(request):
+    return request["begin"]
+
+
 class History:
     def __init__(self, meta, requests, notes):
         self.first, self.bucket, self.notes = meta["first"], meta["bucket"], notes
-        self.requests = sorted(requests, key=lambda request: request["begin"])
+        self.expiry = meta.get("expiry")
+        self.log_reads = sorted((r for r in requests if r["op"] == "log" and succeeded(r)), key=_begin)
+        self._gather_log()
+        deletes = [delete for r in requests if r["op"] == "delete_objects" for delete in self._deletes_in(r)]
+        self.requests = sorted(requests + deletes, key=_begin)
         self.writes = [r for r in self.requests if r["op"] in WRITES]
-        self.log_reads = [r for r in self.requests if r["op"] == "log" and succeeded(r)]
+        self.copies = [r for r in self.writes if "source" in r]
         self.attempts = collections.defaultdict(list)
         for write in self.writes:
-            if "digest" in write:
+            if "digest" in write and "source" not in write:
                 self.attempts[write["digest"]].append(write)
-        self._gather_log()
         self._find_authors()
+        self._find_copies()
+
+    def _deletes_in(self, batch):
+        """A DeleteObjects as the deletes that it stands for. No other request deletes its keys."""
+        shared = {name: fact for name, fact in batch.items() if name not in ("position", "keys", "deleted", "spared")}
+        for key in batch["keys"]:
+            delete = {**shared, "op": "delete", "key": key}
+            positions = [p for p in self.changes.get(key, []) if self.log[p]["op"] == "delete"]
+            if succeeded(batch) and positions:
+                delete["position"] = positions[0]
+            yield delete
+
+    def _find_copies(self):
+        """A copy is known by its key, which nothing else puts. It takes on the value that the log gives it."""
+        for copy in self.copies:
+            for position in [p for p in self.changes.get(copy["key"], []) if self.log[p]["op"] == "put"][:1]:
+                original = self.authors.pop(position, None)
+                if original and not refused(copy):
+                    copy.update({f: original[f] for f in ("value", "parts", "size", "digest", "content") if f in original})
+                    self.authors[position] = copy
+                    if succeeded(copy) and copy.get("slow"):
+                        copy.setdefault("position", position)
+
+    def expires(self, key):
+        return bool(self.expiry) and key.startswith(self.expiry["prefix"])
+
+    def is_expiry(self, position):
+        entry = self.log[position]
+        return entry["op"] == "delete" and position not in self.authors and self.expires(entry.get("key") or "")
 
     def _gather_log(self):
         """The final phase's word is the reference; every other reading is compared with it."""

@@ -10,7 +10,7 @@ import heapq
 import itertools
 import math
 
-from history import refused
+from history import UNORDERED, refused
 from recorder import succeeded
 
 
@@ -25,6 +25,8 @@ def violations(history):
         position = authored.get(id(request))
         if position is not None and position <= floor:
             yield request, f"took position {position}, though {floor} was visible before it began"
+        if position is not None and "source" in request and not _source_held(history, request, floor, position):
+            yield request, f"its source held that value at no position from {floor} to {position - 1}"
         if not observes(request):
             continue
         highest = ceiling(request["end"])
@@ -37,9 +39,20 @@ def violations(history):
 
 def observes(request):
     """Whether the answer says anything about the state."""
+    if request["op"] in UNORDERED or (request.get("aborted") and request.get("error") == "NoSuchUpload"):
+        return False
     if refused(request):
         return request["status"] in (404, 412) or (request["op"], request["status"]) == ("value_at", 410)
     return succeeded(request)
+
+
+def _source_held(history, copy, floor, position):
+    """A copy reads and then writes, so it may write what its source has meanwhile ceased to hold."""
+    while floor is not None and floor < position:
+        if history.digests.get(history.version(copy["source"], floor)) == history.digests[position]:
+            return True
+        floor = history.next_change(copy["source"], floor)
+    return False
 
 
 def _ceilings(history):
@@ -84,6 +97,8 @@ def _demands(history, request):
         return None
     if op in ("get", "head"):
         return [(key, lambda version: version == request.get("position"))]
+    if op == "put" and status == 404 and "source" in request:
+        return [(request["source"], lambda version: version is None)]
     if op == "put" and status == 412:
         return [(key, lambda version: not history.condition_holds(request, version))]
     if op == "put" and status == 404 and "if_match" in request:

@@ -14,6 +14,7 @@ from recorder import Recorder, note, read_meta, succeeded, undecided
 PAGE = 1000
 THREADS = 16
 LOG_SERVERS = 5
+EXPIRY_S = 30
 
 
 class Reader:
@@ -76,9 +77,9 @@ def probe(target, directory, endpoints, seconds=40, everything=False):
         reader.values(lasting[-150:] + random.sample(lasting, min(50, len(lasting))))
 
 
-def write_through(target, directory, writers, readers, seconds=40):
+def write_through(target, directory, writers, readers, seconds=40, phase="probe"):
     """Writes a new key through each of `writers`, and reads it back through one of `readers`."""
-    reader = Reader(target, directory, f"probe-{time.monotonic_ns()}", readers, seconds)
+    reader = Reader(target, directory, f"{phase}-{time.monotonic_ns()}", readers, seconds)
 
     def write(endpoint):
         with reader.open() as recorder:
@@ -90,8 +91,18 @@ def write_through(target, directory, writers, readers, seconds=40):
         list(pool.map(write, writers))
 
 
+def retry_until(stop, target, directory):
+    """Writes and reads as a client that retries does, through any server."""
+    while not stop.wait(0.05):
+        reader = Reader(target, directory, f"retrying-{time.monotonic_ns()}", target.endpoints, 20)
+        with reader.open() as recorder:
+            reader.insist(recorder.put, "retried", 70_000)
+            reader.insist(recorder.get, "retried")
+
+
 def finish(target, directory, settle_s, read_s):
     """The final phase. The log is read last too, in case a write that was in doubt lands late."""
+    _await_expiry(target, directory)
     _note_disk(target, directory, settle_s)
     serving = [endpoint for endpoint in target.endpoints if target.healthy(endpoint)]
     reader = Reader(target, directory, "final", serving or target.endpoints, read_s)
@@ -99,6 +110,16 @@ def finish(target, directory, settle_s, read_s):
     reader.listing()
     for endpoint in random.sample(reader.endpoints, min(LOG_SERVERS, len(reader.endpoints))):
         reader.log(reader.meta["first"], endpoint)
+
+
+def _await_expiry(target, directory):
+    """A value that expired between the reading of the log and its own would seem to be lost."""
+    reader = Reader(target, directory, "expiring", target.endpoints, EXPIRY_S)
+    with reader.open() as recorder:
+        while reader.insist(recorder.list, reader.meta["expiry"]["prefix"]).get("objects"):
+            if time.monotonic() > reader.deadline:
+                return
+            time.sleep(0.5)
 
 
 def _note_disk(target, directory, settle_s):

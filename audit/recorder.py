@@ -43,6 +43,13 @@ def read_meta(directory):
     return json.loads((Path(directory) / "meta.json").read_text())
 
 
+def write_meta(directory, meta):
+    """Atomically, since the load rereads it to learn of servers that come, go and move."""
+    draft = Path(directory) / "meta.draft"
+    draft.write_text(json.dumps(meta))
+    draft.rename(Path(directory) / "meta.json")
+
+
 def note(directory, kind, **facts):
     with open(Path(directory) / "notes.jsonl", "a") as notes:
         notes.write(json.dumps({"note": kind, "at": time.monotonic_ns(), **facts}) + "\n")
@@ -61,7 +68,7 @@ def _parse_listing(body):
     return {"objects": objects, "truncated": root.findtext("{*}IsTruncated") == "true"}
 
 
-def _parse_value(body):
+def parse_value(body):
     return {"got_digest": digest(body), "got_size": len(body)}
 
 
@@ -101,42 +108,46 @@ class Recorder:
             line["if_absent"], headers["if-none-match"] = True, "*"
         if wrong_md5:
             line["wrong_md5"], headers["content-md5"] = True, base64.b64encode(bytes(16)).decode()
-        return self._send(line, endpoint, "PUT", f"/{self.bucket}/{key}", headers=headers, body=body)
+        return self.send(line, endpoint, "PUT", f"/{self.bucket}/{key}", headers=headers, body=body)
 
     def delete(self, endpoint, key):
-        return self._send({"op": "delete", "key": key}, endpoint, "DELETE", f"/{self.bucket}/{key}")
+        return self.send({"op": "delete", "key": key}, endpoint, "DELETE", f"/{self.bucket}/{key}")
 
     def get(self, endpoint, key, byte_range=None):
         line, headers = {"op": "get", "key": key}, {}
         if byte_range:
             line["range"], headers["range"] = byte_range, "bytes={}-{}".format(*byte_range)
-        return self._send(line, endpoint, "GET", f"/{self.bucket}/{key}", _parse_value, headers=headers)
+        return self.send(line, endpoint, "GET", f"/{self.bucket}/{key}", parse_value, headers=headers)
 
     def head(self, endpoint, key):
-        return self._send({"op": "head", "key": key}, endpoint, "HEAD", f"/{self.bucket}/{key}")
+        return self.send({"op": "head", "key": key}, endpoint, "HEAD", f"/{self.bucket}/{key}")
 
     def list(self, endpoint, prefix, after=""):
         query = {"list-type": 2, "prefix": prefix, **({"start-after": after} if after else {})}
         line = {"op": "list", "prefix": prefix, "after": after}
-        return self._send(line, endpoint, "GET", f"/{self.bucket}", _parse_listing, query=query)
+        return self.send(line, endpoint, "GET", f"/{self.bucket}", _parse_listing, query=query)
 
     def append(self, endpoint, name, size):
         """The value's name is its Idempotency-Key, so to send a name again is to retry."""
         body = value(name, size)
         line = {"op": "append", "value": name, "size": size, "digest": digest(body)}
-        return self._send(line, endpoint, "POST", LOG, _parse_append, headers={"idempotency-key": name}, body=body)
+        return self.send(line, endpoint, "POST", LOG, _parse_append, headers={"idempotency-key": name}, body=body)
 
     def read_log(self, endpoint, first, limit):
         line = {"op": "log", "from": first, "limit": limit}
-        return self._send(line, endpoint, "GET", LOG, _parse_log, query={"from": first, "limit": limit})
+        return self.send(line, endpoint, "GET", LOG, _parse_log, query={"from": first, "limit": limit})
 
     def value_at(self, endpoint, position):
-        return self._send({"op": "value_at", "at": position}, endpoint, "GET", f"{LOG}/{position}", _parse_value)
+        return self.send({"op": "value_at", "at": position}, endpoint, "GET", f"{LOG}/{position}", parse_value)
 
-    def _send(self, line, endpoint, method, path, parse=None, **request):
+    def send(self, line, endpoint, method, path, parse=None, **request):
         line.update(phase=self.phase, endpoint=endpoint, begin=time.monotonic_ns())
         answer = self.client.request(endpoint, method, path, **request)
         line.update(end=time.monotonic_ns(), status=answer.status)
+        if answer.status == 200 and "source" in line and b"<Error>" in answer.body:
+            # A slow copy is answered 200 at once, and says only at its end that it failed.
+            answer = answer._replace(status=500)
+            line["status"] = 500
         if answer.status is None:
             line.update(sent=answer.sent, error=answer.error)
         elif answer.status >= 300:

@@ -6,6 +6,7 @@ from pathlib import Path
 
 import checks
 import history
+from finding import NOT_EXERCISED, VIOLATED
 
 SHOWN = 3
 KEPT = 200
@@ -32,7 +33,7 @@ def report(directory):
         }
     (Path(directory) / "report.json").write_text(json.dumps({"answers": answers, "promises": full}, indent=1))
     verdicts = {finding.verdict for finding in findings.values()}
-    return 1 if checks.VIOLATED in verdicts else 2 if checks.NOT_EXERCISED in verdicts else 0
+    return 1 if VIOLATED in verdicts else 2 if NOT_EXERCISED in verdicts else 0
 
 
 def _counts(counter):

@@ -4,11 +4,15 @@ import copy
 import unittest
 
 import checks
+import feature_checks
 from client import authorization
+from finding import NOT_EXERCISED, PASSED, VIOLATED
 from history import History
 from values import digest, value
 
 SIZE = 100
+EXPIRY = {"prefix": "brief/", "seconds": 4}
+FEATURES = [check.__name__ for check in feature_checks.CHECKS]
 
 
 class Story:
@@ -101,7 +105,7 @@ class Story:
         self.edit_log(lambda log: log.append({**entry, "size": SIZE, "etag": write.get("digest")}))
 
     def verdicts(self):
-        history = History({"first": 1, "bucket": "bucket"}, list(self.requests.values()), self.notes)
+        history = History({"first": 1, "bucket": "bucket", "expiry": EXPIRY}, list(self.requests.values()), self.notes)
         return {name: finding.verdict for name, finding in checks.check(history).items()}
 
 
@@ -172,30 +176,31 @@ DOCTORINGS = {
 class Checks(unittest.TestCase):
     def test_a_good_record_passes_all_that_it_exercises(self):
         verdicts = Story().verdicts()
-        self.assertEqual(verdicts.pop("disk"), checks.NOT_EXERCISED)
-        self.assertEqual(verdicts, dict.fromkeys(verdicts, checks.PASSED))
+        for promise in ("disk", *FEATURES):
+            self.assertEqual(verdicts.pop(promise), NOT_EXERCISED)
+        self.assertEqual(verdicts, dict.fromkeys(verdicts, PASSED))
 
     def test_each_doctoring_is_caught(self):
         for name, (promise, doctor) in DOCTORINGS.items():
             with self.subTest(name):
                 story = Story()
                 doctor(story)
-                self.assertEqual(story.verdicts()[promise], checks.VIOLATED)
+                self.assertEqual(story.verdicts()[promise], VIOLATED)
 
     def test_a_read_during_a_write_may_see_either_value(self):
         for seen in ("a1", "a2"):
             story = Story()
             story["get"].update(story.seen(seen), begin=31, end=32)
-            self.assertEqual(story.verdicts()["linearizable"], checks.PASSED)
+            self.assertEqual(story.verdicts()["linearizable"], PASSED)
 
     def test_without_faults_their_promises_are_not_exercised(self):
         story = Story()
         story.notes.clear()
         for promise in ("survives", "needs_majority", "recovers", "disk"):
-            self.assertEqual(story.verdicts()[promise], checks.NOT_EXERCISED)
+            self.assertEqual(story.verdicts()[promise], NOT_EXERCISED)
 
     def test_disk_is_judged_against_live_bytes(self):
-        for disk_bytes, verdict in ((9.9e9, checks.PASSED), (10e9, checks.VIOLATED)):
+        for disk_bytes, verdict in ((9.9e9, PASSED), (10e9, VIOLATED)):
             story = Story()
             story.edit_log(lambda log: [entry.update(size=10**9) for entry in log])
             story.notes[-1].update(disk_bytes=disk_bytes)

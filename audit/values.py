@@ -10,11 +10,12 @@ import random
 
 MIN_BYTES = 32
 MAX_BYTES = 4 << 20
+PART_BYTES = 5 << 20
 
 
 @functools.cache
 def _noise():
-    return random.Random(0).randbytes(2 * MAX_BYTES)
+    return random.Random(0).randbytes(MAX_BYTES + PART_BYTES)
 
 
 def value(name, size):
@@ -26,3 +27,12 @@ def value(name, size):
 def digest(data):
     """MD5, because that is the ETag that S3 gives a plain PUT."""
     return hashlib.md5(data, usedforsecurity=False).hexdigest()
+
+
+def written_by(write):
+    """The bytes of a recorded write. An object made of parts is their values, joined."""
+    return b"".join(value(name, size) for name, size in write.get("parts") or [(write["value"], write["size"])])
+
+
+def multipart_etag(part_digests):
+    return f"{digest(bytes.fromhex(''.join(part_digests)))}-{len(part_digests)}"

@@ -4,17 +4,17 @@ Bytes are paced and the live set is capped, so that small disks last through lon
 """
 
 import collections
-import json
 import multiprocessing
 import random
 import signal
 import time
 import uuid
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 from typing import NamedTuple
 
-from recorder import Recorder, read_meta, succeeded, undecided
+import features
+from recorder import Recorder, read_meta, succeeded, undecided, write_meta
 from values import MAX_BYTES, MIN_BYTES
 
 HOT_KEYS = [f"hot/{n}" for n in range(6)]
@@ -39,11 +39,11 @@ def begin_record(target, directory):
     with Recorder(target, directory, bucket, "setup") as recorder:
         for endpoint in target.endpoints * 3:
             created = recorder.client.request(endpoint, "PUT", f"/{bucket}")
-            if created.status in (200, 409):
+            if created.status in (200, 409) and features.set_expiry(recorder, endpoint):
                 marker = recorder.append(endpoint, "marker-" + bucket, MIN_BYTES)
                 if succeeded(marker):
                     meta = {"bucket": bucket, "first": marker["position"], "endpoints": target.endpoints}
-                    (Path(directory) / "meta.json").write_text(json.dumps(meta))
+                    write_meta(directory, {**meta, "expiry": features.EXPIRY})
                     return
             time.sleep(0.3)
     raise SystemExit(f"no server took a bucket and an append; the last answer to the bucket was {created}")
@@ -91,7 +91,7 @@ class Worker:
         """One request to a random server, passing over those that have just been silent."""
         now = time.monotonic()
         willing = [e for e in self.endpoints if self.gossip.shunned_until.get(e, 0) < now]
-        endpoint = self.random.choice(willing or self.endpoints)
+        endpoint = self.random.choice(willing or self.endpoints[:])
         line = method(endpoint, *arguments, **options)
         if line["status"] is None:
             waited_s = time.monotonic() - now
@@ -198,8 +198,18 @@ def _process(target, directory, load, number, stop, fill_s):
             worker.run(stop)
             worker.fill(time.monotonic() + fill_s)
 
-    with ThreadPoolExecutor(load.threads) as pool:
-        list(pool.map(work, range(load.threads)))
+    def use_features(thread):
+        with Recorder(target, directory, meta["bucket"], "load") as recorder:
+            worker = Worker(recorder, target.endpoints, gossip, load, f"{number}-{thread}")
+            features.ROLES[thread](worker, HOT_KEYS).run(stop)
+
+    job, threads = (work, load.threads) if number < load.processes else (use_features, len(features.ROLES))
+    with ThreadPoolExecutor(threads) as pool:
+        jobs = [pool.submit(job, thread) for thread in range(threads)]
+        while wait(jobs, timeout=0.5).not_done:
+            target.endpoints[:] = read_meta(directory)["endpoints"]
+    for finished in jobs:
+        finished.result()
 
 
 class Running:
@@ -210,7 +220,7 @@ class Running:
         self.stop = context.Event()
         self.processes = [
             context.Process(target=_process, args=(target, directory, load, number, self.stop, fill_s), daemon=True)
-            for number in range(load.processes)
+            for number in range(load.processes + 1)  # The last is for `features`.
         ]
 
     def __enter__(self):
