@@ -56,7 +56,15 @@ def finish(options):
 def probe(options):
     """While at most F servers are down, insist on reading a sample of what was acknowledged."""
     target = target_of(options)
-    readback.probe(target, options.record, list(filter(target.healthy, target.endpoints)) or target.endpoints)
+    serving = list(filter(target.healthy, target.endpoints)) or target.endpoints
+    readback.probe(target, options.record, serving, 120 if options.everything else 40, options.everything)
+
+
+def ask(options):
+    """Put a few requests to every server, and wait longer than the load does: long enough to be refused."""
+    target = target_of(options)
+    with readback.asking(target, options.record, target.endpoints):
+        pass
 
 
 def mark(options):
@@ -103,11 +111,11 @@ def parser():
     top = argparse.ArgumentParser(prog="python3 audit", description=__doc__)
     commands = top.add_subparsers(required=True)
     sub = {}
-    for command in (run, record, finish, probe, mark, check):
+    for command in (run, record, finish, probe, ask, mark, check):
         sub[command] = commands.add_parser(command.__name__, help=command.__doc__, description=command.__doc__)
         sub[command].add_argument("record", type=Path, help="the record's directory")
         sub[command].set_defaults(command=command)
-    for command in (record, finish, probe):
+    for command in (record, finish, probe, ask):
         where = sub[command].add_mutually_exclusive_group(required=True)
         where.add_argument("--cluster", help="a cluster.json")
         where.add_argument("--endpoints", help="HOST:PORT,... with the keys in the AWS_* variables")
@@ -122,6 +130,7 @@ def parser():
         sub[command].add_argument("--settle-seconds", type=float, default=90, help="allowed for settling")
         sub[command].add_argument("--read-seconds", type=float, default=120, help="after which refusals are final")
     sub[record].add_argument("--no-finish", action="store_true", help="leave the final phase to `finish`")
+    sub[probe].add_argument("--everything", action="store_true", help="every live value; only once the load has ended")
     sub[mark].add_argument("what", choices=WINDOW_NOTES)
     sub[run].add_argument("--binary", default=Path(__file__).resolve().parents[1] / "target/release/shardwright")
     sub[run].add_argument("--sets", type=int, default=1, help="each fault strikes all of them at once")

@@ -9,15 +9,12 @@ import contextlib
 import os
 import random
 import time
-from concurrent.futures import ThreadPoolExecutor
 
 import readback
 from operations import Operations
-from recorder import Recorder, note, read_meta
-from workload import HOT_KEYS
+from recorder import note
 
 RECOVERY_S = 60
-PATIENCE_S = 20
 
 
 class Faults(Operations):
@@ -268,29 +265,8 @@ class Faults(Operations):
             survivors = [self.endpoint(s) for s in self.everyone if s not in victims]
             readback.probe(self.target, self.directory, survivors)
 
-    @contextlib.contextmanager
     def asking(self, servers):
-        with self.asking_at(list(map(self.endpoint, servers))):
-            yield
-
-    @contextlib.contextmanager
-    def asking_at(self, endpoints):
-        """Puts a few requests to each server, and at the end of the block waits patiently for the answers."""
-        meta = read_meta(self.directory)
-
-        def ask(endpoint, question, *arguments):
-            with Recorder(self.target, self.directory, meta["bucket"], "asked", PATIENCE_S) as recorder:
-                getattr(recorder, question)(endpoint, *arguments)
-
-        questions = [
-            ("get", HOT_KEYS[0]), ("head", HOT_KEYS[-1]), ("list", "hot/"), ("value_at", meta["first"]),
-            ("read_log", meta["first"], 1), ("put", HOT_KEYS[1], 100),
-        ]  # fmt: skip
-        with ThreadPoolExecutor(len(self.everyone) * len(questions)) as pool:
-            asked = [pool.submit(ask, endpoint, *question) for endpoint in endpoints for question in questions]
-            yield
-        for future in asked:
-            future.result()
+        return readback.asking(self.target, self.directory, list(map(self.endpoint, servers)))
 
     def note_exits(self):
         for server in [s for s in self.cluster.pids if not self.cluster.running(s)]:

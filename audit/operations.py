@@ -27,7 +27,7 @@ class Operations:
         reader = readback.Reader(self.target, self.directory, "rights", others, 40)
 
         def ask(server, right, op):
-            with Recorder(self.target, self.directory, reader.meta["bucket"], "asked", 20) as recorder:
+            with Recorder(self.target, self.directory, reader.meta["bucket"], "asked", readback.PATIENCE_S) as recorder:
                 features.use(self.endpoint(server), recorder, right, op)
 
         def ask_all(pool):
@@ -75,7 +75,7 @@ class Operations:
         self.unrepaired.update(victims)
         self.do("restart", victims)
         self.await_recovery(victims)
-        with self.asking_at(old_endpoints):
+        with readback.asking(self.target, self.directory, old_endpoints):
             time.sleep(0.3)
             for process, _ in old.values():
                 os.kill(process.pid, signal.SIGCONT)

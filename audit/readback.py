@@ -3,6 +3,7 @@
 Here a refusal is retried through other servers, each attempt a line of its own, until a deadline.
 """
 
+import contextlib
 import os
 import random
 import time
@@ -10,7 +11,9 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
 from recorder import Recorder, note, read_meta, succeeded, undecided
+from workload import HOT_KEYS
 
+PATIENCE_S = 20
 PAGE = 1000
 THREADS = 16
 LOG_SERVERS = 5
@@ -75,6 +78,26 @@ def probe(target, directory, endpoints, seconds=40, everything=False):
         return
     for lasting in ([e for e in live if e["op"] == "append"], [e for e in live if e.get("key", "").startswith("keep/")]):
         reader.values(lasting[-150:] + random.sample(lasting, min(50, len(lasting))))
+
+
+@contextlib.contextmanager
+def asking(target, directory, endpoints):
+    """Puts a few requests to each server, and at the end of the block waits patiently for the answers."""
+    meta = read_meta(directory)
+
+    def ask(endpoint, question, *arguments):
+        with Recorder(target, directory, meta["bucket"], "asked", PATIENCE_S) as recorder:
+            getattr(recorder, question)(endpoint, *arguments)
+
+    questions = [
+        ("get", HOT_KEYS[0]), ("head", HOT_KEYS[-1]), ("list", "hot/"), ("value_at", meta["first"]),
+        ("read_log", meta["first"], 1), ("put", HOT_KEYS[1], 100),
+    ]  # fmt: skip
+    with ThreadPoolExecutor(max(1, len(endpoints)) * len(questions)) as pool:
+        asked = [pool.submit(ask, endpoint, *question) for endpoint in endpoints for question in questions]
+        yield
+    for future in asked:
+        future.result()
 
 
 def write_through(target, directory, writers, readers, seconds=40, phase="probe"):
