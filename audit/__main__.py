@@ -135,7 +135,7 @@ def parser():
     sub[run].add_argument("--binary", default=Path(__file__).resolve().parents[1] / "target/release/shardwright")
     sub[run].add_argument("--sets", type=int, default=1, help="each fault strikes all of them at once")
     sub[run].add_argument("--nodes", type=int, default=25, help="in each set")
-    sub[run].add_argument("--port", type=int, default=12000)
+    sub[run].add_argument("--port", type=int, default=21000, help="the first of some hundreds; the tests use 12000 to 18499")
     sub[run].add_argument("--data", help="where to put the servers' directories, which are removed afterwards")
     sub[run].add_argument("--faults", nargs="+", choices=faults.NAMES, default=faults.NAMES)
     sub[run].add_argument("--whole-deck", action="store_true", help="when the time is up, deal the rest of the deck")

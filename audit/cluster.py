@@ -74,7 +74,8 @@ class Cluster:
     def _lay_out(self, verb, sets, *options):
         hosts = ",".join(self._hosts(sets * self.size))
         tuning = [word for setting in self.tuning for word in ("--tune", setting)]
-        self.command("cluster", verb, "--hosts", hosts, "--dir", self.directory, "--data-dir", self.directory, *tuning, *options)
+        places = ["--dir", self.directory, "--data-dir", self.directory]
+        self.command("cluster", verb, "--hosts", hosts, *places, *tuning, *options)
 
     def _read_nodes(self):
         """Takes in the servers that are new in cluster.json."""

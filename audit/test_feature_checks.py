@@ -130,7 +130,7 @@ DOCTORINGS = {
     "revoked_key_honoured": ("rights", lambda s: s["late key"].update(status=404)),
     "revoked_token_honoured": ("rights", lambda s: s["late token"].update(status=200)),
     "closed_bucket_read": ("rights", lambda s: s["late opening"].update(status=404)),
-    "revoked_key_wrote_in_silence": ("rights", lambda s: s["late key"].update(op="put", status=None, digest=s["b"]["digest"])),
+    "revoked_key_wrote": ("rights", lambda s: s["late key"].update(op="put", status=None, digest=s["b"]["digest"])),
     "new_key_refused": ("rights", lambda s: s["use key"].update(status=403)),
     "token_beyond_its_prefix": ("rights", lambda s: s["beyond token"].update(status=404)),
     "part_taken_without_a_majority": ("needs_majority", lambda s: s["lost"].update(op="part", status=200)),
