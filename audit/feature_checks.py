@@ -94,6 +94,13 @@ def _first_seen(history):
     return lambda position: earliest[bisect.bisect_left(ends, (position, 0))]
 
 
+def follows(history, finding):
+    finding.needs("lines")
+    for follow in (read for read in history.log_reads if read.get("follow")):
+        for position, entry in enumerate(follow["entries"], follow["from"]):
+            finding.expect("lines", entry == history.log.get(position), f"expected position {position}", entry)
+
+
 def rights(history, finding):
     finding.needs(*(f"{kind}s {when}" for kind in WITHDRAWAL_NS for when in ("honoured", "tried too late")))
     kinds = {r["right"]: r["kind"] for r in history.requests if r["op"] == "grant" and succeeded(r)}
@@ -149,4 +156,4 @@ def _expect_served(history, finding, phase, kind):
         finding.expect(kind, succeeded(request), "no retry got it through", request)
 
 
-CHECKS = [uploads, copies, batches, expiry, rights, stops, replacement, sets]
+CHECKS = [uploads, copies, batches, expiry, follows, rights, stops, replacement, sets]

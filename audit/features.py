@@ -1,4 +1,4 @@
-"""The rest of the load: uploads in parts, copies, batches of deletes, expiry, and rights that are withdrawn.
+"""The rest of the load: uploads in parts, copies, batches of deletes, expiry, follows, and rights withdrawn.
 
 Each role is one thread. What takes a position is recorded as a plain `put` or `delete` would be, so that
 every check of those applies to it too.
@@ -223,6 +223,17 @@ class Expirer(Role):
                 self.call(self.recorder.put, f"{EXPIRY['prefix'][:-1]}ly/{self.recorder.new_value()}", MIN_BYTES)
 
 
+class Follower(Role):
+    """Follows the log, and resumes at another server from the last line that it got."""
+
+    def __init__(self, worker, hot_keys):
+        super().__init__(worker, hot_keys)
+        self.next = worker.gossip.first
+
+    def step(self):
+        self.next += len(self.call(self.recorder.follow, self.next, 500).get("entries", []))
+
+
 class Warden(Role):
     """Grants a right, uses it at once, withdraws it, and goes on trying it."""
 
@@ -257,4 +268,4 @@ class BucketWarden(Warden):
     kind = "opening"
 
 
-ROLES = [Uploader] * 3 + [Copier, BatchDeleter, Expirer] * 2 + [Warden, TokenWarden, BucketWarden]
+ROLES = [Uploader] * 3 + [Copier, BatchDeleter, Expirer] * 2 + [Follower, Warden, TokenWarden, BucketWarden]

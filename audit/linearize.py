@@ -83,7 +83,8 @@ def _place(history, request, floor, highest):
 def _place_log_read(request, floor, highest):
     count = len(request["entries"])
     reached = request["from"] + count - 1
-    if count < request["limit"] and reached < floor:
+    # A follow also ends, cleanly and anywhere, when its server stops.
+    if count < request["limit"] and reached < floor and not request.get("follow"):
         return None
     if count == 0:
         return floor

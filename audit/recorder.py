@@ -137,6 +137,10 @@ class Recorder:
         line = {"op": "log", "from": first, "limit": limit}
         return self.send(line, endpoint, "GET", LOG, _parse_log, query={"from": first, "limit": limit})
 
+    def follow(self, endpoint, first, limit):
+        line, query = {"op": "log", "from": first, "limit": limit, "follow": True}, {"from": first, "limit": limit}
+        return self.send(line, endpoint, "GET", LOG, _parse_log, query={**query, "follow": "true"})
+
     def value_at(self, endpoint, position):
         return self.send({"op": "value_at", "at": position}, endpoint, "GET", f"{LOG}/{position}", parse_value)
 

@@ -67,6 +67,7 @@ class LongerStory(Story):
             self.add(f"late {kind}", "get", key="none", right=kind, status=403)
 
     def operate(self):
+        self.add("follow", "log", **{"from": 2}, limit=500, follow=True, entries=self.log[1:5])
         self.note("drain", held_bytes=1, phase="removed")
         for kind in ("stopped", "replaced", "drained"):
             self.note(kind, status=0)
@@ -127,6 +128,8 @@ DOCTORINGS = {
     "uncovered_key_expired": ("expiry", lambda s: s.log_next("delete", "briefly")),
     "expired_twice": ("expiry", lambda s: s.log_next("delete", "brief/1")),
     "never_expired": ("expiry", lambda s: s.edit_entry(s["outside"]["position"], key="brief/2")),
+    "follow_skipped_a_line": ("follows", lambda s: s["follow"]["entries"].pop(1)),
+    "follow_repeated_a_line": ("follows", lambda s: s["follow"]["entries"].append(s.log[4])),
     "revoked_key_honoured": ("rights", lambda s: s["late key"].update(status=404)),
     "revoked_token_honoured": ("rights", lambda s: s["late token"].update(status=200)),
     "closed_bucket_read": ("rights", lambda s: s["late opening"].update(status=404)),
