@@ -219,6 +219,31 @@ replaced. There were 374,460 requests. The same ten checks passed, on 131,573 ac
 in doubt and 20,926 live values read at the end; disk settled at 2.14 times 2,394 MB. The same two were not
 exercised, though each of the 27,280 answers of 404 or 410 was checked against the history.
 
+## The audit of everything else
+
+The promises were listed afresh from the documents. The audit lacked nine that faults could break: uploads in parts,
+copies, batches of deletes, expiry, follows, withdrawn rights, graceful stops, replaced machines, and sets that come
+and go. Completions, copies and batches are recorded as the puts and deletes that they amount to, so the twelve older
+checks judge them too. The old load and limits are unchanged; the new load is a further process.
+
+Each run dealt every fault once (`--whole-deck`), two runs at a time, at load averages of up to 156.
+
+| commit | servers | options | data in | requests | writes acknowledged | disk / live | checks passed |
+|---|---|---|---|---|---|---|---|
+| 53876be | 25 | `--seed 81 --mb-per-s 80` | disk | 332,921 | 115,424 | 2.18 | 20 of 20 |
+| 53876be | 3 × 9 | `--seed 82 --uncached` | memory | 285,926 | 99,971 | 1.96 | **19** of 20 |
+| 53876be | 3 × 9 | the same, on other ports | memory | 392,663 | 139,750 | 1.95 | 20 of 20 |
+| a4639bf | 2 × 25 | `--seed 83 --mb-per-s 80` | memory | 451,893 | 158,530 | 2.17 | 21 of 21 |
+| 61abda8 | 25 | `--seed 84 --mb-per-s 80 --uncached` | disk | 508,393 | 174,508 | 2.28 | 21 of 21 |
+
+`follows` came after the first three. The slowest recovery took 17.4 s, and the slowest drain, of about 100 MB, 4.3 s.
+
+**The one failure was `recovers`:** a restarted server exited with `Address already in use`. The record shows
+answers that were not HTTP from its port, while it was dead, so another program had that port. The audit's ports lay
+in the range from which the tests take any block that is silent, and tests were running. The audit now starts at
+21000; the check is as it was. This also showed that binding does not reserve the S3 port until the server listens,
+up to 3 s later. A server that loses it in between exits with that error, and can be started again.
+
 ## Several sets
 
 The tests in `tests/processes/sets` use the same recorder and checkers, mostly on three sets of five: the
