@@ -19,6 +19,9 @@ pub struct Settings {
     pub request_timeout_ms: u64,
     /// How long a leader may be silent before the others elect a new one.
     pub election_timeout_ms: u64,
+    /// How often a server tells its set how it is doing. It is taken to be down after four times as
+    /// long, and says what it holds after twice as long.
+    pub ping_ms: u64,
     /// How long a server that is told to stop goes on taking requests, while it fails health checks.
     pub stop_notice_ms: u64,
     /// How long it then waits for the requests that it has taken.
@@ -104,6 +107,7 @@ impl Default for Settings {
         Settings {
             request_timeout_ms: 8000,
             election_timeout_ms: 600,
+            ping_ms: 250,
             stop_notice_ms: 500,
             stop_timeout_ms: 10_000,
             dispersal: Disperser::Any,
@@ -145,6 +149,7 @@ impl Settings {
             ("election_timeout_ms", self.election_timeout_ms, 200, 3_600_000),
             ("stop_notice_ms", self.stop_notice_ms, 0, 3_600_000),
             ("stop_timeout_ms", self.stop_timeout_ms, 0, 3_600_000),
+            ("ping_ms", self.ping_ms, 10, 5000),
             ("pack_bytes", self.pack_bytes, 64, 8 * MIB),
             ("pack_wait_ms", self.pack_wait_ms, 0, 60_000),
             ("dispersal_bytes", self.dispersal_bytes, 1, 1024 * MIB),
@@ -169,6 +174,10 @@ impl Settings {
 
     pub(crate) fn request_timeout(&self) -> Duration {
         Duration::from_millis(self.request_timeout_ms)
+    }
+
+    pub(crate) fn ping_interval(&self) -> Duration {
+        Duration::from_millis(self.ping_ms)
     }
 
     /// The free space to keep on a file system of this size.

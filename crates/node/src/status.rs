@@ -14,8 +14,6 @@ use crate::monitor::{Events, WINDOW, Window};
 use crate::order::Order;
 use crate::server::Server;
 
-const PING_INTERVAL: Duration = Duration::from_millis(250);
-
 pub(crate) async fn report(server: Arc<Server>) {
     let (context, mut strain) = (&server.context, Strain::default());
     let (mut window, mut events) = (Window::default(), Events::default());
@@ -34,7 +32,7 @@ pub(crate) async fn report(server: Arc<Server>) {
         *report.tally = window.advance(context.host.now(), context.meter.read());
         context.peers.ping_all(report);
         events.look(&server);
-        context.host.sleep(PING_INTERVAL).await;
+        context.host.sleep(context.settings.ping_interval()).await;
     }
 }
 

@@ -16,7 +16,7 @@ use crate::context::Stop;
 use crate::message::Room;
 use crate::order::Order;
 
-const ANNOUNCE_INTERVAL: Duration = Duration::from_millis(500);
+const PINGS_PER_ANNOUNCEMENT: u32 = 2;
 const RECLAIM_INTERVAL: Duration = Duration::from_millis(250);
 /// Under load the store hurries only once a quarter is waste. Beyond this part, which is what the
 /// promise on disk leaves for it, it is made to empty a segment now and then.
@@ -56,7 +56,7 @@ pub(super) async fn announce(holder: Arc<Holder>, order: Order) {
         if let Some(marks) = marks {
             order.suggest(Record::Marks(holder.context.seat.me, holder.incarnation, marks));
         }
-        holder.host().sleep(ANNOUNCE_INTERVAL).await;
+        holder.host().sleep(holder.context.settings.ping_interval() * PINGS_PER_ANNOUNCEMENT).await;
     }
 }
 

@@ -7,6 +7,7 @@ mod pings;
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -42,6 +43,8 @@ pub(crate) struct Peers {
     heard: Mutex<BTreeMap<ServerId, Heard>>,
     contacts: Mutex<Contacts>,
     most_contacts: usize,
+    /// How long a peer may go without pinging.
+    silence: Duration,
     calls: Calls,
     handler: OnceLock<Weak<dyn Handler>>,
     /// The peer that has seen this server's disk get further than it is.
@@ -65,6 +68,7 @@ impl Peers {
             presence: Mutex::new(Presence::Staying),
             heard: Mutex::default(),
             contacts: Mutex::default(),
+            silence: settings.ping_interval() * pings::SILENT_PINGS,
             most_contacts: settings.foreign_contacts as usize,
             calls: Calls::new(host.random()),
             handler: OnceLock::new(),

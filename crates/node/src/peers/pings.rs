@@ -10,8 +10,8 @@ use shardwright_host::{Lane, Moment};
 use super::Peers;
 use crate::message::{Body, Clock, Purpose, Report, Room};
 
-/// A server that has not pinged for this long is taken to be down.
-const SILENCE: Duration = Duration::from_millis(1000);
+/// A server that has missed this many pings is taken to be down.
+pub(super) const SILENT_PINGS: u32 = 4;
 
 /// How far this server has got with stopping.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -167,7 +167,7 @@ impl Peers {
         let seen = self.witness.get().and_then(|witness| witness.lock().seen(peer));
         let report = self.report.lock().clone();
         let echo = |heard: &Heard| {
-            let held = Some(self.host.since(heard.at?)).filter(|&held| held < SILENCE)?;
+            let held = Some(self.host.since(heard.at?)).filter(|&held| held < self.silence)?;
             heard.sent_us.checked_add(held.as_micros() as u64)
         };
         let echo_us = self.heard.lock().get(&peer).and_then(echo);
@@ -185,7 +185,7 @@ impl Peers {
         }
         let all = self.heard.lock();
         let heard = all.get(&server)?;
-        let is_recent = heard.at.is_some_and(|at| self.host.since(at) < SILENCE);
+        let is_recent = heard.at.is_some_and(|at| self.host.since(at) < self.silence);
         Some(at(&heard.report, is_recent && heard.phase.hears_us))
     }
 }
