@@ -98,3 +98,14 @@ were at first tested only outside the simulator. With them in it, seeds 5,000,00
 each of the two conditions always true, and had a successor keep its tenure to itself. Seeds 0, 2 and 4
 caught those. A successor keeps the old address, and the old machine never wakes: shutting it out is
 the business of TLS, which is not simulated.
+
+## Two false alarms of lost data
+
+A sweep of 100,000 seeds at `8d67729` said twice that a pack would not survive (70057902 and 70098832). In both the
+pack had rightly died: it held a part that had been sent again. One server applied both copies in one round, and so
+never showed the first. Another, a moment behind, showed it afterwards. The oracle took any place that it had not
+seen before for the newest, and sent the audit to the dead pack.
+
+The same mistake could have sent the audit to an old place that was still alive, and hidden a real loss. So the
+oracle no longer guesses: it learns places only from a round that gets further in the log than any before. Over the
+same 2,000 seeds it sees 11,347 moves where it saw 11,340, and the planted flaws are caught as before.

@@ -101,8 +101,8 @@ impl Index for MemoryIndex {
     fn write(&self, changes: Vec<Change>) {
         let current = &mut self.state.lock().current;
         let rows = &mut Arc::make_mut(current).0;
+        self.shelf.oracle.lock().observe(&changes);
         for (key, value) in changes {
-            self.shelf.oracle.lock().observe(&key, value.as_deref());
             match value {
                 Some(value) => rows.insert(key.into(), value.into()),
                 None => rows.remove(&key[..]),

@@ -68,10 +68,15 @@ impl Runtime for ServerRuntime {
         let latency = self.world.roll(|dice| self.disk_latency(dice));
         let (cluster, server) = (self.cluster.clone(), self.server);
         self.world.after(self.pid, latency, move || {
+            let cluster = cluster.upgrade().expect("the cluster outlives its processes");
+            let applied = || Some(cluster.process(server)?.1.applied_head()?.applied);
+            let before = applied();
             work();
+            let after = applied();
+            cluster.oracle.lock().end_round(before, after);
             // If the disk died partway through, that was the moment of a crash, and the process
             // must not live to act on the error.
-            cluster.upgrade().expect("the cluster outlives its processes").reap(server);
+            cluster.reap(server);
         });
     }
 

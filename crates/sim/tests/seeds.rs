@@ -208,3 +208,11 @@ fn trusting_the_old_disk_of_a_subscriber_is_caught() {
 fn leaving_a_guest_session_that_nobody_owns_is_caught() {
     is_caught_among(2, Flaw::KeepIdleGuests, "not settled: a guest");
 }
+
+/// In each, a part is sent twice within one server's round of applying, and not within another's.
+#[test]
+fn a_lagging_server_does_not_mislead_the_oracle() {
+    for seed in [70_057_902, 70_098_832] {
+        passes(seed..seed + 1, Options::default());
+    }
+}

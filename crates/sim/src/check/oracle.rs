@@ -3,11 +3,11 @@
 //! Clients could not piece the order together themselves: lines are trimmed, and a server that is
 //! cut off answers nobody. This is also where servers that disagree are caught.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use shardwright_api::{Key, Layout, Op, Position, UploadId};
-use shardwright_core::ids::PackId;
+use shardwright_core::index::Change;
 use shardwright_core::rows::{self, Extent};
 
 use super::model::Contents;
@@ -27,15 +27,37 @@ pub struct Oracle {
     layouts: BTreeMap<UploadId, (Position, Layout)>,
     /// A bucket and a prefix that a lifecycle rule may cover.
     pub mortal: Option<Key>,
-    /// Every place where a value has ever been.
-    places: BTreeSet<(PackId, u32)>,
+    /// The rows that the running server has changed in this round of applying.
+    round: Vec<Change>,
+    /// The furthest that any server has applied.
+    frontier: u64,
     /// The whole index, at each Raft entry where some server took a checkpoint.
     checkpoints: BTreeMap<u64, Arc<Rows>>,
 }
 
 impl Oracle {
-    /// Sees a server change a row of its index. The keys are described in [`rows`].
-    pub fn observe(&mut self, key: &[u8], row: Option<&[u8]>) {
+    /// Sees a server change rows of its index.
+    pub fn observe(&mut self, changes: &[Change]) {
+        self.round.extend_from_slice(changes);
+    }
+
+    /// The server has finished a piece of work, which took it from one Raft index to another.
+    ///
+    /// Where values lie is learned only from a round that gets further than any before it. A server
+    /// that lags may show a place that no other did, since a round shows only how each row ended.
+    pub fn end_round(&mut self, from: Option<u64>, to: Option<u64>) {
+        let round = std::mem::take(&mut self.round);
+        // Otherwise it has stopped instead of publishing, and its rows are of no known index.
+        let Some(applied) = to.filter(|_| to > from) else { return };
+        let is_furthest = applied > self.frontier;
+        for (key, row) in round.iter().filter(|(key, _)| is_furthest || key[0] == b'h') {
+            self.learn(key, row.as_deref());
+        }
+        self.frontier = self.frontier.max(applied);
+    }
+
+    /// The keys are described in [`rows`].
+    fn learn(&mut self, key: &[u8], row: Option<&[u8]>) {
         match (key, row) {
             ([b'h', last @ ..], Some(row)) => {
                 let last = Position::from_be_bytes(last.try_into().expect("a position"));
@@ -51,19 +73,14 @@ impl Oracle {
                     self.layouts.insert(upload, (value.info.position, *layout));
                     return self.assemble(upload);
                 }
-                // A server that lags shows places that the value has since been moved from.
-                let is_new = |extent: &&Extent| self.places.insert((extent.pack, extent.offset));
-                let has_new = value.extents.iter().filter(is_new).count() > 0;
                 let known = self.extents.entry(value.info.position).or_default();
-                if has_new {
-                    let before = std::mem::replace(known, value.extents);
-                    for (from, to) in before.iter().zip(known).filter(|(from, to)| from != to) {
-                        count(match (from.set == to.set, before.len()) {
-                            (true, _) => "check: values moved by compaction",
-                            (false, 1) => "check: values moved to another set",
-                            (false, _) => "check: parts of large values moved to another set",
-                        });
-                    }
+                let before = std::mem::replace(known, value.extents);
+                for (from, to) in before.iter().zip(known).filter(|(from, to)| from != to) {
+                    count(match (from.set == to.set, before.len()) {
+                        (true, _) => "check: values moved by compaction",
+                        (false, 1) => "check: values moved to another set",
+                        (false, _) => "check: parts of large values moved to another set",
+                    });
                 }
             }
             ([b'm', upload @ .., high, low], Some(row)) => {
@@ -80,8 +97,7 @@ impl Oracle {
     }
 
     fn observe_part(&mut self, upload: UploadId, number: u16, part: rows::Value) {
-        let is_new = |extent: &&Extent| self.places.insert((extent.pack, extent.offset));
-        if part.extents.iter().filter(is_new).count() > 0 {
+        if self.parts.get(&(upload, number)) != Some(&part.extents) {
             if self.layouts.contains_key(&upload) {
                 count("check: parts moved after their completion");
             }
