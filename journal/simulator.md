@@ -77,7 +77,13 @@ seeds of the test command could miss a real bug of that kind: run 100,000 after 
   passed 33,000 such seeds, and showed only once F servers stayed away.
 - Leaving unanswered writes open for ever in `porcupine-rs`. One seed in 5,000 was still undecided
   after two minutes. Such a write must now take effect before any client is shown a later position,
-  which admits fewer histories, and no seed has timed out since.
+  which admits fewer histories.
+- Telling `porcupine-rs` the order of plain puts alone. Seed 70,084,537 at `8d67729` was undecided after a
+  minute, though the exact check had passed it. Some 25 deletes of one key overlapped and took effect
+  together, while reads still saw the value. Deletes commute, so each wrong turn was undone only after
+  every subset of them had been tried. Now all writes of a key must keep the order of their positions.
+  That admits fewer histories again, the limit is the same, and the same run passes in 38 ms. Test:
+  `a_history_with_many_overlapping_deletes_is_decided`.
 - Measuring disk use on the durable copy. Removed files need not be synced, so it showed surplus
   that was already gone.
 - A client that kept every piece of a download. Pieces count against the server's memory for reads,

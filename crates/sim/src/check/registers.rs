@@ -18,9 +18,8 @@ const PATIENCE: Duration = Duration::from_secs(60);
 #[derive(Clone, Debug)]
 enum Step {
     Read(Option<Etag>),
-    Write(Condition, Option<Etag>),
-    /// A put without a condition, and how many such puts of its key precede it in the order.
-    Put(Etag, usize),
+    /// A put or a delete, and how many writes of its key precede it in the order.
+    Write(Condition, Option<Etag>, usize),
     Refused(Condition),
 }
 
@@ -28,7 +27,7 @@ enum Step {
 struct Register;
 
 impl porcupine_rs::Model for Register {
-    /// What the key holds, and how many [`Step::Put`]s it has seen.
+    /// What the key holds, and how many [`Step::Write`]s it has seen.
     type State = (Option<Etag>, usize);
     type Op = Step;
     type Metadata = ();
@@ -37,30 +36,31 @@ impl porcupine_rs::Model for Register {
         (None, 0)
     }
 
-    fn step(&(held, puts): &Self::State, step: &Step) -> (bool, Self::State) {
+    fn step(&(held, writes): &Self::State, step: &Step) -> (bool, Self::State) {
         match step {
-            Step::Read(seen) => (*seen == held, (held, puts)),
-            Step::Write(condition, new) => (holds(condition, held), (*new, puts)),
-            Step::Put(new, earlier) => (*earlier == puts, (Some(*new), puts + 1)),
-            Step::Refused(condition) => (!holds(condition, held), (held, puts)),
+            Step::Read(seen) => (*seen == held, (held, writes)),
+            Step::Write(condition, new, earlier) => {
+                (*earlier == writes && holds(condition, held), (*new, writes + 1))
+            }
+            Step::Refused(condition) => (!holds(condition, held), (held, writes)),
         }
     }
 }
 
 /// Each unanswered write would double the search. So it is left out if it had no effect, and
-/// otherwise must have had it by the turn given in `effects`. So would each put of a burst, so
-/// those must keep the order of their positions. All this only narrows what may pass.
+/// otherwise must have had it by the turn given in `effects`. So would each of many writes that
+/// overlap, so all must keep the order of their positions. All this only narrows what may pass.
 pub fn check(history: &[Operation], effects: &[Option<Effect>]) -> Result<(), String> {
     let mut registers = BTreeMap::<&Key, Vec<porcupine_rs::Operation<Register>>>::new();
-    let mut puts = BTreeMap::<&Key, usize>::new();
+    let mut writes = BTreeMap::<&Key, usize>::new();
     let mut operations: Vec<_> = history.iter().zip(effects).collect();
     operations.sort_by_key(|(_, effect)| effect.map(|effect| effect.position));
     for (operation, effect) in operations {
         let Some((key, mut op)) = step(operation, effect.is_some()) else { continue };
-        if let Step::Write(Condition::Always, Some(new)) = op {
-            let earlier = puts.entry(key).or_default();
-            op = Step::Put(new, *earlier);
-            *earlier += 1;
+        if let Step::Write(.., earlier) = &mut op {
+            let count = writes.entry(key).or_default();
+            *earlier = *count;
+            *count += 1;
         }
         let unanswered = effect.filter(|_| !operation.answer.is_definite());
         let returned = unanswered.map_or(operation.returned, |effect| effect.by_turn);
@@ -103,6 +103,47 @@ fn step(operation: &Operation, effective: bool) -> Option<(&Key, Step)> {
         Answer::Refused(Refusal::ConditionFailed | Refusal::NoSuchKey) => {
             Some((key, Step::Refused(condition.clone())))
         }
-        _ => effective.then(|| (key, Step::Write(condition.clone(), new))),
+        _ => effective.then(|| (key, Step::Write(condition.clone(), new, 0))),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::history::Value;
+
+    const VALUE: Value = Value { seed: 1, size: 1 };
+
+    /// The verdict on a put, sixty deletes that stay unanswered, and reads that find the value or not.
+    fn verdict(reads: [bool; 2]) -> Result<(), String> {
+        let key = Key { bucket: STEADY_BUCKET.into(), key: "k".into() };
+        let (attributes, condition) = (VALUE.attributes(), Condition::Always);
+        let put = Command::Put { key: key.clone(), attributes, condition: condition.clone() };
+        let delete = Command::Delete { key: key.clone(), condition };
+        let mut steps = vec![(Request::Write(put), Answer::Written(1))];
+        steps.extend((0..60).map(|_| (Request::Write(delete.clone()), Answer::Unknown)));
+        let mut effects: Vec<_> =
+            (1..=61).map(|position| Some(Effect { position, by_turn: u64::MAX })).collect();
+        for found in reads {
+            let answer = match found {
+                true => Answer::Described((1, VALUE)),
+                false => Answer::Refused(Refusal::NoSuchKey),
+            };
+            steps.push((Request::Head(Name::Key(key.clone())), answer));
+            effects.push(None);
+        }
+        let at = |((request, answer), called)| Operation {
+            request,
+            called,
+            answer,
+            returned: called + 1,
+        };
+        check(&steps.into_iter().zip((0..).step_by(2)).map(at).collect::<Vec<_>>(), &effects)
+    }
+
+    #[test]
+    fn a_history_with_many_overlapping_deletes_is_decided() {
+        assert_eq!(verdict([true, false]), Ok(()));
+        assert!(verdict([false, true]).is_err_and(|why| why.contains("Illegal")));
     }
 }
