@@ -146,3 +146,10 @@ What was wrong, how it was found, and the test that now guards against it.
 - **`status` named no problem when a set other than the first had lost too many disks** (review). Its empty servers
   rejoin, since the voters have a majority, and so did not look diskless. Test:
   `a_set_that_has_lost_too_many_disks_says_so_until_its_values_are_given_up`.
+- **A log smaller than the gap between checkpoints let writes through only every five seconds** (seed 70,014,046 at
+  `8d67729`). A follower takes no entries once its log is four times `log_keep_bytes`, and can drop none until a
+  checkpoint. But a checkpoint came only after `checkpoint_bytes` or five seconds. With the first far larger, the retries
+  of stalled requests filled the log again as soon as it had room, and one gateway had no write answered for a minute.
+  Nothing was lost, and the defaults (64 MiB and 8 MiB) are the right way round. A checkpoint is now also due when the
+  entries since the last would fill the log. With that rule switched on only in mid-stall, the same run recovers. Test:
+  `writes_do_not_wait_for_a_checkpoint_when_the_log_is_smaller_than_the_gap_between_two`.

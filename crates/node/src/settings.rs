@@ -78,7 +78,7 @@ pub struct Settings {
     /// The dead bytes that each server leaves in its part of the packs, beyond the allowance.
     pub compaction_slack_bytes: u64,
 
-    /// How much of the Raft log is applied between checkpoints of the index.
+    /// How much of the Raft log is applied between checkpoints of the index, at most.
     pub checkpoint_bytes: u64,
     /// How long a Raft entry is kept at least, so that a server that was away needs no snapshot.
     pub log_keep_ms: u64,

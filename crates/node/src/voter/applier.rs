@@ -16,6 +16,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use super::Voter;
 use super::driver::Event;
+use super::log::ENTRY_OVERHEAD_BYTES;
 use crate::context::Stop;
 use crate::order::{self, Follower};
 
@@ -43,6 +44,8 @@ struct Applier {
     follower: Arc<dyn Follower>,
     /// What has been applied since the last checkpoint, and since when.
     dirty: Option<(u64, Moment)>,
+    /// The last entry of the last checkpoint, which may not be durable yet.
+    sealed: u64,
     checkpoints: mpsc::Sender<Arc<Head>>,
 }
 
@@ -54,11 +57,19 @@ pub(super) fn start(
     follower: Arc<dyn Follower>,
 ) -> mpsc::UnboundedSender<Apply> {
     let (applies, queue) = mpsc::unbounded_channel();
-    let (checkpoints, sealed) = mpsc::channel(1);
-    let applier =
-        Applier { voter: voter.clone(), incarnation, machine, follower, dirty: None, checkpoints };
+    let (checkpoints, heads) = mpsc::channel(1);
+    let sealed = voter.state().head.applied;
+    let applier = Applier {
+        voter: voter.clone(),
+        incarnation,
+        machine,
+        follower,
+        dirty: None,
+        sealed,
+        checkpoints,
+    };
     voter.context.spawn_vital(run(Box::new(applier), queue));
-    voter.context.spawn_vital(flush(voter.clone(), sealed));
+    voter.context.spawn_vital(flush(voter.clone(), heads));
     applies
 }
 
@@ -143,11 +154,15 @@ impl Applier {
     fn checkpoint_if_due(&mut self) {
         let (context, Some((bytes, since))) = (&self.voter.context, self.dirty) else { return };
         let head = self.voter.state().head;
+        // The log lets go of nothing after the last checkpoint, and takes no more once overdrawn.
+        let log_bytes = bytes + head.applied.saturating_sub(self.sealed) * ENTRY_OVERHEAD_BYTES;
         let due = bytes >= context.settings.checkpoint_bytes
+            || log_bytes >= context.settings.log_keep_bytes
             || head.membership != self.voter.checkpoint.get().membership
             || context.host.since(since) >= CHECKPOINT_INTERVAL;
         if due && let Ok(slot) = self.checkpoints.try_reserve() {
             self.machine.checkpoint();
+            self.sealed = head.applied;
             slot.send(head);
             self.dirty = None;
         }

@@ -11,7 +11,7 @@ use shardwright_store::{Ballot, Base, Entry, Recovered};
 use super::wire;
 
 /// What an entry costs in memory beyond its data, roughly.
-const ENTRY_OVERHEAD_BYTES: u64 = 96;
+pub(super) const ENTRY_OVERHEAD_BYTES: u64 = 96;
 
 pub(super) struct Log {
     initial: RaftState,

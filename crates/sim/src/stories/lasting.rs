@@ -100,6 +100,21 @@ fn a_deposed_leader_that_wakes_is_not_sent_the_log_once_for_every_heartbeat_that
 }
 
 #[test]
+fn writes_do_not_wait_for_a_checkpoint_when_the_log_is_smaller_than_the_gap_between_two() {
+    tell(3, Settings { log_keep_bytes: 1000, ..Settings::default() }, |cluster| async move {
+        let (mut client, gateway) = (Client::new(&cluster), follower(&cluster));
+        // Not puts, since a client may dawdle over those.
+        let key = Key { bucket: STEADY_BUCKET.into(), key: "k".into() };
+        let delete = Request::Write(Command::Delete { key, condition: Condition::Always });
+        for _ in 0..100 {
+            let answer = client.ask(gateway, delete.clone(), Duration::from_secs(3)).await;
+            assert!(matches!(answer, Answer::Written(_)), "a delete got {answer:?}");
+            cluster.sleep(Duration::from_millis(50)).await;
+        }
+    });
+}
+
+#[test]
 fn reads_are_answered_over_slow_links() {
     tell(5, Settings { election_timeout_ms: 5000, ..Settings::default() }, |cluster| async move {
         cluster.wires.set_weather(Weather { latency_us: 600_000, ..Weather::FAIR });
