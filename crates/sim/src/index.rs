@@ -155,7 +155,7 @@ impl Staged for Replacement {
         let Replacement { index, rows } = *self;
         index.shelf.replace(&rows)?;
         let current = Arc::new(rows);
-        index.shelf.oracle.lock().compare_checkpoint(&current);
+        index.shelf.oracle.lock().observe_snapshot(&current);
         *index.state.lock() = State { current, sealed: None };
         Ok(())
     }

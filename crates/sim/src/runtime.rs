@@ -69,11 +69,9 @@ impl Runtime for ServerRuntime {
         let (cluster, server) = (self.cluster.clone(), self.server);
         self.world.after(self.pid, latency, move || {
             let cluster = cluster.upgrade().expect("the cluster outlives its processes");
-            let applied = || Some(cluster.process(server)?.1.applied_head()?.applied);
-            let before = applied();
             work();
-            let after = applied();
-            cluster.oracle.lock().end_round(before, after);
+            let head = cluster.process(server).and_then(|(_, node)| node.applied_head());
+            cluster.oracle.lock().end_round(head.as_deref());
             // If the disk died partway through, that was the moment of a crash, and the process
             // must not live to act on the error.
             cluster.reap(server);

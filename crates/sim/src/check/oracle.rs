@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use shardwright_api::{Key, Layout, Op, Position, UploadId};
+use shardwright_core::head::Head;
 use shardwright_core::index::Change;
 use shardwright_core::rows::{self, Extent};
 
@@ -17,7 +18,7 @@ use crate::trace::count;
 #[derive(Default)]
 pub struct Oracle {
     pub order: Vec<Op>,
-    /// The store at the end of the order.
+    /// The store at the frontier.
     pub contents: Contents,
     /// Where the value of each position is now.
     pub extents: BTreeMap<Position, Vec<Extent>>,
@@ -31,41 +32,51 @@ pub struct Oracle {
     round: Vec<Change>,
     /// The furthest that any server has applied.
     frontier: u64,
+    /// The last position at the frontier.
+    published: Position,
     /// The whole index, at each Raft entry where some server took a checkpoint.
     checkpoints: BTreeMap<u64, Arc<Rows>>,
 }
 
 impl Oracle {
-    /// Sees a server change rows of its index.
+    /// Sees a server change rows of its index. Its history is checked at once, however the round ends.
     pub fn observe(&mut self, changes: &[Change]) {
-        self.round.extend_from_slice(changes);
-    }
-
-    /// The server has finished a piece of work, which took it from one Raft index to another.
-    ///
-    /// Where values lie is learned only from a round that gets further than any before it. A server
-    /// that lags may show a place that no other did, since a round shows only how each row ended.
-    pub fn end_round(&mut self, from: Option<u64>, to: Option<u64>) {
-        let round = std::mem::take(&mut self.round);
-        // Otherwise it has stopped instead of publishing, and its rows are of no known index.
-        let Some(applied) = to.filter(|_| to > from) else { return };
-        let is_furthest = applied > self.frontier;
-        for (key, row) in round.iter().filter(|(key, _)| is_furthest || key[0] == b'h') {
-            self.learn(key, row.as_deref());
-        }
-        self.frontier = self.frontier.max(applied);
-    }
-
-    /// The keys are described in [`rows`].
-    fn learn(&mut self, key: &[u8], row: Option<&[u8]>) {
-        match (key, row) {
-            ([b'h', last @ ..], Some(row)) => {
+        for (key, row) in changes {
+            if let ([b'h', last @ ..], Some(row)) = (&key[..], row) {
                 let last = Position::from_be_bytes(last.try_into().expect("a position"));
                 let ops: Vec<Op> = postcard::from_bytes(row).expect("a row of history");
                 (last + 1 - ops.len() as Position..)
                     .zip(ops)
                     .for_each(|(at, op)| self.extend(at, op));
             }
+        }
+        self.round.extend_from_slice(changes);
+    }
+
+    /// Sees a server install a snapshot, which outdates all that it wrote earlier in the round.
+    pub fn observe_snapshot(&mut self, index: &Arc<Rows>) {
+        self.round.clear();
+        self.compare_checkpoint(index);
+    }
+
+    /// The server has finished a piece of work, and this is the head that it has published.
+    ///
+    /// Where values lie is learned only from a round that gets further than any before it. A server
+    /// that lags may show a place that no other did, since a round shows only how each row ended.
+    /// One that stops instead of publishing still shows an old head, and so counts as lagging.
+    pub fn end_round(&mut self, head: Option<&Head>) {
+        let round = std::mem::take(&mut self.round);
+        let Some(head) = head.filter(|head| head.applied > self.frontier) else { return };
+        for position in self.published + 1..=head.position {
+            self.contents.apply(position, &self.order[position as usize - 1]);
+        }
+        round.iter().for_each(|(key, row)| self.learn(key, row.as_deref()));
+        (self.frontier, self.published) = (head.applied, head.position);
+    }
+
+    /// The keys are described in [`rows`].
+    fn learn(&mut self, key: &[u8], row: Option<&[u8]>) {
+        match (key, row) {
             ([b'a' | b'o', ..], Some(row)) => {
                 let value: rows::Value = postcard::from_bytes(row).expect("a value's row");
                 if let Some(layout) = value.layout {
@@ -119,16 +130,52 @@ impl Oracle {
             assert!(*first == op, "two orders: position {position} is both {first:?} and {op:?}");
         } else {
             assert!(position as usize == self.order.len() + 1, "two orders: a gap at {position}");
-            self.contents.apply(position, &op);
             self.order.push(op);
         }
     }
 
-    /// Sees a server take a checkpoint, or install a snapshot.
+    /// Sees a server take a checkpoint.
     pub fn compare_checkpoint(&mut self, index: &Arc<Rows>) {
         let Some(head) = index.0.get(rows::HEAD) else { return };
         let applied = rows::decode_head(head).expect("a head").applied;
         let first = self.checkpoints.entry(applied).or_insert_with(|| index.clone());
         assert!(first == index, "two orders: the states after entry {applied} differ");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shardwright_api::{Attributes, Info};
+    use shardwright_code::Shape;
+    use shardwright_core::rows::ByPosition;
+
+    use super::*;
+
+    fn history(size: u64) -> Change {
+        let ops = vec![Op::Append { size, etag: Attributes::default().etag }];
+        ([&b"h"[..], &1u64.to_be_bytes()].concat(), Some(postcard::to_allocvec(&ops).unwrap()))
+    }
+
+    #[test]
+    #[should_panic(expected = "two orders")]
+    fn a_round_that_ends_in_a_stop_must_still_agree() {
+        let mut oracle = Oracle::default();
+        for size in [1, 2] {
+            oracle.observe(&[history(size)]);
+            oracle.end_round(None);
+        }
+    }
+
+    #[test]
+    fn a_snapshot_outdates_the_rows_before_it() {
+        let info = Info { position: 1, size: 0, modified_ms: 0, attributes: Attributes::default() };
+        let row = postcard::to_allocvec(&rows::Value { info, extents: Vec::new(), layout: None });
+        let mut head = Head::genesis(Shape::new(1).unwrap());
+        head.applied = 1;
+        let mut oracle = Oracle::default();
+        oracle.observe(&[(ByPosition::Appends.key(1), row.ok())]);
+        oracle.observe_snapshot(&Arc::default());
+        oracle.end_round(Some(&head));
+        assert!(oracle.extents.is_empty());
     }
 }
