@@ -115,3 +115,11 @@ seen before for the newest, and sent the audit to the dead pack.
 The same mistake could have sent the audit to an old place that was still alive, and hidden a real loss. So the
 oracle no longer guesses: it learns places only from a round that gets further in the log than any before. Over the
 same 2,000 seeds it sees 11,347 moves where it saw 11,340, and the planted flaws are caught as before.
+
+A second look at that change found three flaws in it. A round that ended in a stop was no longer compared with the
+order. Rows written before a snapshot, in a round that went on past the frontier, would have been taken for the
+newest. And an empty part now counted as an upload to abort, which changed the course of 2 seeds in 500. With those
+mended, seeds 0 to 499 have the fingerprints that they had at `8d67729`. A temporary check compared the place of every
+live value with the furthest server's index after 83,944 rounds of those seeds, and found no difference. Three
+mistakes made by hand were each caught within the first 40 seeds: a move that frees the old place without recording
+the new, a sweep that frees the parts it should keep, and a part sent again that frees both copies.

@@ -24,6 +24,8 @@ pub struct Oracle {
     pub extents: BTreeMap<Position, Vec<Extent>>,
     /// Where each part is now, or last was.
     parts: BTreeMap<(UploadId, u16), Vec<Extent>>,
+    /// Whether any server has shown a part with bytes in it, even one that lags.
+    has_uploads: bool,
     /// The object that each completed upload became.
     layouts: BTreeMap<UploadId, (Position, Layout)>,
     /// A bucket and a prefix that a lifecycle rule may cover.
@@ -42,6 +44,10 @@ impl Oracle {
     /// Sees a server change rows of its index. Its history is checked at once, however the round ends.
     pub fn observe(&mut self, changes: &[Change]) {
         for (key, row) in changes {
+            if let ([b'm', ..], Some(row)) = (&key[..], row) {
+                let part: rows::Value = postcard::from_bytes(row).expect("a part's row");
+                self.has_uploads |= !part.extents.is_empty();
+            }
             if let ([b'h', last @ ..], Some(row)) = (&key[..], row) {
                 let last = Position::from_be_bytes(last.try_into().expect("a position"));
                 let ops: Vec<Op> = postcard::from_bytes(row).expect("a row of history");
@@ -104,7 +110,7 @@ impl Oracle {
     }
 
     pub fn has_uploads(&self) -> bool {
-        !self.parts.is_empty()
+        self.has_uploads
     }
 
     fn observe_part(&mut self, upload: UploadId, number: u16, part: rows::Value) {
@@ -147,7 +153,6 @@ impl Oracle {
 mod tests {
     use shardwright_api::{Attributes, Info};
     use shardwright_code::Shape;
-    use shardwright_core::rows::ByPosition;
 
     use super::*;
 
@@ -173,7 +178,7 @@ mod tests {
         let mut head = Head::genesis(Shape::new(1).unwrap());
         head.applied = 1;
         let mut oracle = Oracle::default();
-        oracle.observe(&[(ByPosition::Appends.key(1), row.ok())]);
+        oracle.observe(&[(b"a".to_vec(), row.ok())]);
         oracle.observe_snapshot(&Arc::default());
         oracle.end_round(Some(&head));
         assert!(oracle.extents.is_empty());
