@@ -265,3 +265,58 @@ of 90 to 280, with all twelve kinds of fault. Rot was dealt first, to two server
 among the 12 from then on. There were 416,682 requests, and all twelve checks passed: 129,915 acknowledged
 writes, 9,300 in doubt, 22,422 live values read at the end, 22 writes through a set without a majority, and
 308 recoveries. Disk settled at 2.07 times 2,309 MB.
+
+## Everything again, by a second reader
+
+These runs were made and read by someone who wrote neither the system nor the audit. Each was made once, with
+a new seed, and none failed. All are at `8d67729` unless they say otherwise.
+
+### The audit
+
+| where | servers | options | requests | writes acknowledged | in doubt | read at the end | disk / live | checks passed |
+|---|---|---|---|---|---|---|---|---|
+| one machine, on disk | 25 | `--seed 101 --mb-per-s 80` | 492,176 | 174,426 | 3,159 | 21,734 | 2.28 | 21 of 21 |
+| one machine, in memory | 3 × 9 | `--seed 102 --uncached` | 319,940 | 111,867 | 2,163 | 15,525 | 1.87 | 21 of 21 |
+| 25 machines | 25 | `--seed 103 --mb-per-s 40`, caches off | 356,613 | 123,285 | 2,254 | 17,521 | 2.06 | 17; 4 not exercised |
+
+The first two ran at once and dealt the whole deck. Their slowest recoveries took 15.6 and 6.8 s.
+
+The 25 machines had 2 cores each, and the client another machine. In five minutes they met:
+
+- power cuts that dropped unsynced writes: 12 machines, the other 12, all 25, and 12 during 5% loss and 10 ms of delay;
+- two-way, one-way and three-way partitions, a pause of 12, and a SIGTERM;
+- 12 wiped disks; one of those machines was then destroyed, and an empty one took its address.
+
+Then all 25 lost power again, and every live value was read from 13, of which 12 were the refilled ones.
+`recovers`, `stops`, `replacement` and `sets` were not exercised, since only the one-machine runner judges them.
+The servers' logs show no error, no panic and no start that was not asked for.
+
+### The long forms
+
+    SHARDWRIGHT_LONG=1 cargo test --release --test processes -- faults:: sets:: --nocapture
+
+All 27 tests passed, side by side, in 852 s. They draw their faults afresh each time, and have no seed.
+
+| test | result |
+|---|---|
+| failover | a new write after 66, 30 and 57 ms, for tails of 100, 1,000 and 10,000 |
+| pruning races | 20 rounds, 151,899 writes, packs at levels 4 to 10; 4,209 to 25,005 values read from the 13 |
+| churn | 133 faults in 10.2 minutes, 96 at the leader; 61,353 writes and 61,876 reads; at most 4.1 s without a write |
+| gateways that die, and that pause | 59,321 and 13,318 writes; no orphan was left |
+| subscribers, while relays and leaders fail | 54,524 writes and 41,990 reads |
+
+The pruning race at saturation then had the machine to itself for its ten rounds, and passed: 1,132,551 writes were
+acknowledged, packs reached levels 3 to 8, and 32,019 to 217,645 values were read from the 13 after each kill.
+Before the faults the rate was 7,045 to 10,821 writes a second in nine rounds, and 3,673 in the second, which
+followed the largest round. From the first fault to the kill it was 2,467 to 7,786.
+
+### Two changes to the audit
+
+**The move to other ports was sound.** In the failed run of seed 82, port 15139 gave three answers that were not
+HTTP: one before server 26 could have been listening, and two after it had exited. No other server of that audit, or
+of the one beside it, had the port. Server 26 was then alone in one of the tests' blocks, and had been dead for 10 s,
+so the block was free for a test to take. That a test took it is inferred: the record does not name the owner.
+The change moved a default and nothing else, and an exit with a sound disk still fails `recovers`.
+
+**Starting by `cluster init` is as strict.** No check or limit depends on how the servers are started, and now their
+exit statuses are seen too. The audit no longer runs `cluster up`, which `tests/server_commands.rs` covers without load.
