@@ -269,7 +269,10 @@ writes, 9,300 in doubt, 22,422 live values read at the end, 22 writes through a 
 ## Everything again, by a second reader
 
 These runs were made and read by someone who wrote neither the system nor the audit. Each was made once, with
-a new seed, and none failed. All are at `8d67729` unless they say otherwise.
+a new seed, at `8d67729`, and none failed. They precede `e4a745b`, which changed when checkpoints are taken.
+
+Two further runs, at `86df860` with seeds 104 and 105, never started: two other audits had the same ports. For 90 s
+their servers held 12 ports of each of those audits. Nothing keeps two audits apart but `--port`.
 
 ### The audit
 
