@@ -323,3 +323,11 @@ The change moved a default and nothing else, and an exit with a sound disk still
 
 **Starting by `cluster init` is as strict.** No check or limit depends on how the servers are started, and now their
 exit statuses are seen too. The audit no longer runs `cluster up`, which `tests/server_commands.rs` covers without load.
+
+## Two audits on the same ports
+
+Two runs at `86df860`, after the change to checkpoints, have no verdict: `--seed 201 --mb-per-s 80` on 25 servers, and
+`--seed 202 --uncached` on 3 × 9. After 41 s a second pair of audits was started on the same ports, and its servers took
+those of servers that had just been killed. Ours then exited 397 and 394 times, always with `Address already in use`,
+which `recovers` counts as a violation. The runs were interrupted after 151,127 and 120,856 requests, so no check was
+made, and they say nothing about that commit. Audits that run at once need a `--port` each.

@@ -123,3 +123,14 @@ mended, seeds 0 to 499 have the fingerprints that they had at `8d67729`. A tempo
 live value with the furthest server's index after 83,944 rounds of those seeds, and found no difference. Three
 mistakes made by hand were each caught within the first 40 seeds: a move that frees the old place without recording
 the new, a sweep that frees the parts it should keep, and a part sent again that frees both copies.
+
+## A second reading of the second checker
+
+`af20b0c` tells `porcupine-rs` the order of all writes of a key. It is at least as strict as before: the operations,
+their times, the conditions and the time limit are the same, and the order of all writes implies that of the plain puts.
+
+If the exact check is right, this one can reject nothing more, and that was so before too. It guards against mistakes in
+the exact check, since it places reads and refusals in real time by a search of its own. It does share `holds` and the
+effects, so it is no second opinion on what a condition means or on which request wrote a position. To see it work, we
+had the exact check ignore real time for reads, in a copy of `86df860`. With `SkipReadIndex` planted, `porcupine-rs` then
+rejected 141 of seeds 0 to 299. Without the flaw it passed all 300.
