@@ -134,3 +134,7 @@ the exact check, since it places reads and refusals in real time by a search of 
 effects, so it is no second opinion on what a condition means or on which request wrote a position. To see it work, we
 had the exact check ignore real time for reads, in a copy of `86df860`. With `SkipReadIndex` planted, `porcupine-rs` then
 rejected 141 of seeds 0 to 299. Without the flaw it passed all 300.
+
+## The last sweep
+
+After those four seeds of the 100,000 from 70,000,000 had been dealt with, the 100,000 from 80,000,000 all passed at `86df860`.

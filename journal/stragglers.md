@@ -74,3 +74,9 @@ With 12 down it is 6 MiB, where 32 would have made 416 MiB of shares, twice what
 Until now these machines had kept their data on an 8 GiB loop device, an ext4 within an ext4. The stages above
 are from that, and that run's put p99 was 350 ms. The other runs at 800 MB/s used the machines' disks directly,
 which brought a usual server's sync to 1 / 8 ms. The figures of earlier journals are all from the loop device.
+
+## It did not repeat
+
+On the next set of machines, whose hosts took more, these defaults missed the limits at 800 MB/s in five runs of five. In
+turn with `22b6eda` their put p99 was 369, 393 and 469 ms, against 471, 506 and 395. So the tuning may help, but the four of
+four above owed much to calmer machines.
