@@ -2,7 +2,7 @@
 
 use std::mem::ManuallyDrop;
 use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -44,6 +44,7 @@ pub struct Args {
 /// Runs `node`.
 pub fn run(args: Args) -> Result<()> {
     let config = Config::load(&args.config)?;
+    let began_as = machine(&config)?;
     // Asked now, because the answer is useless once an upgrade has replaced the file.
     let program = env::current_exe().context("cannot find this program")?;
     process::keep_files_private();
@@ -69,11 +70,27 @@ pub fn run(args: Args) -> Result<()> {
             }
             bail!(why)
         }
+        Some(Stop::Restart(_)) if is_replaced(&args.config, &began_as) => {
+            warn!("this server's files now describe the machine that has replaced it, so it stops");
+            Ok(())
+        }
         Some(Stop::Restart(why)) => {
             warn!("restarting: {why}");
             Err(Command::new(program).args(env::args_os().skip(1)).exec()).context("cannot restart")
         }
     }
+}
+
+/// The address and the certificate that a configuration gives its machine.
+fn machine(config: &Config) -> Result<(String, String)> {
+    Ok((config.address()?.into(), config.mesh_options()?.credentials.cert_pem))
+}
+
+/// Whether `cluster replace` has rewritten the files since this process read them. To restart from
+/// them would be to start as its own successor.
+fn is_replaced(path: &Path, (address, certificate): &(String, String)) -> bool {
+    let now = Config::load(path).and_then(|config| machine(&config));
+    now.is_ok_and(|now| now.0 != *address && now.1 != *certificate)
 }
 
 /// Returns why the server stopped itself, or `None` if it was asked to or has been replaced.
