@@ -122,3 +122,15 @@ async fn an_encoder_need_not_wait_for_answers_and_its_playlist_follows_its_segme
     assert!(segment.contains("video/mp2t") && segment.ends_with("frames"), "{segment}");
     fetched(&cluster, 1, "live/cut.ts", 404).await;
 }
+
+#[tokio::test]
+async fn an_encoders_write_is_made_though_it_hung_up_before_the_server_looked() {
+    let mut cluster = Cluster::new(3).await;
+    run(&cluster, "bucket open test --prefix live/").await;
+    let token = run(&cluster, "token create --bucket test --prefix live/").await;
+    let head = format!("PUT /{BUCKET}/live/empty.ts HTTP/1.1\r\nhost: h\r\ncontent-length: 0\r\n");
+    cluster.pause(&[0]);
+    drop(send(&cluster, 0, &format!("{head}authorization: Bearer {}\r\n\r\n", token.trim())).await);
+    cluster.resume(&[0]);
+    fetched(&cluster, 1, "live/empty.ts", 200).await;
+}

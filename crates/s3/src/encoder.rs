@@ -122,9 +122,14 @@ impl Encoders {
 pub struct Unattended<'a>(Mutex<Option<BoxFuture<'a, Reply>>>);
 
 impl<'a> Unattended<'a> {
-    /// Does `work`. If this future is dropped, the rest is left for [`Unattended::finish`].
-    pub async fn begin(&self, work: BoxFuture<'a, Reply>) -> Reply {
+    /// Takes `work` on. This must not wait for a first poll: if the sender's goodbye has arrived
+    /// with its request, there never is one.
+    pub fn hold(&self, work: BoxFuture<'a, Reply>) {
         *self.0.lock() = Some(work);
+    }
+
+    /// Does the work. If this future is dropped, the rest is left for [`Unattended::finish`].
+    pub async fn attend(&self) -> Reply {
         poll_fn(|cx| {
             let mut held = self.0.lock();
             let reply = ready!(held.as_mut().expect("it is not done").poll_unpin(cx));

@@ -133,11 +133,19 @@ where
     S: AsyncRead + AsyncWrite + Unpin,
 {
     let unattended = &Unattended::default();
-    let answer = |request| async move {
-        Ok::<_, Infallible>(match encoder::is_writing(&request) {
-            true => unattended.begin(Box::pin(router.answer_encoder(peer, request))).await,
-            false => router.answer(peer, request).await,
-        })
+    let answer = |request| {
+        let attended = if encoder::is_writing(&request) {
+            unattended.hold(Box::pin(router.answer_encoder(peer, request)));
+            None
+        } else {
+            Some(request)
+        };
+        async move {
+            Ok::<_, Infallible>(match attended {
+                Some(request) => router.answer(peer, request).await,
+                None => unattended.attend().await,
+            })
+        }
     };
     let connection = http1::Builder::new()
         .timer(TokioTimer::new())
