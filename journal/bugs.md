@@ -153,3 +153,15 @@ What was wrong, how it was found, and the test that now guards against it.
   Nothing was lost, and the defaults (64 MiB and 8 MiB) are the right way round. A checkpoint is now also due when the
   entries since the last would fill the log. With that rule switched on only in mid-stall, the same run recovers. Test:
   `writes_do_not_wait_for_a_checkpoint_when_the_log_is_smaller_than_the_gap_between_two`.
+
+## Found by the last checks
+
+**An encoder's empty write was dropped if it had already hung up.** The suite failed once on a loaded machine. With the
+request and the close both waiting, the HTTP library ended the connection before it had polled the handler, and the handler
+took the write on only when first polled. Nothing had been acknowledged. By hand, 91 of 200 such writes were lost, and none
+with a body; now none of either. Test: `an_encoders_write_is_made_though_it_hung_up_before_the_server_looked`.
+
+**A replaced server tried to start as its own successor.** In the audit of seed 302, the old machine woke, saw that its seat
+had a later incarnation before any peer had refused it, and restarted. `cluster replace` had rewritten the very files that it
+ran from, so it read its successor's, and exited with status 1 since the port was taken. It now stops if its files give
+another address and certificate than it began with. Only the audit's `replacement` check guards this, and only by chance.

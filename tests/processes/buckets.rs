@@ -128,9 +128,16 @@ async fn an_encoders_write_is_made_though_it_hung_up_before_the_server_looked() 
     let mut cluster = Cluster::new(3).await;
     run(&cluster, "bucket open test --prefix live/").await;
     let token = run(&cluster, "token create --bucket test --prefix live/").await;
-    let head = format!("PUT /{BUCKET}/live/empty.ts HTTP/1.1\r\nhost: h\r\ncontent-length: 0\r\n");
+    let rest = "HTTP/1.1\r\nhost: h\r\ntransfer-encoding: chunked\r\nauthorization: Bearer";
+    // Each was once lost about one time in three.
+    let keys: Vec<_> = (0..50).map(|number| format!("live/{number}.ts")).collect();
     cluster.pause(&[0]);
-    drop(send(&cluster, 0, &format!("{head}authorization: Bearer {}\r\n\r\n", token.trim())).await);
+    for key in &keys {
+        let request = format!("PUT /{BUCKET}/{key} {rest} {}\r\n\r\n0\r\n\r\n", token.trim());
+        drop(send(&cluster, 0, &request).await);
+    }
     cluster.resume(&[0]);
-    fetched(&cluster, 1, "live/empty.ts", 200).await;
+    for key in &keys {
+        fetched(&cluster, 1, key, 200).await;
+    }
 }
