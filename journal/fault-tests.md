@@ -331,3 +331,13 @@ Two runs at `86df860`, after the change to checkpoints, have no verdict: `--seed
 those of servers that had just been killed. Ours then exited 397 and 394 times, always with `Address already in use`,
 which `recovers` counts as a violation. The runs were interrupted after 151,127 and 120,856 requests, so no check was
 made, and they say nothing about that commit. Audits that run at once need a `--port` each.
+
+## The last audits
+
+On one machine, for part of the time beside the test suite.
+
+| code | servers, seed | requests | writes acknowledged | checks |
+|---|---|---|---|---|
+| `86df860` | 25, 301 | 383,882 | 131,028 | 21 of 21 |
+| `86df860` | 3 × 9, 302 | 349,721 | 123,207 | **20 of 21:** a replaced machine [exited with status 1](bugs.md#found-by-the-last-checks) |
+| with that mended | 3 × 9, 302 | 467,559 | 167,007 | 21 of 21 |
