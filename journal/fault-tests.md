@@ -341,3 +341,6 @@ On one machine, for part of the time beside the test suite.
 | `86df860` | 25, 301 | 383,882 | 131,028 | 21 of 21 |
 | `86df860` | 3 × 9, 302 | 349,721 | 123,207 | **20 of 21:** a replaced machine [exited with status 1](bugs.md#found-by-the-last-checks) |
 | with that mended | 3 × 9, 302 | 467,559 | 167,007 | 21 of 21 |
+| `cdee989`, the last change | 3 × 9, 303 | 530,829 | 192,097 | 21 of 21 |
+
+The third run did not meet the race that the second had, so it shows only that the fix broke nothing.
