@@ -58,7 +58,7 @@ impl Code {
             for (layer, bytes) in (0..).zip(layers) {
                 check_len(*row, layer, bytes, self.layer_len(pack_len, layer))?;
             }
-            held.push((0..).take(layers.len()).last());
+            held.push((layers.len() as Level).checked_sub(1));
         }
         self.shape().rebuild_level(&held).ok_or(DecodeError::TooFew)
     }

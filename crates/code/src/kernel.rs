@@ -22,6 +22,7 @@ const STRIP_BYTES: usize = 16 * 1024;
 
 /// A matrix with a row for each output and a column for each input, in the kernels' own form.
 pub(crate) struct Weights {
+    kernels: Kernels,
     inputs: usize,
     tables: Vec<u8>,
 }
@@ -29,7 +30,11 @@ pub(crate) struct Weights {
 impl Weights {
     /// `matrix` lists its rows one after another.
     pub(crate) fn new(inputs: usize, matrix: &[u8]) -> Weights {
-        Weights { inputs, tables: (KERNELS.init)(matrix) }
+        Weights::for_kernels(*KERNELS, inputs, matrix)
+    }
+
+    fn for_kernels(kernels: Kernels, inputs: usize, matrix: &[u8]) -> Weights {
+        Weights { kernels, inputs, tables: (kernels.init)(matrix) }
     }
 
     /// Overwrites each output with the sum that its entry in `rows` describes.
@@ -40,7 +45,7 @@ impl Weights {
         outputs: &mut [&mut [u8]],
     ) {
         assert_eq!(inputs.len(), self.inputs);
-        let row_bytes = self.inputs * KERNELS.table_bytes;
+        let row_bytes = self.inputs * self.kernels.table_bytes;
         let rows: Vec<_> = rows.map(|row| &self.tables[row * row_bytes..][..row_bytes]).collect();
         assert_eq!(rows.len(), outputs.len());
         let tables = &rows.concat();
@@ -49,40 +54,52 @@ impl Weights {
             return;
         }
         if len < VECTOR_BYTES {
-            return sum_short(tables, inputs, outputs);
+            return self.sum_short(tables, inputs, outputs);
         }
         let whole_vectors = len - len % VECTOR_BYTES;
         for start in (0..whole_vectors).step_by(STRIP_BYTES) {
-            sum_columns(tables, inputs, outputs, start..whole_vectors.min(start + STRIP_BYTES));
+            self.sum_columns(
+                tables,
+                inputs,
+                outputs,
+                start..whole_vectors.min(start + STRIP_BYTES),
+            );
         }
         if whole_vectors < len {
             // One last vector, overlapping columns that are already done.
-            sum_columns(tables, inputs, outputs, len - VECTOR_BYTES..len);
+            self.sum_columns(tables, inputs, outputs, len - VECTOR_BYTES..len);
         }
     }
-}
 
-fn sum_columns(tables: &[u8], inputs: &[&[u8]], outputs: &mut [&mut [u8]], columns: Range<usize>) {
-    let inputs: Vec<_> = inputs.iter().map(|input| &input[columns.clone()]).collect();
-    let mut outputs: Vec<_> = outputs.iter_mut().map(|out| &mut out[columns.clone()]).collect();
-    let pass_bytes = OUTPUTS_PER_PASS * inputs.len() * KERNELS.table_bytes;
-    for (tables, outputs) in tables.chunks(pass_bytes).zip(outputs.chunks_mut(OUTPUTS_PER_PASS)) {
-        (KERNELS.encode)(tables, &inputs, outputs);
+    fn sum_columns(
+        &self,
+        tables: &[u8],
+        inputs: &[&[u8]],
+        outputs: &mut [&mut [u8]],
+        columns: Range<usize>,
+    ) {
+        let inputs: Vec<_> = inputs.iter().map(|input| &input[columns.clone()]).collect();
+        let mut outputs: Vec<_> = outputs.iter_mut().map(|out| &mut out[columns.clone()]).collect();
+        let pass_bytes = OUTPUTS_PER_PASS * inputs.len() * self.kernels.table_bytes;
+        for (tables, outputs) in tables.chunks(pass_bytes).zip(outputs.chunks_mut(OUTPUTS_PER_PASS))
+        {
+            (self.kernels.encode)(tables, &inputs, outputs);
+        }
     }
-}
 
-/// Widens pieces that are shorter than a vector.
-fn sum_short(tables: &[u8], inputs: &[&[u8]], outputs: &mut [&mut [u8]]) {
-    let mut scratch = vec![0; (inputs.len() + outputs.len()) * VECTOR_BYTES];
-    let mut vectors: Vec<_> = scratch.chunks_exact_mut(VECTOR_BYTES).collect();
-    let (wide_inputs, sums) = vectors.split_at_mut(inputs.len());
-    for (wide, input) in wide_inputs.iter_mut().zip(inputs) {
-        wide[..input.len()].copy_from_slice(input);
-    }
-    let wide_inputs: Vec<_> = wide_inputs.iter().map(|wide| &**wide).collect();
-    (KERNELS.encode)(tables, &wide_inputs, sums);
-    for (output, sum) in outputs.iter_mut().zip(sums) {
-        output.copy_from_slice(&sum[..output.len()]);
+    /// Widens pieces that are shorter than a vector.
+    fn sum_short(&self, tables: &[u8], inputs: &[&[u8]], outputs: &mut [&mut [u8]]) {
+        let mut scratch = vec![0; (inputs.len() + outputs.len()) * VECTOR_BYTES];
+        let mut vectors: Vec<_> = scratch.chunks_exact_mut(VECTOR_BYTES).collect();
+        let (wide_inputs, sums) = vectors.split_at_mut(inputs.len());
+        for (wide, input) in wide_inputs.iter_mut().zip(inputs) {
+            wide[..input.len()].copy_from_slice(input);
+        }
+        let wide_inputs: Vec<_> = wide_inputs.iter().map(|wide| &**wide).collect();
+        (self.kernels.encode)(tables, &wide_inputs, sums);
+        for (output, sum) in outputs.iter_mut().zip(sums) {
+            output.copy_from_slice(&sum[..output.len()]);
+        }
     }
 }
 
@@ -93,26 +110,48 @@ mod tests {
 
     use super::*;
 
+    /// Servers with different processors must make the same bytes, so this tries the kernels of
+    /// every lesser processor too. They have paths of their own for few inputs and few outputs.
     #[test]
     fn sums_match_plain_arithmetic_around_every_boundary() {
+        let names = ["scalar", "ssse3", "avx2", "gfni", "neon"];
+        let all: Vec<_> = names.into_iter().filter_map(rusty_erasure::kernels_named).collect();
+        assert!(all.iter().any(|kernels| kernels.name == KERNELS.name));
         let mut rng = StdRng::seed_from_u64(1);
-        let mut random = |len| (0..len).map(|_| rng.random()).collect::<Vec<u8>>();
-        for len in (0..=2 * VECTOR_BYTES + 1).chain([STRIP_BYTES, 2 * STRIP_BYTES + 33]) {
-            let matrix = random(11 * 5);
-            let inputs: Vec<_> = (0..5).map(|_| random(len)).collect();
-            let mut outputs: Vec<_> = (0..9).map(|_| random(len)).collect();
-            Weights::new(5, &matrix).apply(
-                2..11,
-                &inputs.iter().map(Vec::as_slice).collect::<Vec<_>>(),
-                &mut outputs.iter_mut().map(Vec::as_mut_slice).collect::<Vec<_>>(),
-            );
-            for (output, weights) in outputs.iter().zip(matrix.chunks(5).skip(2)) {
-                for (column, &byte) in output.iter().enumerate() {
-                    let terms = weights.iter().zip(&inputs);
-                    let sum = terms.fold(0, |sum, (&w, input)| sum ^ gf::mul(w, input[column]));
-                    assert_eq!(byte, sum, "column {column} of {len}");
-                }
+        for (inputs, outputs) in [(1, 1), (2, 2), (3, 3), (4, 5), (5, 9), (13, 14), (86, 3)] {
+            for len in (0..=8 * VECTOR_BYTES + 1).chain([STRIP_BYTES, 2 * STRIP_BYTES + 33]) {
+                check(&all, inputs, outputs, len, &mut rng);
             }
+        }
+    }
+
+    fn check(
+        all: &[Kernels],
+        input_count: usize,
+        output_count: usize,
+        len: usize,
+        rng: &mut StdRng,
+    ) {
+        let mut random = |len| (0..len).map(|_| rng.random()).collect::<Vec<u8>>();
+        let rows = 2..2 + output_count;
+        let matrix = random(rows.end * input_count);
+        let inputs: Vec<_> = (0..input_count).map(|_| random(len)).collect();
+        let inputs: Vec<_> = inputs.iter().map(Vec::as_slice).collect();
+        let sum = |weights: &[u8], column: usize| {
+            weights.iter().zip(&inputs).fold(0, |sum, (&w, input)| sum ^ gf::mul(w, input[column]))
+        };
+        let expected: Vec<Vec<u8>> = (matrix.chunks(input_count).skip(rows.start))
+            .map(|weights| (0..len).map(|column| sum(weights, column)).collect())
+            .collect();
+        for &kernels in all {
+            let mut outputs: Vec<_> = rows.clone().map(|_| random(len)).collect();
+            let mut slices: Vec<_> = outputs.iter_mut().map(Vec::as_mut_slice).collect();
+            Weights::for_kernels(kernels, input_count, &matrix).apply(
+                rows.clone(),
+                &inputs,
+                &mut slices,
+            );
+            assert!(outputs == expected, "{}: {input_count} inputs of {len}", kernels.name);
         }
     }
 }

@@ -82,7 +82,7 @@ impl Code {
 
     /// The pack, from rows and their shares. The levels may differ, and the lowest that is enough
     /// is used. Fails with [`DecodeError::TooFew`], before any arithmetic, exactly when
-    /// [`Shape::can_rebuild`] says no.
+    /// [`Shape::rebuild_level`] finds none.
     pub fn decode(
         &self,
         pack_len: usize,

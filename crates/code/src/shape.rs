@@ -70,12 +70,8 @@ impl Shape {
         self.lowest_level_with(self.servers(), held)
     }
 
-    /// Whether these shares rebuild the pack: for some L, K−L of them are of level L or more.
-    pub fn can_rebuild(self, held: &[Option<Level>]) -> bool {
-        self.rebuild_level(held).is_some()
-    }
-
-    /// The lowest L such that at least K−L of these shares are of level L or more.
+    /// The lowest L such that at least K−L of these shares are of level L or more. Without one,
+    /// they do not rebuild the pack.
     pub fn rebuild_level(self, held: &[Option<Level>]) -> Option<Level> {
         self.lowest_level_with(self.threshold(), held)
     }

@@ -97,7 +97,7 @@ fn can_rebuild_when_some_choice_of_shares_is_enough() {
                 let least = (0..servers).filter(|row| chosen >> row & 1 == 1).map(layers).min();
                 least > Some(shape.threshold().saturating_sub(chosen.count_ones() as usize))
             });
-            assert_eq!(shape.can_rebuild(&held), enough, "{held:?}");
+            assert_eq!(shape.rebuild_level(&held).is_some(), enough, "{held:?}");
             assert_eq!(twin.decodes(&held), enough, "{held:?}");
         }
     }

@@ -5,4 +5,5 @@ mod cover;
 mod hostile;
 mod pinned;
 mod ranges;
+mod reference;
 mod shares;

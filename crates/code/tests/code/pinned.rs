@@ -1,6 +1,4 @@
 //! Shares outlive the program that wrote them. If these bytes change, stored packs are lost.
-//!
-//! The expected values come from a separate, byte-at-a-time implementation.
 
 use bytes::Bytes;
 use crc_fast::CrcAlgorithm::Crc32IsoHdlc;

@@ -88,7 +88,7 @@ fn shares_of_mixed_levels_decode_as_soon_as_they_are_enough() {
                 let level = rng.random_range(0..=top);
                 arrived.extend(survivors(&shares, &[row], level));
                 held.push(Some(level));
-                let expected = shape.can_rebuild(&held).then(|| pack.clone());
+                let expected = shape.rebuild_level(&held).map(|_| pack.clone());
                 assert_eq!(code.decode(pack.len(), &arrived), expected.ok_or(DecodeError::TooFew));
             }
         }
