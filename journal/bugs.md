@@ -154,6 +154,23 @@ What was wrong, how it was found, and the test that now guards against it.
   entries since the last would fill the log. With that rule switched on only in mid-stall, the same run recovers. Test:
   `writes_do_not_wait_for_a_checkpoint_when_the_log_is_smaller_than_the_gap_between_two`.
 
+## In the load generator
+
+All four were found by review.
+
+- **Servers could have disagreed about the order of two overlapping writes, unnoticed.** Both stayed legal answers until
+  the next write, even after a read had shown which had won. Nor did a 404 rule out the value before it, if the delete had
+  not been acknowledged. Runs before this fix did not check either. Tests:
+  `once_a_read_has_shown_the_order_of_overlapping_writes_it_stands`, `a_value_that_was_seen_to_be_deleted_may_not_come_back`.
+- **A failure outside the measured window was missing from the report.** A segment of `live` that was acknowledged in the
+  warm-up, or just after the window, and then got only 503s, showed only in the progress lines and the timeline. (A trial of
+  `live-search` was stopped by it.) So "no request failed", of earlier runs, may speak of the window alone. Such
+  failures are now counted apart, and the limits are judged as before. Test: `failures_outside_the_window_are_reported`.
+- **`limits_met` was true when values could not be read back,** though the exit status was 1. Test:
+  `values_that_cannot_be_read_back_miss_the_limits`.
+- **Shards of `live` with different durations were merged,** and met the limits at a rate that had been offered for only part
+  of the time. Test: `shards_of_live_video_that_ran_for_different_times_are_not_merged`.
+
 ## Found by the last checks
 
 **An encoder's empty write was dropped if it had already hung up.** The suite failed once on a loaded machine. With the

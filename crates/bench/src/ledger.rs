@@ -2,12 +2,16 @@
 //!
 //! Every attempt to put or delete gets the key's next version, which doubles as a clock. A write
 //! is *confirmed* once it is acknowledged or a read has returned it. Confirming a write rules out
-//! those that were confirmed before it began. A write whose outcome is unknown stays possible
-//! until it is seen, because it may land at any time; but it lands at most once.
+//! those that were confirmed before it began. So does a read, for all but what it found: that is
+//! how the order of overlapping writes comes to be known. A write whose outcome is unknown stays
+//! possible until it is seen, because it may land at any time; but it lands at most once.
 //!
 //! A read may return any write that was possible when the read began, or that began during it.
 //! So the check never accuses a linearizable store, and it catches any value older than the last
 //! one acknowledged, or read, before the read began.
+//!
+//! A 404 does not say which delete it shows, so a delete whose outcome is unknown excuses every
+//! later one. No workload writes a key again after deleting it.
 
 use parking_lot::Mutex;
 
@@ -85,8 +89,8 @@ impl Ledger {
         self.possible.retain(|write| write.confirmed_at.is_none_or(|at| at > version));
     }
 
-    /// The write was refused, so it never takes effect.
-    pub fn cancel(&mut self, version: u64) {
+    /// The write was refused, or has been overwritten, so no later read may return it.
+    pub fn rule_out(&mut self, version: u64) {
         self.possible.retain(|write| write.version != version);
     }
 
@@ -106,6 +110,10 @@ impl Ledger {
                 }
             });
         }
+        let overwritten = |write: &&Write| write.confirmed_at.is_some() && write.state() != found;
+        for write in before.possible.iter().filter(overwritten) {
+            self.rule_out(write.version);
+        }
         if let State::Version(version) = found {
             self.confirm(version);
         }
@@ -115,6 +123,8 @@ impl Ledger {
 
 #[cfg(test)]
 mod tests {
+    use rand::prelude::*;
+
     use super::State::{Absent, Version};
     use super::*;
 
@@ -182,10 +192,74 @@ mod tests {
     }
 
     #[test]
+    fn once_a_read_has_shown_the_order_of_overlapping_writes_it_stands() {
+        let mut ledger = Ledger::default();
+        let (first, second) = (ledger.begin(Change::Put), ledger.begin(Change::Put));
+        ledger.confirm(first);
+        ledger.confirm(second);
+        for (seen, lost) in [(first, second), (second, first)] {
+            let mut ledger = ledger.clone();
+            assert_eq!(ledger.judge(&ledger.clone(), Version(seen)), Ok(()));
+            assert!(allows(&ledger, Version(seen)) && !allows(&ledger, Version(lost)));
+        }
+    }
+
+    #[test]
+    fn a_value_that_was_seen_to_be_deleted_may_not_come_back() {
+        let mut ledger = Ledger::default();
+        let value = write(&mut ledger, Change::Put);
+        ledger.begin(Change::Delete);
+        assert!(allows(&ledger, Version(value)));
+        assert_eq!(ledger.judge(&ledger.clone(), Absent), Ok(()));
+        assert!(allows(&ledger, Absent) && !allows(&ledger, Version(value)));
+    }
+
+    /// Each request begins, takes effect and ends at moments of its own. Some writes never end.
+    #[test]
+    fn a_linearizable_store_is_never_accused() {
+        enum Request {
+            Write { version: u64, leaves: State, landed: bool },
+            Read { before: Ledger, found: Option<State> },
+        }
+        for seed in 0..2000 {
+            let mut rng = StdRng::seed_from_u64(seed);
+            let (mut ledger, mut stored, mut requests) = (Ledger::default(), Absent, Vec::new());
+            for _ in 0..200 {
+                let index = rng.random_range(0..6);
+                match requests.get_mut(index) {
+                    None if rng.random() => {
+                        requests.push(Request::Read { before: ledger.clone(), found: None });
+                    }
+                    None => {
+                        let put = rng.random_bool(0.7);
+                        let version = ledger.begin(if put { Change::Put } else { Change::Delete });
+                        let leaves = if put { Version(version) } else { Absent };
+                        requests.push(Request::Write { version, leaves, landed: false });
+                    }
+                    Some(Request::Read { found: found @ None, .. }) => *found = Some(stored),
+                    Some(Request::Write { leaves, landed: landed @ false, .. }) => {
+                        (stored, *landed) = (*leaves, true);
+                    }
+                    Some(Request::Read { before, found: Some(found) }) => {
+                        assert_eq!(ledger.judge(before, *found), Ok(()), "seed {seed}");
+                        requests.remove(index);
+                    }
+                    Some(Request::Write { version, .. }) => {
+                        if rng.random_bool(0.8) {
+                            ledger.confirm(*version);
+                        }
+                        requests.remove(index);
+                    }
+                }
+            }
+        }
+    }
+
+    #[test]
     fn a_refused_write_must_not_appear() {
         let mut ledger = Ledger::default();
         let refused = ledger.begin(Change::Put);
-        ledger.cancel(refused);
+        ledger.rule_out(refused);
         assert!(!allows(&ledger, Version(refused)));
     }
 }

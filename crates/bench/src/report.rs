@@ -74,6 +74,9 @@ impl Report {
             let alike = (&report.workload, report.offered_mb_per_s)
                 == (&total.workload, total.offered_mb_per_s);
             ensure!(alike, "the shards ran different workloads");
+            // Otherwise the limits would be judged at less than the rate that the report names.
+            let throughout = report.offered_mb_per_s.is_none() || report.seconds == first.seconds;
+            ensure!(throughout, "the shards ran for different times: give them one --duration");
             let apart = (report.began_unix - total.began_unix).abs();
             ensure!(apart < 1.0, "the shards began {apart:.0} s apart: give them one --start-at");
             total.seconds = total.seconds.max(report.seconds);
@@ -112,6 +115,7 @@ impl Report {
             (slowest > WRITE_LIMIT_MS, format!("a write took {slowest:.0} ms")),
             (failed + shed > 0, format!("{} requests failed", failed + shed)),
             (wrong > 0, format!("{wrong} answers were wrong")),
+            (self.unreadable > 0, format!("{} keys could not be read back", self.unreadable)),
             (self.tally.requests(self.main_class()) == 0, "nothing was served".to_owned()),
         ];
         p99s.chain(others).filter(|(missed, _)| *missed).map(|(_, how)| how).collect()
@@ -155,6 +159,7 @@ impl Report {
             "slowest_write_ms": tally.slowest_write_ms(),
             "wrong": tally.wrong,
             "failed": tally.failed,
+            "failed_unmeasured": tally.failed_unmeasured,
             "shed": tally.shed,
             "retries": tally.retries,
             "slow_downs": tally.slow_downs,
@@ -186,8 +191,11 @@ impl Report {
     }
 
     fn write_troubles(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Tally { failed, shed, slow_downs, retries, wrong, .. } = self.tally;
+        let Tally { failed, failed_unmeasured, shed, slow_downs, retries, wrong, .. } = self.tally;
         writeln!(f, "{wrong} wrong answers, {failed} failed requests, {retries} retries")?;
+        if failed_unmeasured > 0 {
+            writeln!(f, "{failed_unmeasured} more failed outside the window")?;
+        }
         if slow_downs > 0 {
             let p99 = self.tally.slow_down_latency.ms(0.99);
             writeln!(f, "{slow_downs} SlowDown answers (p99 {p99:.1} ms), {shed} not retried")?;

@@ -43,6 +43,8 @@ pub struct Tally {
     pub(crate) classes: BTreeMap<Class, Served>,
     /// Requests that got no usable answer, however often they were tried.
     pub failed: u64,
+    /// Requests that failed likewise, but were due before or after the measured window.
+    pub failed_unmeasured: u64,
     /// Requests given up at their first `503 SlowDown`, because of `--no-retry-slowdown`.
     pub shed: u64,
     /// Attempts answered with `503 SlowDown`.
@@ -93,6 +95,7 @@ impl Tally {
             ours.latency.add(&theirs.latency);
         }
         self.failed += other.failed;
+        self.failed_unmeasured += other.failed_unmeasured;
         self.shed += other.shed;
         self.slow_downs += other.slow_downs;
         self.retries += other.retries;

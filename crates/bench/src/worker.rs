@@ -25,7 +25,7 @@ const BYTES_PER_PLACE: usize = 512 << 10;
 /// A worker's figures. The only other thread that looks is the monitor, once a second.
 #[derive(Default)]
 pub struct Books {
-    /// The measured window, and wrong answers at any time.
+    /// The measured window, wrong answers at any time, and the count of failures outside it.
     pub measured: Tally,
     /// Everything since the monitor last looked.
     pub recent: Tally,
@@ -132,7 +132,7 @@ impl Worker {
             Err(loss) => Err(loss),
         };
         if let Some((version, _)) = unspent {
-            object.ledger.lock().cancel(version);
+            object.ledger.lock().rule_out(version);
         }
         let server = outcome.as_ref().ok().map(|(server, ())| *server);
         self.record(class, object, due, outcome.map(|_| bytes));
@@ -222,10 +222,14 @@ impl Worker {
                 });
             }
             Err(Loss::Shed) => self.enter(self.plan.measures(due), |tally| tally.shed += 1),
-            Err(Loss::Failed(reason)) => self.enter(self.plan.measures(due), |tally| {
-                tally.class(class).latency.record(self.plan.patience.max(now - due));
-                tally.note_failed(&format!("{} {}: {reason}", class.name(), object.key));
-            }),
+            Err(Loss::Failed(reason)) => {
+                let measured = self.plan.measures(due);
+                self.enter(measured, |tally| {
+                    tally.class(class).latency.record(self.plan.patience.max(now - due));
+                    tally.note_failed(&format!("{} {}: {reason}", class.name(), object.key));
+                });
+                self.books.lock().measured.failed_unmeasured += u64::from(!measured);
+            }
         }
     }
 

@@ -7,6 +7,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use clap::Parser;
 use fake::Manner::{self, *};
 use fake::Store;
+use serde_json::json;
 use shardwright_bench::{Class, Report, Target, Workload};
 use shardwright_client::Config;
 
@@ -59,6 +60,35 @@ fn every_workload_checks_what_it_reads() {
     assert_caught(Corrupt, "get --keys 9 --rate 100 --warmup 0 --duration 0.5", "corrupt");
     assert_caught(Corrupt, "live --rate 2 --warmup 0 --duration 2", "corrupt");
     assert_caught(Corrupt, "live-search --from 2 --warmup 0 --duration 2", "corrupt");
+}
+
+#[test]
+fn values_that_cannot_be_read_back_miss_the_limits() {
+    let arguments = "overwrite --keys 20 --size 1K --turnover 1 --reads 0";
+    let report = run(&Store::start(&[Secretive]), arguments);
+    assert_eq!((report.read_back, report.unreadable), (0, 20));
+    assert!(!report.is_correct());
+    assert!(report.missed_limits().contains(&"20 keys could not be read back".into()), "{report}");
+}
+
+#[test]
+fn failures_outside_the_window_are_reported() {
+    let arguments = "get --keys 9 --rate 100 --warmup 0.5 --duration 0.1 --attempt-timeout 30";
+    let report = run(&Store::start(&[Secretive]), arguments);
+    let (inside, outside) = (report.tally.failed, report.tally.failed_unmeasured);
+    // A request may leave 2 ms early, and so cross into the warm-up.
+    assert!(inside + outside == 60 && (8..=10).contains(&inside), "{report}");
+    assert_eq!(report.to_json()["failed_unmeasured"], outside);
+    assert!(report.to_string().contains(&format!("{outside} more failed")), "{report}");
+}
+
+/// Each thread has 25 requests due within 0.5 s, and gets at most one answer in 50 ms.
+#[test]
+fn a_backlog_adds_to_latency_and_not_to_throughput() {
+    let load = "--rate 100 --max-in-flight 2 --warmup 0 --duration 0.5 --attempt-timeout 30";
+    let report = run(&Store::start(&[Slow]), &format!("put --size 1K --sample 0 --keep {load}"));
+    assert!(report.tally.failed == 0 && report.tally.requests(Class::Put) <= 20, "{report}");
+    assert!(report.to_json()["slowest_write_ms"].as_f64().unwrap() >= 750.0, "{report}");
 }
 
 #[test]
@@ -144,4 +174,29 @@ fn shards_add_up_to_the_whole_run() {
     assert_eq!(slowest(&merged), slowest(&shards[0]).max(slowest(&shards[1])));
     assert!(Report::merge(&outputs[..1]).is_err());
     assert!(Report::merge(&[outputs[0].clone(), outputs[0].clone()]).is_err());
+}
+
+/// The output of one of two shards of `live`, with these counts of puts by latency in microseconds.
+fn live_shard(index: usize, seconds: f64, latencies: &[(u64, u64)]) -> String {
+    let (shard, offered_mb_per_s) = (Some((index, 2)), Some(800.0));
+    let mut json = Report { seconds, shard, offered_mb_per_s, ..Report::default() }.to_json();
+    json["raw"]["tally"]["classes"] =
+        json!({"put": {"requests": 1, "bytes": 1, "latency": latencies}});
+    json.to_string()
+}
+
+#[test]
+fn merged_percentiles_are_those_of_all_the_requests() {
+    let p99_ms = |slow: u64| {
+        let shards = [live_shard(0, 8.0, &[(1000, 990)]), live_shard(1, 8.0, &[(300_000, slow)])];
+        Report::merge(&shards).unwrap().to_json()["classes"]["put"]["p99_ms"].as_f64().unwrap()
+    };
+    assert!((1.0..1.01).contains(&p99_ms(9)));
+    assert!((300.0..303.0).contains(&p99_ms(11)));
+}
+
+#[test]
+fn shards_of_live_video_that_ran_for_different_times_are_not_merged() {
+    let shards = [live_shard(0, 20.0, &[(1000, 1)]), live_shard(1, 2.0, &[(1000, 1)])];
+    assert!(Report::merge(&shards).is_err());
 }

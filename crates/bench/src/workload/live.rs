@@ -38,14 +38,13 @@ pub fn trial(
     mb_per_s: f64,
     hopeless: fn(&Tally) -> bool,
 ) -> Result<(Report, Arc<Bench>)> {
-    let renditions = lineup(mb_per_s);
+    let mut renditions = lineup(mb_per_s);
     ensure!(!renditions.is_empty(), "{mb_per_s} MB/s is too little for even one channel");
     let warmup = common.warmup.or(Some(SEGMENT_PERIOD * RETAINED_SEGMENTS as u32));
     let bench = Bench::new(target, &Common { warmup, ..common.clone() })?;
     let mut plan = Plan::timed(&format!("live {mb_per_s:.0}"), &bench.common, true)?;
     plan.hopeless = hopeless;
     // Dealing out rung by rung gives every shard and thread the same mix of sizes.
-    let mut renditions = renditions;
     renditions.sort_by_key(|rendition| rendition.rung);
     let outcome = bench.stage(plan, async |worker| {
         for &rendition in worker.thread.select(bench.shard.select(&renditions)) {

@@ -30,6 +30,10 @@ pub enum Manner {
     Forgetful,
     /// Acknowledges deletes without doing them.
     Hoarding,
+    /// Refuses every read.
+    Secretive,
+    /// Takes 50 ms over every answer.
+    Slow,
     /// Never answers.
     Paused,
     /// Answers 500 to a write, and carries it out a little later.
@@ -85,12 +89,16 @@ async fn answer(
 ) -> hyper::Result<Response<Full<Bytes>>> {
     let (head, body) = request.into_parts();
     let body = body.collect().await?.to_bytes();
+    if manner == Manner::Slow {
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
     let key = head.uri.path().strip_prefix("/bench/").map(str::to_owned);
     let (status, body) = match (key, head.method, manner) {
         (None, ..) if head.uri.path() != "/bench" => (404, Bytes::new()),
         (None, ..) => (200, listing(&values)),
         (_, _, Manner::Paused) => pending().await,
         (_, _, Manner::Overloaded) => (503, "<Error><Code>SlowDown</Code></Error>".into()),
+        (_, Method::GET, Manner::Secretive) => (403, Bytes::new()),
         (Some(key), Method::GET, _) => match read(&values, &key, manner) {
             Some(value) => (200, value),
             None => (404, "<Error><Code>NoSuchKey</Code></Error>".into()),
