@@ -41,7 +41,8 @@ pub trait File: Send + Sync + 'static {
     fn write_at(&self, offset: u64, parts: &[&[u8]]) -> io::Result<()>;
     /// Cuts the file to `len` bytes.
     fn truncate(&self, len: u64) -> io::Result<()>;
-    /// Makes its bytes and length durable. After an error, nothing is known of them.
+    /// Makes its bytes and length durable. After an error, what was not yet durable may be lost or
+    /// torn, and then cannot be read any more either: recovery believes what it can read and sync.
     fn sync(&self) -> io::Result<()>;
 }
 
