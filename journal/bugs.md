@@ -153,6 +153,18 @@ What was wrong, how it was found, and the test that now guards against it.
   Nothing was lost, and the defaults (64 MiB and 8 MiB) are the right way round. A checkpoint is now also due when the
   entries since the last would fill the log. With that rule switched on only in mid-stall, the same run recovers. Test:
   `writes_do_not_wait_for_a_checkpoint_when_the_log_is_smaller_than_the_gap_between_two`.
+- **What a failed sync had lost came back at the next start, and was believed** (review). Linux keeps the pages that it
+  could not write, and marks them clean. The server stopped as it should, but once restarted it read them, synced without
+  error, and took them for durable. `MemoryDisk` forgets such bytes at once, so no seed could show this. We reproduced
+  it by hand with the Raft log, on ext4 over a loop device whose backing store filled for a moment. The log opened with an
+  entry that was gone after a remount; with one more commit on top, it was damaged. Shares are recovered in the same way.
+  A failed sync now drops the file's cached pages. In the same trial, seven times of seven, the log then refused to open,
+  with `EIO`, and after the remount it was sound. A process that is killed between those two calls still leaves the pages.
+  Test: `what_is_read_after_a_failed_sync_comes_from_the_device`.
+- **Under steady writes, the index's scrub never came back to old tables** (review). It went through them in the order
+  of their ids, and began again only on reaching the newest, which kept moving away. So it stopped reading just those
+  that no compaction reads either. It now goes from the newest to the oldest. Test:
+  `the_scrub_returns_to_old_tables_though_new_ones_come_faster_than_it_reads`.
 
 ## In the load generator
 

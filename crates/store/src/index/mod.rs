@@ -22,6 +22,7 @@ mod tests;
 mod tree;
 mod view;
 
+use std::cmp::Reverse;
 use std::path::Path;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
@@ -76,8 +77,8 @@ pub struct LsmIndex {
     shared: Arc<Shared>,
     compactor: Option<JoinHandle<()>>,
     flushing: Mutex<()>,
-    /// The table and chapter to scrub next.
-    scrubbed: Mutex<(u64, usize)>,
+    /// The table and chapter to scrub next, unless a round is about to begin.
+    scrubbed: Mutex<Option<(u64, usize)>>,
 }
 
 impl LsmIndex {
@@ -134,23 +135,25 @@ impl LsmIndex {
         )
     }
 
+    /// A round goes from the newest table to the oldest, so it ends however fast new ones come.
     fn scrub_tables(&self, bytes: u64) -> Result<()> {
         let mut next = self.scrubbed.lock();
+        let (next_id, next_chapter) = next.unwrap_or((u64::MAX, 0));
         let tree = self.shared.basis()?.tree;
-        let mut tables: Vec<_> = tree.tables().filter(|table| table.id() >= next.0).collect();
-        tables.sort_by_key(|table| table.id());
+        let mut tables: Vec<_> = tree.tables().filter(|table| table.id() <= next_id).collect();
+        tables.sort_by_key(|table| Reverse(table.id()));
         let mut checked = 0;
         for table in tables {
-            let first = if table.id() == next.0 { next.1 } else { 0 };
+            let first = if table.id() == next_id { next_chapter } else { 0 };
             for chapter in first..table.chapter_count() {
-                *next = (table.id(), chapter);
+                *next = Some((table.id(), chapter));
                 if checked >= bytes {
                     return Ok(());
                 }
                 checked += table.scrub(chapter)?;
             }
         }
-        *next = (0, 0);
+        *next = None;
         Ok(())
     }
 }

@@ -191,7 +191,7 @@ fn an_install_voids_a_flush_that_began_before_it() {
 fn flushed_memtables_are_freed_without_the_compactor() {
     let shelf = Shelf::new(MemoryDisk::new(0).shared(), TINY);
     let shared = Arc::new(Shared::new(shelf, Tree::default()));
-    let index = LsmIndex { shared, compactor: None, flushing: ().into(), scrubbed: (0, 0).into() };
+    let index = LsmIndex { shared, compactor: None, flushing: ().into(), scrubbed: None.into() };
     let _long_kept = index.view();
     for number in 0..10 {
         index.write(vec![(key(number), Some(vec![]))]);
@@ -301,6 +301,22 @@ fn every_flipped_bit_is_found_and_none_changes_an_answer() {
         }
     }
     running.scrub(u64::MAX).unwrap();
+}
+
+#[test]
+fn the_scrub_returns_to_old_tables_though_new_ones_come_faster_than_it_reads() {
+    let (disk, index, mut model) = sample();
+    let mut overwrite_and_scrub = |_| {
+        write(&index, &mut model, (1000..1100).map(|n| (key(n), Some(key(n * 77)))));
+        checkpoint(&index);
+        settle(&index);
+        index.scrub(300)
+    };
+    (0..50).try_for_each(&mut overwrite_and_scrub).unwrap();
+    // No write falls in the oldest table, so no compaction will read it.
+    let oldest = index.shared.basis().unwrap().tree.ids().pop_first().unwrap();
+    disk.flip_bit(&table::file_name(oldest), 10, 0);
+    assert!(is_damaged((0..200).try_for_each(overwrite_and_scrub)));
 }
 
 #[test]
