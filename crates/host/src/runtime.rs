@@ -10,15 +10,16 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use tokio::sync::oneshot;
 
-/// The time since the process started. It never goes back, but it may jump, and nothing that
-/// matters for safety depends on it.
+/// The time since the process started. It never goes back, but it may jump, so neither the order
+/// of writes nor their durability depends on it.
 pub type Moment = Duration;
 
 /// What runs a server.
 pub trait Runtime: Send + Sync + 'static {
     /// The monotonic clock.
     fn now(&self) -> Moment;
-    /// The wall clock, in milliseconds since 1970. It is only ever shown to users.
+    /// The wall clock, in milliseconds since 1970. It dates writes and decides when they expire,
+    /// but never orders them.
     fn wall_ms(&self) -> u64;
     /// Completes after `duration`.
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()>;

@@ -1,4 +1,4 @@
-//! A disk in memory that fails in every way that [`Disk`] allows, as a seed decides.
+//! A disk in memory that crashes, fills up, fails a sync and rots, as a test and its seed decide.
 //!
 //! An *operation* is a call that changes something: `create`, `remove`, `rename`, `create_dir`,
 //! `sync_dir`, `write_at`, `truncate` or `sync`. To try a crash at every point of some work, run it

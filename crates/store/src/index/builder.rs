@@ -9,7 +9,7 @@ use shardwright_host::File;
 
 use super::block::BlockBuilder;
 use super::filter::{self, KeyHash};
-use super::table::{Chapter, Contents, Extent, Label, Shelf, Table, file_name};
+use super::table::{Chapter, Contents, Label, Pointer, Shelf, Table, file_name};
 use super::tree::Run;
 use super::{Entry, Sizes};
 use crate::{Result, StoreError};
@@ -89,7 +89,7 @@ impl RunBuilder {
     pub fn finish(&mut self) -> Result<Run> {
         self.end_table()?;
         if !self.made.is_empty() {
-            self.shelf.disk.sync_dir("").map_err(|error| StoreError::sync("index", error))?;
+            self.shelf.sync_names()?;
         }
         Ok(Run(mem::take(&mut self.tables)))
     }
@@ -164,8 +164,8 @@ impl TableBuilder {
     fn end_block(&mut self, last_key: &Bytes) {
         self.chapter.raw_bytes += self.block.raw_bytes() as u64;
         let stored = self.block.finish();
-        let extent = postcard::to_stdvec(&self.push(&stored)).expect("an extent can be encoded");
-        self.chapter.directory.add(&(last_key.clone(), Some(extent.into())));
+        let pointer = postcard::to_stdvec(&self.push(&stored)).expect("a pointer can be encoded");
+        self.chapter.directory.add(&(last_key.clone(), Some(pointer.into())));
         self.chapter.blocks += 1;
     }
 
@@ -197,11 +197,11 @@ impl TableBuilder {
         Ok(Label { id: self.id, contents })
     }
 
-    fn push(&mut self, bytes: &[u8]) -> Extent {
+    fn push(&mut self, bytes: &[u8]) -> Pointer {
         let offset = self.written_bytes + self.pending.len() as u64;
         let len = u32::try_from(bytes.len()).expect("an entry is far smaller than 4 GiB");
         self.pending.extend_from_slice(bytes);
-        Extent { offset, len, sum: checksum(bytes) }
+        Pointer { offset, len, sum: checksum(bytes) }
     }
 
     fn write_pending(&mut self) -> Result<()> {

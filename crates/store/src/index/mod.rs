@@ -3,7 +3,7 @@
 //! Writes go to a [`memtable`]. A checkpoint seals it, and a flush turns the sealed ones into
 //! immutable [`table`]s. The [`tree`] says which tables there are, and replacing its manifest is
 //! the only step that changes what a crash leaves. One thread [`compact`]s tables as [`plan`]
-//! directs. No lock that a reader or the writer takes is ever held across a call to the disk.
+//! directs. No lock that a read, a write or a seal takes is ever held across a call to the disk.
 //!
 //! Every pointer carries the checksum of what it points to, from the manifest down to each block,
 //! so no stored byte is parsed before it has been verified.

@@ -12,7 +12,7 @@ use super::builder::RunBuilder;
 use super::memtable::Memtable;
 use super::table::Shelf;
 use super::tree::{Run, Tree};
-use super::view::Moment;
+use super::view::LsmView;
 use crate::{Result, StoreError};
 
 /// With this many fresh runs, a flush waits for the compactor, lest reads grow ever slower.
@@ -84,12 +84,12 @@ impl Shared {
         }
     }
 
-    pub fn view(&self) -> Moment {
+    pub fn view(&self) -> LsmView {
         let state = self.state.lock();
         let (active, sealed, tree) =
             (state.active.clone(), state.sealed.clone(), state.tree.clone());
         drop(state);
-        Moment { version: active.version(), active, sealed, tree }
+        LsmView { version: active.version(), active, sealed, tree }
     }
 
     pub fn basis(&self) -> Result<Basis> {

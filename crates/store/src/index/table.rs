@@ -5,7 +5,7 @@
 //! chapter = block... | directory | filter
 //! ```
 //!
-//! A directory is a block that maps the last key of each of its chapter's blocks to an [`Extent`].
+//! A directory is a block that maps the last key of each of its chapter's blocks to a [`Pointer`].
 //! Only the [`Contents`] stay in memory, at about a thousandth of the table's size. The rest comes
 //! and goes through caches of a fixed size.
 
@@ -26,7 +26,7 @@ use crate::{Result, StoreError};
 
 /// Some bytes of a table, and what they must add up to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Extent {
+pub struct Pointer {
     pub offset: u64,
     pub len: u32,
     pub sum: u32,
@@ -36,7 +36,7 @@ pub struct Extent {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Label {
     pub id: u64,
-    pub contents: Extent,
+    pub contents: Pointer,
 }
 
 /// What a table holds.
@@ -54,8 +54,8 @@ pub struct Contents {
 pub struct Chapter {
     pub last_key: Bytes,
     pub mean_entry_bytes: u64,
-    pub directory: Extent,
-    pub filter: Extent,
+    pub directory: Pointer,
+    pub filter: Pointer,
 }
 
 /// Parts of tables, by the table's id and their offset.
@@ -112,6 +112,10 @@ impl Shelf {
         let contents = postcard::from_bytes(&table.read(label.contents)?);
         table.contents = contents.map_err(|_| table.damaged(label.contents))?;
         Ok(Arc::new(table))
+    }
+
+    pub fn sync_names(&self) -> Result<()> {
+        self.disk.sync_dir("").map_err(|error| StoreError::sync("index", error))
     }
 
     /// Removes tables that no manifest names. Views that have them open can still read them.
@@ -217,33 +221,33 @@ impl Table {
         let listing = self.block(directory, Reading::Once)?;
         let blocks = (0..listing.len()).map(|at| self.listed(&listing, at));
         let others = iter::once(filter).chain((chapter == 0).then_some(self.label.contents));
-        blocks.chain(others.map(Ok)).map(|extent| Ok(self.read(extent?)?.len() as u64)).sum()
+        blocks.chain(others.map(Ok)).map(|pointer| Ok(self.read(pointer?)?.len() as u64)).sum()
     }
 
-    fn listed(&self, directory: &Block, at: usize) -> Result<Extent> {
-        let extent = directory.value(at).and_then(|value| postcard::from_bytes(&value).ok());
-        extent.ok_or_else(|| self.damaged(self.label.contents))
+    fn listed(&self, directory: &Block, at: usize) -> Result<Pointer> {
+        let pointer = directory.value(at).and_then(|value| postcard::from_bytes(&value).ok());
+        pointer.ok_or_else(|| self.damaged(self.label.contents))
     }
 
-    fn block(&self, extent: Extent, reading: Reading) -> Result<Arc<Block>> {
+    fn block(&self, pointer: Pointer, reading: Reading) -> Result<Arc<Block>> {
         let load = || {
-            let block = Block::decode(&self.read(extent)?);
-            block.map(Arc::new).ok_or_else(|| self.damaged(extent))
+            let block = Block::decode(&self.read(pointer)?);
+            block.map(Arc::new).ok_or_else(|| self.damaged(pointer))
         };
         match reading {
-            Reading::Cached => cached(&self.blocks, (self.id(), extent.offset), load),
+            Reading::Cached => cached(&self.blocks, (self.id(), pointer.offset), load),
             Reading::Once => load(),
         }
     }
 
-    fn read(&self, extent: Extent) -> Result<Vec<u8>> {
-        let bytes = self.file.read_at(extent.offset, extent.len as usize);
+    fn read(&self, pointer: Pointer) -> Result<Vec<u8>> {
+        let bytes = self.file.read_at(pointer.offset, pointer.len as usize);
         let bytes = bytes.map_err(|error| StoreError::io(&file_name(self.id()), error))?;
-        if checksum(&bytes) == extent.sum { Ok(bytes) } else { Err(self.damaged(extent)) }
+        if checksum(&bytes) == pointer.sum { Ok(bytes) } else { Err(self.damaged(pointer)) }
     }
 
-    fn damaged(&self, extent: Extent) -> StoreError {
-        StoreError::Damaged(format!("{}: bad bytes at {}", file_name(self.id()), extent.offset))
+    fn damaged(&self, pointer: Pointer) -> StoreError {
+        StoreError::Damaged(format!("{}: bad bytes at {}", file_name(self.id()), pointer.offset))
     }
 }
 

@@ -77,7 +77,7 @@ impl Tree {
         // The old files go first, in case their room is needed, and for good, since their names
         // will be used again.
         remove_all_but(shelf, &BTreeSet::new())?;
-        sync_names(shelf)?;
+        shelf.sync_names()?;
         let tree = Tree::default();
         tree.save(shelf)?;
         Ok(tree)
@@ -93,7 +93,7 @@ impl Tree {
             *level = Run::open(shelf, labels)?;
         }
         // A killed process may have left this manifest in place but not yet durable.
-        sync_names(shelf)?;
+        shelf.sync_names()?;
         remove_all_but(shelf, &tree.file_names())?;
         Ok(tree)
     }
@@ -142,10 +142,6 @@ fn load(shelf: &Shelf) -> Result<Manifest> {
 
 fn list(shelf: &Shelf) -> Result<BTreeSet<String>> {
     shelf.disk.list("").map(BTreeSet::from_iter).map_err(|error| StoreError::io("index", error))
-}
-
-fn sync_names(shelf: &Shelf) -> Result<()> {
-    shelf.disk.sync_dir("").map_err(|error| StoreError::sync("index", error))
 }
 
 fn remove_all_but(shelf: &Shelf, kept: &BTreeSet<String>) -> Result<()> {

@@ -14,7 +14,7 @@ use super::merge::Merge;
 use super::table::Reading;
 use super::tree::{self, Tree};
 
-pub struct Moment {
+pub struct LsmView {
     pub active: Arc<Memtable>,
     pub version: u64,
     /// Newest first.
@@ -22,7 +22,7 @@ pub struct Moment {
     pub tree: Arc<Tree>,
 }
 
-impl Moment {
+impl LsmView {
     /// Each memtable and the version to read it at, newest first.
     fn memtables(&self) -> impl Iterator<Item = (&Arc<Memtable>, u64)> {
         let sealed = self.sealed.iter().map(|sealed| (sealed, u64::MAX));
@@ -30,7 +30,7 @@ impl Moment {
     }
 }
 
-impl View for Moment {
+impl View for LsmView {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
         let hash = KeyHash::of(key);
         let in_memory = self.memtables().find_map(|(table, version)| table.get(key, hash, version));

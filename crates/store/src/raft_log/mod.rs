@@ -4,8 +4,9 @@
 //! can be torn, and a bad frame with a good one after it is damage. Each commit repeats the little
 //! state that there is beside the entries, so old segments are removed without copying anything.
 //!
-//! Rot in the very last commit looks like a torn write, and is cut like one. [`RaftLog::progress`]
-//! then goes backwards, which the other servers notice.
+//! Rot that leaves no good frame after it looks like a torn write, and is cut like one, though a bad
+//! sector may hold many commits. [`RaftLog::progress`] then goes backwards, which the other servers
+//! notice.
 
 mod commit;
 mod recover;
