@@ -158,7 +158,7 @@ What was wrong, how it was found, and the test that now guards against it.
   error, and took them for durable. `MemoryDisk` forgets such bytes at once, so no seed could show this. We reproduced
   it by hand with the Raft log, on ext4 over a loop device whose backing store filled for a moment. The log opened with an
   entry that was gone after a remount; with one more commit on top, it was damaged. Shares are recovered in the same way.
-  A failed sync now drops the file's cached pages. In the same trial, seven times of seven, the log then refused to open,
+  A failed sync now drops the file's cached pages. In the same trial, eight times of eight, the log then refused to open,
   with `EIO`, and after the remount it was sound. A process that is killed between those two calls still leaves the pages.
   Test: `what_is_read_after_a_failed_sync_comes_from_the_device`.
 - **Under steady writes, the index's scrub never came back to old tables** (review). It went through them in the order
