@@ -193,5 +193,8 @@ with a body; now none of either. Test: `an_encoders_write_is_made_though_it_hung
 
 **A replaced server tried to start as its own successor.** In the audit of seed 302, the old machine woke, saw that its seat
 had a later incarnation before any peer had refused it, and restarted. `cluster replace` had rewritten the very files that it
-ran from, so it read its successor's, and exited with status 1 since the port was taken. It now stops if its files give
-another address and certificate than it began with. Only the audit's `replacement` check guards this, and only by chance.
+ran from, so it read its successor's, and exited with status 1 since the port was taken. A server now stops, and does not
+restart, when the catalog shows a later tenure for its seat. That alone would not do: a successor's tenure is recorded only
+after its incarnation, and a restart has other causes too. So a server also hands its tenure across the restart, and stops if
+its files then give a later one. Tests: `a_machine_does_not_try_to_win_its_seat_back_from_a_later_tenure`,
+`a_replaced_server_that_restarts_itself_does_not_become_its_successor`.

@@ -2,7 +2,7 @@
 
 use std::mem::ManuallyDrop;
 use std::os::unix::process::CommandExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::Command;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -33,6 +33,9 @@ const S3_BACKLOG: u32 = 4096;
 const OPENING_PATIENCE: Duration = Duration::from_secs(3);
 const OPENING_POLL: Duration = Duration::from_millis(20);
 
+/// In this variable, a server that restarts itself tells its next run which machine it is.
+const FORMER_TENURE: &str = "SHARDWRIGHT_FORMER_TENURE";
+
 /// The options of `node`.
 #[derive(clap::Args)]
 pub struct Args {
@@ -44,11 +47,16 @@ pub struct Args {
 /// Runs `node`.
 pub fn run(args: Args) -> Result<()> {
     let config = Config::load(&args.config)?;
-    let began_as = machine(&config)?;
+    let mesh_options = config.mesh_options()?;
+    let tenure = mesh_options.credentials.tenure().unwrap_or_default();
     // Asked now, because the answer is useless once an upgrade has replaced the file.
     let program = env::current_exe().context("cannot find this program")?;
     process::keep_files_private();
     logging::start(config.log_format, config.log_level);
+    if has_successors_files(tenure) {
+        warn!("{}: its files are now its successor's", Stop::Replaced);
+        return Ok(());
+    }
     process::prepare();
 
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
@@ -57,10 +65,14 @@ pub fn run(args: Args) -> Result<()> {
     }
     // Dropping it would wait for disk writes that may never end.
     let runtime = ManuallyDrop::new(runtime.enable_all().build()?);
-    match runtime.block_on(serve(&config))? {
+    match runtime.block_on(serve(&config, mesh_options))? {
         None => Ok(()),
         Some(stop @ Stop::Removed) => {
             info!("{stop}");
+            Ok(())
+        }
+        Some(stop @ Stop::Replaced) => {
+            warn!("{stop}");
             Ok(())
         }
         Some(Stop::Fatal(why)) => {
@@ -70,38 +82,30 @@ pub fn run(args: Args) -> Result<()> {
             }
             bail!(why)
         }
-        Some(Stop::Restart(_)) if is_replaced(&args.config, &began_as) => {
-            warn!("this server's files now describe the machine that has replaced it, so it stops");
-            Ok(())
-        }
         Some(Stop::Restart(why)) => {
             warn!("restarting: {why}");
-            Err(Command::new(program).args(env::args_os().skip(1)).exec()).context("cannot restart")
+            let mut again = Command::new(program);
+            again.args(env::args_os().skip(1)).env(FORMER_TENURE, tenure.to_string());
+            Err(again.exec()).context("cannot restart")
         }
     }
 }
 
-/// The address and the certificate that a configuration gives its machine.
-fn machine(config: &Config) -> Result<(String, String)> {
-    Ok((config.address()?.into(), config.mesh_options()?.credentials.cert_pem))
+/// `cluster replace` may have rewritten the very files that a server runs from. If that server then
+/// restarts itself, for whatever reason, it must not start as its own successor.
+fn has_successors_files(tenure: u64) -> bool {
+    let former = env::var(FORMER_TENURE).ok().and_then(|former| former.parse::<u64>().ok());
+    former.is_some_and(|former| former < tenure)
 }
 
-/// Whether `cluster replace` has rewritten the files since this process read them. To restart from
-/// them would be to start as its own successor.
-fn is_replaced(path: &Path, (address, certificate): &(String, String)) -> bool {
-    let now = Config::load(path).and_then(|config| machine(&config));
-    now.is_ok_and(|now| now.0 != *address && now.1 != *certificate)
-}
-
-/// Returns why the server stopped itself, or `None` if it was asked to or has been replaced.
-async fn serve(config: &Config) -> Result<Option<Stop>> {
+/// Returns why the server stopped itself, or `None` if it was asked to.
+async fn serve(config: &Config, mesh_options: shardwright_net::Options) -> Result<Option<Stop>> {
     let mut signals = process::StopSignals::catch()?;
     // The ports come first, so that a server which cannot have them leaves the disk untouched.
     let s3_socket = patiently(async || bind(&config.s3_listen).await)
         .await
         .with_context(|| format!("cannot listen for S3 on {}", config.s3_listen))?;
     let mut s3_options = config.s3_options()?;
-    let mesh_options = config.mesh_options()?;
     let mesh = patiently(async || Mesh::bind(mesh_options.clone()).await).await?;
     (0..).zip(&config.voters).for_each(|(id, address)| mesh.introduce(ServerId(id), address));
     let DataDir { disk, index } = patiently(async || DataDir::lock(&config.data_dir)).await?;
@@ -126,8 +130,8 @@ async fn serve(config: &Config) -> Result<Option<Stop>> {
         stop = node.stopped() => return Ok(Some(stop)),
         ended = &mut s3 => return ended?.context("cannot serve S3").map(|()| None),
         peer = mesh.replaced() => {
-            warn!(%peer, "a peer says that another machine has replaced this one, which stops");
-            return Ok(None);
+            info!(%peer, "a peer has refused this machine's certificate");
+            return Ok(Some(Stop::Replaced));
         }
         () = signals.next() => info!("stopping; a second signal ends this process at once"),
     }

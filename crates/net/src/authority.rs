@@ -27,6 +27,14 @@ pub struct Credentials {
     pub key_pem: String,
 }
 
+impl Credentials {
+    /// The machine's tenure, unless its certificate is not a server's.
+    pub fn tenure(&self) -> Option<u64> {
+        let cert = CertificateDer::from_pem_slice(self.cert_pem.as_bytes()).ok()?;
+        certified(&cert).map(|(_, tenure)| tenure)
+    }
+}
+
 /// The issuer of a cluster's certificates. Servers never need its key.
 pub struct Authority {
     issuer: Issuer<'static, KeyPair>,

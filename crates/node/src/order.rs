@@ -132,10 +132,41 @@ impl Order {
     }
 }
 
-/// Fails if the seat is no longer this incarnation's.
-pub(crate) fn check_seat(excerpt: &Excerpt, me: ServerId, mine: Incarnation) -> Result<(), Stop> {
-    match excerpt.member(me).incarnation > mine {
-        true => Err(Stop::Restart("a later incarnation has taken this server's seat".into())),
-        false => Ok(()),
+/// Fails if the seat is no longer this machine's, or no longer this incarnation's.
+pub(crate) fn check_seat(
+    excerpt: &Excerpt,
+    me: ServerId,
+    incarnation: Incarnation,
+    tenure: u64,
+) -> Result<(), Stop> {
+    if excerpt.catalog.addresses.get(&me).is_some_and(|known| known.tenure > tenure) {
+        return Err(Stop::Replaced);
+    }
+    if excerpt.member(me).incarnation > incarnation {
+        return Err(Stop::Restart("a later incarnation has taken this server's seat".into()));
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use shardwright_code::Shape;
+    use shardwright_core::catalog::Address;
+    use shardwright_core::head::Head;
+
+    use super::*;
+
+    #[test]
+    fn a_machine_does_not_try_to_win_its_seat_back_from_a_later_tenure() {
+        let mut excerpt = Head::genesis(Shape::new(3).unwrap()).voters_excerpt();
+        let address = Address { at: "new:1".into(), has_moved: true, tenure: 7 };
+        Arc::make_mut(&mut excerpt.catalog).addresses.insert(ServerId(1), address);
+        Arc::make_mut(&mut Arc::make_mut(&mut excerpt.set).members)[1].incarnation = Incarnation(2);
+        let check = |me, incarnation, tenure| {
+            check_seat(&excerpt, ServerId(me), Incarnation(incarnation), tenure)
+        };
+        assert_eq!(check(1, 1, 0), Err(Stop::Replaced));
+        assert!(matches!(check(1, 1, 7), Err(Stop::Restart(_))));
+        assert_eq!([check(1, 2, 7), check(1, 2, 8), check(0, 1, 0)], [Ok(()), Ok(()), Ok(())]);
     }
 }

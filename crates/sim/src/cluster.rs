@@ -218,6 +218,7 @@ impl Cluster {
             Stop::Restart(_) => (self.is_harmed(id), "stop: to rejoin", 20),
             Stop::Fatal(_) => (self.server(id).may_stop, "stop: fatal", 1000),
             Stop::Removed => return self.retire(id),
+            Stop::Replaced => panic!("stopped: server {id} gave way, but has the latest tenure"),
         };
         assert!(justified, "stopped: nothing was done to server {id} to cause {stop:?}");
         count(what);

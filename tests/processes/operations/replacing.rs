@@ -171,6 +171,26 @@ async fn a_machine_that_was_only_paused_or_not_even_that_gives_way() {
     values.check(&fleet.cluster.client()).await;
 }
 
+/// Here the old machine runs from the very files that the command rewrites.
+#[tokio::test]
+async fn a_replaced_server_that_restarts_itself_does_not_become_its_successor() {
+    let mut cluster = Cluster::new(3).await;
+    let make_it_restart =
+        |cluster: &Cluster| fs::remove_file(cluster.data_dir(2).join("identity")).unwrap();
+    cluster.settled().await;
+    let replace = format!("cluster replace 2 --host {}", cluster.endpoint(2));
+    succeeds(&mut command(&cluster, &replace)).await;
+    make_it_restart(&cluster);
+    assert!(cluster.exit(2).await.success());
+    assert!(cluster.log(2).contains("another machine has replaced this one"));
+
+    // The successor itself may restart.
+    cluster.start(&[2]);
+    cluster.rejoined(2, 2).await;
+    make_it_restart(&cluster);
+    cluster.rejoined(2, 3).await;
+}
+
 #[tokio::test]
 async fn a_replacement_that_cannot_be_is_refused() {
     let cluster = Cluster::formatted_sets(2, 3).await;

@@ -148,7 +148,7 @@ pub(super) async fn run(
             }
         };
         if let Some(excerpt) = excerpt {
-            order::check_seat(&excerpt, context.seat.me, incarnation)?;
+            order::check_seat(&excerpt, context.seat.me, incarnation, context.network.tenure())?;
             *subscriber.sizes.lock() = feed.sizes.clone();
             subscriber.excerpt.set(excerpt);
         }

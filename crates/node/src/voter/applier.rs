@@ -142,11 +142,8 @@ impl Applier {
     }
 
     fn publish(&self, state: State) -> Result<(), Stop> {
-        order::check_seat(
-            &state.head.voters_excerpt(),
-            self.voter.context.seat.me,
-            self.incarnation,
-        )?;
+        let (context, excerpt) = (&self.voter.context, state.head.voters_excerpt());
+        order::check_seat(&excerpt, context.seat.me, self.incarnation, context.network.tenure())?;
         self.voter.state.set(state);
         Ok(())
     }
