@@ -119,7 +119,8 @@ What was wrong, how it was found, and the test that now guards against it.
   lazy, and stop at 4 MiB. Test: `tidying_reads_only_the_history_that_it_removes_and_a_few_megabytes_at_a_time`.
 - **Expiry and trimming bounded their records in values, and not in extents** (review), so one record could free
   millions of packs while every write waited. Tests: `large_objects_expire_a_few_to_a_record`,
-  `large_appends_are_trimmed_a_few_to_a_record`. DeleteObjects still frees all that it names in one record.
+  `large_appends_are_trimmed_a_few_to_a_record`. DeleteObjects did the same, and [now queues](everyday-s3.md#deleteobjects-is-one-record)
+  large values for a sweep. Test: `large_objects_that_go_in_one_record_are_freed_a_few_to_a_record`.
 - **Nothing limited the number of buckets** (review), though a subscriber is sent them all in one frame. At a projected
   470,000 long names none could have followed or started. There may now be 10,000. Test:
   `the_catalog_holds_ten_thousand_buckets_and_no_more`.

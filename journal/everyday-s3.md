@@ -10,6 +10,16 @@ Handing 1,000 deletes to the batcher would have needed no new method, but it cut
 batch can fail by itself: an answer could then be part done, part refused and part unknown. `execute_all` commits
 them as one batch, about 1 MB at most. The request as a whole is known or unknown, and every key has a definite result.
 
+A review found that this record could free 1.28 million packs, for 1,000 objects of 5 GiB, while every write waited.
+Splitting the request would have given up the above, and done nothing for a batch of 256 single deletes or overwrites. So once a
+record has freed 4,096 extents, as an expiry may, each further value of more than four becomes the one part of an aborted upload, and the
+sweep frees it. That needs no new kind of row, and compaction and draining already know parts.
+
+Applying that record to the real index, alternately, on a busy 32-core machine: 4.72, 3.79 and 3.26 s before, and
+0.21, 0.22 and 0.17 s after. The 996 `Tidy` records that follow took at most 58 ms each. What is left grows with the
+extents still, since each value's row is read and written once. The simulator's values are too small to be queued; with the
+limits lowered so that every value of two extents was, seeds 0 to 1,499 passed.
+
 ## A delete's size and time are judged in the order
 
 The gateway could have read the object, judged it, and deleted it on condition of its ETag. But the same bytes put

@@ -23,7 +23,7 @@ const RUN_ROWS: usize = 1024;
 const STEP_RUNS: usize = 32;
 /// A record is full at any of these, so that it is quick to send and to apply.
 const RECORD_KEYS: usize = 2048;
-const RECORD_EXTENTS: usize = 4096;
+pub(crate) const RECORD_EXTENTS: usize = 4096;
 const RECORD_BYTES: usize = 128 << 10;
 /// If keys are in no order of age, something in every run is always about to end. So a run is read
 /// at most this often in a lifetime, and an object may stay for that much longer.

@@ -49,6 +49,8 @@ pub struct Machine {
     head: Head,
     draft: Draft,
     packs: PackChanges,
+    /// How many extents the entry that is being applied has freed so far.
+    freed_extents: usize,
 }
 
 impl Machine {
@@ -59,13 +61,15 @@ impl Machine {
             Some(row) => rows::decode_head(&row)?,
             None => Head::genesis(shape),
         };
-        Ok(Machine { index, head, draft: Draft::new(view), packs: PackChanges::new() })
+        let (draft, packs) = (Draft::new(view), PackChanges::new());
+        Ok(Machine { index, head, draft, packs, freed_extents: 0 })
     }
 
     /// Applies the next entry. Nobody sees its effect until [`Machine::publish`].
     pub fn apply(&mut self, index: u64, term: u64, payload: Payload) -> Result<()> {
         assert_eq!(index, self.head.applied + 1, "entries are applied in order");
         (self.head.applied, self.head.term) = (index, term);
+        self.freed_extents = 0;
         match payload {
             Payload::Empty => {}
             Payload::Membership(membership) => self.head.membership = Arc::new(membership),

@@ -1,7 +1,8 @@
 //! Multipart uploads. No step reads or writes more than one part, so each is quick to apply.
 //!
 //! Parts that are no longer wanted are not freed on the spot, since there may be ten thousand.
-//! Their upload joins a queue of [`Sweep`]s, which tidying works off a little at a time.
+//! Their upload joins a queue of [`Sweep`]s, which tidying works off a little at a time. So do large
+//! values, when one record deletes or replaces many.
 
 use shardwright_api::{
     Attributes, Condition, Info, Key, Layout, Op, Pending, Refusal, Step, UploadId,
@@ -9,12 +10,15 @@ use shardwright_api::{
 
 use super::writes::{Incoming, Verdict};
 use super::{Machine, tidy};
+use crate::expiry::RECORD_EXTENTS;
 use crate::index::{IndexError, Result};
 use crate::rows::{self, ByKey, Sweep, Value};
 use crate::seal::checksum;
 
 /// A bucket with more pending uploads than this counts as not empty.
 const MOST_ABORTED: usize = 1024;
+/// A value with no more extents than this is as quickly freed as queued.
+const FEW_EXTENTS: usize = 4;
 const NO_SUCH_UPLOAD: Verdict = Verdict::Refused(Refusal::NoSuchUpload);
 
 impl Machine {
@@ -60,7 +64,7 @@ impl Machine {
         };
         match self.draft.get::<Value>(&row)? {
             Some(old) => {
-                self.free(&old.extents)?;
+                self.discard(&old)?;
                 pending.replaced += 1;
             }
             None => pending.parts += 1,
@@ -121,6 +125,19 @@ impl Machine {
             self.abort(key.into(), &rows::decode(&row)?);
         }
         Ok(true)
+    }
+
+    /// Frees the extents of a value that is losing its row, unless this record has freed enough.
+    /// Then the value becomes the only part of an aborted upload, where compaction can still find it.
+    pub(super) fn discard(&mut self, value: &Value) -> Result<()> {
+        if self.freed_extents < RECORD_EXTENTS || value.extents.len() <= FEW_EXTENTS {
+            return self.free(&value.extents);
+        }
+        // Clients' uploads are numbered from the other end.
+        let upload = UploadId::MAX - self.head.retained.sweeps_to;
+        self.draft.put(rows::part(upload, 1), value);
+        self.free_parts(upload);
+        Ok(())
     }
 
     pub(super) fn free_parts(&mut self, upload: UploadId) {

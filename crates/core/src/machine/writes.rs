@@ -139,7 +139,7 @@ impl Machine {
             return Ok(Err(refusal));
         }
         let Some(old) = old else { return Ok(Ok(false)) };
-        self.free(&old.extents)?;
+        self.discard(&old)?;
         if let Some(layout) = old.layout {
             self.free_parts(layout.upload);
         }
@@ -236,6 +236,7 @@ impl Machine {
 
     /// Counts these extents as dead.
     pub(super) fn free(&mut self, extents: &[Extent]) -> Result<()> {
+        self.freed_extents += extents.len();
         for extent in extents {
             let pack = match self.packs.get(&(extent.set, extent.pack)) {
                 Some(&changed) => changed,

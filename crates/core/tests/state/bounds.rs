@@ -3,7 +3,7 @@
 use shardwright_api::{Command, Refusal};
 use shardwright_core::record::{Caps, Record};
 
-use crate::story::{SCANNED_BYTES, Story, append, delete};
+use crate::story::{SCANNED_BYTES, Story, VALUE_BYTES, append, delete, put};
 
 const ROOMY: Caps = Caps { history_bytes: u64::MAX, idempotency_keys: u64::MAX };
 
@@ -34,6 +34,25 @@ fn large_appends_are_trimmed_a_few_to_a_record() {
         assert!(story.changes.len() <= 2000, "one record freed {} packs", story.changes.len());
     }
     assert_eq!(story.state.head.live_bytes(), 0);
+}
+
+#[test]
+fn large_objects_that_go_in_one_record_are_freed_a_few_to_a_record() {
+    for (remove, left_bytes) in [(delete as fn(&str) -> Command, 0), (put, 20 * VALUE_BYTES)] {
+        let (mut story, names) = (Story::new(), Vec::from_iter((0..20).map(|n| n.to_string())));
+        names.iter().for_each(|name| story.write_large(put(name), 1000));
+        let results = story.write(names.iter().map(|name| remove(name)));
+        assert!(results.into_iter().eq((22..42).map(Ok)), "all take effect at once");
+        loop {
+            assert!(story.changes.len() <= 5001, "one record freed {} packs", story.changes.len());
+            if !story.state.head.retained.is_untidy(ROOMY) {
+                break;
+            }
+            story.apply(Record::Tidy(ROOMY));
+        }
+        assert_eq!(story.state.head.live_bytes(), left_bytes.into());
+        assert_eq!(story.live_packs().len(), usize::from(left_bytes > 0));
+    }
 }
 
 #[test]
