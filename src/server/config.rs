@@ -201,6 +201,12 @@ impl Config {
             monitor: Monitor { token: self.monitor_token.clone(), ..Monitor::default() },
         })
     }
+
+    pub fn s3_limits(&self) -> Result<shardwright_s3::Limits> {
+        let mut limits = shardwright_s3::Limits::default();
+        limits.value_bytes = limits.value_bytes.min(self.settings()?.max_value_bytes());
+        Ok(limits)
+    }
 }
 
 /// The parser's own report quotes the line at fault, which may be the secret key.

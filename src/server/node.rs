@@ -105,7 +105,7 @@ async fn serve(config: &Config, mesh_options: shardwright_net::Options) -> Resul
     let s3_socket = patiently(async || bind(&config.s3_listen).await)
         .await
         .with_context(|| format!("cannot listen for S3 on {}", config.s3_listen))?;
-    let mut s3_options = config.s3_options()?;
+    let (mut s3_options, limits) = (config.s3_options()?, config.s3_limits()?);
     let mesh = patiently(async || Mesh::bind(mesh_options.clone()).await).await?;
     (0..).zip(&config.voters).for_each(|(id, address)| mesh.introduce(ServerId(id), address));
     let DataDir { disk, index } = patiently(async || DataDir::lock(&config.data_dir)).await?;
@@ -123,7 +123,7 @@ async fn serve(config: &Config, mesh_options: shardwright_net::Options) -> Resul
     let watched = (node.clone(), mesh.clone());
     s3_options.monitor.metrics = Arc::new(move || metrics::gather(&watched.0, &watched.1));
     let (close, closed) = oneshot::channel();
-    let mut s3 = tokio::spawn(serve_clients(s3_socket, node.clone(), s3_options, closed));
+    let mut s3 = tokio::spawn(serve_clients(s3_socket, node.clone(), s3_options, limits, closed));
     info!(id = %config.id, s3 = config.s3_listen, peers = config.peer_listen, "listening");
 
     tokio::select! {
@@ -162,6 +162,7 @@ async fn serve_clients(
     socket: TcpSocket,
     node: Arc<Node>,
     options: shardwright_s3::Options,
+    limits: shardwright_s3::Limits,
     mut closed: oneshot::Receiver<()>,
 ) -> io::Result<()> {
     let healthy = async {
@@ -174,7 +175,7 @@ async fn serve_clients(
         _ = &mut closed => return Ok(()),
     }
     let closed = async { closed.await.unwrap_or_default() };
-    shardwright_s3::serve(socket.listen(S3_BACKLOG)?, node, options, closed).await
+    shardwright_s3::serve(socket.listen(S3_BACKLOG)?, node, options, limits, closed).await
 }
 
 async fn bind(address: &str) -> io::Result<TcpSocket> {

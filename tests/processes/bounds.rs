@@ -1,10 +1,10 @@
-//! What a cluster keeps about its past does not grow with its age.
+//! What a cluster keeps about its past does not grow with its age, and no record grows unbounded.
 
 use anyhow::ensure;
 use futures::{StreamExt, stream};
 use shardwright_client::LogQuery;
 
-use crate::harness::{BUCKET, Cluster, KIB, MIB, eventually, files, refusal};
+use crate::harness::{BUCKET, Cluster, KIB, MIB, Value, eventually, files, refusal};
 
 const IDEMPOTENCY_KEYS: usize = 200;
 const CAPS: [(&str, usize); 4] = [
@@ -55,4 +55,13 @@ async fn only_the_newest_idempotency_keys_are_remembered() {
     assert_eq!(client.append_once("newest", "value").await.unwrap(), newest);
     assert_eq!(client.append_once("oldest", "value").await.unwrap(), newest + 1);
     assert_eq!(client.value_at(oldest).await.unwrap(), "value");
+}
+
+#[tokio::test]
+async fn a_value_of_more_packs_than_one_record_may_list_is_refused() {
+    let cluster = Cluster::tuned(3, &[("pack_bytes", 64)]).await;
+    let (server, value) = (cluster.at(0), Value::fresh(20_480 * 64 + 1).bytes());
+    let refused = server.put(BUCKET, "large", value.clone()).await.unwrap_err().to_string();
+    assert!(refused.contains("EntityTooLarge"), "{refused}");
+    cluster.client().put(BUCKET, "small", value.slice(..KIB)).await.unwrap();
 }

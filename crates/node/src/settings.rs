@@ -10,6 +10,9 @@ const MIB: u64 = 1 << 20;
 /// On a small file system the reserve shrinks to this fraction of it, and segments with it.
 const RESERVE_DIVISOR: u64 = 8;
 const SEGMENTS_IN_RESERVE: u64 = 4;
+/// One record lists all of a value's packs, in some 125 bytes each at worst. It must fit in a frame,
+/// and be quick to apply. This many hold 5 GiB if they have 256 KiB each.
+const PACKS_IN_VALUE: u64 = 20_480;
 
 /// The `[tuning]` table of a server's configuration.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,7 +32,7 @@ pub struct Settings {
 
     /// Who codes packs and sends their shares.
     pub dispersal: Disperser,
-    /// The size of a full pack. Larger values are cut into packs of this size.
+    /// The size of a full pack. Larger values are cut into packs of this size, 20,480 at most.
     pub pack_bytes: u64,
     /// The longest that values wait for the previous pack to be covered, sharing the next meanwhile.
     pub pack_wait_ms: u64,
@@ -170,6 +173,11 @@ impl Settings {
             }
             None => Ok(()),
         }
+    }
+
+    /// The largest value or part that a server with these settings may be given.
+    pub fn max_value_bytes(&self) -> u64 {
+        self.pack_bytes * PACKS_IN_VALUE
     }
 
     pub(crate) fn request_timeout(&self) -> Duration {

@@ -98,19 +98,9 @@ impl Default for Limits {
     }
 }
 
-/// Serves HTTP with the default limits. After `stop` it closes the port, ends the streams that
-/// follow the log, and returns when the requests under way have been answered.
+/// Serves HTTP. After `stop` it closes the port, ends the streams that follow the log, and returns
+/// when the requests under way have been answered.
 pub async fn serve(
-    listener: TcpListener,
-    service: Arc<dyn Service>,
-    options: Options,
-    stop: impl Future<Output = ()>,
-) -> io::Result<()> {
-    serve_within(listener, service, options, Limits::default(), stop).await
-}
-
-/// Like [`serve`], with other limits.
-pub async fn serve_within(
     listener: TcpListener,
     service: Arc<dyn Service>,
     options: Options,

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use hmac::{Hmac, KeyInit, Mac};
 use sha2::{Digest, Sha256};
-use shardwright_s3::{Limits, Options, serve_within};
+use shardwright_s3::{Limits, Options, serve};
 use time::OffsetDateTime;
 use time::macros::format_description;
 use tokio::runtime::{Builder, Runtime};
@@ -40,7 +40,7 @@ impl Server {
             monitor: Default::default(),
             https: None,
         };
-        runtime.spawn(serve_within(
+        runtime.spawn(serve(
             listener,
             Arc::new(memory.clone()),
             options,
