@@ -39,6 +39,8 @@ just *started*: it opened its port first, and held requests while it loaded its 
 slowest writes were then 2,663, 948 and 1,992 ms with SIGTERM, and 475, 132 and 727 without those at a starting
 server; with SIGKILL 1,320, 6,180 and 1,242, against 442, 1,167 and 144. The port now stays shut until the server
 is healthy, or for 3 s, so that one which cannot serve can still be asked why. The table is from after that change.
+At first another process could take the port meanwhile, since it was bound with `SO_REUSEADDR` and not listening. That option
+is now off while the port is shut. Test: `a_shut_port_refuses_clients_and_cannot_be_taken`.
 
 CPU for 7,500 writes of 4 KiB at 5 servers, before and after these changes and [tenures](replacing.md),
 alternately: 20.3, 20.5 and 19.8 s against 20.3, 20.1 and 22.8 s. Three earlier pairs, under heavier load, ranged

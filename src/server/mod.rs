@@ -6,6 +6,7 @@ pub mod data_dir;
 mod logging;
 mod metrics;
 pub mod node;
+mod port;
 mod process;
 #[cfg(test)]
 mod reference;

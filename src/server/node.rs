@@ -14,20 +14,17 @@ use shardwright_core::ids::ServerId;
 use shardwright_host::{Host, TokioRuntime};
 use shardwright_net::Mesh;
 use shardwright_node::{Node, Stop, Surroundings};
-use tokio::net::{TcpSocket, lookup_host};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
 
 use super::config::Config;
 use super::data_dir::DataDir;
+use super::port::ShutPort;
 use super::{logging, metrics, process};
 
 /// A server that has just been killed holds its ports and its directory for a moment longer.
 const PATIENCE: Duration = Duration::from_secs(1);
-
-/// Clients connect in bursts, and one that finds the backlog full waits a second to try again.
-const S3_BACKLOG: u32 = 4096;
 
 /// The longest that a starting server keeps its S3 port shut.
 const OPENING_PATIENCE: Duration = Duration::from_secs(3);
@@ -102,7 +99,7 @@ fn has_successors_files(tenure: u64) -> bool {
 async fn serve(config: &Config, mesh_options: shardwright_net::Options) -> Result<Option<Stop>> {
     let mut signals = process::StopSignals::catch()?;
     // The ports come first, so that a server which cannot have them leaves the disk untouched.
-    let s3_socket = patiently(async || bind(&config.s3_listen).await)
+    let s3_port = patiently(async || ShutPort::reserve(&config.s3_listen).await)
         .await
         .with_context(|| format!("cannot listen for S3 on {}", config.s3_listen))?;
     let (mut s3_options, limits) = (config.s3_options()?, config.s3_limits()?);
@@ -123,7 +120,7 @@ async fn serve(config: &Config, mesh_options: shardwright_net::Options) -> Resul
     let watched = (node.clone(), mesh.clone());
     s3_options.monitor.metrics = Arc::new(move || metrics::gather(&watched.0, &watched.1));
     let (close, closed) = oneshot::channel();
-    let mut s3 = tokio::spawn(serve_clients(s3_socket, node.clone(), s3_options, limits, closed));
+    let mut s3 = tokio::spawn(serve_clients(s3_port, node.clone(), s3_options, limits, closed));
     info!(id = %config.id, s3 = config.s3_listen, peers = config.peer_listen, "listening");
 
     tokio::select! {
@@ -159,7 +156,7 @@ async fn serve(config: &Config, mesh_options: shardwright_net::Options) -> Resul
 /// A client that is refused tries another server at once, and one that is let in would wait. So the
 /// port opens when the server can serve; or soon anyway, so that it can be asked why it cannot.
 async fn serve_clients(
-    socket: TcpSocket,
+    port: ShutPort,
     node: Arc<Node>,
     options: shardwright_s3::Options,
     limits: shardwright_s3::Limits,
@@ -175,15 +172,7 @@ async fn serve_clients(
         _ = &mut closed => return Ok(()),
     }
     let closed = async { closed.await.unwrap_or_default() };
-    shardwright_s3::serve(socket.listen(S3_BACKLOG)?, node, options, limits, closed).await
-}
-
-async fn bind(address: &str) -> io::Result<TcpSocket> {
-    let address = lookup_host(address).await?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    socket.set_reuseaddr(true)?;
-    socket.bind(address)?;
-    Ok(socket)
+    shardwright_s3::serve(port.open()?, node, options, limits, closed).await
 }
 
 async fn patiently<T, E>(attempt: impl AsyncFn() -> Result<T, E>) -> Result<T, E> {
