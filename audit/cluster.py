@@ -4,6 +4,7 @@ import json
 import os
 import shutil
 import signal
+import socket
 import subprocess
 import time
 from pathlib import Path
@@ -17,6 +18,17 @@ def _state(pid):
         return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0]
     except OSError:
         return "Z"
+
+
+def _is_free(port):
+    """As a server would find it: the dying connections of an earlier run do not count."""
+    with socket.socket() as trial:
+        trial.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        try:
+            trial.bind(("127.0.0.1", port))
+        except OSError:
+            return False
+    return True
 
 
 class Cluster:
@@ -67,8 +79,21 @@ class Cluster:
         self.target.data_dirs[:] = [node["data_dir"] for node in self.nodes.values()]
 
     def _hosts(self, count):
-        """Leaves room for the peers' ports, which lie as far above as there are servers."""
-        first, self.next_port = self.next_port, self.next_port + 2 * count + len(self.nodes) + self.size
+        """Leaves room for the peers' ports, which lie as far above as there are servers.
+
+        The first servers get the ports that were asked for, or none. Later ones go past any that are taken.
+        """
+        first, width = self.next_port, 2 * count + len(self.nodes) + self.size
+        while True:
+            if first + width > 1 << 16:
+                raise SystemExit("the ports would go past 65535; try a lower --port")
+            taken = [port for port in range(first, first + width) if not _is_free(port)]
+            if not taken:
+                break
+            if not self.nodes:
+                raise SystemExit(f"port {taken[0]} is in use, of {first} to {first + width - 1}; try another --port")
+            first = taken[-1] + 1
+        self.next_port = first + width
         return [f"127.0.0.1:{first + n}" for n in range(count)]
 
     def _lay_out(self, verb, sets, *options):
