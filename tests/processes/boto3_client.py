@@ -11,24 +11,13 @@ import urllib.request
 
 import boto3
 from botocore.config import Config
-from botocore.exceptions import ClientError
+
+from boto3_answers import position, refusal
 
 CONFIG = Config(signature_version="s3v4", retries={"total_max_attempts": 1})
 writer, reader = (boto3.client("s3", endpoint_url=url, config=CONFIG) for url in sys.argv[1:])
 HERE = {"Bucket": "video", "Key": "live/segment 1+é.ts"}
 BODY = os.urandom(5_000_000)
-
-
-def refusal(call, **arguments):
-    try:
-        call(**arguments)
-    except ClientError as error:
-        return error.response["Error"]["Code"]
-    raise AssertionError(f"{call.__name__} succeeded")
-
-
-def position(answer):
-    return int(answer["ResponseMetadata"]["HTTPHeaders"]["x-shardwright-position"])
 
 
 def objects_keep_their_bytes_and_headers():

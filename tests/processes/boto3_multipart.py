@@ -10,7 +10,8 @@ import zlib
 
 import boto3
 from botocore.config import Config
-from botocore.exceptions import ClientError
+
+from boto3_answers import position, refusal
 
 CONFIG = Config(signature_version="s3v4", retries={"total_max_attempts": 1})
 CLIENTS = itertools.cycle([boto3.client("s3", endpoint_url=u, config=CONFIG) for u in sys.argv[1:]])
@@ -24,18 +25,6 @@ WHOLE = b"".join(PARTS)
 
 def s3():
     return next(CLIENTS)
-
-
-def refusal(call, **arguments):
-    try:
-        call(**arguments)
-    except ClientError as error:
-        return error.response["Error"]["Code"]
-    raise AssertionError(f"{call.__name__} succeeded")
-
-
-def position(answer):
-    return int(answer["ResponseMetadata"]["HTTPHeaders"]["x-shardwright-position"])
 
 
 def read(**arguments):

@@ -10,20 +10,13 @@ import urllib.request
 
 import boto3
 from botocore.config import Config
-from botocore.exceptions import ClientError
+
+from boto3_answers import refusal
 
 URLS = sys.argv[1:]
 CONFIG = Config(signature_version="s3v4", retries={"total_max_attempts": 1})
 s3, other, *_ = (boto3.client("s3", endpoint_url=url, config=CONFIG) for url in URLS)
 PAGE = "https://player.example.com"
-
-
-def refusal(call, **arguments):
-    try:
-        call(**arguments)
-    except ClientError as error:
-        return error.response["Error"]["Code"]
-    raise AssertionError(f"{call.__name__} succeeded with {arguments}")
 
 
 def unsigned(path, method="GET", url=URLS[1], **headers):
