@@ -3,7 +3,6 @@
 //! A formatted server with the cluster's certificate enlists its set when it starts. So all there
 //! is to do is to find an id that no set has ever had, and to write the files.
 
-use std::num::NonZero;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -16,7 +15,7 @@ use shardwright_core::ids::{ServerId, SetId};
 use tokio::time::{sleep, timeout};
 
 use super::directory::Directory;
-use super::hosts::{self, Hosts};
+use super::hosts::{self, Hosts, OnHost};
 use super::loopback::{Loopback, ensure_ports_free};
 use super::overrides::Overrides;
 use super::roster::{Pen, Roster};
@@ -38,12 +37,8 @@ pub struct Args {
     dir: PathBuf,
     #[command(flatten)]
     hosts: Hosts,
-    /// With hosts: the lowest S3 port to use on each.
-    #[arg(long, default_value_t = super::DEFAULT_PORT)]
-    port: NonZero<u16>,
-    /// Server i keeps its data in BASE/node-i [default: as server 0 does]
-    #[arg(long, value_name = "BASE")]
-    data_dir: Option<PathBuf>,
+    #[command(flatten)]
+    on_host: OnHost,
     #[command(flatten)]
     overrides: Overrides,
 }
@@ -113,7 +108,8 @@ impl Addition<'_> {
         for node in nodes.iter().filter(|node| ServerId(node.id).place(shape) == 0) {
             taken.extend(dir.read_config(ServerId(node.id))?.peers);
         }
-        let placements = hosts::place(hosts, shape, self.args.port, &taken).context("--hosts")?;
+        let placements =
+            hosts::place(hosts, shape, self.args.on_host.port, &taken).context("--hosts")?;
         let configs = self.configs(&placements)?;
         dir.populate(&dir.read_authority()?, &configs)?;
         self.pen.note_added(set)?;
@@ -127,7 +123,7 @@ impl Addition<'_> {
     }
 
     fn configs(&self, placements: &[hosts::Placement]) -> Result<Vec<Config>> {
-        let data_base = self.args.data_dir.as_deref().or(self.voter.data_dir.parent());
+        let data_base = self.args.on_host.data_dir.as_deref().or(self.voter.data_dir.parent());
         let data_base = data_base.unwrap_or(Path::new(""));
         let mut configs =
             configs::for_set(&self.voter, self.shape, self.set, placements, data_base);

@@ -37,6 +37,19 @@ impl Hosts {
     }
 }
 
+/// Where on its machine a new server goes.
+#[derive(clap::Args)]
+pub struct OnHost {
+    /// The lowest S3 port to use on a host that names none. With N servers in a set, each listens
+    /// for its peers at least N above its S3 port.
+    #[arg(long, default_value_t = super::DEFAULT_PORT)]
+    pub port: NonZero<u16>,
+    /// Server i keeps its data in BASE/node-i [default: beside its configuration in a new cluster,
+    /// else as server 0 or the replaced machine does]
+    #[arg(long, value_name = "BASE")]
+    pub data_dir: Option<PathBuf>,
+}
+
 /// Where one server is.
 pub struct Placement {
     /// A name, or an address as it is written before a port.

@@ -1,6 +1,5 @@
 //! `shardwright cluster init`: the files of a cluster that will run on other machines.
 
-use std::num::NonZero;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
@@ -8,7 +7,7 @@ use shardwright_client::ClusterNode;
 use shardwright_code::Shape;
 
 use super::directory::Directory;
-use super::hosts::{self, Hosts, Placement};
+use super::hosts::{self, Hosts, OnHost, Placement};
 use super::overrides::Overrides;
 use super::terminal::say;
 use super::{DEFAULT_NODES, configs};
@@ -28,13 +27,8 @@ pub struct Args {
     /// Where to write the files.
     #[arg(long)]
     dir: PathBuf,
-    /// The S3 port of the first server on each host. With N servers, each listens for its peers N
-    /// above its S3 port.
-    #[arg(long, default_value_t = super::DEFAULT_PORT)]
-    port: NonZero<u16>,
-    /// Server i keeps its data in BASE/node-i [default: beside its configuration]
-    #[arg(long, value_name = "BASE")]
-    data_dir: Option<PathBuf>,
+    #[command(flatten)]
+    on_host: OnHost,
     #[command(flatten)]
     overrides: Overrides,
 }
@@ -50,8 +44,9 @@ pub fn run(args: Args) -> Result<()> {
         hosts.len(),
         shape.servers()
     );
-    let placements = hosts::place(&hosts, shape, args.port, &[]).context("--hosts")?;
-    let mut configs = configs::for_cluster(&placements, shape, &args.data_dir.unwrap_or_default());
+    let placements = hosts::place(&hosts, shape, args.on_host.port, &[]).context("--hosts")?;
+    let mut configs =
+        configs::for_cluster(&placements, shape, &args.on_host.data_dir.unwrap_or_default());
     configs.iter_mut().try_for_each(|config| args.overrides.apply(config))?;
 
     let dir = Directory::lock(&args.dir)?;

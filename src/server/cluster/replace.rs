@@ -3,7 +3,6 @@
 //! Only files are written, so it works whatever state the cluster is in. The new machine does the
 //! rest: its certificate shuts the old one out, and it tells the others where it is.
 
-use std::num::NonZero;
 use std::path::PathBuf;
 use std::slice;
 
@@ -11,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use shardwright_core::ids::ServerId;
 
 use super::directory::Directory;
-use super::hosts::{self, Placement};
+use super::hosts::{self, OnHost, Placement};
 use super::https;
 use super::roster::Pen;
 use super::terminal::say;
@@ -27,12 +26,8 @@ pub struct Args {
     /// The directory of `cluster init`.
     #[arg(long)]
     dir: PathBuf,
-    /// The lowest S3 port to use, if --host names none.
-    #[arg(long, default_value_t = super::DEFAULT_PORT)]
-    port: NonZero<u16>,
-    /// It keeps its data in BASE/node-ID [default: where the old machine did]
-    #[arg(long, value_name = "BASE")]
-    data_dir: Option<PathBuf>,
+    #[command(flatten)]
+    on_host: OnHost,
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -51,7 +46,7 @@ pub fn run(args: Args) -> Result<()> {
     for (node, config) in nodes.iter().zip(&configs).filter(|(node, _)| node.id != id.0) {
         taken.extend([node.endpoint.clone(), config.address()?.into()]);
     }
-    let placed = hosts::place(slice::from_ref(&args.host), shape, args.port, &taken);
+    let placed = hosts::place(slice::from_ref(&args.host), shape, args.on_host.port, &taken);
     let placement = placed.context("--host")?.remove(0);
     for config in &mut configs {
         let list = match config.set() == id.set(shape) {
@@ -62,7 +57,7 @@ pub fn run(args: Args) -> Result<()> {
     }
     let config = &mut configs[at];
     (config.s3_listen, config.peer_listen) = (placement.s3_listen(), placement.peer_listen());
-    if let Some(base) = &args.data_dir {
+    if let Some(base) = &args.on_host.data_dir {
         config.data_dir = base.join(format!("node-{id}"));
     }
     configs.iter().try_for_each(Config::check)?;
