@@ -30,5 +30,6 @@ mod outages;
 mod security;
 #[cfg(target_os = "linux")]
 mod sets;
+mod slow_clients;
 mod space;
 mod sync;

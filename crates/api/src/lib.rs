@@ -105,6 +105,12 @@ pub trait Upload: Send {
     /// Adds the next bytes. Waits while earlier ones are dispersed, so memory stays bounded.
     async fn push(&mut self, bytes: Bytes) -> Result<()>;
 
+    /// To be called a few times a second for as long as bytes are awaited, so that a slow upload
+    /// can give up its memory to others.
+    async fn dawdle(&mut self) -> Result<()> {
+        Ok(())
+    }
+
     /// Orders `command` (a put, an append or a part) with the bytes pushed so far as its value.
     async fn finish(self: Box<Self>, command: Command) -> Result<Position>;
 }

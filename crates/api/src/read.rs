@@ -62,8 +62,8 @@ pub struct Download {
     pub info: Info,
     /// The range of it that `body` yields.
     pub range: Range<u64>,
-    /// Verified bytes. The first few megabytes are already in hand; after those, an error must
-    /// cut the response short.
+    /// Verified bytes. The first few megabytes have been fetched already, but a client that is
+    /// slow to take them may need them fetched again. An error must cut the response short.
     pub body: BoxStream<'static, Result<Bytes>>,
 }
 

@@ -34,6 +34,10 @@ impl Budget {
         acquire.await.expect("the semaphore is never closed")
     }
 
+    pub(crate) fn total_bytes(&self) -> u64 {
+        self.total_bytes
+    }
+
     pub(crate) fn used_bytes(&self) -> u64 {
         self.total_bytes - self.free.available_permits() as u64
     }

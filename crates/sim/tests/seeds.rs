@@ -71,6 +71,8 @@ fn hundreds_of_seeds_pass_and_reach_every_fault_and_recovery() {
         "operator: kept a set after all",
         "server: a share is damaged, and will be repaired",
         "server: shares are damaged, and will be repaired",
+        "server: a slow download's bytes were reclaimed",
+        "server: a slow upload spilled a short pack",
         "server: a round of compaction was cut short",
         "server: a value changed while it was being moved",
         "server: changing Raft's membership",

@@ -1,8 +1,11 @@
 //! One value on its way in. If it fits in a pack, it joins a batch when it is complete. If not, it
 //! becomes a batch of its own, whose packs are dispersed as they fill and ordered by one record.
+//!
+//! So does a value that comes slowly while memory is scarce: it *spills* what it has as a short pack.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -10,6 +13,7 @@ use shardwright_api::{Command, Error, Position, Result, Upload};
 use shardwright_core::ids::{PackId, SetId};
 use shardwright_core::record::{Action, NewPack, Slice, Write};
 use shardwright_core::session::Outcome;
+use shardwright_host::Moment;
 use tokio::sync::oneshot;
 
 use super::session::Ticket;
@@ -23,18 +27,25 @@ use crate::status;
 const PACKS_IN_FLIGHT: usize = 2;
 /// Memory is reserved this much at a time, so a client that trickles holds little of it.
 const STEP_BYTES: usize = 256 << 10;
+/// An upload is slow once it has been filling one pack for this long.
+const SLOW: Duration = Duration::from_secs(1);
+/// A spill is at least one such part of a full pack, and one more for each time that its value has
+/// this many packs. That keeps a value of 5 GiB to about 3,200 extents.
+const SPILL_PARTS: usize = 64;
 
 pub(crate) struct Incoming {
     gateway: Arc<Gateway>,
     /// The most that `buffer` is expected to hold.
     expected_bytes: usize,
     reserved_bytes: usize,
+    step_bytes: usize,
     memory: Reservation,
     /// Its place in the backlog, until its first bytes enter.
     place: Option<Queued>,
     /// What has not been sent yet: never more than a pack. It is a copy, since the pieces that
     /// arrive are slices of much larger buffers.
     buffer: Vec<u8>,
+    filling_since: Moment,
     large: Option<Large>,
     /// A push has failed or been abandoned, so bytes may be missing.
     is_broken: bool,
@@ -57,9 +68,11 @@ impl Incoming {
         let memory = gateway.memory.reserve(reserved_bytes as u64 + WRITE_OVERHEAD_BYTES).await?;
         let buffer = Vec::with_capacity(if size.is_some() { expected_bytes } else { 0 });
         Ok(Incoming {
+            filling_since: gateway.context.host.now(),
             gateway,
             expected_bytes,
             reserved_bytes,
+            step_bytes: STEP_BYTES,
             memory,
             place: Some(place),
             buffer,
@@ -81,13 +94,28 @@ impl Incoming {
             let needed = self.buffer.len() + piece.len();
             if needed > self.reserved_bytes {
                 let reserved =
-                    needed.max(self.expected_bytes.min(self.reserved_bytes + STEP_BYTES));
+                    needed.max(self.expected_bytes.min(self.reserved_bytes + self.step_bytes));
                 self.memory
                     .merge(gateway.memory.reserve((reserved - self.reserved_bytes) as u64).await?);
                 self.reserved_bytes = reserved;
             }
             self.buffer.extend_from_slice(piece);
         }
+        Ok(())
+    }
+
+    /// Gives back the memory that is reserved ahead, and that of the bytes too if they are enough
+    /// for a pack.
+    async fn spill(&mut self) -> Result<()> {
+        let packs = self.large.as_ref().map_or(0, Large::packs);
+        let part_bytes = self.gateway.context.settings.pack_bytes as usize / SPILL_PARTS;
+        if self.buffer.len() >= part_bytes * (1 + packs / SPILL_PARTS) {
+            tracing::debug!("a slow upload spilled a short pack");
+            self.send_pack().await?;
+        }
+        self.buffer.shrink_to_fit();
+        drop(self.memory.split(self.reserved_bytes - self.buffer.len()));
+        (self.reserved_bytes, self.step_bytes) = (self.buffer.len(), 0);
         Ok(())
     }
 
@@ -109,9 +137,10 @@ impl Incoming {
         let queued = gateway.backlog.enter(self.buffer.len());
         self.place = None;
         let window = gateway.enter_window(self.buffer.len()).await;
-        let number = (large.covered.len() + large.dispersing.len()) as u32;
+        let number = large.packs() as u32;
         let (set, id) = (large.ticket.set, PackId { batch: large.ticket.id, number });
         let pack = Bytes::from(std::mem::take(&mut self.buffer));
+        self.filling_since = gateway.context.host.now();
         let (done, covered) = oneshot::channel();
         large.dispersing.push_back(covered);
         self.gateway.context.host.spawn(async move {
@@ -130,7 +159,9 @@ impl Incoming {
             let batcher = if self.buffer.is_empty() { &gateway.bare } else { &gateway.values };
             return batcher.write(command, self.buffer.into(), self.memory, queued).await;
         }
-        self.send_pack().await?;
+        if !self.buffer.is_empty() {
+            self.send_pack().await?;
+        }
         let mut large = self.large.expect("a pack has been sent");
         large.settle(0).await?;
         let whole = |(pack, number): (&NewPack, u32)| Slice {
@@ -176,6 +207,10 @@ impl Gateway {
 }
 
 impl Large {
+    fn packs(&self) -> usize {
+        self.covered.len() + self.dispersing.len()
+    }
+
     /// Waits until at most `in_flight` packs are still on their way.
     async fn settle(&mut self, in_flight: usize) -> Result<()> {
         while self.dispersing.len() > in_flight {
@@ -193,6 +228,18 @@ impl Upload for Incoming {
         self.is_broken = true;
         self.take_in(&bytes).await?;
         self.is_broken = false;
+        Ok(())
+    }
+
+    async fn dawdle(&mut self) -> Result<()> {
+        self.check()?;
+        let gateway = self.gateway.clone();
+        let is_scarce = gateway.memory.used_bytes() > gateway.memory.total_bytes() / 2;
+        if is_scarce && gateway.context.host.since(self.filling_since) >= SLOW {
+            self.is_broken = true;
+            gateway.in_time(self.spill()).await?;
+            self.is_broken = false;
+        }
         Ok(())
     }
 

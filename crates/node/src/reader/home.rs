@@ -112,7 +112,8 @@ impl Reader {
             return responder.reply(Reply::Extent { bytes: bytes.slice(range), was_cached: true });
         }
         let memory = self.backlog.has_room().then_some(());
-        let Some(memory) = memory.and_then(|()| self.memory.try_reserve(range.len() as u64)) else {
+        let Some(memory) = memory.and_then(|()| self.shelf.memory.try_reserve(range.len() as u64))
+        else {
             return responder.reply(Reply::Busy);
         };
         let (reader, queued) = (self.clone(), self.backlog.enter(range.len()));

@@ -5,10 +5,12 @@
 //! others ([`strip`]). If fewer than K servers hold the pack at all, whole shares are decoded.
 //! Servers are always asked side by side, never one after another. A small value that lies in many
 //! fragments is first asked of the server that caches it for everybody ([`home`]).
+//! The bytes then wait for their client on the [`shelf`].
 
 mod cache;
 mod foreign;
 mod home;
+mod shelf;
 mod strip;
 
 use std::ops::{Range, RangeInclusive};
@@ -28,9 +30,11 @@ use shardwright_host::Lane;
 
 use self::cache::Cache;
 use self::home::HitRate;
+use self::shelf::Shelf;
+pub(crate) use self::shelf::{Claim, Taken};
 use self::strip::Strip;
 use crate::backlog::Backlog;
-use crate::budget::{Budget, Reservation};
+use crate::budget::Budget;
 use crate::context::Context;
 use crate::message::{Reply, Request};
 use crate::order::Order;
@@ -50,7 +54,7 @@ pub(crate) struct Reader {
     cache: Cache,
     homes: HitRate,
     backlog: Arc<Backlog>,
-    memory: Budget,
+    pub(crate) shelf: Arc<Shelf>,
     rebuilds: Budget,
     decodes: Budget,
     /// A moving average of the time that a fragment takes to come, in microseconds.
@@ -66,25 +70,13 @@ pub(crate) enum Source {
     Portion,
 }
 
-/// Bytes that count against the budget until the client has been sent them.
-struct Charged {
-    bytes: Bytes,
-    _memory: Reservation,
-}
-
-impl AsRef<[u8]> for Charged {
-    fn as_ref(&self) -> &[u8] {
-        &self.bytes
-    }
-}
-
 impl Reader {
     pub(crate) fn new(context: Arc<Context>, order: Order) -> Reader {
         Reader {
             cache: Cache::new(context.settings.cache_bytes),
             homes: HitRate::default(),
             backlog: Backlog::new(context.host.clone(), context.settings.backlog_ms),
-            memory: Budget::new(context.host.clone(), context.settings.read_memory_bytes),
+            shelf: Shelf::new(&context),
             rebuilds: Budget::new(context.host.clone(), REBUILD_BYTES),
             decodes: Budget::new(context.host.clone(), DECODE_BYTES),
             usual_us: AtomicU64::new(0),
@@ -94,25 +86,31 @@ impl Reader {
     }
 
     pub(crate) fn memory_bytes(&self) -> u64 {
-        self.memory.used_bytes()
+        self.shelf.memory.used_bytes()
     }
 
     pub(crate) fn cache_bytes(&self) -> u64 {
         self.cache.bytes()
     }
 
-    /// A range of an extent, in pieces. `None` if too few servers gave their fragments.
+    /// A range of an extent, for a client. `None` if too few servers gave their fragments.
     pub(crate) async fn read(
         &self,
         extent: &Extent,
         range: Range<usize>,
         source: Source,
-    ) -> Result<Option<Vec<Bytes>>> {
-        let memory = self.memory.reserve(range.len() as u64).await?;
-        let mut pieces = match self.cache.get(extent) {
+    ) -> Result<Option<Claim>> {
+        let memory = self.shelf.reserve(range.len() as u64).await?;
+        let pieces = match self.cache.get(extent) {
             Some(bytes) => {
                 self.context.counters.cache_hits.inc();
-                vec![bytes.slice(range)]
+                // A short slice would keep the whole value, uncounted, after the cache has let go.
+                let is_short = range.len() < bytes.len() / 2;
+                vec![if is_short {
+                    Bytes::copy_from_slice(&bytes[range])
+                } else {
+                    bytes.slice(range)
+                }]
             }
             None => {
                 self.context.counters.cache_misses.inc();
@@ -129,10 +127,7 @@ impl Reader {
                 pieces
             }
         };
-        if let Some(last) = pieces.last_mut() {
-            *last = Bytes::from_owner(Charged { bytes: last.clone(), _memory: memory });
-        }
-        Ok(Some(pieces))
+        Ok(Some(self.shelf.put(pieces, memory)))
     }
 
     async fn read_uncached(

@@ -3,11 +3,15 @@
 //! Length, signatures and checksums can be judged only at the end, so the two ways to consume a
 //! payload both read all of it, and give the caller something to act on only if all were right.
 
+use std::pin::pin;
+use std::time::Duration;
+
 use bytes::Bytes;
 use hyper::{HeaderMap, StatusCode};
 use s3s::{S3Result, s3_error};
 use sha2::{Digest, Sha256};
 use shardwright_api::{Service, Upload};
+use tokio::time::{Instant, sleep};
 
 use crate::auth::sigv4::Claim;
 use crate::body::checksum::{Checksums, Verified};
@@ -15,6 +19,9 @@ use crate::body::chunked::Decoder;
 use crate::body::wire::Wire;
 use crate::reply::error::{custom, from_service};
 use crate::request::header;
+
+/// How often an upload is told that it is still waiting for its client.
+const DAWDLE: Duration = Duration::from_millis(250);
 
 pub struct Payload<'a> {
     wire: &'a mut Wire,
@@ -62,7 +69,18 @@ impl<'a> Payload<'a> {
     pub async fn upload(&mut self, service: &dyn Service) -> S3Result<(Box<dyn Upload>, Verified)> {
         self.check_size()?;
         let mut upload = service.upload(self.declared_bytes).await.map_err(from_service)?;
-        while let Some(bytes) = self.next().await? {
+        let mut timer = pin!(sleep(DAWDLE));
+        loop {
+            let mut next = pin!(self.next());
+            let bytes = loop {
+                tokio::select! {
+                    biased;
+                    bytes = &mut next => break bytes?,
+                    () = &mut timer => upload.dawdle().await.map_err(from_service)?,
+                }
+                timer.as_mut().reset(Instant::now() + DAWDLE);
+            };
+            let Some(bytes) = bytes else { break };
             upload.push(bytes).await.map_err(from_service)?;
         }
         Ok((upload, self.verify()?))

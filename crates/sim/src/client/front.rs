@@ -78,6 +78,7 @@ pub(super) async fn upload(
         // A slow sender leaves covered packs waiting to be ordered, while disks come and go.
         if dice.chance(0.05) {
             world.sleep(Pid::HARNESS, dice.millis(100..=8000)).await;
+            upload.dawdle().await?;
         }
     }
     upload.finish(command).await

@@ -86,3 +86,32 @@ fn paused_downloads_do_not_count_as_a_backlog() {
         }
     });
 }
+
+#[test]
+fn a_download_whose_bytes_were_reclaimed_fetches_them_again_unless_they_have_died() {
+    const SEGMENT: Value = Value { seed: 2, size: PACK_BYTES };
+    let (pack_bytes, read_memory_bytes) = (PACK_BYTES, 8 * PACK_BYTES);
+    let settings =
+        Settings { pack_bytes, read_memory_bytes, cache_bytes: 0, ..Settings::default() };
+    tell(3, settings, |cluster| async move {
+        check::recovers(&cluster).await;
+        let (attributes, condition) = (SEGMENT.attributes(), Condition::Always);
+        let put = Request::Write(Command::Put { key: key(), attributes, condition });
+        Client::new(&cluster).insist(0, || put.clone()).await;
+        let (node, mut stalled) = (cluster.process(0).expect("it runs").1, Vec::new());
+        for _ in 0..1000 {
+            let mut body = open(&node).await;
+            // It keeps what it was handed, as a connection does.
+            stalled.push((body.try_next().await.unwrap().unwrap(), body));
+        }
+        let (first, mut doomed) = stalled.swap_remove(500);
+        for (first, mut body) in stalled {
+            let mut received = first.to_vec();
+            receive(&mut body, &mut received, PACK_BYTES as usize).await;
+            assert_eq!(received, SEGMENT.bytes());
+        }
+        node.execute(Command::Delete { key: key(), condition: Condition::Always }).await.unwrap();
+        cluster.sleep(Duration::from_secs(10)).await;
+        assert!(first.len() < PACK_BYTES as usize && doomed.try_next().await.is_err());
+    });
+}

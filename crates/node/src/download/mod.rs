@@ -1,12 +1,12 @@
 //! A read, from a name to a stream of bytes.
 //!
 //! The value is looked up in a state that is current, and the first *portion* of it fetched, before
-//! anything is promised to the client. The rest is fetched a little ahead of the client, by tasks of
-//! their own. A future that is polled only when the client reads would stand still with a paused
-//! player: its time would run out, and it would keep its place in the backlog.
+//! anything is promised to the client. The rest follows at the client's own pace ([`flow`]).
 //!
 //! An object that was uploaded in parts has a layout in place of extents. Its parts are looked up
 //! a page at a time, for the range that is wanted and as the download gets there.
+
+mod flow;
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -14,10 +14,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use bytes::Bytes;
+use futures::FutureExt;
 use futures::future::maybe_done;
-use futures::stream::BoxStream;
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use shardwright_api::{
     Download, Error, Info, Layout, Name, Position, Refusal, Result, Span, UploadId,
 };
@@ -26,22 +24,19 @@ use shardwright_core::question::{Located, PartValues};
 use shardwright_core::rows::{Extent, Value};
 use tokio::sync::oneshot;
 
+use self::flow::Flow;
 use crate::gateway::RECENT;
 use crate::reader::Source;
 use crate::server::Server;
 use crate::status;
 
-/// A download needs no majority to go on with a value, so it waits only this long for one.
-const MOVED_WAIT: Duration = Duration::from_secs(1);
-const PORTIONS_IN_FLIGHT: usize = 2;
 const PAGE_PARTS: usize = 256;
 
 /// A download whose first portion has been fetched, unless that could not be had.
 struct Begun {
     info: Info,
     range: Range<u64>,
-    first: Option<Vec<Bytes>>,
-    rest: Rest,
+    flow: Option<Flow>,
 }
 
 /// A range of one of a value's extents.
@@ -80,9 +75,9 @@ impl Server {
         fell_short: &AtomicBool,
     ) -> Result<Download> {
         loop {
-            let Begun { info, range, first, rest } = self.begin_early(name, span).await?;
-            if let Some(first) = first {
-                return Ok(Download { info, range, body: self.body(first, rest) });
+            let Begun { info, range, flow } = self.begin_early(name, span).await?;
+            if let Some(flow) = flow {
+                return Ok(Download { info, range, body: flow.into_body() });
             }
             fell_short.store(true, Ordering::Relaxed);
             self.reader.back_off().await;
@@ -124,17 +119,21 @@ impl Server {
             None => rest.add_portions(name, &value, &range),
         }
         let first = match rest.next(self).await {
-            Ok(Some(Portion { extent, range, .. })) => {
-                let is_whole = value.layout.is_none() && range.len() as u64 == value.info.size;
+            Ok(Some(portion)) => {
+                let is_whole =
+                    value.layout.is_none() && portion.range.len() as u64 == value.info.size;
                 let writer = writer.filter(|&writer| self.is_worth_asking(writer, &value.info));
                 let source = if is_whole { Source::Value { writer } } else { Source::Portion };
-                self.reader.read(&extent, range, source).await?
+                let claim =
+                    self.reader.read(&portion.extent, portion.range.clone(), source).await?;
+                claim.map(|claim| Some((portion, claim)))
             }
-            Ok(None) => Some(Vec::new()),
+            Ok(None) => Some(None),
             Err(Error::Refused(_)) => None,
             Err(error) => return Err(error),
         };
-        Ok(Begun { info: value.info, range, first, rest })
+        let flow = first.map(|first| Flow::new(self.clone(), first, rest));
+        Ok(Begun { info: value.info, range, flow })
     }
 
     /// Whether a value's writer probably still has it in memory, and time to send it. Clocks that
@@ -144,43 +143,6 @@ impl Server {
         Duration::from_millis(context.host.wall_ms().saturating_sub(info.modified_ms)) < RECENT
             && (writer == context.seat.me
                 || !self.order.is_spared(context, writer, info.size as usize))
-    }
-
-    fn body(self: Arc<Self>, first: Vec<Bytes>, rest: Rest) -> BoxStream<'static, Result<Bytes>> {
-        let first = stream::iter(first).map(Ok);
-        if rest.portions.is_empty() && rest.parts.is_empty() {
-            return first.boxed();
-        }
-        let fetches = stream::try_unfold((self, rest), async |(server, mut rest)| {
-            let fetch = |portion| server.apart(server.clone().fetch(portion).map(Ok));
-            let fetch = rest.next(&server).await?.map(fetch);
-            Ok(fetch.map(|fetch| (fetch, (server, rest))))
-        });
-        let rest = fetches.try_buffered(PORTIONS_IN_FLIGHT);
-        first.chain(rest.map_ok(|pieces| stream::iter(pieces).map(Ok)).try_flatten()).boxed()
-    }
-
-    /// Fetches a later portion. The response has begun, so there is nothing to do but keep trying,
-    /// wherever the extent has been moved meanwhile.
-    async fn fetch(self: Arc<Self>, portion: Portion) -> Vec<Bytes> {
-        let Portion { name, position, number, mut extent, range } = portion;
-        loop {
-            if let Ok(Some(pieces)) =
-                self.reader.read(&extent, range.clone(), Source::Portion).await
-            {
-                return pieces;
-            }
-            self.reader.back_off().await;
-            let found = self.context.host.timeout(MOVED_WAIT, self.order.ask(name.clone())).await;
-            if let Some(Ok(Located { value, .. })) = found
-                && value.info.position == position
-            {
-                if value.extents[number].set != extent.set {
-                    tracing::debug!("a download followed its value to another set");
-                }
-                extent = value.extents[number];
-            }
-        }
     }
 
     /// Starts `work` in a task of its own, which lasts as long as a request may, or as its result

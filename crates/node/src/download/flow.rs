@@ -1,0 +1,122 @@
+//! A download's bytes, at its client's pace.
+//!
+//! A client is taken to be brisk, and whole portions are fetched ahead of it, until bytes that it
+//! left lying are reclaimed. From then on a fetch is for half of what it has taken since. So a slow
+//! client holds little, and at most a third of what is fetched for it again is wasted.
+//!
+//! Fetches are tasks of their own. A future that is polled only when the client reads would stand
+//! still with a paused player: its time would run out, and it would keep its place in the backlog.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use futures::stream::BoxStream;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use shardwright_api::Result;
+use shardwright_core::question::Located;
+
+use super::{Portion, Rest};
+use crate::reader::{Claim, Source, Taken};
+use crate::server::Server;
+
+/// A download needs no majority to go on with a value, so it waits only this long for one.
+const MOVED_WAIT: Duration = Duration::from_secs(1);
+const PORTIONS_IN_FLIGHT: usize = 2;
+
+/// What the client has yet to take of a portion, and a claim on the first of those bytes.
+type Fetched = (Portion, Claim);
+
+pub(super) struct Flow {
+    server: Arc<Server>,
+    current: Option<Fetched>,
+    ahead: VecDeque<BoxFuture<'static, Result<Fetched>>>,
+    rest: Rest,
+    /// What the client has taken since it last lost any.
+    streak_bytes: u64,
+}
+
+impl Flow {
+    pub(super) fn new(server: Arc<Server>, first: Option<Fetched>, rest: Rest) -> Flow {
+        Flow { server, current: first, ahead: VecDeque::new(), rest, streak_bytes: u64::MAX }
+    }
+
+    pub(super) fn into_body(self) -> BoxStream<'static, Result<Bytes>> {
+        let pieces = stream::try_unfold(self, async |mut flow| -> Result<_> {
+            Ok(flow.next().await?.map(|pieces| (pieces, flow)))
+        });
+        pieces.map_ok(|pieces| stream::iter(pieces).map(Ok)).try_flatten().boxed()
+    }
+
+    async fn next(&mut self) -> Result<Option<Vec<Bytes>>> {
+        while let Some((mut portion, mut claim)) = self.current.take() {
+            match claim.take(self.is_brisk()) {
+                Taken::Pieces(pieces) => {
+                    let bytes: usize = pieces.iter().map(Bytes::len).sum();
+                    portion.range.start += bytes;
+                    self.streak_bytes = self.streak_bytes.saturating_add(bytes as u64);
+                    self.current = Some((portion, claim));
+                    return Ok(Some(pieces));
+                }
+                Taken::Reclaimed => {
+                    tracing::debug!("a slow download's bytes were reclaimed");
+                    self.streak_bytes = 0;
+                }
+                Taken::Spent => {}
+            }
+            if !portion.range.is_empty() {
+                self.ahead.push_front(self.start(portion));
+            }
+            self.current = self.fetch_on().await?;
+        }
+        Ok(None)
+    }
+
+    /// Starts the fetches that the client has earned, and waits for the first.
+    async fn fetch_on(&mut self) -> Result<Option<Fetched>> {
+        let in_flight = if self.is_brisk() { PORTIONS_IN_FLIGHT } else { 1 };
+        while self.ahead.len() < in_flight
+            && let Some(portion) = self.rest.next(&self.server).await?
+        {
+            self.ahead.push_back(self.start(portion));
+        }
+        let Some(first) = self.ahead.pop_front() else { return Ok(None) };
+        first.await.map(Some)
+    }
+
+    fn is_brisk(&self) -> bool {
+        self.streak_bytes / 2 >= PORTIONS_IN_FLIGHT as u64 * self.server.context.settings.pack_bytes
+    }
+
+    fn start(&self, portion: Portion) -> BoxFuture<'static, Result<Fetched>> {
+        let earned_bytes = (self.streak_bytes / 2).min(portion.range.len() as u64) as usize;
+        let bytes = earned_bytes.max(self.server.reader.shelf.copy_bytes());
+        self.server.apart(fetch(self.server.clone(), portion, bytes).map(Ok)).boxed()
+    }
+}
+
+/// Fetches the start of a portion. The response has begun, so there is nothing to do but keep
+/// trying, wherever the extent has been moved meanwhile.
+async fn fetch(server: Arc<Server>, mut portion: Portion, most_bytes: usize) -> Fetched {
+    let range = portion.range.start..portion.range.end.min(portion.range.start + most_bytes);
+    loop {
+        let read = server.reader.read(&portion.extent, range.clone(), Source::Portion);
+        if let Ok(Some(claim)) = read.await {
+            return (portion, claim);
+        }
+        server.reader.back_off().await;
+        let found = server.order.ask(portion.name.clone());
+        if let Some(Ok(Located { value, .. })) =
+            server.context.host.timeout(MOVED_WAIT, found).await
+            && value.info.position == portion.position
+        {
+            let extent = value.extents[portion.number];
+            if extent.set != portion.extent.set {
+                tracing::debug!("a download followed its value to another set");
+            }
+            portion.extent = extent;
+        }
+    }
+}

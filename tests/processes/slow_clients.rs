@@ -1,0 +1,79 @@
+//! Clients that are slow, or have stopped, keep no memory from the others, and lose no bytes.
+
+use anyhow::ensure;
+use futures::future::join_all;
+use shardwright_client::{Download, Result, SingleClient, Span};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+use crate::bad_input::signed_put;
+use crate::harness::{BUCKET, Cluster, KIB, MIB, UNCACHED, Value, eventually};
+
+async fn rest_of(mut download: Download) -> Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    while let Some(chunk) = download.chunk().await? {
+        bytes.extend(chunk);
+    }
+    Ok(bytes)
+}
+
+async fn serves_a_fast_client(server: &SingleClient) -> Result<()> {
+    for len in [64 * KIB, MIB, 4 * MIB, 20 * MIB] {
+        let bytes = Value::fresh(len).bytes();
+        server.put(BUCKET, "fast", bytes.clone()).await?;
+        assert!(server.get(BUCKET, "fast").await?.unwrap().bytes == bytes);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn stalled_downloads_keep_nobody_waiting_and_then_get_every_byte() {
+    let tuning = [&UNCACHED[..], &[("read_memory_bytes", 32 * MIB)]].concat();
+    let cluster = Cluster::tuned(3, &tuning).await;
+    let (server, film) = (cluster.at(0), Value::fresh(24 * MIB).bytes());
+    server.put(BUCKET, "film", film.clone()).await.unwrap();
+    let mut stalled = Vec::new();
+    for first in (0..40).map(|viewer| viewer * 100_003) {
+        let span = Some(Span::From { first: first as u64, last: None });
+        stalled.push((first, server.download(BUCKET, "film", span).await.unwrap().unwrap()));
+    }
+    // This client asks only once, so a single `SlowDown` fails the test.
+    serves_a_fast_client(&server).await.unwrap();
+    let resume = async |(first, download): (usize, Download)| {
+        assert!(rest_of(download).await.unwrap() == film[first..]);
+    };
+    join_all(stalled.into_iter().map(resume)).await;
+}
+
+/// Sends a request's head, and returns once the server has asked for its body.
+async fn admitted(address: &str, head: &[u8]) -> anyhow::Result<TcpStream> {
+    let (mut socket, mut answer) = (TcpStream::connect(address).await?, [0; 25]);
+    socket.write_all(&[&head[..head.len() - 2], b"expect: 100-continue\r\n\r\n"].concat()).await?;
+    socket.read_exact(&mut answer).await?;
+    ensure!(answer.starts_with(b"HTTP/1.1 100"), "{}", String::from_utf8_lossy(&answer));
+    Ok(socket)
+}
+
+#[tokio::test]
+async fn stalled_uploads_make_room_for_others_and_then_store_every_byte() {
+    let cluster = Cluster::tuned(3, &[("write_memory_bytes", 48 * MIB)]).await;
+    let (server, value) = (cluster.at(0), Value::fresh(3 * MIB));
+    let (request, mut stalled) = (signed_put(&cluster, value).await, Vec::new());
+    let (head, body) = request.split_at(request.len() - value.len);
+    // If room came only from their timing out, the first of these would not get a 200 below.
+    for unsent_bytes in [1, MIB].repeat(15) {
+        let mut socket =
+            eventually("room", async || admitted(cluster.endpoint(0), head).await).await;
+        let (sent, unsent) = body.split_at(body.len() - unsent_bytes);
+        socket.write_all(sent).await.unwrap();
+        stalled.push((socket, unsent));
+    }
+    eventually("room", async || Ok(serves_a_fast_client(&server).await?)).await;
+    for (mut socket, unsent) in stalled {
+        socket.write_all(unsent).await.unwrap();
+        let mut status = [0; 12];
+        socket.read_exact(&mut status).await.unwrap();
+        assert_eq!(String::from_utf8_lossy(&status), "HTTP/1.1 200");
+        assert!(server.get(BUCKET, "key").await.unwrap().unwrap().bytes == value.bytes());
+    }
+}
