@@ -23,7 +23,7 @@ The baseline is commit `d21590e`. Later versions are compared with [its figures]
 - [The slowest server owns the tail](strain.md), and [giving up on stragglers sooner](stragglers.md)
 - [Fewer rounds and fewer syncs](rounds-and-syncs.md)
 - [CPU for each request](cpu-per-request.md) and [memory](memory.md)
-- [Shedding load](overload.md)
+- [Shedding load](overload.md), and [slow clients](slow-clients.md)
 
 ## Disk and network
 

@@ -44,9 +44,11 @@ pub struct Settings {
     pub straggler_wait_ms: u64,
     /// The least time to wait for a fragment before asking other servers for theirs.
     pub hedge_ms: u64,
-    /// The memory for values on their way in. Beyond it, writes get `SlowDown`.
+    /// The memory for values on their way in. Beyond half of it, slow uploads send short packs.
+    /// Beyond it, writes get `SlowDown`.
     pub write_memory_bytes: u64,
-    /// The memory for values on their way out. Beyond it, reads get `SlowDown`.
+    /// The memory for values on their way out. What slow clients leave lying is reclaimed. Beyond
+    /// it, reads get `SlowDown`.
     pub read_memory_bytes: u64,
 
     /// The memory for values that have been read, in case they are read again.

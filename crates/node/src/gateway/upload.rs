@@ -107,13 +107,14 @@ impl Incoming {
     /// Gives back the memory that is reserved ahead, and that of the bytes too if they are enough
     /// for a pack.
     async fn spill(&mut self) -> Result<()> {
+        // First, since a pack keeps its buffer's spare room for as long as it is recent.
+        self.buffer.shrink_to_fit();
         let packs = self.large.as_ref().map_or(0, Large::packs);
         let part_bytes = self.gateway.context.settings.pack_bytes as usize / SPILL_PARTS;
         if self.buffer.len() >= part_bytes * (1 + packs / SPILL_PARTS) {
             tracing::debug!("a slow upload spilled a short pack");
             self.send_pack().await?;
         }
-        self.buffer.shrink_to_fit();
         drop(self.memory.split(self.reserved_bytes - self.buffer.len()));
         (self.reserved_bytes, self.step_bytes) = (self.buffer.len(), 0);
         Ok(())
