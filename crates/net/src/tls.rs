@@ -24,8 +24,8 @@ use crate::{Credentials, Error};
 /// Every lane, each at the index `lane as usize`.
 pub(crate) const LANES: [Lane; 4] = [Lane::Order, Lane::Write, Lane::Read, Lane::Background];
 
-/// The version of the wire format.
-const VERSION: u32 = 3;
+/// The version of the wire format, and of what applying a record does: all voters must do the same.
+const VERSION: u32 = 4;
 
 /// Why a handshake failed.
 #[derive(Debug, thiserror::Error)]

@@ -28,8 +28,8 @@ use crate::{IndexDir, Seat};
 
 const IDENTITY: &str = "identity";
 /// What a directory's contents mean. In version 1, upper layers were whole fragments; in version 2
-/// there was one set.
-const VERSION: u8 = 3;
+/// there was one set; in version 3 a record freed all that it deleted at once, however much.
+const VERSION: u8 = 4;
 /// Holds [`VERSION`] by itself, since shares outlive an identity.
 const VERSION_NOTE: &str = "version";
 const WITNESS: &str = "witness";

@@ -75,7 +75,7 @@ async fn a_directory_of_another_version_is_left_alone_even_if_one_note_is_lost()
     let (cluster, values) = used_cluster().await;
     let dir = cluster.data_dir(0);
     let sound = contents(dir);
-    for (kept, lost, version) in [("version", "identity", 4u8), ("identity", "version", 2)] {
+    for (kept, lost, version) in [("version", "identity", 5u8), ("identity", "version", 3)] {
         note::save(&OsDisk::open(dir).unwrap(), kept, &version).unwrap();
         fs::remove_file(dir.join(lost)).unwrap();
         let (before, complaint) = (contents(dir), fails(&mut cluster.command("node", 0)).await);
@@ -91,7 +91,7 @@ async fn a_peer_of_another_version_is_refused_and_named() {
     const CALL: &str = "
 import socket, ssl, sys
 context = ssl.create_default_context()
-context.set_alpn_protocols(['shardwright/4/order'])
+context.set_alpn_protocols(['shardwright/5/order'])
 try:
     context.wrap_socket(socket.create_connection(sys.argv[1].split(':')), server_hostname='any')
 except ssl.SSLError as error:
@@ -102,7 +102,7 @@ except ssl.SSLError as error:
     let answer = succeeds(Command::new("python3").args(["-c", CALL, address])).await;
     assert!(answer.contains("no application protocol"), "{answer}");
     eventually("a line in the log", async || {
-        ensure!(cluster.log(0).contains("speaks version 4 of the wire format"));
+        ensure!(cluster.log(0).contains("speaks version 5 of the wire format"));
         Ok(())
     })
     .await;
