@@ -19,7 +19,7 @@ pub(crate) struct Counters {
     pub(crate) guest_packs: IntCounter,
     pub(crate) cache_hits: IntCounter,
     pub(crate) cache_misses: IntCounter,
-    pub(crate) hedges: IntCounter, pub(crate) x: Vec<IntCounter>,
+    pub(crate) hedges: IntCounter,
     pub(crate) column_decodes: IntCounter,
     pub(crate) share_decodes: IntCounter,
     pub(crate) elections: IntCounter,
@@ -71,8 +71,7 @@ impl Counters {
                 .counter("hedges_total", "Times that a fragment was late, and others were asked."),
             column_decodes: decodes.with_label_values(&["columns"]),
             share_decodes: decodes.with_label_values(&["shares"]),
-            x: ["asked","refused","late","won"].map(|n| all.counter(&format!("x_{n}"), "x")).into(),
-elections: all
+            elections: all
                 .counter("elections_total", "Times that this voter has come to know a leader."),
             errands: all.counter("relay_errands_total", "Errands taken on for subscribers."),
             relay_changes: all

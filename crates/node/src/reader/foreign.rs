@@ -32,8 +32,14 @@ impl Reader {
     ) -> Result<Option<Bytes>> {
         let Source::Value { writer } = source else { return self.ask_set(extent, range).await };
         let mut refusal = None;
-        let others = async { self.ask_set(extent, range).await.map_err(|error| refusal = Some(error)).ok()? };
-        let fetch = self.prefer_writer(extent, writer, others);
+        let fetch = async {
+            match self.ask_writer(extent, writer).await {
+                None => {
+                    self.ask_set(extent, range).await.map_err(|error| refusal = Some(error)).ok()?
+                }
+                bytes => bytes,
+            }
+        };
         let bytes = self.cache.get_or_fetch(extent, fetch).await;
         refusal.map_or(Ok(bytes), Err)
     }
@@ -49,7 +55,7 @@ impl Reader {
             end: range.end as u32,
         };
         // Whoever is asked may have to hedge first.
-        let asked = peers.ask_any(contacts, (Lane::Read, request), self.hedge_for(range.len()) * 2, Some);
+        let asked = peers.ask_any(contacts, (Lane::Read, request), self.hedge_after() * 2, Some);
         let reply = host.timeout(self.patience() * 4, asked).await.flatten();
         self.observe(host.since(started));
         let is_right = |bytes: &Bytes| {

@@ -48,10 +48,6 @@ const RETRY_WAIT: Duration = Duration::from_millis(100);
 /// The memory for packs that are being decoded for other servers' repairs.
 const REBUILD_BYTES: u64 = 64 << 20;
 
-pub(crate) fn knob(name: &str, default: u64) -> u64 { std::env::var(name).map_or(default, |v| v.parse().unwrap()) }
-static RACE: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| knob("RACE", 0));
-static MS_PER_MB: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| knob("MSMB", 0));
-static WRITER_MAX: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| knob("WMAX", u64::MAX));
 pub(crate) struct Reader {
     context: Arc<Context>,
     order: Order,
@@ -146,7 +142,12 @@ impl Reader {
         if let (None, Some(home)) = (writer, self.home(extent)) {
             return Some(vec![self.read_through(home, extent).await?]);
         }
-        let fetch = self.prefer_writer(extent, writer, self.gather(extent));
+        let fetch = async {
+            match self.ask_writer(extent, writer).await {
+                None => self.gather(extent).await,
+                bytes => bytes,
+            }
+        };
         Some(vec![self.cache.get_or_fetch(extent, fetch).await?])
     }
 
@@ -155,37 +156,15 @@ impl Reader {
         Some(self.fetch(extent, 0..extent.len as usize, Lane::Read).await?.concat().into())
     }
 
-    async fn prefer_writer(&self, extent: &Extent, writer: Option<ServerId>, others: impl Future<Output = Option<Bytes>>) -> Option<Bytes> {
-        let Some(writer) = writer.filter(|&w| u64::from(extent.len) <= *WRITER_MAX || w == self.context.seat.me || extent.set != self.context.seat.set()) else { return others.await };
-        let (counters, len) = (&self.context.counters, u64::from(extent.len));
-        counters.x[0].inc_by(len);
-        let mut asked = Box::pin(self.ask_writer(extent, writer));
-        match self.context.host.timeout(self.hedge_for(extent.len as usize), asked.as_mut()).await {
-            Some(Some(bytes)) => return Some(bytes),
-            Some(None) => { counters.x[1].inc_by(len); return others.await }
-            None => counters.x[2].inc_by(len),
-        }
-        if *RACE == 0 { drop(asked); return others.await; }
-        tokio::select! {
-            biased;
-            Some(bytes) = asked => { counters.x[3].inc_by(len); Some(bytes) }
-            bytes = others => bytes,
-        }
-    }
-
-    fn hedge_for(&self, len: usize) -> Duration {
-        self.hedge_after() + Duration::from_micros(*MS_PER_MB * len as u64 / 1000)
-    }
-
-    async fn ask_writer(&self, extent: &Extent, writer: ServerId) -> Option<Bytes> {
-        let (context, Extent { pack, offset, len, .. }) = (&self.context, *extent);
+    async fn ask_writer(&self, extent: &Extent, writer: Option<ServerId>) -> Option<Bytes> {
+        let (context, writer, Extent { pack, offset, len, .. }) = (&self.context, writer?, *extent);
 
         let reply = context.peers.call(
             writer,
             Lane::Read,
             Request::Recent { pack, start: offset, end: offset + len },
         );
-        let Reply::Recent(bytes) = reply.await else {
+        let Reply::Recent(bytes) = context.host.timeout(self.hedge_after(), reply).await? else {
             return None;
         };
         let is_right = bytes.len() == len as usize && checksum(&bytes) == extent.checksum;

@@ -78,8 +78,7 @@ impl<'a> Strip<'a> {
                 degraded = true;
             }
         }
-        let hedge = reader.hedge_for(self.wanted.iter().map(|(piece, _)| piece.1.len()).sum());
-        let mut timer = host.sleep(hedge);
+        let mut timer = host.sleep(reader.hedge_after());
         let mut last_wait = false;
         while !self.is_complete() {
             if degraded {
@@ -102,7 +101,7 @@ impl<'a> Strip<'a> {
                 last_wait = (0..self.asked.len())
                     .all(|row| self.asked[row] || !self.is_worth_asking(row, false));
                 timer =
-                    host.sleep(if last_wait { reader.patience() } else { hedge });
+                    host.sleep(if last_wait { reader.patience() } else { reader.hedge_after() });
             }
         }
         reader.observe(host.since(started));
