@@ -1,11 +1,12 @@
 //! Servers that are killed or paused, and come back with their disks.
 
+use std::process::Command;
 use std::time::Duration;
 
 use futures::future::join_all;
 use shardwright_client::{ListOptions, LogQuery};
 
-use crate::harness::{BUCKET, Cluster, KIB, Load, MIB, UNCACHED, Values, eventually};
+use crate::harness::{BUCKET, Cluster, KIB, Load, MIB, UNCACHED, Values, eventually, succeeds};
 
 const SIZES: [usize; 8] = [0, 1, 13, 4 * KIB, 64 * KIB, 100_003, 500_000, 4 * MIB + 1];
 
@@ -15,6 +16,18 @@ async fn values_written_with_twelve_down_outlive_twelve_of_their_thirteen_holder
     let away = cluster.leader_and_others(12).await;
     cluster.kill(&away);
     let values = Values::write(&cluster.client(), SIZES.repeat(3)).await;
+
+    // The holders of the large values coded their own shares, and those must be as good.
+    let mut lent = 0;
+    for id in cluster.running() {
+        let url = format!("http://{}/shardwright/metrics", cluster.endpoint(id));
+        let metrics =
+            succeeds(Command::new("curl").args(["--silent", "--noproxy", "*", &url])).await;
+        let count =
+            metrics.lines().find_map(|line| line.strip_prefix("shardwright_lent_packs_total "));
+        lent += count.unwrap().parse::<u32>().unwrap();
+    }
+    assert!(lent > 0);
 
     let holders = cluster.leader_and_others(12).await;
     cluster.kill(&holders);

@@ -44,10 +44,15 @@ impl Dispersal {
         pack_bytes * present as u64 / (self.shape.threshold() - usize::from(self.level)) as u64
     }
 
+    /// The places of the servers that do not seem to be away.
+    pub fn present(&self) -> impl Iterator<Item = usize> {
+        (0..self.shape.servers()).filter(|&place| !self.away[place])
+    }
+
     /// The layers to send now, and to whom.
     pub fn sends(&mut self) -> Vec<(usize, RangeInclusive<Level>)> {
-        let behind = |&place: &usize| !self.away[place] && self.sent[place] < Some(self.level);
-        let places: Vec<usize> = (0..self.shape.servers()).filter(behind).collect();
+        let behind = |&place: &usize| self.sent[place] < Some(self.level);
+        let places: Vec<usize> = self.present().filter(behind).collect();
         let send = |place: usize| {
             let first = self.sent[place].replace(self.level).map_or(0, |sent| sent + 1);
             (place, first..=self.level)

@@ -14,6 +14,7 @@ use shardwright_core::seal::Sealed;
 use shardwright_core::witness::Stamp;
 use shardwright_host::Frame;
 
+use crate::gateway::Loans;
 use crate::relay::{Errand, Relayed};
 use crate::status::Roll;
 use crate::voter::RaftMessage;
@@ -123,9 +124,13 @@ pub(crate) enum Request {
         first_layer: Level,
         layers: Vec<Sealed>,
     },
+    /// Keep this run of a pack in memory, for others to borrow.
+    Lend { pack: PackId, start: u32, bytes: Bytes },
+    /// Borrow this pack, and put a share of the top level on disk. The reply is that of `Store`.
+    Borrow { to: Incarnation, purpose: Purpose, pack: PackId, loans: Loans },
     /// The blocks of layer 0 that hold these bytes.
     Fragment { pack: PackId, start: u32, end: u32 },
-    /// To a pack's gateway: these bytes of it, if it is still in memory.
+    /// To a pack's gateway or lender: these bytes of it, if it is still in memory.
     Recent { pack: PackId, start: u32, end: u32 },
     /// All the layers held.
     Share { pack: PackId },
@@ -176,6 +181,7 @@ pub(crate) enum Reply {
     Disperse(Cover),
     /// The level that is now on disk.
     Store(Option<Level>),
+    Lend,
     Fragment(Sealed),
     Recent(Bytes),
     Share(Vec<Sealed>),
@@ -222,7 +228,7 @@ impl Envelope {
 
     fn bulk(&mut self) -> Vec<&mut Bytes> {
         match &mut self.body {
-            Body::Request(_, Request::Disperse { bytes, .. })
+            Body::Request(_, Request::Disperse { bytes, .. } | Request::Lend { bytes, .. })
             | Body::Reply(_, Reply::Extent { bytes, .. })
             | Body::Reply(_, Reply::Fragment(Sealed { bytes, .. }) | Reply::Recent(bytes)) => {
                 vec![bytes]

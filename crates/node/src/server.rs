@@ -111,11 +111,27 @@ impl Handler for Server {
                     responder.reply(reply)
                 });
             }
+            Request::Lend { pack, start, bytes } => {
+                self.gateway.keep_loan(pack, start, &bytes);
+                responder.reply(Reply::Lend);
+            }
+            Request::Borrow { to, purpose, pack, loans } if to == self.incarnation => {
+                let (share, holder) =
+                    (self.gateway.clone().borrow(pack, loans), self.holder.clone());
+                self.context.host.spawn(async move {
+                    match share.await {
+                        Some(share) => {
+                            holder.take_in(share, purpose, |reply| responder.reply(reply))
+                        }
+                        None => responder.reply(Reply::Refused),
+                    }
+                });
+            }
             Request::Fragment { pack, start, end } => {
                 self.holder.serve_fragment(pack, start as usize..end as usize, responder);
             }
             Request::Recent { pack, start, end } => {
-                let bytes = self.gateway.recent.get(pack, start as usize..end as usize);
+                let bytes = self.gateway.recent(pack, start..end);
                 responder.reply(bytes.map_or(Reply::Refused, Reply::Recent));
             }
             Request::Extent { extent, start, end } => {

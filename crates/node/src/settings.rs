@@ -38,6 +38,9 @@ pub struct Settings {
     pub pack_wait_ms: u64,
     /// The bytes of shares that a gateway has on their way at once.
     pub dispersal_bytes: u64,
+    /// With F servers away, the others pass a pack among themselves if that spares its gateway this
+    /// many bytes of sending.
+    pub lending_bytes: u64,
     /// How many stragglers a write does not wait for, beyond the servers known to be away.
     pub slack: u8,
     /// The least time to wait for further stragglers before sending the others more layers.
@@ -119,6 +122,7 @@ impl Default for Settings {
             pack_bytes: 4 * MIB,
             pack_wait_ms: 15,
             dispersal_bytes: 80 * MIB,
+            lending_bytes: 4 * MIB,
             slack: 2,
             straggler_wait_ms: 15,
             hedge_ms: 20,

@@ -167,6 +167,7 @@ fn settings(dice: &mut Dice) -> Settings {
         foreign_contacts: dice.pick(&[0, 2, 256]),
         feed_rows: dice.pick(&[1, 3, 10, 32_768]),
         stop_notice_ms: dice.pick(&[0, 500]),
+        lending_bytes: dice.pick(&[0, 0, 100, u64::MAX]),
         ..Settings::default()
     }
 }

@@ -75,6 +75,7 @@ fn hundreds_of_seeds_pass_and_reach_every_fault_and_recovery() {
         "server: a slow upload spilled a short pack",
         "server: a round of compaction was cut short",
         "server: a value changed while it was being moved",
+        "server: borrowed a pack to code its own share",
         "server: changing Raft's membership",
         "server: installed a snapshot",
         "server: loaded a further page of the pack table",

@@ -14,7 +14,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use shardwright_api::{Attributes, Command, Name, Result, Service};
 use shardwright_code::Shape;
-use shardwright_core::ids::ServerId;
+use shardwright_core::ids::{Incarnation, ServerId};
 use shardwright_core::index::{self, Index};
 use shardwright_core::membership::server_of;
 use shardwright_core::question::ExtentsIn;
@@ -26,7 +26,8 @@ use tempfile::TempDir;
 use tokio::sync::mpsc;
 
 use super::{assert_no_wild_allocation, mutate, scaled};
-use crate::message::{Body, Envelope, Notice, Request};
+use crate::gateway::Loans;
+use crate::message::{Body, Envelope, Notice, Purpose, Request};
 use crate::relay::{Errand, Follow, Loaded};
 use crate::{IndexDir, Node, Seat, Settings, Surroundings, format};
 
@@ -156,6 +157,13 @@ fn rare_requests(body: &Body) -> impl Iterator<Item = Body> + use<> {
         let pack = Pack { serial: 1, len, checksum, level: 1, live_bytes: len };
         requests = vec![
             Request::Share { pack: *id },
+            Request::Lend { pack: *id, start: 0, bytes: bytes.clone() },
+            Request::Borrow {
+                to: Incarnation::FIRST,
+                purpose: Purpose::Write,
+                pack: *id,
+                loans: Loans { len, checksum: pack.checksum, lenders: vec![ServerId(0); 3] },
+            },
             Request::Roll,
             Request::Relay(Errand::Ask(vec![
                 Name::Position(1).into(),

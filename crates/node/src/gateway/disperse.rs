@@ -1,5 +1,6 @@
 //! Coding a pack and sending its shares, until it is covered.
 
+use std::cell::LazyCell;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,7 +16,7 @@ use shardwright_core::seal::seal_layers;
 use shardwright_core::set::Excerpt;
 use shardwright_host::Lane;
 
-use super::{Gateway, RETRY_WAIT, WRITE_OVERHEAD_BYTES};
+use super::{Gateway, Loans, RETRY_WAIT, WRITE_OVERHEAD_BYTES};
 use crate::budget::Reservation;
 use crate::message::{Purpose, Reply, Request};
 use crate::peers::{Peers, Responder};
@@ -125,18 +126,19 @@ impl Gateway {
     ) -> Result<Option<Cover>> {
         let (context, mut limit) = (&self.context, FIRST_ATTEMPT);
         // Servers that seem well may not take their shares, and then the strained ones are needed.
-        let mut may_spare = true;
+        // Lending, likewise, has more ways to fail than sending does.
+        let mut is_first = true;
         loop {
-            let dispersal = self.plan(purpose, std::mem::take(&mut may_spare));
+            let dispersal = self.plan(purpose, is_first);
             if dispersal.is_hopeless() {
                 return if context.peers.lack_room(purpose) { Err(Error::Full) } else { Ok(None) };
             }
-            let excerpt = self.order.excerpt();
-            match context
-                .host
-                .timeout(limit, self.attempt(pack, bytes, purpose, &excerpt, dispersal))
-                .await
-            {
+            let (excerpt, may_lend) = (self.order.excerpt(), std::mem::take(&mut is_first));
+            let attempt = async {
+                let loans = if may_lend { self.lend(pack, bytes, &dispersal).await } else { None };
+                self.attempt(pack, bytes, loans, purpose, &excerpt, dispersal).await
+            };
+            match context.host.timeout(limit, attempt).await {
                 Some(Some(cover)) => return Ok(Some(cover)),
                 Some(None) => context.host.sleep(RETRY_WAIT).await,
                 None => limit *= 2,
@@ -173,6 +175,7 @@ impl Gateway {
         &self,
         pack: PackId,
         bytes: &Bytes,
+        loans: Option<Loans>,
         purpose: Purpose,
         excerpt: &Excerpt,
         mut dispersal: Dispersal,
@@ -182,14 +185,20 @@ impl Gateway {
         let (mut replies, mut was_late) = (FuturesUnordered::new(), false);
         let (mut sent_at, mut majority_at) = (host.now(), None);
         while !dispersal.is_hopeless() {
-            let sends = dispersal.sends();
+            let (sends, level) = (dispersal.sends(), dispersal.level());
             if !sends.is_empty() {
-                let shares = context.code.encode(bytes, dispersal.level());
+                let shares = LazyCell::new(|| context.code.encode(bytes, level));
                 for (place, layers) in sends {
                     let (server, first_layer) = (set.server(shape, place), *layers.start());
-                    let layers = seal_layers(pack, server, &shares[pack.row(shape, place)], layers);
                     let to = excerpt.member(server).incarnation;
-                    let request = Request::Store { to, purpose, pack, first_layer, layers };
+                    let request = match loans.clone() {
+                        Some(loans) => Request::Borrow { to, purpose, pack, loans },
+                        None => {
+                            let layers =
+                                seal_layers(pack, server, &shares[pack.row(shape, place)], layers);
+                            Request::Store { to, purpose, pack, first_layer, layers }
+                        }
+                    };
                     let reply = context.peers.call(server, Lane::Write, request);
                     replies.push(reply.map(move |reply| (place, reply)));
                 }
@@ -221,6 +230,7 @@ impl Gateway {
                 self.slack.covered(was_late);
                 context.counters.covers[usize::from(level)].inc();
                 context.counters.late_covers.inc_by(was_late.into());
+                context.counters.lent_packs.inc_by(loans.is_some().into());
                 return Some(Cover { level, absent, roster: excerpt.applied });
             }
         }

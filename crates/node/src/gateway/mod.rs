@@ -3,13 +3,15 @@
 //! 1. An [`upload`] reserves memory and gathers the value.
 //! 2. A [`batcher`] joins the values that are waiting into one pack.
 //! 3. [`placement`] picks a set, nearly always this server's own.
-//! 4. [`disperse`] codes the pack and sends shares until it is covered on disk.
+//! 4. [`disperse`] codes the pack and sends shares until it is covered on disk. With F servers away,
+//!    [`lending`] spares the gateway most of the sending.
 //! 5. The batch's record is proposed, and its outcome read from a voter's state.
 //!
 //! Shares come first and order second, so every entry in any Raft log can already be rebuilt.
 
 mod batcher;
 mod disperse;
+mod lending;
 mod pack;
 mod placement;
 mod recent;
@@ -17,6 +19,7 @@ mod session;
 mod slack;
 mod upload;
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -32,6 +35,7 @@ use shardwright_core::seal::checksum;
 use shardwright_core::session::Outcome;
 
 use self::batcher::{Batcher, Turn};
+pub(crate) use self::lending::Loans;
 use self::pack::Packed;
 use self::placement::Placement;
 pub(crate) use self::recent::RECENT;
@@ -69,7 +73,10 @@ pub(crate) struct Gateway {
     memory: Budget,
     /// The values that are not yet covered and ordered.
     backlog: Arc<Backlog>,
-    pub(crate) recent: Recent,
+    recent: Recent,
+    /// What other gateways have lent this server, and the memory for what it borrows.
+    loans: Recent,
+    borrowed: Budget,
     values: Batcher,
     /// Writes without a value go separately, so that deletes never wait for a full or slow disk.
     bare: Batcher,
@@ -93,6 +100,8 @@ impl Gateway {
             memory: Budget::new(context.host.clone(), settings.write_memory_bytes),
             backlog: Backlog::new(context.host.clone(), settings.backlog_ms),
             recent: Recent::new(settings.recent_bytes),
+            loans: Recent::new(lending::LOAN_BYTES),
+            borrowed: Budget::new(context.host.clone(), lending::BORROWED_BYTES),
             values: Batcher::default(),
             bare: Batcher::default(),
             window: Budget::new(context.host.clone(), settings.dispersal_bytes),
@@ -119,6 +128,11 @@ impl Gateway {
 
     pub(crate) fn memory_bytes(&self) -> u64 {
         self.memory.used_bytes()
+    }
+
+    /// Some bytes of a pack that this server has lately written, or been lent.
+    pub(crate) fn recent(&self, pack: PackId, range: Range<u32>) -> Option<Bytes> {
+        self.recent.get(pack, &range).or_else(|| self.loans.get(pack, &range))
     }
 
     pub(crate) async fn upload(self: &Arc<Self>, size: Option<u64>) -> Result<Incoming> {
@@ -256,7 +270,7 @@ impl Gateway {
         }
         if purpose == Purpose::Write {
             counters.cover_time.observe(self.context.host.since(started).as_secs_f64());
-            self.recent.add(id, bytes.clone(), self.context.host.now());
+            self.recent.add(id, 0, bytes.clone(), self.context.host.now());
         }
         Ok(Ok(NewPack { len, checksum, cover }))
     }

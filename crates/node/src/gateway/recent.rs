@@ -1,5 +1,7 @@
-//! The packs that this gateway has just written. Most values are read within seconds, and one
-//! message from here costs about half as much as K messages from the holders.
+//! Packs that have just been written, or runs of them, kept in memory for those who are about to ask.
+//!
+//! A gateway keeps its own packs so. Most values are read within seconds, and one message from
+//! there costs about half as much as K messages from the holders.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -13,14 +15,15 @@ use shardwright_host::Moment;
 /// Readers ask for values up to this old. Keeping older ones would only take memory.
 pub(crate) const RECENT: Duration = Duration::from_millis(2500);
 
-pub(crate) struct Recent {
+pub(super) struct Recent {
     limit_bytes: u64,
     packs: Mutex<Packs>,
 }
 
 #[derive(Default)]
 struct Packs {
-    by_id: BTreeMap<PackId, Bytes>,
+    /// Each run, and where in its pack it starts.
+    by_id: BTreeMap<PackId, (u32, Bytes)>,
     by_age: VecDeque<(PackId, Moment)>,
     bytes: u64,
 }
@@ -30,21 +33,25 @@ impl Recent {
         Recent { limit_bytes, packs: Mutex::default() }
     }
 
-    pub(super) fn add(&self, id: PackId, pack: Bytes, now: Moment) {
+    /// Keeps a run of a pack, in place of any other.
+    pub(super) fn add(&self, id: PackId, start: u32, run: Bytes, now: Moment) {
         let Packs { by_id, by_age, bytes } = &mut *self.packs.lock();
-        *bytes += pack.len() as u64;
-        by_id.insert(id, pack);
-        by_age.push_back((id, now));
+        *bytes += run.len() as u64;
+        match by_id.insert(id, (start, run)) {
+            Some((_, replaced)) => *bytes -= replaced.len() as u64,
+            None => by_age.push_back((id, now)),
+        }
         while let Some((old, _)) =
             by_age.pop_front_if(|(_, at)| *bytes > self.limit_bytes || *at + RECENT < now)
         {
-            *bytes -= by_id.remove(&old).map_or(0, |pack| pack.len() as u64);
+            *bytes -= by_id.remove(&old).map_or(0, |(_, run)| run.len() as u64);
         }
     }
 
-    pub(crate) fn get(&self, id: PackId, range: Range<usize>) -> Option<Bytes> {
+    pub(super) fn get(&self, id: PackId, range: &Range<u32>) -> Option<Bytes> {
         let packs = self.packs.lock();
-        let pack = packs.by_id.get(&id)?;
-        pack.get(range).map(|bytes| pack.slice_ref(bytes))
+        let (start, run) = packs.by_id.get(&id)?;
+        let within = |at: u32| Some(at.checked_sub(*start)? as usize);
+        run.get(within(range.start)?..within(range.end)?).map(|bytes| run.slice_ref(bytes))
     }
 }

@@ -16,6 +16,7 @@ pub(crate) struct Counters {
     /// By level.
     pub(crate) covers: Vec<IntCounter>,
     pub(crate) late_covers: IntCounter,
+    pub(crate) lent_packs: IntCounter,
     pub(crate) guest_packs: IntCounter,
     pub(crate) cache_hits: IntCounter,
     pub(crate) cache_misses: IntCounter,
@@ -62,6 +63,10 @@ impl Counters {
             late_covers: all.counter(
                 "late_covers_total",
                 "Covers that took further layers, because more servers straggled than the slack.",
+            ),
+            lent_packs: all.counter(
+                "lent_packs_total",
+                "Packs that the last K servers passed among themselves.",
             ),
             guest_packs: all
                 .counter("guest_packs_total", "Packs that this gateway wrote to another set."),

@@ -1,0 +1,111 @@
+//! Sending a pack to the last K servers without sending it K times.
+//!
+//! With F servers away, each share is as large as the pack, and a segment would keep its gateway's
+//! link busy for K times its length while the other links idle. So the gateway *lends* each server
+//! one Kth of the pack. Each then borrows the rest from the others, and codes its own share. As many
+//! bytes cross the network, but over all links at once.
+//!
+//! That is only a way of delivery: a server still answers when its share is on its disk, and not before.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::{join_all, try_join_all};
+use serde::{Deserialize, Serialize};
+use shardwright_core::dispersal::Dispersal;
+use shardwright_core::ids::{PackId, ServerId};
+use shardwright_core::seal::{checksum, seal_layers};
+use shardwright_host::Lane;
+use shardwright_store::Delivery;
+
+use super::Gateway;
+use crate::message::{Reply, Request};
+
+/// The memory for what this server has been lent.
+pub(super) const LOAN_BYTES: u64 = 32 << 20;
+/// The memory for the packs that it is borrowing, and their shares.
+pub(super) const BORROWED_BYTES: u64 = 128 << 20;
+
+/// Where a pack can be borrowed: from these servers, in equal runs.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Loans {
+    pub(crate) len: u32,
+    pub(crate) checksum: u32,
+    pub(crate) lenders: Vec<ServerId>,
+}
+
+impl Loans {
+    fn runs(&self) -> impl Iterator<Item = (ServerId, Range<u32>)> {
+        let bound = |at: u64| (u64::from(self.len) * at / self.lenders.len() as u64) as u32;
+        self.lenders.iter().zip(0..).map(move |(&lender, at)| (lender, bound(at)..bound(at + 1)))
+    }
+}
+
+impl Gateway {
+    /// Lends a pack out, if that is worth two more round trips and every server takes its run. At
+    /// lower levels it is not: a server would have to borrow at least twice what it keeps.
+    pub(super) async fn lend(
+        &self,
+        pack: PackId,
+        bytes: &Bytes,
+        dispersal: &Dispersal,
+    ) -> Option<Loans> {
+        let (context, shape) = (&self.context, self.context.seat.shape);
+        let spared_bytes = bytes.len() as u64 * u64::from(shape.faults().saturating_sub(1));
+        if dispersal.level() < shape.faults() || spared_bytes < context.settings.lending_bytes {
+            return None;
+        }
+        let lenders = dispersal.present().map(|at| context.seat.set().server(shape, at)).collect();
+        let loans = Loans { len: bytes.len() as u32, checksum: checksum(bytes), lenders };
+        // So that this server need not borrow back what it has lent.
+        self.recent.add(pack, 0, bytes.clone(), context.host.now());
+        let lend = |(lender, Range { start, end })| {
+            let bytes = bytes.slice(start as usize..end as usize);
+            context.peers.call(lender, Lane::Write, Request::Lend { pack, start, bytes })
+        };
+        let replies = join_all(loans.runs().map(lend)).await;
+        replies.iter().all(|reply| matches!(reply, Reply::Lend)).then_some(loans)
+    }
+
+    pub(crate) fn keep_loan(&self, pack: PackId, start: u32, bytes: &[u8]) {
+        // A copy, since a gateway's loan to itself would keep the whole pack in memory, uncounted.
+        self.loans.add(pack, start, Bytes::copy_from_slice(bytes), self.context.host.now());
+    }
+
+    /// This server's share of a pack that has been lent out, at the top level.
+    pub(crate) async fn borrow(self: Arc<Self>, pack: PackId, loans: Loans) -> Option<Delivery> {
+        let (context, seat) = (&self.context, self.context.seat);
+        let is_sane = loans.len > 0 && loans.lenders.len() == seat.shape.threshold();
+        let _memory =
+            self.borrowed.reserve(is_sane.then_some(u64::from(loans.len) * 2)?).await.ok()?;
+        let runs =
+            try_join_all(loans.runs().map(|(lender, run)| self.borrow_run(pack, lender, run)));
+        let runs = context.host.timeout(context.settings.request_timeout(), runs).await?.ok()?;
+        let bytes = Bytes::from(runs.concat());
+        if (bytes.len(), checksum(&bytes)) != (loans.len as usize, loans.checksum) {
+            return None;
+        }
+        tracing::debug!("borrowed a pack to code its own share");
+        let (row, level) = (pack.row(seat.shape, seat.me.place(seat.shape)), seat.shape.faults());
+        let share = context.code.encode_row(&bytes, row, level);
+        let layers = seal_layers(pack, seat.me, &share, 0..=level);
+        Some(Delivery { pack, first_layer: 0, layers })
+    }
+
+    async fn borrow_run(
+        &self,
+        pack: PackId,
+        lender: ServerId,
+        run: Range<u32>,
+    ) -> Result<Bytes, ()> {
+        if let Some(bytes) = self.recent(pack, run.clone()) {
+            return Ok(bytes);
+        }
+        let request = Request::Recent { pack, start: run.start, end: run.end };
+        match self.context.peers.call(lender, Lane::Write, request).await {
+            Reply::Recent(bytes) => Ok(bytes),
+            _ => Err(()),
+        }
+    }
+}
