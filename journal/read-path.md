@@ -18,6 +18,24 @@ in the neighbouring runs. Under `live`, 97% of reads are answered this way.
 The cache proper (`quick_cache`, which resists scans and joins concurrent fetches) is for popular
 values. With Zipf reads over 1 GiB and 256 MiB of cache, each server found three reads in four there.
 
+## When the writer is late
+
+A reader gives the writer four times the usual wait for a fragment, whatever the segment's size, and then turns to the
+holders and ignores its answer. For 4 MiB that looked like a way to send the bytes twice, just when links are full. We
+tried three cures (`b4ba1f4`), with `scripts/slow-links` at 2.5 Gbit/s and two servers at half that, and `live` at 380 MB/s:
+
+| alternating runs | put p99, ms | get p99, ms | sent, GB |
+|---|---|---|---|
+| as it is | 236 / 204 / 173 | 184 / 191 / 160 | 45.7 to 46.0 |
+| take whichever comes first | 230 / 210 / 195 | 169 / 227 / 196 | 46.5 to 46.6 |
+| that, and wait 10 ms more for each MB | 212 / 203 / 226 | 176 / 193 / 246 | 45.7 |
+| that, with 30 ms | 200 / 194 / 193 | 173 / 159 / 248 | 45.0 to 45.3 |
+| with 10 ms, and over 1.5 MB only from the holders | 233 / 207 / 193 | 171 / 188 / 148 | 45.0 to 47.0 |
+
+At 1 Gbit/s there was no difference either. None was kept: the usual wait is learned from the reads that fell back, so it
+presumably grows by itself until few do. Our first two pairs of runs had shown 14 and 25% fewer bytes, and we nearly believed them. In
+both, the old code ran first, on a machine that was busy or had just been.
+
 ## Not waiting twice
 
 A read needs a read index and the bytes. Nearly always the server's own, possibly stale, index

@@ -37,6 +37,24 @@ records before they send them on; cuts come after that.
   connections best, but sends 11.2 bytes for each byte of `live`, not 8.2. So that is done only beyond 256 contacts.
 - **Nothing about the sets' health is replicated.** A gateway asks a few other sets, and only while its own is unsound.
 
+## Four sets on separate machines
+
+[The runs](../docs/scaling.md#one-set-and-four) grew by 89% of linear, and missed 1,900 MB/s of `live` by a tenth. At the
+same load for each server, the median delete went from 18 ms on one set to between 29 and 43 on four, and the median
+GET from 21 to between 44 and 68. A delete is nothing but order, so that is where the time went.
+
+| design | what it showed |
+|---|---|
+| Voters with a third of the others' bytes for each machine | A record took 16 to 21 ms on ten sets, against 40 to 64 on four with equal voters. The loads differed too (1,200 MB/s against 1,900), so this is a sign and not a controlled trial. It is what we advise. |
+| Not giving up on a new segment's writer, and waiting longer for larger segments | [No gain](read-path.md#when-the-writer-is-late), on one set behind slow links. |
+| Reading large segments from their holders, to spare their writers' links | The same. |
+| A subscriber that starts fetching on its relay's guess, as a voter does on its own | Not built. It would hide one fetch, but double the lookups on the voters, which are the limit. |
+| Quorum reads on the relays | Not built here; on one set they [shortened the median and not the tail](read-path.md#through-the-leader-or-a-quorum-read). |
+
+We expected the servers to be the limit of 30,000 writes with 100,000 reads. They took that at 2.3 of their 4 cores; it was
+the clients that gave way. A generator that retries after a second doubles its own load once its link is full. We left it so,
+since it is the yardstick, and since real players behave no better.
+
 ## What failed
 
 - **Leaving a relay whenever an errand was late.** A review showed that in a slow cluster all errands would be sent again

@@ -41,6 +41,8 @@ impl Machine {
         // for all the other sets.
         let least = if has_subscribers && config.voters.is_empty() { 4 } else { 2 };
         config.threads = NonZero::new((2 * self.cores / servers).max(least).min(self.cores).max(2));
+        // Lending spends processor time to spare a link, and here there are no links.
+        config.tuning.insert("lending_bytes".into(), i64::MAX.into());
         if has_subscribers {
             config.tuning.extend(self.tuning(servers as u64));
         }
