@@ -17,8 +17,8 @@ sweep frees it. That needs no new kind of row, and compaction and draining alrea
 
 Applying that record to the real index, alternately, on a busy 32-core machine: 4.72, 3.79 and 3.26 s before, and
 0.21, 0.22 and 0.17 s after. The 996 `Tidy` records that follow took at most 58 ms each. What is left grows with the
-extents still, since each value's row is read and written once. The simulator's values are too small to be queued; with the
-limits lowered so that every value of two extents was, seeds 0 to 1,499 passed.
+extents still, since each value's row is read and written once. The simulator's values are too small to be queued, so its option
+`--sweep-all` queues every one. Seeds 0 to 1,499 passed with it, and moved a queued value 885 times.
 
 ## A delete's size and time are judged in the order
 

@@ -54,6 +54,23 @@ pub fn plant(flaw: Option<Flaw>) {
     PLANTED.set(flaw);
 }
 
+#[cfg(feature = "flaws")]
+thread_local!(static SWEEPS_ALL: std::cell::Cell<bool> = const { std::cell::Cell::new(false) });
+
+/// Has the servers on this thread leave every value that is deleted or replaced to a sweep. That is
+/// no mistake, but a simulated value is far too small to go that way by itself.
+#[cfg(feature = "flaws")]
+pub fn sweep_all(is_on: bool) {
+    SWEEPS_ALL.set(is_on);
+}
+
+pub(crate) fn sweeps_all() -> bool {
+    #[cfg(feature = "flaws")]
+    return SWEEPS_ALL.get();
+    #[cfg(not(feature = "flaws"))]
+    false
+}
+
 impl Flaw {
     /// Every flaw.
     pub const ALL: [Flaw; 16] = [

@@ -51,6 +51,8 @@ pub struct Options {
     pub sets: Option<usize>,
     /// A mistake for the servers to make.
     pub flaw: Option<Flaw>,
+    /// Whether every value that is deleted or replaced is left to a sweep, as only large ones are.
+    pub sweep_all: bool,
     /// Whether to print everything that happens.
     pub verbose: bool,
 }
@@ -86,6 +88,7 @@ where
 {
     trace::begin(options.verbose);
     shardwright_core::flaws::plant(options.flaw);
+    shardwright_core::flaws::sweep_all(options.sweep_all);
     let mut dice = Dice::new(seed);
     let scenario = Scenario::random(&mut dice, options);
     let world = World::new(dice);

@@ -32,6 +32,9 @@ struct Arguments {
     /// Plants a flaw in the servers, to see it caught.
     #[arg(long, value_parser = parse_flaw)]
     flaw: Option<Flaw>,
+    /// Leaves every value that is deleted or replaced to a sweep, as only large ones are.
+    #[arg(long)]
+    sweep_all: bool,
     /// How many seeds run at once. By default, one for each core.
     #[arg(long)]
     threads: Option<usize>,
@@ -54,7 +57,9 @@ impl Arguments {
         let servers = self.servers.map(|shape| format!(" --servers {}", shape.servers()));
         let sets = self.sets.map(|sets| format!(" --sets {sets}"));
         let flaw = self.flaw.map(|flaw| format!(" --flaw {flaw:?}"));
-        let options: String = servers.into_iter().chain(sets).chain(flaw).collect();
+        let sweep_all = self.sweep_all.then(|| " --sweep-all".into());
+        let options: String =
+            servers.into_iter().chain(sets).chain(flaw).chain(sweep_all).collect();
         format!("cargo run --release -p shardwright-sim -- --replay {seed}{options}")
     }
 }
@@ -69,6 +74,7 @@ fn main() -> ExitCode {
         shape: arguments.servers,
         sets: arguments.sets.map(usize::from),
         flaw: arguments.flaw,
+        sweep_all: arguments.sweep_all,
         verbose: arguments.replay.is_some(),
     };
     let cores = std::thread::available_parallelism().map_or(1, usize::from);

@@ -101,6 +101,12 @@ fn twenty_five_servers_pass() {
 }
 
 #[test]
+fn seeds_pass_when_every_deleted_value_is_left_to_a_sweep() {
+    let totals = passes(0..150, Options { sweep_all: true, ..Options::default() });
+    assert!(totals.contains_key("check: values moved while they waited for a sweep"));
+}
+
+#[test]
 fn a_seed_replays_exactly_on_any_thread() {
     let mut reports = Vec::new();
     sweep(0..40, Options::default(), threads(), |report| {

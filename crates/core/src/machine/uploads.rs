@@ -11,6 +11,7 @@ use shardwright_api::{
 use super::writes::{Incoming, Verdict};
 use super::{Machine, tidy};
 use crate::expiry::RECORD_EXTENTS;
+use crate::flaws;
 use crate::index::{IndexError, Result};
 use crate::rows::{self, ByKey, Sweep, Value};
 use crate::seal::checksum;
@@ -130,7 +131,8 @@ impl Machine {
     /// Frees the extents of a value that is losing its row, unless this record has freed enough.
     /// Then the value becomes the only part of an aborted upload, where compaction can still find it.
     pub(super) fn discard(&mut self, value: &Value) -> Result<()> {
-        if self.freed_extents < RECORD_EXTENTS || value.extents.len() <= FEW_EXTENTS {
+        let is_cheap = self.freed_extents < RECORD_EXTENTS || value.extents.len() <= FEW_EXTENTS;
+        if is_cheap && !flaws::sweeps_all() {
             return self.free(&value.extents);
         }
         // Clients' uploads are numbered from the other end.

@@ -118,7 +118,10 @@ impl Oracle {
             if self.layouts.contains_key(&upload) {
                 count("check: parts moved after their completion");
             }
-            self.parts.insert((upload, number), part.extents);
+            let is_moved = self.parts.insert((upload, number), part.extents).is_some();
+            if is_moved && upload > UploadId::MAX / 2 {
+                count("check: values moved while they waited for a sweep");
+            }
             self.assemble(upload);
         }
     }
