@@ -25,7 +25,7 @@ use crate::message::{Reply, Request};
 /// The memory for what this server has been lent.
 pub(super) const LOAN_BYTES: u64 = 32 << 20;
 /// The memory for the packs that it is borrowing, and their shares.
-pub(super) const BORROWED_BYTES: u64 = 128 << 20;
+pub(super) const BORROWED_BYTES: u64 = 192 << 20;
 
 /// Where a pack can be borrowed: from these servers, in equal runs.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -77,8 +77,9 @@ impl Gateway {
     pub(crate) async fn borrow(self: Arc<Self>, pack: PackId, loans: Loans) -> Option<Delivery> {
         let (context, seat) = (&self.context, self.context.seat);
         let is_sane = loans.len > 0 && loans.lenders.len() == seat.shape.threshold();
+        // The runs, the pack that they make, and the share.
         let _memory =
-            self.borrowed.reserve(is_sane.then_some(u64::from(loans.len) * 2)?).await.ok()?;
+            self.borrowed.reserve(is_sane.then_some(u64::from(loans.len) * 3)?).await.ok()?;
         let runs =
             try_join_all(loans.runs().map(|(lender, run)| self.borrow_run(pack, lender, run)));
         let runs = context.host.timeout(context.settings.request_timeout(), runs).await?.ok()?;
