@@ -71,4 +71,8 @@ Only the last row shows a difference through the noise.
 - A slow upload holds up to 64 KiB and a second of its bytes, so a server has room for somewhat under a thousand.
 - A value that spilled has several extents. Like any such, it is read from its fragments and not cached.
 - Each open batch, and so each upload that has spilled, adds a few bytes to its gateway's records.
+- The shelf knows who was touched last, not who is slow. In a crowd that wants over two thirds of the memory (some twenty
+  segments at once), fast clients lose bytes too, and fetch them again in small steps. We have not measured what that costs.
+  They are not cut short, since a dead pack stays for a second: with that set to nothing,
+  `a_crowd_of_fast_downloads_is_not_cut_short_by_overwrites` fails.
 - The kernel's send buffers are outside every budget. We did not try `TCP_NOTSENT_LOWAT`.

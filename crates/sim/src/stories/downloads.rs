@@ -115,3 +115,39 @@ fn a_download_whose_bytes_were_reclaimed_fetches_them_again_unless_they_have_die
         assert!(first.len() < PACK_BYTES as usize && doomed.try_next().await.is_err());
     });
 }
+
+/// These lose bytes from the shelf too. They are saved by the time that a dead pack stays.
+#[test]
+fn a_crowd_of_fast_downloads_is_not_cut_short_by_overwrites() {
+    let (pack_bytes, read_memory_bytes) = (PACK_BYTES, 8 * PACK_BYTES);
+    let settings =
+        Settings { pack_bytes, read_memory_bytes, cache_bytes: 0, ..Settings::default() };
+    tell(3, settings, |cluster| async move {
+        check::recovers(&cluster).await;
+        let node = cluster.process(0).expect("it runs").1;
+        let write = async |seed| {
+            let value = Value { seed, size: PACK_BYTES };
+            let (attributes, condition) = (value.attributes(), Condition::Always);
+            let mut upload = node.upload(Some(PACK_BYTES)).await.unwrap();
+            upload.push(value.bytes()).await.unwrap();
+            upload.finish(Command::Put { key: key(), attributes, condition }).await.unwrap();
+        };
+        let read = async |_| {
+            for _ in 0..50 {
+                let (mut body, mut received) = (open(&node).await, Vec::new());
+                while let Some(piece) = body.try_next().await.expect("the download goes on") {
+                    received.extend_from_slice(&piece);
+                    cluster.sleep(Duration::from_millis(5)).await;
+                }
+                assert_eq!(received.len(), PACK_BYTES as usize);
+            }
+        };
+        write(0).await;
+        let overwrite = async {
+            for seed in 1..200 {
+                write(seed).await;
+            }
+        };
+        futures::join!(overwrite, futures::future::join_all((0..20).map(read)));
+    });
+}

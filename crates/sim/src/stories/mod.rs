@@ -8,6 +8,7 @@ mod keys;
 mod lasting;
 mod sets;
 mod strain;
+mod uploads;
 
 use std::sync::Arc;
 use std::time::Duration;
