@@ -11,6 +11,7 @@ import time
 from pathlib import Path
 
 import faults
+import lending
 import readback
 import workload
 from cluster import Cluster
@@ -30,6 +31,10 @@ def target_of(options):
         return Target(endpoints, cluster["access_key"], cluster["secret_key"], data_dirs if local else [])
     endpoints = [endpoint.removeprefix("http://") for endpoint in options.endpoints.split(",")]
     return Target(endpoints, os.environ["AWS_ACCESS_KEY_ID"], os.environ["AWS_SECRET_ACCESS_KEY"], [])
+
+
+def serving(target):
+    return list(filter(target.healthy, target.endpoints)) or target.endpoints
 
 
 def load_of(options):
@@ -56,8 +61,20 @@ def finish(options):
 def probe(options):
     """While at most F servers are down, insist on reading a sample of what was acknowledged."""
     target = target_of(options)
-    serving = list(filter(target.healthy, target.endpoints)) or target.endpoints
-    readback.probe(target, options.record, serving, 120 if options.everything else 40, options.everything)
+    readback.probe(target, options.record, serving(target), 120 if options.everything else 40, options.everything)
+
+
+def lend(options):
+    """While exactly F servers are down, write large values through the others."""
+    target = target_of(options)
+    with lending.writing(target, options.record, serving(target)):
+        time.sleep(options.seconds)
+
+
+def reread(options):
+    """Once F of those others are down instead, insist on reading all that `lend` wrote."""
+    target = target_of(options)
+    lending.read_back(target, options.record, serving(target))
 
 
 def ask(options):
@@ -111,11 +128,11 @@ def parser():
     top = argparse.ArgumentParser(prog="python3 audit", description=__doc__)
     commands = top.add_subparsers(required=True)
     sub = {}
-    for command in (run, record, finish, probe, ask, mark, check):
+    for command in (run, record, finish, probe, lend, reread, ask, mark, check):
         sub[command] = commands.add_parser(command.__name__, help=command.__doc__, description=command.__doc__)
         sub[command].add_argument("record", type=Path, help="the record's directory")
         sub[command].set_defaults(command=command)
-    for command in (record, finish, probe, ask):
+    for command in (record, finish, probe, lend, reread, ask):
         where = sub[command].add_mutually_exclusive_group(required=True)
         where.add_argument("--cluster", help="a cluster.json")
         where.add_argument("--endpoints", help="HOST:PORT,... with the keys in the AWS_* variables")
@@ -131,6 +148,7 @@ def parser():
         sub[command].add_argument("--read-seconds", type=float, default=120, help="after which refusals are final")
     sub[record].add_argument("--no-finish", action="store_true", help="leave the final phase to `finish`")
     sub[probe].add_argument("--everything", action="store_true", help="every live value; only once the load has ended")
+    sub[lend].add_argument("--seconds", type=float, default=15, help="let the next fault fall within them")
     sub[mark].add_argument("what", choices=WINDOW_NOTES)
     sub[run].add_argument("--binary", default=Path(__file__).resolve().parents[1] / "target/release/shardwright")
     sub[run].add_argument("--sets", type=int, default=1, help="each fault strikes all of them at once")

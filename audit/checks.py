@@ -3,6 +3,7 @@
 import collections
 import functools
 
+import bulk_checks
 import feature_checks
 import linearize
 from finding import Finding
@@ -206,7 +207,7 @@ def recovers(history, finding):
 
 CHECKS = [
     durable, unaltered, survives, linearizable, conditions, one_order, refusals, at_most_once, no_false_404,
-    needs_majority, disk, recovers, *feature_checks.CHECKS,
+    needs_majority, disk, recovers, *feature_checks.CHECKS, *bulk_checks.CHECKS,
 ]  # fmt: skip
 NEED_NO_LOG = (survives, needs_majority, recovers)
 

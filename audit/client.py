@@ -53,6 +53,26 @@ class Client:
     def request(self, endpoint, method, path, query=None, headers=None, body=b"", credential=None):
         """A `credential` stands in for our own: a key's id and secret, a token alone, or nothing at all."""
         path, query = quote(path), encode_query(query or {})
+        headers = self.sign(endpoint, method, path, query, headers, body, credential)
+        if body:
+            headers["content-length"] = str(len(body))
+        connection = self.connections.pop(endpoint, None)
+        connection = connection or http.client.HTTPConnection(endpoint, timeout=self.timeout_s)
+        sent = False
+        try:
+            if connection.sock is None:
+                connection.connect()
+            sent = True
+            connection.request(method, f"{path}?{query}" if query else path, self.pieces(body) if body else None, headers)
+            response = connection.getresponse()
+            answer = Answer(response.status, {k.lower(): v for k, v in response.getheaders()}, response.read())
+        except (OSError, http.client.HTTPException) as error:
+            connection.close()
+            return Answer(None, {}, b"", sent, type(error).__name__)
+        self.connections[endpoint] = connection
+        return answer
+
+    def sign(self, endpoint, method, path, query, headers, body, credential=None):
         headers = {
             **(headers or {}),
             "host": endpoint,
@@ -64,21 +84,10 @@ class Client:
             headers["authorization"] = authorization(*credential, method, path, query, headers)
         elif credential:
             headers["authorization"] = f"Bearer {credential[0]}"
-        connection = self.connections.pop(endpoint, None)
-        connection = connection or http.client.HTTPConnection(endpoint, timeout=self.timeout_s)
-        sent = False
-        try:
-            if connection.sock is None:
-                connection.connect()
-            sent = True
-            connection.request(method, f"{path}?{query}" if query else path, body or None, headers)
-            response = connection.getresponse()
-            answer = Answer(response.status, {k.lower(): v for k, v in response.getheaders()}, response.read())
-        except (OSError, http.client.HTTPException) as error:
-            connection.close()
-            return Answer(None, {}, b"", sent, type(error).__name__)
-        self.connections[endpoint] = connection
-        return answer
+        return headers
+
+    def pieces(self, body):
+        yield body
 
     def close(self):
         while self.connections:

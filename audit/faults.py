@@ -10,11 +10,14 @@ import os
 import random
 import time
 
+import lending
 import readback
 from operations import Operations
 from recorder import note
 
 RECOVERY_S = 60
+FIRST = "lend_then_lose_the_holders"
+"""Dealt once, before the deck: it needs all F failures, and rot would use some up."""
 
 
 class Faults(Operations):
@@ -33,7 +36,12 @@ class Faults(Operations):
         """Deals the faults like a deck, so that each comes once before any comes twice."""
         deck, names = [], [name for name in names if name != "lose_a_set" or len(self.sets) > 1]
         time.sleep(3)
-        while time.monotonic() < self.began + seconds or (whole_deck and deck):
+        if FIRST in names:
+            names.remove(FIRST)
+            print(FIRST, flush=True)
+            getattr(self, FIRST)()
+            seconds += time.monotonic() - self.began
+        while names and (time.monotonic() < self.began + seconds or (whole_deck and deck)):
             deck = deck or self.random.sample(names, len(names))
             print(deck[-1], flush=True)
             getattr(self, deck.pop())()
@@ -145,6 +153,22 @@ class Faults(Operations):
         self.do("restart", first)
         self.damage("wipe", second)
         self.await_recovery(second)
+
+    def lend_then_lose_the_holders(self):
+        """Large values go to F+1 servers. All die mid-write; one comes back, cold, and F lose their disks."""
+        absent = self.pick(self.tolerated)
+        holders = [s for s in self.everyone if s not in absent]
+        lost = self.pick(self.tolerated, sparing=absent)
+        self.do("kill", absent)
+        with lending.writing(self.target, self.directory, list(map(self.endpoint, holders))):
+            with self.window("minority-down"):
+                time.sleep(10)
+            self.do("kill", holders)
+        left = [s for s in self.everyone if s not in lost]
+        self.do("restart", left)
+        lending.read_back(self.target, self.directory, list(map(self.endpoint, left)))
+        self.damage("wipe", lost)
+        self.await_recovery(lost)
 
     def wipe_then_rely_on_them(self):
         """Servers that call themselves repaired must at once be able to stand in for the others."""
@@ -305,5 +329,5 @@ class Faults(Operations):
 NAMES = [
     "kill_leader", "pause_leader", "kill_half_then_the_other", "lose_majority", "kill_all", "wipe", "roll_back",
     "corrupt", "leave_one_holder", "wipe_then_rely_on_them", "kill_all_and_damage", "lose_a_set",
-    "revoke_behind_their_backs", "rolling_restart", "replace_machines", "add_and_drain_a_set",
+    "revoke_behind_their_backs", "rolling_restart", "replace_machines", "add_and_drain_a_set", FIRST,
 ]  # fmt: skip

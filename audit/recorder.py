@@ -38,6 +38,14 @@ class Target(NamedTuple):
         client.close()
         return answer.status == 200
 
+    def metric(self, endpoint, name):
+        """Its series by their labels; none if the server does not answer."""
+        client = Client(self.access_key, self.secret_key, timeout_s=3)
+        answer = client.request(endpoint, "GET", "/shardwright/metrics")
+        client.close()
+        series = re.findall(rf"^shardwright_{name}(\S*) (\S+)$", answer.body.decode(), re.MULTILINE)
+        return {labels: float(number) for labels, number in series}
+
 
 def read_meta(directory):
     return json.loads((Path(directory) / "meta.json").read_text())
@@ -97,10 +105,10 @@ class Recorder:
         self.values_named += 1
         return f"{self.name}-{self.values_named}"
 
-    def put(self, endpoint, key, size, if_match=None, if_absent=False, wrong_md5=False):
+    def put(self, endpoint, key, size, if_match=None, if_absent=False, wrong_md5=False, facts=None):
         name = self.new_value()
         body = value(name, size)
-        line = {"op": "put", "key": key, "value": name, "size": size, "digest": digest(body)}
+        line = {"op": "put", "key": key, "value": name, "size": size, "digest": digest(body), **(facts or {})}
         headers = {}
         if if_match:
             line["if_match"], headers["if-match"] = if_match, f'"{if_match}"'
@@ -159,14 +167,17 @@ class Recorder:
             line.update(error=code[1].decode() if code else "", text=answer.body[:400].decode(errors="replace"))
         else:
             try:
-                line.update(_header_facts(method, answer.headers), **(parse(answer.body) if parse else {}))
+                line.update(header_facts(method, answer.headers), **(parse(answer.body) if parse else {}))
             except (ValueError, KeyError, TypeError, AttributeError, ElementTree.ParseError):
                 line["malformed"] = answer.body[-400:].decode(errors="replace")
+        return self.keep(line)
+
+    def keep(self, line):
         self.file.write(json.dumps(line, separators=(",", ":")) + "\n")
         return line
 
 
-def _header_facts(method, headers):
+def header_facts(method, headers):
     facts = {}
     if "x-shardwright-position" in headers:
         facts["position"] = int(headers["x-shardwright-position"])

@@ -3,6 +3,7 @@
 import copy
 import unittest
 
+import bulk_checks
 import checks
 import feature_checks
 from client import authorization
@@ -12,7 +13,7 @@ from values import digest, value
 
 SIZE = 100
 EXPIRY = {"prefix": "brief/", "seconds": 4}
-FEATURES = [check.__name__ for check in feature_checks.CHECKS]
+FEATURES = [check.__name__ for check in (*feature_checks.CHECKS, *bulk_checks.CHECKS)]
 
 
 class Story:

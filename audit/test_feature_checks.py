@@ -150,7 +150,8 @@ DOCTORINGS = {
 class FeatureChecks(unittest.TestCase):
     def test_a_good_record_passes(self):
         verdicts = LongerStory().verdicts()
-        del verdicts["disk"]
+        for promise in ("disk", "slow_downloads", "slow_uploads", "lending"):
+            del verdicts[promise]
         self.assertEqual(verdicts, dict.fromkeys(verdicts, PASSED))
 
     def test_each_doctoring_is_caught(self):

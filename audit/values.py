@@ -19,6 +19,8 @@ def _noise():
 
 
 def value(name, size):
+    if size > PART_BYTES:
+        return value(name, PART_BYTES) + value(f"{name}+", max(MIN_BYTES, size - PART_BYTES))[: size - PART_BYTES]
     head = hashlib.sha256(name.encode()).digest()
     start = int.from_bytes(head[:4], "big") % MAX_BYTES
     return head + _noise()[start : start + size - len(head)]

@@ -14,6 +14,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 import features
+import slow
 from recorder import Recorder, read_meta, succeeded, undecided, write_meta
 from values import MAX_BYTES, MIN_BYTES
 
@@ -203,7 +204,17 @@ def _process(target, directory, load, number, stop, fill_s):
             worker = Worker(recorder, target.endpoints, gossip, load, f"{number}-{thread}")
             features.ROLES[thread](worker, HOT_KEYS).run(stop)
 
+    def open_recorder(phase, timeout_s):
+        return Recorder(target, directory, meta["bucket"], phase, timeout_s)
+
+    def be_slow(_):
+        with open_recorder("load", 5) as recorder:
+            worker = Worker(recorder, target.endpoints, gossip, load, f"{number}-0")
+            slow.ROLES[number - load.processes - 1](worker, target, directory, open_recorder).run(stop)
+
     job, threads = (work, load.threads) if number < load.processes else (use_features, len(features.ROLES))
+    if number > load.processes:
+        job, threads = be_slow, 1
     with ThreadPoolExecutor(threads) as pool:
         jobs = [pool.submit(job, thread) for thread in range(threads)]
         while wait(jobs, timeout=0.5).not_done:
@@ -220,7 +231,7 @@ class Running:
         self.stop = context.Event()
         self.processes = [
             context.Process(target=_process, args=(target, directory, load, number, self.stop, fill_s), daemon=True)
-            for number in range(load.processes + 1)  # The last is for `features`.
+            for number in range(load.processes + 1 + len(slow.ROLES))  # The last are for `features` and `slow`.
         ]
 
     def __enter__(self):

@@ -1,0 +1,58 @@
+"""The checks of what `slow` and `lending` do, beyond what `checks` demands of every read and write."""
+
+import collections
+
+from recorder import succeeded
+from values import digest, written_by
+
+READ_MEMORY_BYTES = 128 << 20
+WRITE_MEMORY_BYTES = 96 << 20
+
+
+def slow_downloads(history, finding):
+    finding.needs("whole", "cut short", "crowds of over twice the memory")
+    crowds = collections.Counter()
+    for read in (r for r in history.requests if r["op"] == "get" and r.get("stalled") and succeeded(r)):
+        write = history.authors.get(read.get("position"), {})
+        wanted = written_by(write) if "digest" in write else b""
+        if "range" in read:
+            wanted = wanted[read["range"][0] : read["range"][1] + 1]
+        kind, size = ("whole", read["got_size"]) if "got_size" in read else ("cut short", read["cut_size"])
+        announced = wanted and read["length"] == len(wanted) and read.get("etag") == write["digest"]
+        right = announced and read.get("got_digest", read.get("cut_digest")) == digest(wanted[:size])
+        finding.expect(kind, right, "these are not the first bytes of the value that it announced", read)
+        crowds[read["phase"]] += len(wanted)
+    finding.evidence["crowds of over twice the memory"] = sum(size > 2 * READ_MEMORY_BYTES for size in crowds.values())
+
+
+def slow_uploads(history, finding):
+    finding.needs("read back", "abandoned", "crowds of over half the memory")
+    logged, crowds = set(history.digests.values()), collections.Counter()
+    for write in (w for w in history.writes if w.get("stalled") and w.get("sent", True)):
+        if write.get("abandoned"):
+            stored = any(history.log[p]["op"] == "put" for p in history.changes.get(write["key"], []))
+            happened = succeeded(write) or write["digest"] in logged or stored
+            finding.expect("abandoned", not happened, "its body never ended, yet it took effect", write)
+        elif succeeded(write):
+            finding.expect("acknowledged", write["digest"] in logged, "it is not in the log", write)
+            crowds[write["phase"]] += write["size"]
+    for read in (r for r in history.requests if "got_digest" in r and "range" not in r):
+        write = history.authors.get(read.get("position"), {})
+        if write.get("stalled"):
+            finding.expect("read back", read["got_digest"] == write["digest"], "other bytes were sent", read)
+    finding.evidence["crowds of over half the memory"] = sum(size > WRITE_MEMORY_BYTES / 2 for size in crowds.values())
+
+
+def lending(history, finding):
+    finding.needs("packs lent", "values read with one holder left")
+    finding.evidence["packs lent"] = sum(note["packs"] for note in history.notes if note["note"] == "lent")
+    lost_at = max((note["at"] for note in history.notes if note["note"] == "holders-lost"), default=0)
+    read = {(r.get("key"), r.get("got_digest")) for r in history.requests if r["phase"].startswith("probe-lent")}
+    windows = list(history.windows("minority-down"))
+    for write in (w for w in history.writes if w["phase"] == "lending" and succeeded(w) and w["end"] < lost_at):
+        inside = any(begin < write["begin"] and write["end"] < end for begin, end in windows)
+        kind = "values read with one holder left" if inside else "values written as the holders were struck"
+        finding.expect(kind, (write["key"], write["digest"]) in read, "it was not read back", write)
+
+
+CHECKS = [slow_downloads, slow_uploads, lending]

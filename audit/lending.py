@@ -1,0 +1,49 @@
+"""Large values written while F servers are away, when the rest lend them to each other; and their reading back.
+
+The writing goes on until the holders are struck, so that some acknowledgements are only just out.
+"""
+
+import contextlib
+import random
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from readback import Reader, live_entries
+from recorder import note
+
+PREFIX = "lent/"
+PAUSE_S = 0.8
+
+
+@contextlib.contextmanager
+def writing(target, directory, endpoints):
+    """Through each of `endpoints`, for the length of the block. Notes how many packs each says that it lent."""
+    reader, stop = Reader(target, directory, "lending", endpoints, 0), threading.Event()
+
+    def write(endpoint):
+        def lent():
+            return sum(target.metric(endpoint, "lent_packs_total").values())
+
+        before = most = lent()
+        with reader.open() as recorder:
+            while not stop.wait(random.uniform(0, 2 * PAUSE_S)):
+                recorder.put(endpoint, PREFIX + recorder.new_value(), random.randint(400_000, 4_000_000))
+                most = max(most, lent())
+        note(directory, "lent", endpoint=endpoint, packs=int(most - before))
+
+    with ThreadPoolExecutor(len(endpoints)) as pool:
+        jobs = [pool.submit(write, endpoint) for endpoint in endpoints]
+        try:
+            yield
+        finally:
+            stop.set()
+    for job in jobs:
+        job.result()
+
+
+def read_back(target, directory, endpoints, seconds=40):
+    """Only once F of the F+1 holders are gone."""
+    note(directory, "holders-lost")
+    reader = Reader(target, directory, f"probe-lent-{time.monotonic_ns()}", endpoints, seconds)
+    reader.values([e for e in live_entries(reader.log(reader.meta["first"])) if e.get("key", "").startswith(PREFIX)])

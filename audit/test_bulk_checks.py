@@ -1,0 +1,69 @@
+"""The checks of slow clients and of lending must pass a good record, and catch each way of doctoring it."""
+
+import unittest
+from unittest import mock
+
+import bulk_checks
+from finding import NOT_EXERCISED, PASSED, VIOLATED
+from test_checks import SIZE, Story
+from values import MAX_BYTES, PART_BYTES, digest, value
+
+
+class BulkStory(Story):
+    def finish(self):
+        self.write("slow", "put", key="s", stalled=True)
+        self.write("abandoned", "put", key="t", stalled=True, abandoned=True, status=None, logged=False)
+        self.write("tidy", "delete", key="t")
+        self.read("whole", "get", "slow", stalled=True, length=SIZE)
+        announced = {"key": "s", "position": self["slow"]["position"], "etag": self["slow"]["digest"], "stalled": True}
+        self.add("cut", "get", **announced, length=SIZE, cut_size=60, cut_digest=digest(value("slow", SIZE)[:60]))
+        part = {"range": [10, 49], "status": 206, "length": 40, "cut_size": 5}
+        self.add("cut range", "get", **announced, **part, cut_digest=digest(value("slow", SIZE)[10:15]))
+        self.note("minority-down-begin")
+        self.write("lent", "put", key="lent/1", phase="lending")
+        self.note("lent", packs=1)
+        self.note("minority-down-end")
+        self.note("holders-lost")
+        self.read("reread", "get", "lent", phase="probe-lent-1")
+        super().finish()
+
+
+MIXED = digest(value("slow", SIZE)[:40] + value("a1", SIZE)[40:60])
+DOCTORINGS = {
+    "wrong_bytes": ("slow_downloads", lambda s: s["whole"].update(got_digest="0" * 32)),
+    "mixed_bytes_before_a_cut": ("slow_downloads", lambda s: s["cut"].update(cut_digest=MIXED)),
+    "cut_that_looks_whole": ("slow_downloads", lambda s: s["cut"].update(length=60)),
+    "shifted_range_before_a_cut": ("slow_downloads", lambda s: s["cut range"].update(range=[11, 50])),
+    "stale_value_before_a_cut": ("linearizable", lambda s: s["cut"].update(key="a", position=2)),
+    "abandoned_upload_stored": ("slow_uploads", lambda s: s.log_again("abandoned")),
+    "start_of_an_abandoned_upload_stored": ("slow_uploads", lambda s: s.edit_log(lambda log: log[8].update(op="put"))),
+    "slow_upload_altered": ("slow_uploads", lambda s: s["whole"].update(got_digest="0" * 32)),
+    "slow_upload_lost": ("slow_uploads", lambda s: s.edit_log(lambda log: log.pop(7))),
+    "lent_value_altered": ("lending", lambda s: s["reread"].update(got_digest="0" * 32)),
+    "lent_value_unreadable": ("lending", lambda s: s.requests.pop("reread")),
+}
+
+
+class BulkChecks(unittest.TestCase):
+    @mock.patch.multiple(bulk_checks, READ_MEMORY_BYTES=SIZE, WRITE_MEMORY_BYTES=SIZE // 2)
+    def test_a_good_record_passes(self):
+        verdicts = BulkStory().verdicts()
+        for promise in ("slow_downloads", "slow_uploads", "lending", "linearizable", "unaltered", "refusals"):
+            self.assertEqual(verdicts[promise], PASSED, promise)
+
+    def test_each_doctoring_is_caught(self):
+        for name, (promise, doctor) in DOCTORINGS.items():
+            with self.subTest(name):
+                story = BulkStory()
+                doctor(story)
+                self.assertEqual(story.verdicts()[promise], VIOLATED)
+
+    def test_small_crowds_and_unlent_packs_prove_nothing(self):
+        story = BulkStory()
+        story.notes = [note for note in story.notes if note["note"] != "lent"]
+        for promise in ("slow_downloads", "slow_uploads", "lending"):
+            self.assertEqual(story.verdicts()[promise], NOT_EXERCISED)
+
+    def test_a_value_may_be_longer_than_the_noise(self):
+        size = 2 * (MAX_BYTES + PART_BYTES)
+        self.assertEqual(len(value("long", size)), size)
