@@ -19,7 +19,7 @@ pack, and none is admitted once 64 MiB are taken. Both tests in `tests/processes
 We built only the last (`node/src/reader/shelf.rs`). Two things had to come with it.
 
 **What the HTTP library has been handed cannot be taken back,** and any slice keeps its whole buffer. Always handing
-it copies would tax every read. So a quarter of the memory is lent without a copy, as all of it was before, and beyond
+it copies would tax every read. So a quarter of the memory is handed out without a copy, as all of it was before, and beyond
 that clients get copies of 32 KiB. Where viewers are slow they will have that quarter, and fast readers pay for copies.
 
 **A client that has lost bytes must ask for fewer,** or each 32 KiB would cost a fetch of 4 MiB. It gets half of what it
@@ -62,9 +62,20 @@ the preloading in it. Three runs each, alternating.
 | `live --rate 200`, seconds | 47, 36, 38 | 35, 45, 38 |
 | cached 64 KiB reads, seconds a GB | 3.3, 4.0, 3.3 | 3.5, 3.3, 3.9 |
 | cached 4 MiB reads, seconds a GB | 0.63, 0.54, 0.63 | 0.79, 0.55, 0.62 |
-| the same with too little memory to lend, so that all is copied | 1.01, 0.71, 0.57 | 1.46, 0.76, 0.78 |
+| the same with too little memory to pin, so that all is copied | 1.01, 0.71, 0.57 | 1.46, 0.76, 0.78 |
 
 Only the last row shows a difference through the noise.
+
+Later, on a quiet machine with 25 servers, `1a24d6c` in turn with `34524be`:
+
+| | before | after |
+|---|---|---|
+| `live` at 400 MB/s, put p99 in ms | 133 / 137 / 162 | 132 / 148 / 160 |
+| 128 readers of 4 MiB, MB/s | 5,237 / 5,262 / 5,600 | 5,339 / 5,810 / 5,491 |
+| 1,024 readers, which is overload, MB/s | 4,708 / 4,725 / 4,659 | 4,225 / 4,930 / 4,947 |
+| their p99, s | 2.4 / 2.8 / 2.5 | 3.6 / 3.6 / 3.4 |
+
+So the fast path is as it was, and only the tail of an overload is longer.
 
 ## What is left
 
@@ -72,7 +83,7 @@ Only the last row shows a difference through the noise.
 - A value that spilled has several extents. Like any such, it is read from its fragments and not cached.
 - Each open batch, and so each upload that has spilled, adds a few bytes to its gateway's records.
 - The shelf knows who was touched last, not who is slow. In a crowd that wants over two thirds of the memory (some twenty
-  segments at once), fast clients lose bytes too, and fetch them again in small steps. We have not measured what that costs.
+  segments at once), fast clients lose bytes too, and fetch them again in small steps. The last table has what that costs.
   They are not cut short, since a dead pack stays for a second: with that set to nothing,
   `a_crowd_of_fast_downloads_is_not_cut_short_by_overwrites` fails.
 - The kernel's send buffers are outside every budget. We did not try `TCP_NOTSENT_LOWAT`.

@@ -4,7 +4,7 @@
 //! have lain untouched for longest are *reclaimed*.
 //!
 //! What a client has been handed cannot be reclaimed, and a slice keeps its whole buffer. So only a
-//! quarter of the memory is ever *lent* as it is, which costs no copy. While that is all out,
+//! quarter of the memory is ever *pinned* so, which costs no copy. While that is all taken,
 //! clients are handed small copies, one at a time.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -21,9 +21,9 @@ use crate::context::Context;
 const COPY_BYTES: u64 = 32 << 10;
 
 pub(crate) struct Shelf {
-    /// For all bytes on their way out: being fetched, lying here, or lent.
+    /// For all bytes on their way out: being fetched, lying here, or pinned.
     pub(super) memory: Budget,
-    loans: Budget,
+    pins: Budget,
     copy_bytes: usize,
     stocks: Mutex<Stocks>,
 }
@@ -61,12 +61,12 @@ pub(crate) enum Taken {
 }
 
 /// Bytes that count against the budgets until the client has been sent them.
-struct Lent {
+struct Pinned {
     bytes: Bytes,
     _memory: [Reservation; 2],
 }
 
-impl AsRef<[u8]> for Lent {
+impl AsRef<[u8]> for Pinned {
     fn as_ref(&self) -> &[u8] {
         &self.bytes
     }
@@ -76,7 +76,7 @@ impl Shelf {
     pub(super) fn new(Context { host, settings, .. }: &Context) -> Arc<Shelf> {
         Arc::new(Shelf {
             memory: Budget::new(host.clone(), settings.read_memory_bytes),
-            loans: Budget::new(host.clone(), settings.read_memory_bytes / 4),
+            pins: Budget::new(host.clone(), settings.read_memory_bytes / 4),
             copy_bytes: COPY_BYTES.min(settings.pack_bytes / 4) as usize,
             stocks: Mutex::default(),
         })
@@ -111,24 +111,24 @@ impl Shelf {
         }
     }
 
-    fn loan_for(&self, stock: &Stock) -> Option<Reservation> {
-        let fits = stock.bytes() <= self.loans.total_bytes();
-        fits.then(|| self.loans.try_reserve(stock.bytes()))?
+    fn pin_for(&self, stock: &Stock) -> Option<Reservation> {
+        let fits = stock.bytes() <= self.pins.total_bytes();
+        fits.then(|| self.pins.try_reserve(stock.bytes()))?
     }
 }
 
 impl Claim {
-    /// The next bytes: all that are left if the client `may_borrow` and they can be lent, and
+    /// The next bytes: all that are left if the client `may_pin` them and there is room, and
     /// otherwise a copy of the first few.
-    pub(crate) fn take(&mut self, may_borrow: bool) -> Taken {
+    pub(crate) fn take(&mut self, may_pin: bool) -> Taken {
         let (shelf, number) = match std::mem::replace(&mut self.0, State::Spent) {
             State::Copied(bytes) => return Taken::Pieces(vec![bytes]),
             State::Spent => return Taken::Spent,
             State::Shelved(shelf, number) => (shelf, number),
         };
         let Some(mut stock) = shelf.stocks.lock().remove(number) else { return Taken::Reclaimed };
-        if may_borrow && let Some(loan) = shelf.loan_for(&stock) {
-            return Taken::Pieces(stock.lend(loan));
+        if may_pin && let Some(pin) = shelf.pin_for(&stock) {
+            return Taken::Pieces(stock.hand_over(pin));
         }
         let copy = stock.copy(shelf.copy_bytes);
         if !stock.pieces.is_empty() {
@@ -166,9 +166,9 @@ impl Stock {
         copy.into()
     }
 
-    fn lend(mut self, loan: Reservation) -> Vec<Bytes> {
+    fn hand_over(mut self, pin: Reservation) -> Vec<Bytes> {
         let bytes = self.pieces.pop_back().expect("an empty stock is not kept");
-        self.pieces.push_back(Bytes::from_owner(Lent { bytes, _memory: [self.memory, loan] }));
+        self.pieces.push_back(Bytes::from_owner(Pinned { bytes, _memory: [self.memory, pin] }));
         self.pieces.into()
     }
 }
