@@ -344,3 +344,46 @@ On one machine, for part of the time beside the test suite.
 | `cdee989`, the last change | 3 × 9, 303 | 530,829 | 192,097 | 21 of 21 |
 
 The third run did not meet the race that the second had, so it shows only that the fix broke nothing.
+
+## After lending and slow clients
+
+The promises were listed afresh from the documents, by someone who had not read the source. The audit lacked three
+that faults could break: slow downloads and slow uploads while memory is short, and values lent with 12 down. It also
+stopped writing lasting segments once it had its 2.1 GB, so a late spell with 12 down could leave no large value to
+lose. The [new checks](../audit/PROMISES.md) add two processes to the load, and one fault before the deck. The older
+checks and their limits are unchanged.
+
+Each run was made once, at `60e3458`, and none found a violation. The first two ran at once and dealt the whole deck, at
+load averages of up to 69. Their seeds were used above too, but with other code and a smaller load.
+
+| | one machine, on disk | one machine, in memory | 25 machines |
+|---|---|---|---|
+| servers, seed | 25, 301 | 3 × 9, 302 | 25, 303 |
+| options | `--mb-per-s 80` | `--uncached` | `--mb-per-s 40`, caches off |
+| checks passed | 24 of 24 | 24 of 24 | 20; 4 not exercised |
+| requests | 517,439 | 494,140 | 354,929 |
+| writes acknowledged | 176,734 | 175,338 | 121,617 |
+| writes in doubt | 3,986 | 3,805 | 2,402 |
+| live values read at the end | 21,456 | 21,947 | 17,251 |
+| disk / live | 2.22 | 1.87 | 2.04 |
+| slowest recovery | 16.5 s | 11.1 s | |
+| slow downloads: whole, cut short | 1,260, 216 | 1,005, 291 | 1,080, 212 |
+| slow uploads: acknowledged, abandoned | 344, 39 | 290, 38 | 324, 42 |
+| packs lent | 588 | 216 | 346 |
+| large values written with F down, and read with one holder left | 147 | 165 | 140 |
+
+The 25 machines met [the same faults as before](#the-audit). There, 12 of the 13 holders lost power while the large values
+were being written, and stayed down for the reading; on one machine all 13 were killed, and 12 then wiped.
+`recovers`, `stops`, `replacement` and `sets` were not exercised on the 25, since only the one-machine runner judges them.
+No server's log shows an error or a panic.
+
+- **Memory was short.** On one machine, a crowd asked its server for over twice the memory for reads. The server reported
+  at most 85 MiB of 128 taken for reads, and 48 of 96 for writes, which is where spilling begins. No metric counts
+  reclaims or spills, so that they happened is inferred.
+- **Why downloads were cut** is not judged, but was looked into for the first two runs. For 144 the value had been
+  overwritten or deleted, and for 315 their server had been struck. The other 48 were stalled at a server whose set was
+  drained. It exited within 2 s of their start: unlike one that is told to stop, it did not wait for slow readers.
+  Their bytes were right, and no promise forbids it.
+- **The new check of abandoned uploads was wrong at first.** In a trial it took the load's own deletes of those keys
+  for the uploads having happened. None of their values was in the log. It now looks for puts, and a test holds both cases.
+- **Not exercised in any run:** what the audit lists as promised but not checked; and partitions or power cuts with several sets.
