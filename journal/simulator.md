@@ -138,3 +138,4 @@ rejected 141 of seeds 0 to 299. Without the flaw it passed all 300.
 ## The last sweep
 
 After those four seeds of the 100,000 from 70,000,000 had been dealt with, the 100,000 from 80,000,000 all passed at `86df860`.
+So did the 100,002 from 90,000,000 at `60e3458`, after lending and the shelf had been added.
