@@ -2,6 +2,7 @@
 
 import collections
 
+from history import refused
 from recorder import succeeded
 from values import digest, written_by
 
@@ -26,20 +27,34 @@ def slow_downloads(history, finding):
 
 
 def slow_uploads(history, finding):
-    finding.needs("read back", "abandoned", "crowds of over half the memory")
+    """An upload is known by its key, which nothing else puts. So a part of one is noticed as well as the whole."""
+    finding.needs("read back", "abandoned", "refused", "crowds of over half the memory")
     logged, crowds = set(history.digests.values()), collections.Counter()
-    for write in (w for w in history.writes if w.get("stalled") and w.get("sent", True)):
-        if write.get("abandoned"):
-            stored = any(history.log[p]["op"] == "put" for p in history.changes.get(write["key"], []))
-            happened = succeeded(write) or write["digest"] in logged or stored
-            finding.expect("abandoned", not happened, "its body never ended, yet it took effect", write)
+    uploads = {write["key"]: write for write in history.writes if write.get("stalled")}
+    reads = collections.defaultdict(list)
+    for read in (r for r in history.requests if "got_digest" in r):
+        author = history.authors.get(read.get("at") or read.get("position"), {})
+        for key in {read.get("key"), author.get("key")} & uploads.keys():
+            reads[key].append(read)
+    for key, write in uploads.items():
+        puts = [history.log[p] for p in history.changes.get(key, []) if history.log[p]["op"] == "put"]
+        stored = [(history.digests.get(put["position"]), put.get("size")) for put in puts]
+        whole = [(write["digest"], write["size"])]
+        if write.get("abandoned") or write.get("wrong_md5") or refused(write):
+            kind = "never sent" if write.get("sent") is False else "abandoned" if write.get("abandoned") else "refused"
+            happened = succeeded(write) or write["digest"] in logged or stored or reads[key]
+            finding.expect(kind, not happened, "it should have left nothing, yet it took effect", write)
         elif succeeded(write):
-            finding.expect("acknowledged", write["digest"] in logged, "it is not in the log", write)
+            finding.expect("acknowledged", stored == whole, f"the log holds {stored} under its key", write)
+            finding.evidence["acknowledged and never read"] += not reads[key]
             crowds[write["phase"]] += write["size"]
-    for read in (r for r in history.requests if "got_digest" in r and "range" not in r):
-        write = history.authors.get(read.get("position"), {})
-        if write.get("stalled"):
-            finding.expect("read back", read["got_digest"] == write["digest"], "other bytes were sent", read)
+        else:
+            all_or_nothing = stored == whole or not (stored or reads[key])
+            finding.expect("in doubt", all_or_nothing, f"the log holds {stored} under its key", write)
+        for read in reads[key]:
+            first, last = read.get("range", (0, write["size"]))
+            right = read["got_digest"] == digest(written_by(write)[first : last + 1])
+            finding.expect("ranges" if "range" in read else "read back", right, "other bytes were sent", read)
     finding.evidence["crowds of over half the memory"] = sum(size > WRITE_MEMORY_BYTES / 2 for size in crowds.values())
 
 

@@ -14,7 +14,11 @@ class BulkStory(Story):
         self.write("slow", "put", key="s", stalled=True)
         self.write("abandoned", "put", key="t", stalled=True, abandoned=True, status=None, logged=False)
         self.write("tidy", "delete", key="t")
+        self.write("bad", "put", key="u", stalled=True, wrong_md5=True, status=400, logged=False)
+        self.write("shed", "put", key="v", stalled=True, status=503, error="SlowDown", logged=False)
+        self.write("unanswered", "put", key="w", stalled=True, status=None, logged=False)
         self.read("whole", "get", "slow", stalled=True, length=SIZE)
+        self.read("part", "get", "slow", range=[5, 9], status=206, got_digest=digest(value("slow", SIZE)[5:10]), got_size=5)
         announced = {"key": "s", "position": self["slow"]["position"], "etag": self["slow"]["digest"], "stalled": True}
         self.add("cut", "get", **announced, length=SIZE, cut_size=60, cut_digest=digest(value("slow", SIZE)[:60]))
         part = {"range": [10, 49], "status": 206, "length": 40, "cut_size": 5}
@@ -27,6 +31,10 @@ class BulkStory(Story):
         self.read("reread", "get", "lent", phase="probe-lent-1")
         super().finish()
 
+    def log_start_of(self, name):
+        start = {"key": self[name]["key"], "size": 60, "etag": digest(value(name, SIZE)[:60])}
+        self.edit_log(lambda log: log.append({"position": len(log) + 1, "op": "put", "bucket": "bucket", **start}))
+
 
 MIXED = digest(value("slow", SIZE)[:40] + value("a1", SIZE)[40:60])
 DOCTORINGS = {
@@ -37,6 +45,14 @@ DOCTORINGS = {
     "stale_value_before_a_cut": ("linearizable", lambda s: s["cut"].update(key="a", position=2)),
     "abandoned_upload_stored": ("slow_uploads", lambda s: s.log_again("abandoned")),
     "start_of_an_abandoned_upload_stored": ("slow_uploads", lambda s: s.edit_log(lambda log: log[8].update(op="put"))),
+    "abandoned_upload_readable": ("slow_uploads", lambda s: s.read("ghost", "get", "abandoned", position=9)),
+    "upload_with_a_wrong_md5_acknowledged": ("slow_uploads", lambda s: s["slow"].update(wrong_md5=True)),
+    "start_of_a_refused_upload_stored": ("slow_uploads", lambda s: s.log_start_of("bad")),
+    "start_of_a_shed_upload_stored": ("slow_uploads", lambda s: s.log_start_of("shed")),
+    "start_of_an_upload_in_doubt_stored": ("slow_uploads", lambda s: s.log_start_of("unanswered")),
+    "slow_upload_logged_short": ("slow_uploads", lambda s: s.edit_log(lambda log: log[7].update(size=60))),
+    "slow_upload_read_as_another": ("slow_uploads", lambda s: s["whole"].update(s.seen("a2"))),
+    "range_of_a_slow_upload_shifted": ("slow_uploads", lambda s: s["part"].update(range=[6, 10])),
     "slow_upload_altered": ("slow_uploads", lambda s: s["whole"].update(got_digest="0" * 32)),
     "slow_upload_lost": ("slow_uploads", lambda s: s.edit_log(lambda log: log.pop(7))),
     "lent_value_altered": ("lending", lambda s: s["reread"].update(got_digest="0" * 32)),
