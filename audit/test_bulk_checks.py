@@ -18,7 +18,8 @@ class BulkStory(Story):
         self.write("shed", "put", key="v", stalled=True, status=503, error="SlowDown", logged=False)
         self.write("unanswered", "put", key="w", stalled=True, status=None, logged=False)
         self.read("whole", "get", "slow", stalled=True, length=SIZE)
-        self.read("part", "get", "slow", range=[5, 9], status=206, got_digest=digest(value("slow", SIZE)[5:10]), got_size=5)
+        five_bytes = {"got_digest": digest(value("slow", SIZE)[5:10]), "got_size": 5}
+        self.read("part", "get", "slow", range=[5, 9], status=206, **five_bytes)
         announced = {"key": "s", "position": self["slow"]["position"], "etag": self["slow"]["digest"], "stalled": True}
         self.add("cut", "get", **announced, length=SIZE, cut_size=60, cut_digest=digest(value("slow", SIZE)[:60]))
         part = {"range": [10, 49], "status": 206, "length": 40, "cut_size": 5}

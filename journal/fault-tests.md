@@ -386,4 +386,28 @@ No server's log shows an error or a panic.
   Their bytes were right, and no promise forbids it.
 - **The new check of abandoned uploads was wrong at first.** In a trial it took the load's own deletes of those keys
   for the uploads having happened. None of their values was in the log. It now looks for puts, and a test holds both cases.
-- **Not exercised in any run:** what the audit lists as promised but not checked; and partitions or power cuts with several sets.
+- **Not exercised in any run:** what the audit lists as promised but not checked.
+
+### The check of slow uploads, by a second reader
+
+The correction was sound: an abandoned upload is still caught if all or part of it is logged. But the check was narrower
+than its promise. The record of seed 301 was doctored in eleven ways, and `slow_uploads` caught four. Only other checks
+caught the other seven, among them a refused upload that was stored, part of one in doubt, and an abandoned one that could be read.
+
+It now judges every slow upload by its key, and catches all eleven. Its first draft wrongly compared ranges with the whole
+value's digest. The two one-machine records were judged again, and still pass 24 of 24. That of the 25 machines was not kept.
+The threshold of half the memory stays: spilling begins there, and it decides only whether the check counts as exercised.
+
+### Power cuts and partitions with several sets
+
+One run, at `60e3458`: 3 × 9 servers on 27 machines of 2 cores, `--seed 7101 --mb-per-s 40`, caches off, with the stricter
+check. The faults were [those of the 25 machines](#the-audit), striking four of every set where those struck 12.
+In addition, the third set was cut off from the other two for 15 s.
+
+There was no violation: 20 checks passed, and the four that only the one-machine runner judges were not exercised.
+Of 579,476 requests, 207,224 were acknowledged writes, and 2,517 writes were in doubt. 196 packs were lent, and 415 slow uploads
+acknowledged. Disk settled at 1.89 times 3,111 MB. After a last power cut of all 27, the 26,432 live values were
+read from five of each set, four of them refilled. No server logged a panic or anything at the level of an error.
+
+In 13 s of the cut, the third set's servers gave only 503s, 403s or no answer, while the others acknowledged 1,315 writes.
+A partition between two sets that both still reach the voters was not tried.
