@@ -411,3 +411,8 @@ read from five of each set, four of them refilled. No server logged a panic or a
 
 In 13 s of the cut, the third set's servers gave only 503s, 403s or no answer, while the others acknowledged 1,315 writes.
 A partition between two sets that both still reach the voters was not tried.
+
+### The long tests, once more
+
+At `60e3458` all 27 passed, in one run. The ten minutes of churn had 147 faults and 83,038 acknowledged writes, and went at most
+3.1 s without one. The ten pruning races at full speed passed too, on 1,055,225 writes, at 4,900 to 11,500 a second.
