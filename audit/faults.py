@@ -176,10 +176,7 @@ class Faults(Operations):
         self.do("kill", victims)
         self.damage("wipe", victims)
         self.await_recovery(victims)
-        others = self.pick(self.tolerated, sparing=victims)
-        self.do("kill", others)
-        self.serve_without(others)
-        self.do("restart", others)
+        self.depend_on(victims)
 
     def kill_all_and_damage(self):
         """A cold start in which F servers come back with old disks or none."""
@@ -280,6 +277,13 @@ class Faults(Operations):
         note(self.directory, f"{kind}-begin")
         yield
         note(self.directory, f"{kind}-end")
+
+    def depend_on(self, servers):
+        """Serves for a while without F of the others."""
+        others = self.pick(self.tolerated, sparing=servers)
+        self.do("kill", others)
+        self.serve_without(others)
+        self.do("restart", others)
 
     def serve_without(self, victims):
         if not victims:

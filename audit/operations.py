@@ -85,10 +85,7 @@ class Operations:
             process.kill()
             process.wait()
             shutil.rmtree(data_dir)
-        others = self.pick(self.tolerated, sparing=victims)
-        self.do("kill", others)
-        self.serve_without(others)
-        self.do("restart", others)
+        self.depend_on(victims)
 
     def add_and_drain_a_set(self):
         """The drain begins with F of the set down, and the leader dies in the course of it."""

@@ -4,8 +4,8 @@ import unittest
 from unittest import mock
 
 import bulk_checks
-from finding import NOT_EXERCISED, PASSED, VIOLATED
-from test_checks import SIZE, Story
+from finding import NOT_EXERCISED, PASSED
+from test_checks import SIZE, Story, assert_each_is_caught
 from values import MAX_BYTES, PART_BYTES, digest, value
 
 
@@ -69,11 +69,7 @@ class BulkChecks(unittest.TestCase):
             self.assertEqual(verdicts[promise], PASSED, promise)
 
     def test_each_doctoring_is_caught(self):
-        for name, (promise, doctor) in DOCTORINGS.items():
-            with self.subTest(name):
-                story = BulkStory()
-                doctor(story)
-                self.assertEqual(story.verdicts()[promise], VIOLATED)
+        assert_each_is_caught(self, BulkStory, DOCTORINGS)
 
     def test_small_crowds_and_unlent_packs_prove_nothing(self):
         story = BulkStory()

@@ -174,6 +174,14 @@ DOCTORINGS = {
 }
 
 
+def assert_each_is_caught(test, tell, doctorings):
+    for name, (promise, doctor) in doctorings.items():
+        with test.subTest(name):
+            story = tell()
+            doctor(story)
+            test.assertEqual(story.verdicts()[promise], VIOLATED)
+
+
 class Checks(unittest.TestCase):
     def test_a_good_record_passes_all_that_it_exercises(self):
         verdicts = Story().verdicts()
@@ -182,11 +190,7 @@ class Checks(unittest.TestCase):
         self.assertEqual(verdicts, dict.fromkeys(verdicts, PASSED))
 
     def test_each_doctoring_is_caught(self):
-        for name, (promise, doctor) in DOCTORINGS.items():
-            with self.subTest(name):
-                story = Story()
-                doctor(story)
-                self.assertEqual(story.verdicts()[promise], VIOLATED)
+        assert_each_is_caught(self, Story, DOCTORINGS)
 
     def test_a_read_during_a_write_may_see_either_value(self):
         for seen in ("a1", "a2"):

@@ -4,7 +4,7 @@ import unittest
 
 from feature_checks import SECOND
 from finding import PASSED, VIOLATED
-from test_checks import SIZE, Story
+from test_checks import SIZE, Story, assert_each_is_caught
 from values import digest, multipart_etag, written_by
 
 WRONG = "0" * 32
@@ -155,11 +155,7 @@ class FeatureChecks(unittest.TestCase):
         self.assertEqual(verdicts, dict.fromkeys(verdicts, PASSED))
 
     def test_each_doctoring_is_caught(self):
-        for name, (promise, doctor) in DOCTORINGS.items():
-            with self.subTest(name):
-                story = LongerStory()
-                doctor(story)
-                self.assertEqual(story.verdicts()[promise], VIOLATED)
+        assert_each_is_caught(self, LongerStory, DOCTORINGS)
 
     def test_a_right_may_be_honoured_within_its_bound(self):
         story = LongerStory()

@@ -27,7 +27,7 @@ async fn two_sets_of_three() -> Cluster {
 }
 
 /// The status and the body of an answer.
-async fn curl(url: &str, arguments: &[&str]) -> (u16, String) {
+pub async fn curl(url: &str, arguments: &[&str]) -> (u16, String) {
     require("curl", "curl", &["--version"]);
     let mut curl = Command::new("curl");
     curl.args(["--silent", "--noproxy", "*", "--write-out", "%{http_code}", url]).args(arguments);

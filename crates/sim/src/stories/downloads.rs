@@ -12,6 +12,7 @@ use shardwright_node::{Node, Settings};
 use super::lasting::tell;
 use crate::check;
 use crate::client::{Client, STEADY_BUCKET};
+use crate::cluster::Cluster;
 use crate::history::{Request, Value};
 
 const PACK_BYTES: u64 = 1024;
@@ -20,6 +21,12 @@ type Body = BoxStream<'static, shardwright_api::Result<Bytes>>;
 
 fn key() -> Key {
     Key { bucket: STEADY_BUCKET.into(), key: "film".into() }
+}
+
+async fn put(cluster: &Arc<Cluster>, value: Value) {
+    let (attributes, condition) = (value.attributes(), Condition::Always);
+    let put = Request::Write(Command::Put { key: key(), attributes, condition });
+    Client::new(cluster).insist(0, || put.clone()).await;
 }
 
 async fn open(node: &Node) -> Body {
@@ -71,9 +78,7 @@ fn paused_downloads_do_not_count_as_a_backlog() {
     const FILM: Value = Value { seed: 1, size: 8 * PACK_BYTES };
     tell(3, Settings { pack_bytes: PACK_BYTES, ..Settings::default() }, |cluster| async move {
         check::recovers(&cluster).await;
-        let (attributes, condition) = (FILM.attributes(), Condition::Always);
-        let put = Request::Write(Command::Put { key: key(), attributes, condition });
-        Client::new(&cluster).insist(0, || put.clone()).await;
+        put(&cluster, FILM).await;
         let (node, mut paused) = (cluster.process(0).expect("it runs").1, Vec::new());
         for _ in 0..1500 {
             let mut body = open(&node).await;
@@ -95,9 +100,7 @@ fn a_download_whose_bytes_were_reclaimed_fetches_them_again_unless_they_have_die
         Settings { pack_bytes, read_memory_bytes, cache_bytes: 0, ..Settings::default() };
     tell(3, settings, |cluster| async move {
         check::recovers(&cluster).await;
-        let (attributes, condition) = (SEGMENT.attributes(), Condition::Always);
-        let put = Request::Write(Command::Put { key: key(), attributes, condition });
-        Client::new(&cluster).insist(0, || put.clone()).await;
+        put(&cluster, SEGMENT).await;
         let (node, mut stalled) = (cluster.process(0).expect("it runs").1, Vec::new());
         for _ in 0..1000 {
             let mut body = open(&node).await;
