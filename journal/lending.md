@@ -31,13 +31,15 @@ its own disk, so the cover rule is untouched. If any step fails, the next attemp
 | links of 100 Gbit/s, on one machine | 150 | 245 / 144 / 150 | 256 / 194 / 292 |
 
 Behind slow links the rate within the limits went from under 40 MB/s to at least 80, and the median write from about 125 ms
-to 35. At 100 it missed them (278 to 307 ms). On the separate machines lending was better in each pair at 60 MB/s, but met the
+to 35. At 100 a draft of it missed them (278 to 307 ms). On the separate machines lending was better in each pair at 60 MB/s, but met the
 limits in only two of four. At 110 each way fell behind once. Every survivor must take in every byte, so no delivery can
 go much beyond that.
 
 Where links are free it is worse, since it only adds work. **So it is on by default, and `cluster up` turns it off.**
 
 ## What we left
+
+These figures are from that draft, behind links of 2.5 Gbit/s.
 
 - **Eleven down is now worse than twelve** at some rates: 342 ms at 80 MB/s, in one run. A server would there have to borrow
   twice what it keeps, and lending would wait for a straggler that the cover can do without.
