@@ -12,7 +12,7 @@ must run without privileges.
 | The `capacity_bytes` quota | Tested too, but it never makes a write fail. |
 | `LD_PRELOAD` alone | Catches `fsync`. But rustix calls `pwritev` and `fstatfs` without the C library. |
 
-So `tests/processes/harness/shim.c` is preloaded, wraps the syncs, and has a seccomp filter turn the
+So `tests/harness/shim.c` is preloaded, wraps the syncs, and has a seccomp filter turn the
 other two calls into a signal whose handler answers them. It works on Linux only, and has been run
 only on x86-64.
 

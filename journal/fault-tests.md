@@ -1,10 +1,10 @@
 # Failing real servers under load
 
 The simulator has no real sockets, files or threads, so it cannot vouch for the shipped program under load.
-Five tests in `tests/processes/faults` therefore run 25 processes, record every request and answer, and check
+Five tests in `tests/cluster/faults` therefore run 25 processes, record every request and answer, and check
 the record. The short forms are part of `cargo test`. The long forms are:
 
-    SHARDWRIGHT_LONG=1 cargo test --release --test processes faults -- --nocapture --test-threads 1
+    SHARDWRIGHT_LONG=1 cargo test --release --test cluster faults -- --nocapture --test-threads 1
 
 Their figures are from loopback on one 32-core machine with one disk, which was busy
 throughout (a load average of 80 to 330). So the times are pessimistic, and "the full rate" was low.
@@ -97,7 +97,7 @@ The pruning races ran as fast as their clients could there, which is far below t
 
 ## The pruning race at saturation
 
-    SHARDWRIGHT_LONG=peak cargo test --release --test processes pruning::twelve -- --nocapture
+    SHARDWRIGHT_LONG=peak cargo test --release --test cluster pruning::twelve -- --nocapture
 
 This form has 2,048 clients in a closed loop, values that average 64 KiB, files of 16 MiB, and four seconds
 of load before each round's first fault. Ten rounds passed: 684,114 writes were acknowledged, packs reached
@@ -246,7 +246,7 @@ up to 3 s later. A server that loses it in between exits with that error, and ca
 
 ## Several sets
 
-The tests in `tests/processes/sets` use the same recorder and checkers, mostly on three sets of five: the
+The tests in `tests/cluster/sets` use the same recorder and checkers, mostly on three sets of five: the
 voters, a set that something happens to, and one that looks on. One has sets of 25, with 12 down in each
 and then 12 of each set's 13 holders wiped. Which set took a value is told from the sets' live bytes in
 `status`, so the tests need nothing that an operator lacks.
@@ -296,7 +296,7 @@ The servers' logs show no error, no panic and no start that was not asked for.
 
 ### The long forms
 
-    SHARDWRIGHT_LONG=1 cargo test --release --test processes -- faults:: sets:: --nocapture
+    SHARDWRIGHT_LONG=1 cargo test --release --test cluster -- faults:: sets:: --nocapture
 
 All 27 tests passed, side by side, in 852 s. They draw their faults afresh each time, and have no seed.
 

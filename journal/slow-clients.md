@@ -4,7 +4,7 @@
 
 A download held its portions until its client had taken them: up to 8 MiB of the 128. So 16 stalled downloads of a
 film, or 32 of a segment, made a server refuse everybody. Uploads had the same fault. Each kept what had arrived of a
-pack, and none is admitted once 64 MiB are taken. Both tests in `tests/processes/slow_clients.rs` failed.
+pack, and none is admitted once 64 MiB are taken. Both tests in `tests/cluster/slow_clients.rs` failed.
 
 ## Downloads
 

@@ -39,7 +39,7 @@ async fn boto3_works() {
     require("boto3", "python3", &["-c", "import boto3"]);
     let mut cluster = Cluster::formatted_sets(2, 3).await;
     cluster.open().await;
-    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/processes/boto3_client.py");
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/interop/boto3_client.py");
     let (voter, subscriber) = (url(&cluster, 0), url(&cluster, 4));
     for (writer, reader) in [(&voter, &subscriber), (&subscriber, &voter)] {
         succeeds(configured(&cluster, "python3").args([script, writer, reader])).await;
@@ -51,10 +51,20 @@ async fn boto3_uploads_in_parts_and_copies_through_servers_of_two_sets() {
     require("boto3", "python3", &["-c", "import boto3"]);
     let mut cluster = Cluster::formatted_sets(2, 3).await;
     cluster.open().await;
-    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/processes/boto3_multipart.py");
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/interop/boto3_multipart.py");
     let urls = [0, 4, 5].map(|id| url(&cluster, id));
     succeeds(configured(&cluster, "python3").arg(script).args(urls)).await;
     assert_eq!(cluster.settled().await.live_bytes, 0);
+}
+
+#[tokio::test]
+async fn boto3_configures_buckets_through_servers_of_any_set() {
+    require("boto3", "python3", &["-c", "import boto3"]);
+    let mut cluster = Cluster::formatted_sets(2, 3).await;
+    cluster.open().await;
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/interop/buckets_client.py");
+    let urls = [3, 4, 0, 1].map(|id| url(&cluster, id));
+    succeeds(configured(&cluster, "python3").arg(script).args(urls)).await;
 }
 
 #[tokio::test]

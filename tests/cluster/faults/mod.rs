@@ -4,7 +4,7 @@
 //! the long forms, which also judge times and so want a quiet machine. To see the figures:
 //!
 //! ```text
-//! SHARDWRIGHT_LONG=1 cargo test --release --test processes faults -- --nocapture --test-threads 1
+//! SHARDWRIGHT_LONG=1 cargo test --release --test cluster faults -- --nocapture --test-threads 1
 //! ```
 
 mod churn;

@@ -7,6 +7,7 @@
 mod cluster;
 pub mod files;
 mod load;
+pub mod monitoring;
 mod process;
 #[cfg(target_os = "linux")]
 mod shim;

@@ -6,7 +6,6 @@ use shardwright_client::{LogOp, LogQuery};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use crate::aws::{configured, require, url};
 use crate::harness::{BUCKET, Cluster, eventually, fails, shardwright, succeeds};
 
 async fn run(cluster: &Cluster, arguments: &str) -> String {
@@ -34,16 +33,6 @@ async fn fetched(cluster: &Cluster, id: usize, key: &str, status: u16) -> String
         Ok(answer)
     })
     .await
-}
-
-#[tokio::test]
-async fn boto3_configures_buckets_through_servers_of_any_set() {
-    require("boto3", "python3", &["-c", "import boto3"]);
-    let mut cluster = Cluster::formatted_sets(2, 3).await;
-    cluster.open().await;
-    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/processes/buckets_client.py");
-    let urls = [3, 4, 0, 1].map(|id| url(&cluster, id));
-    succeeds(configured(&cluster, "python3").arg(script).args(urls)).await;
 }
 
 #[tokio::test]

@@ -1,19 +1,18 @@
 //! Tests with real processes, sockets, files and clients, in one binary so that it links once.
 //!
-//! To run some: `cargo test --release --test processes outages`. With `SHARDWRIGHT_KEEP=1`, a test
+//! To run some: `cargo test --release --test cluster outages`. With `SHARDWRIGHT_KEEP=1`, a test
 //! that fails leaves its logs and data directories behind.
 
+#[path = "../harness/mod.rs"]
 mod harness;
 mod history;
 
-mod aws;
 mod bad_input;
 mod bounds;
 mod buckets;
 mod commands;
 mod compaction;
 mod damage;
-mod examples;
 #[cfg(target_os = "linux")]
 mod failing_disks;
 #[cfg(target_os = "linux")]
@@ -32,4 +31,3 @@ mod security;
 mod sets;
 mod slow_clients;
 mod space;
-mod sync;

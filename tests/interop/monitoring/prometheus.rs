@@ -8,8 +8,8 @@ use std::process::Command;
 use anyhow::{Result, ensure};
 use serde_json::Value as Json;
 
-use super::{curl, two_sets_of_three};
 use crate::aws::require;
+use crate::harness::monitoring::{curl, two_sets_of_three};
 use crate::harness::{BUCKET, Cluster, KIB, Process, Value, eventually, succeeds};
 
 fn path(name: &str) -> PathBuf {

@@ -6,8 +6,8 @@ use std::process::Command;
 use anyhow::ensure;
 use shardwright_client::{NodeState, NodeStatus, Phase, SetStatus, Status};
 
-use super::{ELSEWHERE, curl, token};
 use crate::aws::require;
+use crate::harness::monitoring::{ELSEWHERE, curl, token};
 use crate::harness::{Cluster, KIB, Values, eventually, succeeds};
 
 /// What a page shows when it has had time to refresh itself twice.

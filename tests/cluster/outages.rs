@@ -5,8 +5,8 @@ use std::time::Duration;
 use futures::future::join_all;
 use shardwright_client::{ListOptions, LogQuery};
 
+use crate::harness::monitoring::curl;
 use crate::harness::{BUCKET, Cluster, KIB, Load, MIB, UNCACHED, Values, eventually};
-use crate::monitoring::curl;
 
 const SIZES: [usize; 8] = [0, 1, 13, 4 * KIB, 64 * KIB, 100_003, 500_000, 4 * MIB + 1];
 

@@ -5,7 +5,7 @@ use std::fs;
 use anyhow::Context;
 use serde_json::{Value, json};
 
-use super::token;
+use crate::harness::monitoring::token;
 use crate::harness::{Cluster, KIB, Values, eventually};
 
 /// Waits for a line that has all these fields. Every whole line must be JSON.

@@ -30,7 +30,7 @@ impl Shim {
     ) -> (Cluster, Shim) {
         let mut cluster = Cluster::formatted(servers).await;
         cluster.tune(&cluster.all(), &[tuning, &UNCACHED].concat());
-        let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/processes/harness/shim.c");
+        let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/harness/shim.c");
         let library = cluster.site.path("shim.so");
         succeeds(Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library)).await;
 

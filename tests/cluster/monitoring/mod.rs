@@ -1,39 +1,11 @@
-//! Watching a cluster: with Prometheus, with a browser, and through its logs.
+//! Watching a cluster: through its monitoring routes, its status and its logs.
 
 mod logs;
-mod page;
-mod prometheus;
-
-use std::fs;
-use std::process::Command;
 
 use shardwright_client::{NodeState, Status};
 
-use crate::aws::require;
-use crate::harness::{BUCKET, Cluster, KIB, Value, succeeds};
-
-/// A name that is not loopback's, so that requests to it need the token.
-const ELSEWHERE: &str = "shardwright.test";
-
-fn token(cluster: &Cluster) -> String {
-    fs::read_to_string(cluster.site.path("monitor-token")).unwrap()
-}
-
-async fn two_sets_of_three() -> Cluster {
-    let mut cluster = Cluster::formatted_sets(2, 3).await;
-    cluster.open().await;
-    cluster.recovered().await;
-    cluster
-}
-
-/// The status and the body of an answer.
-pub async fn curl(url: &str, arguments: &[&str]) -> (u16, String) {
-    require("curl", "curl", &["--version"]);
-    let mut curl = Command::new("curl");
-    curl.args(["--silent", "--noproxy", "*", "--write-out", "%{http_code}", url]).args(arguments);
-    let mut body = succeeds(&mut curl).await;
-    (body.split_off(body.len() - 3).parse().unwrap(), body)
-}
+use crate::harness::monitoring::{ELSEWHERE, curl, token, two_sets_of_three};
+use crate::harness::{BUCKET, Cluster, KIB, Value};
 
 #[tokio::test]
 async fn the_routes_are_open_on_loopback_and_elsewhere_need_a_token_that_opens_nothing_else() {

@@ -1,0 +1,12 @@
+//! Tests with other people's programs: the AWS CLI, boto3, curl, rclone, s3cmd, ffmpeg, Prometheus
+//! and Chromium. A test that lacks its program fails, and names it.
+
+// The cluster tests use all of the harness, so they are the ones to report what is unused.
+#[allow(dead_code, unused_imports)]
+#[path = "../harness/mod.rs"]
+mod harness;
+
+mod aws;
+mod examples;
+mod monitoring;
+mod sync;

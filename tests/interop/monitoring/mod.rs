@@ -1,0 +1,4 @@
+//! Watching a cluster with Prometheus, and with a browser.
+
+mod page;
+mod prometheus;
