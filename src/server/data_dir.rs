@@ -1,9 +1,10 @@
 //! A server's data directory, and `shardwright format`.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow};
+use shardwright_core::ids::Owner;
 use shardwright_core::index::{self, Index};
 use shardwright_host::Disk;
 use shardwright_node::{IndexDir, Stop};
@@ -31,7 +32,7 @@ pub fn run(args: Args) -> Result<()> {
 
 /// Makes a server a founding member of its cluster.
 pub(super) fn format(config: &Config) -> Result<()> {
-    let DataDir { disk, index } = DataDir::lock(&config.data_dir)?;
+    let DataDir { disk, index } = DataDir::lock(config)?;
     shardwright_node::format(config.seat()?, &disk, &*index).map_err(|stop| {
         let why = if let Stop::Restart(why) = stop { why } else { stop.to_string() };
         anyhow!("cannot format {}: {why}", config.data_dir.display())
@@ -45,20 +46,25 @@ pub(super) struct DataDir {
 }
 
 impl DataDir {
-    pub fn lock(path: &Path) -> Result<DataDir> {
+    pub fn lock(config: &Config) -> Result<DataDir> {
+        let path = &config.data_dir;
         let disk = OsDisk::open(path).with_context(|| format!("cannot use {}", path.display()))?;
-        Ok(DataDir { disk: Arc::new(disk), index: Arc::new(LsmDir(path.to_owned())) })
+        let index = LsmDir { path: path.clone(), owner: config.seat()?.owner() };
+        Ok(DataDir { disk: Arc::new(disk), index: Arc::new(index) })
     }
 }
 
-struct LsmDir(PathBuf);
+struct LsmDir {
+    path: PathBuf,
+    owner: Owner,
+}
 
 impl IndexDir for LsmDir {
     fn create(&self) -> index::Result<Arc<dyn Index>> {
-        Ok(Arc::new(LsmIndex::create(&self.0)?))
+        Ok(Arc::new(LsmIndex::create(&self.path, self.owner)?))
     }
 
     fn open(&self) -> index::Result<Arc<dyn Index>> {
-        Ok(Arc::new(LsmIndex::open(&self.0)?))
+        Ok(Arc::new(LsmIndex::open(&self.path, self.owner)?))
     }
 }

@@ -105,7 +105,7 @@ async fn serve(config: &Config, mesh_options: shardwright_net::Options) -> Resul
     let (mut s3_options, limits) = (config.s3_options()?, config.s3_limits()?);
     let mesh = patiently(async || Mesh::bind(mesh_options.clone()).await).await?;
     (0..).zip(&config.voters).for_each(|(id, address)| mesh.introduce(ServerId(id), address));
-    let DataDir { disk, index } = patiently(async || DataDir::lock(&config.data_dir)).await?;
+    let DataDir { disk, index } = patiently(async || DataDir::lock(config)).await?;
 
     let host = Host::new(TokioRuntime::current());
     let surroundings = Surroundings {

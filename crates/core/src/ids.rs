@@ -77,6 +77,41 @@ impl SetId {
     }
 }
 
+/// Whose some stored bytes are. Every other name here is unique only within one cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Owner {
+    /// The random number that the cluster was given when it was made.
+    pub cluster: u64,
+    /// The server in that cluster.
+    pub server: ServerId,
+}
+
+impl Owner {
+    /// The length of its encoding.
+    pub const BYTES: usize = 10;
+
+    /// A fixed encoding.
+    pub fn to_bytes(self) -> [u8; Owner::BYTES] {
+        let mut bytes = [0; Owner::BYTES];
+        bytes[..8].copy_from_slice(&self.cluster.to_be_bytes());
+        bytes[8..].copy_from_slice(&self.server.0.to_be_bytes());
+        bytes
+    }
+
+    /// The reverse of [`Owner::to_bytes`].
+    pub fn from_bytes(bytes: [u8; Owner::BYTES]) -> Owner {
+        let [cluster @ .., high, low] = bytes;
+        let server = ServerId(u16::from_be_bytes([high, low]));
+        Owner { cluster: u64::from_be_bytes(cluster), server }
+    }
+}
+
+impl fmt::Display for Owner {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "server {} of cluster {:016x}", self.server, self.cluster)
+    }
+}
+
 /// The writes that a gateway proposes together, in one record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct BatchId {

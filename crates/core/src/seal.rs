@@ -1,4 +1,4 @@
-//! Checksums that bind bytes to their pack, server, layer and offset.
+//! Checksums that bind bytes to their cluster, server, pack, layer and offset.
 //!
 //! Whoever codes a share seals it, and the same checksums then travel to the holder, onto its disk
 //! and back to readers. So bytes that rot, or that land in the wrong place, are caught wherever it
@@ -11,7 +11,7 @@ use crc_fast::{CrcAlgorithm, Digest, crc32_iscsi};
 use serde::{Deserialize, Serialize};
 use shardwright_code::Level;
 
-use crate::ids::{PackId, ServerId};
+use crate::ids::{Owner, PackId};
 
 /// The bytes under one checksum. A layer's last block may be shorter.
 pub const BLOCK_BYTES: usize = 4096;
@@ -40,17 +40,17 @@ pub struct Label {
     /// The pack.
     pub pack: PackId,
     /// The server whose share it is.
-    pub server: ServerId,
+    pub owner: Owner,
     /// The layer of that share.
     pub layer: Level,
 }
 
 impl Label {
     fn sums(self, offset: usize, bytes: &[u8]) -> impl Iterator<Item = u32> {
-        let mut name = [0; 23];
+        let mut name = [0; 21 + Owner::BYTES];
         name[..20].copy_from_slice(&self.pack.to_bytes());
-        name[20..22].copy_from_slice(&self.server.0.to_be_bytes());
-        name[22] = self.layer;
+        name[20] = self.layer;
+        name[21..].copy_from_slice(&self.owner.to_bytes());
         let salt = checksum(&name).wrapping_add((offset / BLOCK_BYTES) as u32);
         let blocks = bytes.chunks(BLOCK_BYTES).zip(0u32..);
         blocks.map(move |(block, number)| checksum(block) ^ salt.wrapping_add(number))
@@ -69,12 +69,11 @@ pub struct Sealed {
 /// Seals some layers of one server's share, which is given from layer 0 on.
 pub fn seal_layers(
     pack: PackId,
-    server: ServerId,
+    owner: Owner,
     share: &[Bytes],
     layers: RangeInclusive<Level>,
 ) -> Vec<Sealed> {
-    let seal =
-        |layer| Sealed::new(Label { pack, server, layer }, share[usize::from(layer)].clone());
+    let seal = |layer| Sealed::new(Label { pack, owner, layer }, share[usize::from(layer)].clone());
     layers.map(seal).collect()
 }
 

@@ -24,7 +24,7 @@ pub(crate) type Moves = BTreeMap<ServerId, Address>;
 
 /// Tells the network what earlier runs have learned. It waits for the disk.
 pub(crate) fn recall(context: &Context) -> Result<Moves, Stop> {
-    let moves: Moves = match note::load(&*context.disk, MOVES) {
+    let moves: Moves = match note::load(&*context.disk, context.seat.owner(), MOVES) {
         Err(StoreError::Damaged(_)) => Moves::new(),
         moves => moves?.unwrap_or_default(),
     };
@@ -53,8 +53,9 @@ pub(crate) async fn learn(server: Arc<Server>, mut saved: Moves) -> Result<(), S
             }
         }
         if moves != saved {
+            let owner = context.seat.owner();
             let (disk, copy) = (context.disk.clone(), moves.clone());
-            match context.host.blocking(move || note::save(&*disk, MOVES, &copy)).await {
+            match context.host.blocking(move || note::save(&*disk, owner, MOVES, &copy)).await {
                 Ok(()) => saved = moves.clone(),
                 Err(StoreError::Full) => context.host.sleep(INTERVAL).await,
                 Err(error) => return Err(error.into()),

@@ -90,9 +90,11 @@ async fn establish(context: &Arc<Context>) -> Result<Loaded, Stop> {
     on_disk(context, check_version).await?;
     // Before anything is heard, or a machine that has been replaced might be.
     let moves = on_disk(context, addresses::recall).await?;
-    let witness = on_disk(context, |context| match note::load(&*context.disk, WITNESS) {
-        Err(StoreError::Damaged(_)) => Ok(Witness::default()),
-        witness => Ok(witness?.unwrap_or_default()),
+    let witness = on_disk(context, |context| {
+        match note::load(&*context.disk, context.seat.owner(), WITNESS) {
+            Err(StoreError::Damaged(_)) => Ok(Witness::default()),
+            witness => Ok(witness?.unwrap_or_default()),
+        }
     });
     context.peers.listen(witness.await?);
 
@@ -126,19 +128,20 @@ async fn establish(context: &Arc<Context>) -> Result<Loaded, Stop> {
 }
 
 fn begin(identity: Identity, disk: &Arc<dyn Disk>, index: &dyn IndexDir) -> Result<(), Stop> {
+    let owner = identity.seat.owner();
     if identity.seat.is_voter() {
-        RaftLog::create(disk.clone(), Base::default())?;
+        RaftLog::create(disk.clone(), owner, Base::default())?;
         index.create()?;
     }
-    note::save(&**disk, VERSION_NOTE, &VERSION)?;
-    Ok(note::save(&**disk, IDENTITY, &identity)?)
+    note::save(&**disk, owner, VERSION_NOTE, &VERSION)?;
+    Ok(note::save(&**disk, owner, IDENTITY, &identity)?)
 }
 
 /// What another version wrote would look like damage, and damage is cured by overwriting it. So this
 /// comes before all else. Either note will do, if the other is lost.
 fn check_version(context: &Context) -> Result<(), Stop> {
     for name in [VERSION_NOTE, IDENTITY] {
-        match note::load::<u8>(&*context.disk, name) {
+        match note::load::<u8>(&*context.disk, context.seat.owner(), name) {
             Ok(None | Some(VERSION)) | Err(StoreError::Damaged(_)) => {}
             Ok(Some(found)) => {
                 return Err(Stop::Fatal(format!(
@@ -156,12 +159,14 @@ fn load(context: &Context) -> Result<(Incarnation, Option<Durable>, ShareStore),
     let incarnation = load_identity(context)?;
     let durable = context.seat.is_voter().then(|| Durable::load(context)).transpose()?;
     let options = context.settings.share_options(context.disk.space()?.total_bytes);
-    let shares = ShareStore::open(context.disk.clone(), context.seat.me, options)?;
+    let shares = ShareStore::open(context.disk.clone(), context.seat.owner(), options)?;
     Ok((incarnation, durable, shares))
 }
 
 fn load_identity(context: &Context) -> Result<Incarnation, Stop> {
-    let Some(Identity { seat, incarnation, .. }) = note::load(&*context.disk, IDENTITY)? else {
+    let Some(Identity { seat, incarnation, .. }) =
+        note::load(&*context.disk, context.seat.owner(), IDENTITY)?
+    else {
         return Err(Stop::Restart("the data directory has no identity".into()));
     };
     if seat != context.seat {
@@ -276,8 +281,9 @@ async fn keep_witness(context: Arc<Context>) -> Result<(), Stop> {
         context.host.sleep(WITNESS_INTERVAL).await;
         let witness = context.peers.witnessed();
         if witness != saved {
+            let owner = context.seat.owner();
             let (disk, copy) = (context.disk.clone(), witness.clone());
-            match context.host.blocking(move || note::save(&*disk, WITNESS, &copy)).await {
+            match context.host.blocking(move || note::save(&*disk, owner, WITNESS, &copy)).await {
                 Ok(()) => saved = witness,
                 Err(StoreError::Full) => {}
                 Err(error) => return Err(error.into()),

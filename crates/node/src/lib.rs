@@ -46,7 +46,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shardwright_code::Shape;
 use shardwright_core::head::Head;
-use shardwright_core::ids::{ServerId, SetId};
+use shardwright_core::ids::{Owner, ServerId, SetId};
 use shardwright_core::index::{self, Index};
 use shardwright_host::{Disk, Host, Inbox, Lane, Network};
 
@@ -70,6 +70,16 @@ pub struct Seat {
 }
 
 impl Seat {
+    /// The name that this server's files and checksums bear.
+    pub fn owner(&self) -> Owner {
+        self.owner_of(self.me)
+    }
+
+    /// The same for any server of this cluster.
+    fn owner_of(&self, server: ServerId) -> Owner {
+        Owner { cluster: self.cluster, server }
+    }
+
     fn set(&self) -> SetId {
         self.me.set(self.shape)
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use parking_lot::{Mutex, MutexGuard};
 use shardwright_api::{NodeState, NodeStatus, Service};
 use shardwright_code::Shape;
-use shardwright_core::ids::ServerId;
+use shardwright_core::ids::{Owner, ServerId};
 use shardwright_host::{Host, MemoryDisk};
 use shardwright_node::{Node, Seat, Settings, Stop, Surroundings};
 
@@ -27,6 +27,11 @@ pub enum End {
     Kill,
     /// What it had not synced is at risk, and its connections just go quiet.
     PowerCut,
+}
+
+/// The name that a server's files bear.
+pub fn owner(id: usize) -> Owner {
+    Owner { cluster: 1, server: ServerId(id as u16) }
 }
 
 /// One machine.
@@ -255,10 +260,10 @@ impl Cluster {
     }
 
     fn seat(&self, id: usize) -> Seat {
-        Seat { cluster: 1, me: ServerId(id as u16), shape: self.shape }
+        Seat { cluster: owner(id).cluster, me: ServerId(id as u16), shape: self.shape }
     }
 
     fn shelf(&self, id: usize) -> Shelf {
-        Shelf { disk: self.disk(id), oracle: self.oracle.clone() }
+        Shelf { disk: self.disk(id), owner: owner(id), oracle: self.oracle.clone() }
     }
 }

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use shardwright_core::ids::Owner;
 use shardwright_core::index::{Change, Index, IndexError, Result, Row, Staged, View};
 use shardwright_host::MemoryDisk;
 use shardwright_node::IndexDir;
@@ -37,13 +38,14 @@ impl View for Rows {
 #[derive(Clone)]
 pub struct Shelf {
     pub disk: MemoryDisk,
+    pub owner: Owner,
     /// Is shown every change.
     pub oracle: Arc<Mutex<Oracle>>,
 }
 
 impl Shelf {
     fn save(&self, rows: &Rows) -> Result<bool> {
-        match note::save(&self.disk, FILE, &rows.0) {
+        match note::save(&self.disk, self.owner, FILE, &rows.0) {
             Err(StoreError::Full) => Ok(false),
             result => result.map(|()| true).map_err(index_error),
         }
@@ -60,8 +62,8 @@ impl Shelf {
 }
 
 /// The checkpoint on a disk.
-pub fn load(disk: &MemoryDisk) -> Result<Rows> {
-    let rows = note::load(disk, FILE).map_err(index_error)?;
+pub fn load(disk: &MemoryDisk, owner: Owner) -> Result<Rows> {
+    let rows = note::load(disk, owner, FILE).map_err(index_error)?;
     rows.map(Rows).ok_or_else(|| IndexError::Damaged("its file is missing".into()))
 }
 
@@ -78,7 +80,7 @@ impl IndexDir for Shelf {
     }
 
     fn open(&self) -> Result<Arc<dyn Index>> {
-        load(&self.disk).map(|rows| self.index(rows))
+        load(&self.disk, self.owner).map(|rows| self.index(rows))
     }
 }
 
@@ -128,7 +130,7 @@ impl Index for MemoryIndex {
     }
 
     fn scrub(&self, _bytes: u64) -> Result<()> {
-        load(&self.shelf.disk).map(drop)
+        load(&self.shelf.disk, self.shelf.owner).map(drop)
     }
 
     fn disk_bytes(&self) -> u64 {

@@ -11,8 +11,11 @@ use std::time::{Duration, Instant};
 
 use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
+use shardwright_core::ids::{Owner, ServerId};
 use shardwright_core::index::Index;
 use shardwright_store::LsmIndex;
+
+const OWNER: Owner = Owner { cluster: 1, server: ServerId(0) };
 
 const BATCH: u64 = 100;
 /// About 8 MB of writes.
@@ -86,7 +89,7 @@ fn main() {
     let [dir, keys, streams] = &arguments[..] else { panic!("usage: DIR KEYS STREAMS") };
     let (dir, keys, streams): (_, u64, u64) =
         (Path::new(dir), keys.parse().unwrap(), streams.parse().unwrap());
-    let mut index = LsmIndex::create(dir).unwrap();
+    let mut index = LsmIndex::create(dir, OWNER).unwrap();
     for (phase, count, put) in [("put", keys, true), ("delete", keys * 3 / 4, false)] {
         let (began, cpu_before) = (Instant::now(), cpu_seconds());
         let (batch, listing) = mutate(&index, count, streams, put);
@@ -95,7 +98,7 @@ fn main() {
         let cpu_us = (cpu_seconds() - cpu_before) * 1e6 / count as f64;
         drop(index);
         let began = Instant::now();
-        index = LsmIndex::open(dir).unwrap();
+        index = LsmIndex::open(dir, OWNER).unwrap();
         let opening = began.elapsed();
         println!("{phase}: {rate:.0}/s, {cpu_us:.2} us of CPU each, slowest batch {batch:.1?}");
         println!("  listing {:.1?} cold, {listing:.1?} at worst under load", list(&index));

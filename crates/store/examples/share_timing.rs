@@ -11,16 +11,16 @@ use std::{env, fs, thread};
 use bytes::Bytes;
 use rand::seq::IndexedRandom;
 use shardwright_code::Level;
-use shardwright_core::ids::{BatchId, PackId, ServerId, SessionId};
+use shardwright_core::ids::{BatchId, Owner, PackId, ServerId, SessionId};
 use shardwright_core::seal::{Label, Sealed};
 use shardwright_store::{Delivery, OsDisk, ShareOptions, ShareStore};
 
-const SERVER: ServerId = ServerId(0);
+const OWNER: Owner = Owner { cluster: 1, server: ServerId(0) };
 const APPENDING: Duration = Duration::from_secs(2);
 
 fn open(dir: &Path) -> ShareStore {
     let disk = Arc::new(OsDisk::open(dir).expect("a directory"));
-    ShareStore::open(disk, SERVER, ShareOptions::default()).expect("a store")
+    ShareStore::open(disk, OWNER, ShareOptions::default()).expect("a store")
 }
 
 /// Appends for a while, and returns how long each commit took.
@@ -28,7 +28,7 @@ fn append(store: &ShareStore, share: &Bytes, shares: u64, level: Level) -> Vec<D
     let delivery = |sequence| {
         let pack = PackId { batch: BatchId { session: SessionId(100_000), sequence }, number: 0 };
         let bytes = |layer| share.slice(..share.len() / if layer == 0 { 1 } else { 11 });
-        let seal = |layer| Sealed::new(Label { pack, server: SERVER, layer }, bytes(layer));
+        let seal = |layer| Sealed::new(Label { pack, owner: OWNER, layer }, bytes(layer));
         Delivery { pack, first_layer: 0, layers: (0..=level).map(seal).collect() }
     };
     let (start, mut times) = (Instant::now(), Vec::new());

@@ -2,6 +2,8 @@
 
 use std::io::{self, ErrorKind};
 
+use shardwright_core::ids::Owner;
+
 /// The outcome of work on a disk.
 pub type Result<T, E = StoreError> = std::result::Result<T, E>;
 
@@ -20,6 +22,14 @@ pub enum StoreError {
     /// A later release wrote this. The server refuses to start, and touches nothing.
     #[error("stored data is in a format that this program does not know: {0}")]
     Unsupported(String),
+    /// Another server wrote this, perhaps of another cluster. The server stops, and touches nothing.
+    #[error("{path} belongs to {owner}; nothing was changed, so check which disk is mounted here")]
+    Foreign {
+        /// The file.
+        path: String,
+        /// Whose it is.
+        owner: Owner,
+    },
 }
 
 impl StoreError {

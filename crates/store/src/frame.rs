@@ -1,29 +1,34 @@
 //! Frames: the versioned, checksummed unit of every file that this crate writes itself.
 //!
 //! ```text
-//! header sum: u32 | version: u8 | kind: u8 | body length: u32 | body sum: u32 | body
+//! header sum: u32 | version: u8 | kind: u8 | body length: u32 | body sum: u32 | owner | body
 //! ```
 //!
-//! Numbers are little-endian and sums are CRC-32C. The header's sum also covers the frame's
-//! [`Place`], which is not stored. So a frame is valid only where it was written, a length is
+//! Numbers are little-endian and sums are CRC-32C. The header's sum also covers the frame's file
+//! and offset, which are not stored. So a frame is valid only where it was written, a length is
 //! never believed before it is checked, and a reader that meets damage can search for the next
-//! frame. Every later version must keep the sum and the version where they are, over a header of
-//! the same size: that is how a newer format is told from rot.
+//! frame. The [`Owner`] is stored, so that another server's file is told from rot. Every later
+//! version must keep the sum, the version and the owner where they are, in a header of the same
+//! size: that is how a newer format is told from rot.
 
 use crc_fast::{CrcAlgorithm, Digest};
+use shardwright_core::ids::Owner;
 use shardwright_core::seal::checksum;
 use shardwright_host::File;
 
 use crate::{Result, StoreError};
 
 /// The bytes that a frame adds to its body.
-pub const HEADER_BYTES: usize = 14;
+pub const HEADER_BYTES: usize = OWNER_OFFSET + Owner::BYTES;
 
+const OWNER_OFFSET: usize = 14;
 const VERSION: u8 = 1;
 
 /// Where a frame belongs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Place {
+    /// The server whose file it is in.
+    pub owner: Owner,
     /// A number that tells its file from others, such as a segment's.
     pub file: u64,
     /// The offset of its header in that file.
@@ -72,7 +77,8 @@ pub(crate) fn header_of_version(
     header[4] = version;
     header[5] = kind;
     header[6..10].copy_from_slice(&len.to_le_bytes());
-    header[10..].copy_from_slice(&(body_sum.finalize() as u32).to_le_bytes());
+    header[10..OWNER_OFFSET].copy_from_slice(&(body_sum.finalize() as u32).to_le_bytes());
+    header[OWNER_OFFSET..].copy_from_slice(&place.owner.to_bytes());
     let sum = place.sum(&header[4..]);
     header[..4].copy_from_slice(&sum.to_le_bytes());
     header
@@ -91,11 +97,21 @@ struct Header {
 }
 
 impl Header {
-    fn parse(bytes: &[u8], place: Place) -> Result<Option<Header>> {
+    fn parse(bytes: &[u8], path: &str, place: Place) -> Result<Option<Header>> {
         let Some(header) = bytes.first_chunk::<HEADER_BYTES>() else { return Ok(None) };
         let word = |at: usize| u32::from_le_bytes(std::array::from_fn(|i| header[at + i]));
         if header[4] == 0 || word(0) != place.sum(&header[4..]) {
             return Ok(None);
+        }
+        let owner = Owner::from_bytes(std::array::from_fn(|i| header[OWNER_OFFSET + i]));
+        if owner != place.owner {
+            // Anywhere but at the start of a file, these could be bytes that a client chose.
+            let is_first = place.offset == 0;
+            return if is_first {
+                Err(StoreError::Foreign { path: path.into(), owner })
+            } else {
+                Ok(None)
+            };
         }
         if header[4] > VERSION {
             return Err(StoreError::Unsupported(format!(
@@ -111,10 +127,10 @@ impl Header {
     }
 }
 
-/// The frame at the start of `bytes`, which lie at `place`; `None` if it is torn or rotten.
-/// The only error is [`StoreError::Unsupported`].
-pub fn parse(bytes: &[u8], place: Place) -> Result<Option<Frame<&[u8]>>> {
-    let Some(header) = Header::parse(bytes, place)? else { return Ok(None) };
+/// The frame at the start of `bytes`, which lie at `place` in the file at `path`; `None` if it is
+/// torn or rotten. The only errors are [`StoreError::Unsupported`] and [`StoreError::Foreign`].
+pub fn parse<'a>(bytes: &'a [u8], path: &str, place: Place) -> Result<Option<Frame<&'a [u8]>>> {
+    let Some(header) = Header::parse(bytes, path, place)? else { return Ok(None) };
     Ok(bytes[HEADER_BYTES..].get(..header.body_len).and_then(|body| header.frame(body)))
 }
 
@@ -129,7 +145,7 @@ pub fn read(
     let Some(room) = file_len.saturating_sub(place.offset).checked_sub(HEADER_BYTES as u64) else {
         return Ok(None);
     };
-    match Header::parse(&read(place.offset, HEADER_BYTES)?, place)? {
+    match Header::parse(&read(place.offset, HEADER_BYTES)?, path, place)? {
         Some(header) if header.body_len as u64 <= room => {
             Ok(header.frame(read(place.offset + HEADER_BYTES as u64, header.body_len)?))
         }
@@ -141,23 +157,31 @@ pub fn read(
 pub fn find(bytes: &[u8], place: Place) -> Option<usize> {
     (0..bytes.len().saturating_sub(HEADER_BYTES - 1)).find(|&skip| {
         let place = Place { offset: place.offset + skip as u64, ..place };
-        bytes[skip + 4] == VERSION && matches!(parse(&bytes[skip..], place), Ok(Some(_)))
+        bytes[skip + 4] == VERSION && matches!(parse(&bytes[skip..], "", place), Ok(Some(_)))
     })
 }
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use shardwright_core::ids::ServerId;
 
-    const PLACE: Place = Place { file: 7, offset: 100 };
+    use super::*;
+    use crate::TEST_OWNER as OWNER;
+
+    const PLACE: Place = Place { owner: OWNER, file: 7, offset: 100 };
+
+    fn parse(bytes: &[u8], place: Place) -> Result<Option<Frame<&[u8]>>> {
+        super::parse(bytes, "file", place)
+    }
 
     #[test]
     fn the_format_is_pinned() {
         let frame = encode(PLACE, 3, b"123456789");
         assert_eq!(
-            frame[..HEADER_BYTES],
-            [58, 115, 250, 213, 1, 3, 9, 0, 0, 0, 0x83, 0x92, 0x06, 0xe3]
+            frame[..OWNER_OFFSET],
+            [133, 52, 218, 42, 1, 3, 9, 0, 0, 0, 0x83, 0x92, 0x06, 0xe3]
         );
+        assert_eq!(frame[OWNER_OFFSET..HEADER_BYTES], [0, 0, 0, 0, 0, 0, 0, 1, 0, 7]);
         assert_eq!(frame[..HEADER_BYTES], header(PLACE, 3, &[b"1234", b"", b"56789"]));
         assert_eq!(parse(&frame, PLACE), Ok(Some(Frame { kind: 3, body: &b"123456789"[..] })));
     }
@@ -181,6 +205,17 @@ mod tests {
     }
 
     #[test]
+    fn the_first_frame_of_another_servers_file_says_whose_it_is() {
+        for owner in [Owner { cluster: 2, ..OWNER }, Owner { server: ServerId(0), ..OWNER }] {
+            let first = encode(Place { owner, offset: 0, ..PLACE }, 3, b"some body");
+            let foreign = StoreError::Foreign { path: "file".into(), owner };
+            assert_eq!(parse(&first, Place { offset: 0, ..PLACE }), Err(foreign));
+            let later = encode(Place { owner, ..PLACE }, 3, b"some body");
+            assert_eq!(parse(&later, PLACE), Ok(None));
+        }
+    }
+
+    #[test]
     fn a_newer_version_is_not_mistaken_for_rot() {
         let newer = header_of_version(VERSION + 1, PLACE, 3, &[]);
         assert!(matches!(parse(&newer, PLACE), Err(StoreError::Unsupported(_))));
@@ -190,6 +225,6 @@ mod tests {
     fn the_next_frame_is_found_after_damage() {
         let bytes = [vec![1; 100], encode(PLACE, 3, b"")].concat();
         assert_eq!(find(&bytes, Place { offset: 0, ..PLACE }), Some(100));
-        assert_eq!(find(&bytes[..113], Place { offset: 0, ..PLACE }), None);
+        assert_eq!(find(&bytes[..bytes.len() - 1], Place { offset: 0, ..PLACE }), None);
     }
 }

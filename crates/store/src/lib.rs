@@ -17,3 +17,7 @@ pub use index::LsmIndex;
 pub use os_disk::OsDisk;
 pub use raft_log::{Ballot, Base, Entry, LogWrite, RaftLog, Recovered};
 pub use shares::{Delivery, ShareOptions, ShareStore, Usage, WouldBlock};
+
+#[cfg(test)]
+const TEST_OWNER: shardwright_core::ids::Owner =
+    shardwright_core::ids::Owner { cluster: 1, server: shardwright_core::ids::ServerId(7) };

@@ -7,6 +7,7 @@ use std::io::ErrorKind;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use shardwright_core::ids::Owner;
 use shardwright_core::seal::checksum;
 use shardwright_host::Disk;
 
@@ -15,17 +16,17 @@ use crate::{Result, StoreError};
 
 const KIND: u8 = b'N';
 
-fn place(name: &str) -> Place {
-    Place { file: checksum(name.as_bytes()).into(), offset: 0 }
+fn place(owner: Owner, name: &str) -> Place {
+    Place { owner, file: checksum(name.as_bytes()).into(), offset: 0 }
 }
 
 /// Replaces the note at `name`, in a directory that exists. One caller at a time for each name.
-pub fn save<T: Serialize>(disk: &dyn Disk, name: &str, value: &T) -> Result<()> {
+pub fn save<T: Serialize>(disk: &dyn Disk, owner: Owner, name: &str, value: &T) -> Result<()> {
     let body = postcard::to_stdvec(value).expect("a note's value can be encoded");
     let draft = format!("{name}.draft");
     let failed = |error| StoreError::io(&draft, error);
     let file = disk.create(&draft).map_err(failed)?;
-    file.write_at(0, &[&frame::encode(place(name), KIND, &body)]).map_err(failed)?;
+    file.write_at(0, &[&frame::encode(place(owner, name), KIND, &body)]).map_err(failed)?;
     file.sync().map_err(|error| StoreError::sync(&draft, error))?;
     disk.rename(&draft, name).map_err(failed)?;
     let dir = name.rsplit_once('/').map_or("", |(dir, _)| dir);
@@ -33,14 +34,15 @@ pub fn save<T: Serialize>(disk: &dyn Disk, name: &str, value: &T) -> Result<()> 
 }
 
 /// The value of the note at `name`, if there is one.
-pub fn load<T: DeserializeOwned>(disk: &dyn Disk, name: &str) -> Result<Option<T>> {
+pub fn load<T: DeserializeOwned>(disk: &dyn Disk, owner: Owner, name: &str) -> Result<Option<T>> {
     let file = match disk.open(name) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
         opened => opened.map_err(|error| StoreError::io(name, error))?,
     };
     let len = file.size().map_err(|error| StoreError::io(name, error))?;
     let damaged = |why: &str| StoreError::Damaged(format!("{name}: {why}"));
-    let frame = frame::read(&*file, name, len, place(name))?.filter(|frame| frame.kind == KIND);
+    let frame =
+        frame::read(&*file, name, len, place(owner, name))?.filter(|frame| frame.kind == KIND);
     let frame = frame.ok_or_else(|| damaged("its checksum does not match"))?;
     postcard::from_bytes(&frame.body).map(Some).map_err(|error| damaged(&error.to_string()))
 }
@@ -48,19 +50,19 @@ pub fn load<T: DeserializeOwned>(disk: &dyn Disk, name: &str) -> Result<Option<T
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::OsDisk;
+    use crate::{OsDisk, TEST_OWNER};
 
     #[test]
     fn a_note_is_replaced_and_rot_is_reported() {
         let dir = tempfile::tempdir().unwrap();
         let disk = OsDisk::open(dir.path()).unwrap();
-        assert_eq!(load::<u64>(&disk, "seat"), Ok(None));
-        save(&disk, "seat", &1u64).unwrap();
-        save(&disk, "seat", &2u64).unwrap();
-        assert_eq!(load(&disk, "seat"), Ok(Some(2u64)));
+        assert_eq!(load::<u64>(&disk, TEST_OWNER, "seat"), Ok(None));
+        save(&disk, TEST_OWNER, "seat", &1u64).unwrap();
+        save(&disk, TEST_OWNER, "seat", &2u64).unwrap();
+        assert_eq!(load(&disk, TEST_OWNER, "seat"), Ok(Some(2u64)));
         assert_eq!(disk.list("").unwrap(), ["seat"]);
 
         disk.open("seat").unwrap().write_at(frame::HEADER_BYTES as u64, &[&[3]]).unwrap();
-        assert!(matches!(load::<u64>(&disk, "seat"), Err(StoreError::Damaged(_))));
+        assert!(matches!(load::<u64>(&disk, TEST_OWNER, "seat"), Err(StoreError::Damaged(_))));
     }
 }

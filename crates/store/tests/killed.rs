@@ -6,11 +6,13 @@ use std::process::{Command, Stdio};
 use std::sync::Arc;
 use std::time::Duration;
 
+use shardwright_core::ids::{Owner, ServerId};
 use shardwright_core::index::{Change, Index};
 use shardwright_store::{Base, Entry, LogWrite, LsmIndex, OsDisk, RaftLog};
 
 /// Set in the process that is to be killed, which is this same test.
 const DIR_VARIABLE: &str = "SHARDWRIGHT_KILLED_DIR";
+const OWNER: Owner = Owner { cluster: 1, server: ServerId(0) };
 const KEYS: u64 = 20_000;
 /// Each round rewrites one key in this many.
 const STRIDE: u64 = 5;
@@ -23,7 +25,7 @@ fn changes(round: u64) -> impl Iterator<Item = Change> {
 }
 
 fn open_log(dir: &Path) -> (RaftLog, u64, u64) {
-    let (log, recovered) = RaftLog::open(Arc::new(OsDisk::open(dir).unwrap())).unwrap();
+    let (log, recovered) = RaftLog::open(Arc::new(OsDisk::open(dir).unwrap()), OWNER).unwrap();
     (log, recovered.base.index, recovered.base.index + recovered.entries.len() as u64)
 }
 
@@ -34,7 +36,7 @@ fn last_round(index: &LsmIndex) -> u64 {
 
 /// Logs a round, applies it, makes a checkpoint and compacts the log, as a voter does.
 fn work_until_killed(dir: &Path) {
-    let ((mut log, ..), index) = (open_log(dir), LsmIndex::open(dir).unwrap());
+    let ((mut log, ..), index) = (open_log(dir), LsmIndex::open(dir, OWNER).unwrap());
     for round in last_round(&index) + 1.. {
         let entry = Entry { index: round, term: 1, kind: 0, data: vec![7; 100_000].into() };
         let compact = LogWrite::Compact(Base { index: round - 1, term: 1 });
@@ -54,8 +56,8 @@ fn a_killed_process_keeps_what_it_made_durable() {
         return work_until_killed(dir.as_ref());
     }
     let dir = tempfile::tempdir().unwrap();
-    RaftLog::create(Arc::new(OsDisk::open(dir.path()).unwrap()), Base::default()).unwrap();
-    LsmIndex::create(dir.path()).unwrap();
+    RaftLog::create(Arc::new(OsDisk::open(dir.path()).unwrap()), OWNER, Base::default()).unwrap();
+    LsmIndex::create(dir.path(), OWNER).unwrap();
     for kill in 0..40 {
         let mut command = Command::new(std::env::current_exe().unwrap());
         command.arg("--nocapture").env(DIR_VARIABLE, dir.path()).stdout(Stdio::piped());
@@ -68,7 +70,7 @@ fn a_killed_process_keeps_what_it_made_durable() {
         child.wait().unwrap();
         let flushed = rounds.last().unwrap_or(seen.expect("the process died by itself"));
 
-        let index = LsmIndex::open(dir.path()).unwrap();
+        let index = LsmIndex::open(dir.path(), OWNER).unwrap();
         let round = last_round(&index);
         let (_, base, last) = open_log(dir.path());
         assert!(flushed <= round && (base..=last).contains(&round));

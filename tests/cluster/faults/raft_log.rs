@@ -24,7 +24,7 @@ pub fn read(cluster: &Cluster, id: usize) -> Result<Logged> {
     for file in files::under(&cluster.data_dir(id).join(RAFT_LOG)) {
         fs::copy(&file, copy.path().join(file.strip_prefix(cluster.data_dir(id))?))?;
     }
-    let (_, recovered) = RaftLog::open(Arc::new(OsDisk::open(copy.path())?))?;
+    let (_, recovered) = RaftLog::open(Arc::new(OsDisk::open(copy.path())?), cluster.owner(id))?;
     let batches = recovered.entries.iter().filter_map(|entry| match Record::decode(&entry.data)? {
         Record::Batch(batch) => Some((entry.index, batch)),
         _ => None,

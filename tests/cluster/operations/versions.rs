@@ -49,7 +49,8 @@ async fn assert_unharmed(mut cluster: Cluster, values: Values) {
 async fn each_kind_of_file_is_refused_if_its_frames_are_newer() {
     let (cluster, values) = used_cluster().await;
     let dir = cluster.data_dir(0);
-    note::save(&OsDisk::open(dir).unwrap(), "addresses", &Vec::<u8>::new()).unwrap();
+    note::save(&OsDisk::open(dir).unwrap(), cluster.owner(0), "addresses", &Vec::<u8>::new())
+        .unwrap();
     let largest = |name| files::under(&dir.join(name)).into_iter().max_by_key(|it| files::len(it));
     // The index's tables are reached only through its manifest, whose version covers them.
     for name in ["version", "identity", "witness", "addresses", "index/manifest", "raft", "shares"]
@@ -76,7 +77,7 @@ async fn a_directory_of_another_version_is_left_alone_even_if_one_note_is_lost()
     let dir = cluster.data_dir(0);
     let sound = contents(dir);
     for (kept, lost, version) in [("version", "identity", 5u8), ("identity", "version", 3)] {
-        note::save(&OsDisk::open(dir).unwrap(), kept, &version).unwrap();
+        note::save(&OsDisk::open(dir).unwrap(), cluster.owner(0), kept, &version).unwrap();
         fs::remove_file(dir.join(lost)).unwrap();
         let (before, complaint) = (contents(dir), fails(&mut cluster.command("node", 0)).await);
         assert!(complaint.contains(&format!("in format version {version}, and")), "{complaint}");

@@ -9,6 +9,7 @@ use std::process::Command;
 
 use rand::seq::SliceRandom;
 use shardwright_client::{Client, ClusterFile, Config, Retries, SingleClient};
+use shardwright_core::ids::{Owner, ServerId};
 
 use super::{BUCKET, PATIENCE, Process, Site, UNCACHED, files, shardwright, succeeds};
 
@@ -107,6 +108,13 @@ impl Cluster {
 
 /// Finding things.
 impl Cluster {
+    /// The name that a server's files bear.
+    pub fn owner(&self, id: usize) -> Owner {
+        let config: toml::Table = fs::read_to_string(self.config(id)).unwrap().parse().unwrap();
+        let cluster = u64::from_str_radix(config["cluster"].as_str().unwrap(), 16).unwrap();
+        Owner { cluster, server: ServerId(id as u16) }
+    }
+
     pub fn all(&self) -> Vec<usize> {
         (0..self.servers.len()).collect()
     }

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use shardwright_api::{
     BucketConfig, BucketSetting, Command, CorsRule, LifecycleRule, Lifetime, Policy,
 };
-use shardwright_core::ids::{BatchId, Incarnation, PackId, ServerId, SessionId, SetId};
+use shardwright_core::ids::{BatchId, Incarnation, Owner, PackId, ServerId, SessionId, SetId};
 use shardwright_core::marks::Marks;
 use shardwright_core::record::{Caps, Expiry, Mortal, Record, Rejoin};
 use shardwright_core::seal::{BLOCK_BYTES, Label, Sealed, checksum};
@@ -14,7 +14,8 @@ use crate::story::{Story, append, delete, put};
 use crate::uploads::{begin, complete, part};
 
 const PACK: PackId = PackId { batch: BatchId { session: SessionId(1), sequence: 2 }, number: 3 };
-const LABEL: Label = Label { pack: PACK, server: ServerId(4), layer: 5 };
+const OWNER: Owner = Owner { cluster: 9, server: ServerId(4) };
+const LABEL: Label = Label { pack: PACK, owner: OWNER, layer: 5 };
 
 #[test]
 fn records_and_rows_are_encoded_as_they_always_were() {
@@ -79,11 +80,13 @@ fn a_record_of_a_later_version_is_not_guessed_at() {
 #[test]
 fn a_seal_opens_only_in_its_own_place() {
     let sealed = Sealed::new(LABEL, Bytes::from(vec![7; BLOCK_BYTES + 1]));
-    assert_eq!(sealed.sums[..], [5, 202, 168, 169, 23, 133, 153, 184]);
+    assert_eq!(sealed.sums[..], [178, 41, 152, 26, 166, 102, 169, 11]);
     assert!(sealed.open(LABEL, 0).is_ok());
     assert!(sealed.open(LABEL, BLOCK_BYTES).is_err());
     assert!(sealed.open(Label { layer: 4, ..LABEL }, 0).is_err());
-    assert!(sealed.open(Label { server: ServerId(3), ..LABEL }, 0).is_err());
+    for owner in [Owner { server: ServerId(3), ..OWNER }, Owner { cluster: 8, ..OWNER }] {
+        assert!(sealed.open(Label { owner, ..LABEL }, 0).is_err());
+    }
     assert!(sealed.open(Label { pack: PackId { number: 2, ..PACK }, ..LABEL }, 0).is_err());
     assert!(Sealed { bytes: sealed.bytes.slice(..BLOCK_BYTES), ..sealed }.open(LABEL, 0).is_err());
 }

@@ -58,11 +58,11 @@ impl Network for Port {
 
 impl IndexDir for TempDir {
     fn create(&self) -> index::Result<Arc<dyn Index>> {
-        Ok(Arc::new(LsmIndex::create(self.path())?))
+        Ok(Arc::new(LsmIndex::create(self.path(), super::OWNER)?))
     }
 
     fn open(&self) -> index::Result<Arc<dyn Index>> {
-        Ok(Arc::new(LsmIndex::open(self.path())?))
+        Ok(Arc::new(LsmIndex::open(self.path(), super::OWNER)?))
     }
 }
 

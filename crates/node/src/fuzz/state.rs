@@ -204,7 +204,7 @@ fn read_all(state: &State) -> bool {
 
 fn empty_index() -> (TempDir, Arc<dyn Index>) {
     let dir = TempDir::new().unwrap();
-    let index = Arc::new(LsmIndex::create(dir.path()).unwrap());
+    let index = Arc::new(LsmIndex::create(dir.path(), super::OWNER).unwrap());
     (dir, index)
 }
 

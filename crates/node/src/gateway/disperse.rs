@@ -194,8 +194,9 @@ impl Gateway {
                     let request = match loans.clone() {
                         Some(loans) => Request::Borrow { to, purpose, pack, loans },
                         None => {
+                            let share = &shares[pack.row(shape, place)];
                             let layers =
-                                seal_layers(pack, server, &shares[pack.row(shape, place)], layers);
+                                seal_layers(pack, context.seat.owner_of(server), share, layers);
                             Request::Store { to, purpose, pack, first_layer, layers }
                         }
                     };

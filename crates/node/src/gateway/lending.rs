@@ -90,7 +90,7 @@ impl Gateway {
         tracing::debug!("borrowed a pack to code its own share");
         let (row, level) = (pack.row(seat.shape, seat.me.place(seat.shape)), seat.shape.faults());
         let share = context.code.encode_row(&bytes, row, level);
-        let layers = seal_layers(pack, seat.me, &share, 0..=level);
+        let layers = seal_layers(pack, seat.owner(), &share, 0..=level);
         Some(Delivery { pack, first_layer: 0, layers })
     }
 

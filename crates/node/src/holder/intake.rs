@@ -91,10 +91,10 @@ impl Holder {
     }
 
     fn is_intact(&self, Delivery { pack, first_layer, layers }: &Delivery) -> bool {
-        let (server, shape) = (self.context.seat.me, self.context.seat.shape);
+        let (owner, shape) = (self.context.seat.owner(), self.context.seat.shape);
         let fits = usize::from(*first_layer) + layers.len() <= shape.threshold();
         let opens = |(sealed, layer): (&Sealed, Level)| {
-            sealed.open(Label { pack: *pack, server, layer }, 0).is_ok()
+            sealed.open(Label { pack: *pack, owner, layer }, 0).is_ok()
         };
         fits && layers.iter().zip(*first_layer..).all(opens)
     }

@@ -202,7 +202,12 @@ impl Reader {
                 let bytes = reader.read_in_background(&extent).await?;
                 let row = id.row(shape, server.place(shape));
                 let share = reader.context.code.encode_row(&bytes, row, *layers.end());
-                Some(Reply::Rebuild(seal_layers(id, server, &share, layers)))
+                Some(Reply::Rebuild(seal_layers(
+                    id,
+                    reader.context.seat.owner_of(server),
+                    &share,
+                    layers,
+                )))
             };
             responder.reply(rebuild.await.unwrap_or(Reply::Refused));
         });
@@ -243,8 +248,9 @@ impl Reader {
             let mut shares = Vec::new();
             loop {
                 let (server, Reply::Share(layers)) = replies.next().await? else { continue };
+                let owner = context.seat.owner_of(server);
                 let open = |(sealed, layer): (&Sealed, Level)| {
-                    sealed.open(Label { pack, server, layer }, 0).ok().cloned()
+                    sealed.open(Label { pack, owner, layer }, 0).ok().cloned()
                 };
                 let layers: Vec<_> =
                     layers.iter().zip(0..=shape.faults()).map_while(open).collect();

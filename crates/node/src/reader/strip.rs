@@ -163,7 +163,8 @@ impl<'a> Strip<'a> {
         let Reply::Fragment(sealed) = reply else { return None };
         let fragment_len = self.reader.context.code.layer_len(self.extent.pack_len as usize, 0);
         let blocks = whole_blocks(range.clone(), fragment_len);
-        let label = Label { pack: self.extent.pack, server: self.server(row), layer: 0 };
+        let owner = self.reader.context.seat.owner_of(self.server(row));
+        let label = Label { pack: self.extent.pack, owner, layer: 0 };
         let bytes =
             sealed.open(label, blocks.start).ok().filter(|bytes| bytes.len() == blocks.len())?;
         Some(bytes.slice(range.start - blocks.start..range.end - blocks.start))

@@ -72,7 +72,7 @@ pub(crate) struct Durable {
 
 impl Durable {
     pub(crate) fn load(context: &Context) -> Result<Durable, Stop> {
-        let (mut log, mut recovered) = RaftLog::open(context.disk.clone())?;
+        let (mut log, mut recovered) = RaftLog::open(context.disk.clone(), context.seat.owner())?;
         log.limit_segment_bytes(context.settings.log_keep_bytes / 4);
         let index = context.index_dir.open()?;
         let mut machine = Machine::open(index.clone(), context.seat.shape)?;

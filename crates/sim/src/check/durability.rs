@@ -13,7 +13,7 @@ use shardwright_core::rows::Extent;
 use shardwright_host::MemoryDisk;
 use shardwright_store::{ShareOptions, ShareStore};
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, owner};
 use crate::trace::count;
 
 /// The servers that a pack is rebuilt from, and the level that each holds.
@@ -21,8 +21,7 @@ type Survivors = Vec<(Option<Level>, usize)>;
 
 /// The shares that a server would find on a copy of its disk.
 pub fn open_shares(copy: MemoryDisk, id: usize) -> ShareStore {
-    ShareStore::open(copy.shared(), ServerId(id as u16), ShareOptions::tiny())
-        .expect("damage never fails it")
+    ShareStore::open(copy.shared(), owner(id), ShareOptions::tiny()).expect("damage never fails it")
 }
 
 pub struct Auditor {

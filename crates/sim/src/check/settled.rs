@@ -8,7 +8,7 @@ use shardwright_core::ids::{PackId, ServerId, SetId};
 use shardwright_store::RaftLog;
 
 use super::durability::open_shares;
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, owner};
 use crate::index;
 
 /// Says why the cluster is not at rest, if it is not.
@@ -111,8 +111,9 @@ fn is_at_floor(cluster: &Cluster, set: usize) -> Result<(), String> {
     for id in cluster.members(set) {
         let disk = cluster.disk(id).copy();
         if set == 0 {
-            RaftLog::open(disk.shared()).map_err(|error| format!("server {id}: {error}"))?;
-            index::load(&disk).map_err(|error| format!("server {id}: {error}"))?;
+            RaftLog::open(disk.shared(), owner(id))
+                .map_err(|error| format!("server {id}: {error}"))?;
+            index::load(&disk, owner(id)).map_err(|error| format!("server {id}: {error}"))?;
         }
         // What must be there must be durable. What must be gone need not be, as removals are not synced.
         let (shares, durable) =

@@ -9,7 +9,7 @@ use shardwright_store::{RaftLog, note};
 
 use super::Saboteur;
 use crate::check::open_shares;
-use crate::cluster::{Cluster, End};
+use crate::cluster::{Cluster, End, owner};
 use crate::trace::{count, say};
 
 /// Replaces a server's disk by an image, while it is down.
@@ -67,7 +67,7 @@ impl Saboteur {
                 Some((offset, bit)) => disk.flip_bit(&path, offset, bit),
                 None => disk.lose_file(&path),
             };
-            if !passes_for_a_torn_write(&disk, &path, damage) {
+            if !passes_for_a_torn_write(&disk, id, &path, damage) {
                 say(format_args!("s{id} rots: {path} {flip:?}"));
                 count(if flip.is_some() { "fault: flipped bit" } else { "fault: lost file" });
                 self.cluster.server(id).rotten = true;
@@ -78,19 +78,24 @@ impl Saboteur {
 }
 
 /// Rot in the Raft log's very last commit is a rollback by one write, perhaps without a witness.
-fn passes_for_a_torn_write(disk: &MemoryDisk, path: &str, damage: impl Fn(&MemoryDisk)) -> bool {
+fn passes_for_a_torn_write(
+    disk: &MemoryDisk,
+    id: usize,
+    path: &str,
+    damage: impl Fn(&MemoryDisk),
+) -> bool {
     let is_shortened = |copy: MemoryDisk| {
-        let before = log_progress(&copy);
+        let before = log_progress(&copy, id);
         if copy.files().iter().any(|file| file.0 == path) {
             damage(&copy);
         }
-        log_progress(&copy).is_some_and(|after| Some(after) < before)
+        log_progress(&copy, id).is_some_and(|after| Some(after) < before)
     };
     path.starts_with("raft/") && (is_shortened(disk.copy()) || is_shortened(disk.durable_copy()))
 }
 
-fn log_progress(disk: &MemoryDisk) -> Option<u64> {
-    Some(RaftLog::open(disk.copy().shared()).ok()?.0.progress())
+fn log_progress(disk: &MemoryDisk, id: usize) -> Option<u64> {
+    Some(RaftLog::open(disk.copy().shared(), owner(id)).ok()?.0.progress())
 }
 
 /// A copy of a sound server's disk.
@@ -107,7 +112,7 @@ impl Backup {
             .filter(|status| status.incarnation > 0 && !cluster.is_harmed(id))?;
         let disk = cluster.disk(id);
         let progress = match cluster.set_of(id) {
-            0 => log_progress(&disk)?,
+            0 => log_progress(&disk, id)?,
             _ => open_shares(disk.copy(), id).progress(),
         };
         Some(Backup {
@@ -122,7 +127,11 @@ impl Backup {
             .members(cluster.set_of(self.id))
             .filter(|&peer| peer != self.id && !cluster.is_harmed(peer))
             .all(|peer| {
-                let witness = note::load::<Witness>(&cluster.disk(peer).durable_copy(), "witness");
+                let witness = note::load::<Witness>(
+                    &cluster.disk(peer).durable_copy(),
+                    owner(peer),
+                    "witness",
+                );
                 let seen = witness
                     .ok()
                     .flatten()

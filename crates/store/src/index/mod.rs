@@ -29,6 +29,7 @@ use std::thread::{self, JoinHandle};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use shardwright_core::ids::Owner;
 use shardwright_core::index::{self, Change, Index, IndexError, Row, Staged, View};
 use shardwright_host::Disk;
 
@@ -83,23 +84,23 @@ pub struct LsmIndex {
 
 impl LsmIndex {
     /// Makes an empty, durable index under `dir/index`, in place of any that is there.
-    pub fn create(dir: &Path) -> index::Result<LsmIndex> {
-        Ok(LsmIndex::create_on(own_disk(dir)?, SIZES)?)
+    pub fn create(dir: &Path, owner: Owner) -> index::Result<LsmIndex> {
+        Ok(LsmIndex::create_on(own_disk(dir)?, owner, SIZES)?)
     }
 
     /// Opens the index under `dir/index` at its last flushed checkpoint. A missing one is damaged.
-    pub fn open(dir: &Path) -> index::Result<LsmIndex> {
-        Ok(LsmIndex::open_on(own_disk(dir)?, SIZES)?)
+    pub fn open(dir: &Path, owner: Owner) -> index::Result<LsmIndex> {
+        Ok(LsmIndex::open_on(own_disk(dir)?, owner, SIZES)?)
     }
 
-    fn create_on(disk: Arc<dyn Disk>, sizes: Sizes) -> Result<LsmIndex> {
-        let shelf = Shelf::new(disk, sizes);
+    fn create_on(disk: Arc<dyn Disk>, owner: Owner, sizes: Sizes) -> Result<LsmIndex> {
+        let shelf = Shelf::new(disk, owner, sizes);
         let tree = Tree::create(&shelf)?;
         LsmIndex::start(shelf, tree)
     }
 
-    fn open_on(disk: Arc<dyn Disk>, sizes: Sizes) -> Result<LsmIndex> {
-        let shelf = Shelf::new(disk, sizes);
+    fn open_on(disk: Arc<dyn Disk>, owner: Owner, sizes: Sizes) -> Result<LsmIndex> {
+        let shelf = Shelf::new(disk, owner, sizes);
         let tree = Tree::open(&shelf)?;
         LsmIndex::start(shelf, tree)
     }

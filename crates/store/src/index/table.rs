@@ -16,6 +16,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use bytes::Bytes;
 use quick_cache::Weighter;
 use serde::{Deserialize, Serialize};
+use shardwright_core::ids::Owner;
 use shardwright_core::seal::checksum;
 use shardwright_host::{Disk, File};
 
@@ -83,6 +84,7 @@ impl Weighter<(u64, u64), Arc<[u8]>> for ByMemory {
 #[derive(Clone)]
 pub struct Shelf {
     pub disk: Arc<dyn Disk>,
+    pub owner: Owner,
     pub sizes: Sizes,
     next_id: Arc<AtomicU64>,
     blocks: Arc<Cache<Block>>,
@@ -91,12 +93,12 @@ pub struct Shelf {
 }
 
 impl Shelf {
-    pub fn new(disk: Arc<dyn Disk>, sizes: Sizes) -> Shelf {
+    pub fn new(disk: Arc<dyn Disk>, owner: Owner, sizes: Sizes) -> Shelf {
         let (block_bytes, filter_bytes) = (sizes.block_cache_bytes, sizes.filter_cache_bytes);
         let blocks = Cache::with_weighter(block_bytes as usize / 4096, block_bytes, ByMemory);
         let filters = Cache::with_weighter(filter_bytes as usize / 2048, filter_bytes, ByMemory);
         let (blocks, filters) = (Arc::new(blocks), Arc::new(filters));
-        Shelf { disk, sizes, next_id: Arc::default(), blocks, filters }
+        Shelf { disk, owner, sizes, next_id: Arc::default(), blocks, filters }
     }
 
     pub fn new_id(&self) -> u64 {

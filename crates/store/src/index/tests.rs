@@ -29,7 +29,7 @@ fn key(number: u32) -> Vec<u8> {
 }
 
 fn create(disk: &MemoryDisk) -> LsmIndex {
-    LsmIndex::create_on(disk.shared(), TINY).unwrap()
+    LsmIndex::create_on(disk.shared(), crate::TEST_OWNER, TINY).unwrap()
 }
 
 fn rows(view: &dyn View) -> index::Result<Model> {
@@ -37,7 +37,7 @@ fn rows(view: &dyn View) -> index::Result<Model> {
 }
 
 fn stored(disk: &MemoryDisk) -> index::Result<Model> {
-    rows(&*LsmIndex::open_on(disk.shared(), TINY)?.view())
+    rows(&*LsmIndex::open_on(disk.shared(), crate::TEST_OWNER, TINY)?.view())
 }
 
 fn write(index: &LsmIndex, model: &mut Model, changes: impl IntoIterator<Item = Change>) {
@@ -139,7 +139,7 @@ fn a_crash_returns_to_exactly_one_checkpoint() {
         drop(create(&disk));
         let mut allowed = vec![Model::new()];
         for _ in 0..10 {
-            let index = LsmIndex::open_on(disk.shared(), TINY)
+            let index = LsmIndex::open_on(disk.shared(), crate::TEST_OWNER, TINY)
                 .unwrap_or_else(|e| panic!("seed {seed}: {e}"));
             let mut model = rows(&*index.view()).unwrap();
             assert!(allowed.contains(&model), "seed {seed}");
@@ -189,7 +189,7 @@ fn an_install_voids_a_flush_that_began_before_it() {
 
 #[test]
 fn flushed_memtables_are_freed_without_the_compactor() {
-    let shelf = Shelf::new(MemoryDisk::new(0).shared(), TINY);
+    let shelf = Shelf::new(MemoryDisk::new(0).shared(), crate::TEST_OWNER, TINY);
     let shared = Arc::new(Shared::new(shelf, Tree::default()));
     let index = LsmIndex { shared, compactor: None, flushing: ().into(), scrubbed: None.into() };
     let _long_kept = index.view();
@@ -285,7 +285,7 @@ fn every_flipped_bit_is_found_and_none_changes_an_answer() {
         for offset in 0..len {
             disk.flip_bit(&name, offset, offset as u8 % 8);
             assert!(is_damaged((0..40).try_for_each(|_| running.scrub(300))), "{name} {offset}");
-            match LsmIndex::open_on(disk.durable_copy().shared(), TINY) {
+            match LsmIndex::open_on(disk.durable_copy().shared(), crate::TEST_OWNER, TINY) {
                 Err(error) => assert!(is_damaged::<()>(Err(error.into()))),
                 Ok(index) => {
                     let view = index.view();
@@ -362,7 +362,7 @@ fn the_format_is_pinned() {
             "0000000001.table 948 c8144498",
             "0000000002.table 235 1999f588",
             "0000000003.table 107 181892e0",
-            "manifest 56 9563ec52"
+            "manifest 66 dcf67c0c"
         ]
     );
 }

@@ -99,7 +99,7 @@ impl Tree {
     }
 
     pub fn save(&self, shelf: &Shelf) -> Result<()> {
-        note::save(&*shelf.disk, MANIFEST, &self.manifest())
+        note::save(&*shelf.disk, shelf.owner, MANIFEST, &self.manifest())
     }
 
     /// Checks that the directory still holds this tree's manifest, and every file that it names.
@@ -136,7 +136,7 @@ impl Tree {
 }
 
 fn load(shelf: &Shelf) -> Result<Manifest> {
-    let manifest = note::load(&*shelf.disk, MANIFEST)?;
+    let manifest = note::load(&*shelf.disk, shelf.owner, MANIFEST)?;
     manifest.ok_or_else(|| StoreError::Damaged("the manifest is missing".into()))
 }
 

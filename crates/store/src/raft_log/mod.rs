@@ -19,6 +19,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use shardwright_core::ids::Owner;
 use shardwright_host::Disk;
 
 use self::commit::{Commit, State};
@@ -105,14 +106,14 @@ pub struct RaftLog {
 
 impl RaftLog {
     /// Makes a durable log with no entries, in place of any that is there.
-    pub fn create(disk: Arc<dyn Disk>, base: Base) -> Result<RaftLog> {
+    pub fn create(disk: Arc<dyn Disk>, owner: Owner, base: Base) -> Result<RaftLog> {
         disk.create_dir(DIR).map_err(|error| StoreError::io(DIR, error))?;
         segment::sync_dir(&*disk, "")?;
         for number in segment::list(&*disk)? {
             segment::remove(&*disk, number)?;
         }
         // This makes the removals durable too, before there is a commit for old files to confuse.
-        let mut tip = Tip::create(&*disk, 0)?;
+        let mut tip = Tip::create(&*disk, owner, 0)?;
         let state = State { base, last_index: base.index, ..State::default() };
         tip.append(COMMIT, &Commit::after(state).encode(), 0)?;
         Ok(RaftLog::new(disk, state, VecDeque::new(), tip))
@@ -120,8 +121,8 @@ impl RaftLog {
 
     /// Opens the log, and cuts off a torn commit. A missing log, a missing segment, or a bad commit
     /// with another after it is [`StoreError::Damaged`].
-    pub fn open(disk: Arc<dyn Disk>) -> Result<(RaftLog, Recovered)> {
-        recover::open(disk)
+    pub fn open(disk: Arc<dyn Disk>, owner: Owner) -> Result<(RaftLog, Recovered)> {
+        recover::open(disk, owner)
     }
 
     fn new(disk: Arc<dyn Disk>, state: State, linked: VecDeque<Segment>, tip: Tip) -> RaftLog {
@@ -181,7 +182,8 @@ impl RaftLog {
     /// The new file's name is durable before the link to it, and the link before any commit in it.
     /// So a link to nothing, or a commit that no link leads to, can only be damage.
     fn start_segment(&mut self) -> Result<()> {
-        let next = Tip::create(&*self.disk, self.tip.segment.number + 1)?;
+        let Segment { owner, number, .. } = self.tip.segment;
+        let next = Tip::create(&*self.disk, owner, number + 1)?;
         self.tip.append(LINK, &[], 0)?;
         self.linked.push_back(std::mem::replace(&mut self.tip, next).segment);
         Ok(())

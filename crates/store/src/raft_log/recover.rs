@@ -5,6 +5,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use shardwright_core::ids::Owner;
 use shardwright_host::Disk;
 
 use super::commit::{Commit, State};
@@ -20,15 +21,15 @@ struct Scanned {
     linked: bool,
 }
 
-pub fn open(disk: Arc<dyn Disk>) -> Result<(RaftLog, Recovered)> {
+pub fn open(disk: Arc<dyn Disk>, owner: Owner) -> Result<(RaftLog, Recovered)> {
     let present = segment::list(&*disk)?;
     let newest = *present.last().ok_or(StoreError::Damaged("the Raft log is missing".into()))?;
-    let (tip_number, state) = find_tip(&*disk, newest)?;
+    let (tip_number, state) = find_tip(&*disk, owner, newest)?;
 
     let mut entries = VecDeque::new();
     let mut linked = VecDeque::new();
     for number in state.first_segment..=tip_number {
-        let mut scanned = scan(&*disk, number)?;
+        let mut scanned = scan(&*disk, owner, number)?;
         if scanned.linked != (number < tip_number) {
             let why =
                 if scanned.linked { "the next segment is missing" } else { "it is cut short" };
@@ -58,27 +59,27 @@ pub fn open(disk: Arc<dyn Disk>) -> Result<(RaftLog, Recovered)> {
 }
 
 /// The segment to go on writing in, and the state after the last commit.
-fn find_tip(disk: &dyn Disk, newest: u64) -> Result<(u64, State)> {
-    if let Some(last) = scan(disk, newest)?.commits.last() {
+fn find_tip(disk: &dyn Disk, owner: Owner, newest: u64) -> Result<(u64, State)> {
+    if let Some(last) = scan(disk, owner, newest)?.commits.last() {
         return Ok((newest, last.state));
     }
     // A crash came before its first commit, and perhaps before the link to it.
     let empty = || damaged(newest, "it has no commit, nor a segment before it that has");
-    let previous = scan(disk, newest.checked_sub(1).ok_or_else(empty)?)?;
+    let previous = scan(disk, owner, newest.checked_sub(1).ok_or_else(empty)?)?;
     let state = previous.commits.last().ok_or_else(empty)?.state;
     Ok((if previous.linked { newest } else { newest - 1 }, state))
 }
 
-fn scan(disk: &dyn Disk, number: u64) -> Result<Scanned> {
+fn scan(disk: &dyn Disk, owner: Owner, number: u64) -> Result<Scanned> {
     let file = segment::open(disk, number)?;
     let file_bytes = file.size().map_err(segment::failed(number))?;
     let bytes = file.read_at(0, file_bytes as usize).map_err(segment::failed(number))?;
-    let mut segment = Segment { number, file_bytes, ..Segment::default() };
+    let mut segment = Segment { file_bytes, ..Segment::empty(owner, number) };
     let (mut commits, mut linked) = (Vec::new(), false);
     loop {
         let (rest, place) = (&bytes[segment.end as usize..], segment.place(segment.end));
         let bad = || damaged(number, &format!("a bad frame at {}", place.offset));
-        let Some(frame) = frame::parse(rest, place)? else {
+        let Some(frame) = frame::parse(rest, &segment::path(number), place)? else {
             let torn_at_most = frame::find(rest, place).is_none();
             return if torn_at_most {
                 Ok(Scanned { segment, commits, linked })

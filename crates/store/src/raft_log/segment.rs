@@ -6,6 +6,7 @@
 
 use std::sync::Arc;
 
+use shardwright_core::ids::Owner;
 use shardwright_host::{Disk, File};
 
 use crate::frame::{self, HEADER_BYTES, Place};
@@ -55,8 +56,9 @@ pub fn failed(number: u64) -> impl Fn(std::io::Error) -> StoreError {
 }
 
 /// What is remembered of a segment.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 pub struct Segment {
+    pub owner: Owner,
     pub number: u64,
     /// Where its frames end.
     pub end: u64,
@@ -66,8 +68,12 @@ pub struct Segment {
 }
 
 impl Segment {
+    pub fn empty(owner: Owner, number: u64) -> Segment {
+        Segment { owner, number, end: 0, file_bytes: 0, top_index: 0 }
+    }
+
     pub fn place(&self, offset: u64) -> Place {
-        Place { file: self.number, offset }
+        Place { owner: self.owner, file: self.number, offset }
     }
 
     /// Checks about `bytes` of frames, from the one at `start`. Returns where it stopped.
@@ -78,7 +84,7 @@ impl Segment {
         let mut at = 0;
         while at < len {
             let place = self.place(start + at as u64);
-            let body_len = match frame::parse(&chunk[at..], place)? {
+            let body_len = match frame::parse(&chunk[at..], &path(self.number), place)? {
                 Some(frame) => Some(frame.body.len()),
                 // It may only have run off the end of the chunk.
                 None => frame::read(&*file, &path(self.number), self.end, place)?
@@ -99,10 +105,10 @@ pub struct Tip {
 
 impl Tip {
     /// Makes an empty segment with a durable name.
-    pub fn create(disk: &dyn Disk, number: u64) -> Result<Tip> {
+    pub fn create(disk: &dyn Disk, owner: Owner, number: u64) -> Result<Tip> {
         let file = disk.create(&path(number)).map_err(failed(number))?;
         sync_dir(disk, DIR)?;
-        Ok(Tip { segment: Segment { number, ..Segment::default() }, file })
+        Ok(Tip { segment: Segment::empty(owner, number), file })
     }
 
     /// Makes a segment's frames durable, and drops whatever follows them.

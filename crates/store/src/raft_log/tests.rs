@@ -7,6 +7,7 @@ use rand::{Rng, SeedableRng};
 use shardwright_host::MemoryDisk;
 
 use super::*;
+use crate::TEST_OWNER as OWNER;
 use crate::frame::{self, Place};
 
 fn entry(index: u64, len: usize) -> Entry {
@@ -27,7 +28,7 @@ struct Model(Recovered, u64);
 
 impl Model {
     fn of(disk: &MemoryDisk) -> Result<Model> {
-        RaftLog::open(disk.shared()).map(|(log, recovered)| Model(recovered, log.progress()))
+        RaftLog::open(disk.shared(), OWNER).map(|(log, recovered)| Model(recovered, log.progress()))
     }
 
     fn random_write(&mut self, rng: &mut SmallRng) -> LogWrite {
@@ -94,16 +95,16 @@ fn work(log: &mut RaftLog, disk: &MemoryDisk, mut model: Model, rng: &mut SmallR
 fn crashes_kills_failed_syncs_and_full_disks_leave_a_whole_commit() {
     for seed in 0..600 {
         let (disk, rng) = (MemoryDisk::new(seed), &mut SmallRng::seed_from_u64(seed));
-        RaftLog::create(disk.shared(), Base::default()).unwrap();
+        RaftLog::create(disk.shared(), OWNER, Base::default()).unwrap();
         let mut allowed = vec![Model::default()];
         for _ in 0..20 {
             if rng.random_ratio(1, 3) {
                 disk.die_after(rng.random_range(0..4));
-                RaftLog::open(disk.shared()).ok();
+                RaftLog::open(disk.shared(), OWNER).ok();
                 disk.crash();
             }
             let (mut log, recovered) =
-                RaftLog::open(disk.shared()).unwrap_or_else(|e| panic!("seed {seed}: {e}"));
+                RaftLog::open(disk.shared(), OWNER).unwrap_or_else(|e| panic!("seed {seed}: {e}"));
             let model = Model(recovered, log.progress());
             assert!(allowed.contains(&model), "seed {seed}");
             assert_eq!(Model::of(&disk.durable_copy()).as_ref(), Ok(&model), "seed {seed}");
@@ -125,7 +126,7 @@ fn crashes_kills_failed_syncs_and_full_disks_leave_a_whole_commit() {
 /// A log of several segments.
 fn sample() -> (MemoryDisk, RaftLog) {
     let disk = MemoryDisk::new(0);
-    let mut log = RaftLog::create(disk.shared(), Base::default()).unwrap();
+    let mut log = RaftLog::create(disk.shared(), OWNER, Base::default()).unwrap();
     log.limit_segment_bytes(200);
     (1..=22).for_each(|index| log.commit(&append(index, 20)).unwrap());
     assert!(disk.files().len() >= 4);
@@ -180,7 +181,7 @@ fn an_interrupted_create_leaves_the_old_log_the_new_one_or_none() {
         let disk = MemoryDisk::new(seed);
         disk.restore(&sample().0.image());
         disk.die_after(seed % 20);
-        let created = RaftLog::create(disk.shared(), base).is_ok();
+        let created = RaftLog::create(disk.shared(), OWNER, base).is_ok();
         disk.crash();
         let found = Model::of(&disk);
         assert!(found == new || !created && (found == old || is_damaged(found)), "seed {seed}");
@@ -190,7 +191,7 @@ fn an_interrupted_create_leaves_the_old_log_the_new_one_or_none() {
 #[test]
 fn most_commits_are_one_write_and_one_sync_and_compaction_frees_the_rest() {
     let disk = MemoryDisk::new(0);
-    let mut log = RaftLog::create(disk.shared(), Base::default()).unwrap();
+    let mut log = RaftLog::create(disk.shared(), OWNER, Base::default()).unwrap();
     let ballot = Ballot { term: 4, vote: 2, commit: 0 };
     log.commit(&[LogWrite::Ballot(ballot)]).unwrap();
     let before = disk.operations();
@@ -214,7 +215,7 @@ fn nonsense_under_good_checksums_never_panics() {
         let (disk, rng) = (MemoryDisk::new(seed), &mut SmallRng::seed_from_u64(seed));
         disk.create_dir(DIR).unwrap();
         for number in 0..rng.random_range(1..3) {
-            let mut tip = Tip::create(&disk, number).unwrap();
+            let mut tip = Tip::create(&disk, OWNER, number).unwrap();
             for _ in 0..rng.random_range(0..3) {
                 let byte = |_| if rng.random_ratio(1, 9) { 255 } else { rng.random_range(0..3) };
                 let body: Vec<u8> = (0..24).map(byte).collect();
@@ -237,7 +238,8 @@ fn nonsense_under_good_checksums_never_panics() {
 fn a_newer_format_is_refused_and_left_alone() {
     let (disk, log) = sample();
     let Segment { number, end, .. } = log.tip.segment;
-    let header = frame::header_of_version(2, Place { file: number, offset: end }, COMMIT, &[]);
+    let header =
+        frame::header_of_version(2, Place { owner: OWNER, file: number, offset: end }, COMMIT, &[]);
     disk.open(&segment::path(number)).unwrap().write_at(end, &[&header]).unwrap();
     let before = disk.operations();
     assert!(matches!(Model::of(&disk), Err(StoreError::Unsupported(_))));
@@ -247,8 +249,8 @@ fn a_newer_format_is_refused_and_left_alone() {
 #[test]
 fn the_format_is_pinned() {
     let disk = MemoryDisk::new(0);
-    let mut log = RaftLog::create(disk.shared(), Base { index: 5, term: 1 }).unwrap();
-    log.limit_segment_bytes(30);
+    let mut log = RaftLog::create(disk.shared(), OWNER, Base { index: 5, term: 1 }).unwrap();
+    log.limit_segment_bytes(40);
     let ballot = LogWrite::Ballot(Ballot { term: 2, vote: 3, commit: 4 });
     log.commit(&[ballot, LogWrite::Entries(vec![entry(6, 2)])]).unwrap();
     log.commit(&append(7, 1)).unwrap();
@@ -256,7 +258,7 @@ fn the_format_is_pinned() {
     let frames = |number: u64, frames: &[(u8, &[u8])]| {
         let mut bytes = Vec::new();
         for (kind, body) in frames {
-            let place = Place { file: number, offset: bytes.len() as u64 };
+            let place = Place { owner: OWNER, file: number, offset: bytes.len() as u64 };
             bytes.extend(frame::encode(place, *kind, body));
         }
         let file = disk.open(&format!("raft/000000000{number}.log")).unwrap();

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rustix::io::Errno;
-use shardwright_core::ids::ServerId;
+use shardwright_core::ids::Owner;
 use shardwright_host::Disk;
 
 use super::DIR;
@@ -15,7 +15,7 @@ use crate::{Result, StoreError};
 
 pub struct Files {
     pub disk: Arc<dyn Disk>,
-    server: ServerId,
+    owner: Owner,
     capacity: usize,
     cache: Mutex<Cache>,
 }
@@ -35,19 +35,19 @@ pub fn is_transient(error: &io::Error) -> bool {
 }
 
 impl Files {
-    pub fn new(disk: Arc<dyn Disk>, server: ServerId, capacity: usize) -> Files {
-        Files { disk, server, capacity, cache: Mutex::default() }
+    pub fn new(disk: Arc<dyn Disk>, owner: Owner, capacity: usize) -> Files {
+        Files { disk, owner, capacity, cache: Mutex::default() }
     }
 
     pub fn create(&self, id: SegmentId) -> Result<Segment> {
         let path = id.path();
         let file = self.disk.create(&path).map_err(|error| StoreError::io(&path, error))?;
-        Ok(Segment { id, server: self.server, file })
+        Ok(Segment { id, owner: self.owner, file })
     }
 
     /// Opens a segment by its name, which shows whether the name is still there.
     pub fn open(&self, id: SegmentId) -> io::Result<Segment> {
-        Ok(Segment { id, server: self.server, file: self.disk.open(&id.path())? })
+        Ok(Segment { id, owner: self.owner, file: self.disk.open(&id.path())? })
     }
 
     /// A segment, if it is open already. In memory.

@@ -33,7 +33,7 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use shardwright_code::Level;
-use shardwright_core::ids::{PackId, ServerId};
+use shardwright_core::ids::{Owner, PackId};
 use shardwright_core::seal::Sealed;
 use shardwright_host::Disk;
 
@@ -122,9 +122,9 @@ pub struct ShareStore {
 impl ShareStore {
     /// Opens the store, or creates it. All that it then holds is durable. Damage never fails
     /// this: a share that is bad or missing is just not held.
-    pub fn open(disk: Arc<dyn Disk>, server: ServerId, options: ShareOptions) -> Result<Self> {
+    pub fn open(disk: Arc<dyn Disk>, owner: Owner, options: ShareOptions) -> Result<Self> {
         assert!(options.segment_bytes <= 1 << 30, "offsets in a segment must fit in 32 bits");
-        let files = Files::new(disk, server, options.open_files);
+        let files = Files::new(disk, owner, options.open_files);
         let (catalog, mark) = recover::recover(&files, options)?;
         Ok(ShareStore {
             options,

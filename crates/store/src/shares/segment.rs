@@ -17,7 +17,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shardwright_code::Level;
-use shardwright_core::ids::{PackId, ServerId};
+use shardwright_core::ids::{Owner, PackId};
 use shardwright_core::seal::{BLOCK_BYTES, Label, Sealed};
 use shardwright_host::File;
 
@@ -105,17 +105,17 @@ impl Listing {
 #[derive(Clone)]
 pub struct Segment {
     pub id: SegmentId,
-    pub server: ServerId,
+    pub owner: Owner,
     pub file: Arc<dyn File>,
 }
 
 impl Segment {
     fn place(&self, offset: u64) -> Place {
-        Place { file: u64::from(self.server.0) << 32 | u64::from(self.id.0), offset }
+        Place { owner: self.owner, file: self.id.0.into(), offset }
     }
 
     fn label(&self, extent: &Extent) -> Label {
-        Label { pack: extent.pack, server: self.server, layer: extent.layer }
+        Label { pack: extent.pack, owner: self.owner, layer: extent.layer }
     }
 
     /// The frame that starts a batch at `offset`, and its listing with offsets in the segment.
@@ -226,7 +226,7 @@ impl Segment {
         let bytes = self.salvage(size.min(u32::MAX.into()) as usize);
         let (mut all, mut offset, mut clean) = (Listing::default(), 0, true);
         while let Some(rest) = bytes.get(offset as usize..).filter(|rest| !rest.is_empty()) {
-            let frame = frame::parse(rest, self.place(offset))?;
+            let frame = frame::parse(rest, &self.id.path(), self.place(offset))?;
             if let Some((mut listing, end)) = frame.and_then(|frame| self.batch(offset, frame)) {
                 let listed = listing.extents.len();
                 listing.extents.retain(|extent| self.is_sound(extent, &bytes));

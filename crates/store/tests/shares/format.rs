@@ -9,17 +9,17 @@ use super::*;
 
 const PATH: &str = "shares/0000000001.segment";
 const PINNED: &str = concat!(
-    "b3736b4201420a00000032a4ec07", // the batch's frame
-    "010103ac020000010500",         // its listing
-    "f0ff98df7368617265",           // a block sum and the layer
-    "dc6dbe6e01530a000000923b6b9d", // the footer's frame
-    "010103ac020000010518",         // its listing
-    "a42d8e9501540800000034aa14c8", // the trailer's frame
-    "2100000000000000",             // the footer's offset
+    "575ba2e001420a00000032a4ec0700000000000000010007", // the batch's frame
+    "010103ac020000010500",                             // its listing
+    "956f3bf37368617265",                               // a block sum and the layer
+    "590e8e0701530a0000001b5a6ac600000000000000010007", // the footer's frame
+    "010103ac020000010522",                             // its listing
+    "afddb6b5015408000000a054571800000000000000010007", // the trailer's frame
+    "2b00000000000000",                                 // the footer's offset
 );
 
 fn place(offset: usize) -> Place {
-    Place { file: u64::from(SERVER.0) << 32 | 1, offset: offset as u64 }
+    Place { owner: OWNER, file: 1, offset: offset as u64 }
 }
 
 fn disk_with(segment: &[u8]) -> MemoryDisk {
@@ -32,7 +32,7 @@ fn disk_with(segment: &[u8]) -> MemoryDisk {
 #[test]
 fn a_segment_and_the_progress_mark_are_pinned() {
     let seal = |layer, bytes: &'static [u8]| {
-        Sealed::new(Label { pack: pack(300), server: SERVER, layer }, bytes.into())
+        Sealed::new(Label { pack: pack(300), owner: OWNER, layer }, bytes.into())
     };
     let layers = vec![seal(0, b"share"), seal(1, b"")];
     let disk = MemoryDisk::new(0);
@@ -51,13 +51,13 @@ fn a_segment_and_the_progress_mark_are_pinned() {
 fn a_newer_format_is_refused_and_left_untouched() {
     let disk = MemoryDisk::new(0);
     open(&disk).append(&[delivery(1, 0, &[100])]).unwrap();
-    let fields = [2, b'B', 0, 0, 0, 0, 0, 0, 0, 0];
+    let fields = [[2, b'B', 0, 0, 0, 0, 0, 0, 0, 0], OWNER.to_bytes()].concat();
     let sum = checksum(&[&(place(0).file + 1).to_le_bytes()[..], &[0; 8], &fields].concat());
     let newer = disk.shared().create("shares/0000000002.segment").unwrap();
     newer.write_at(0, &[&sum.to_le_bytes(), &fields]).unwrap();
 
     let before = disk.files();
-    let outcome = ShareStore::open(disk.shared(), SERVER, ShareOptions::tiny());
+    let outcome = ShareStore::open(disk.shared(), OWNER, ShareOptions::tiny());
     assert!(matches!(outcome, Err(StoreError::Unsupported(_))));
     assert_eq!(disk.files(), before);
 }

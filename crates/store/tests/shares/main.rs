@@ -13,12 +13,12 @@ use bytes::Bytes;
 use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
 use shardwright_code::Level;
-use shardwright_core::ids::{BatchId, PackId, ServerId, SessionId};
+use shardwright_core::ids::{BatchId, Owner, PackId, ServerId, SessionId};
 use shardwright_core::seal::{Label, Sealed};
 use shardwright_host::MemoryDisk;
 use shardwright_store::{Delivery, ShareOptions, ShareStore};
 
-const SERVER: ServerId = ServerId(7);
+const OWNER: Owner = Owner { cluster: 1, server: ServerId(7) };
 const ALL: std::ops::Range<usize> = 0..usize::MAX;
 
 fn pack(number: u64) -> PackId {
@@ -29,7 +29,7 @@ fn pack(number: u64) -> PackId {
 fn layer(pack: PackId, layer: Level, len: usize) -> Sealed {
     let mut bytes = vec![0; len];
     SmallRng::seed_from_u64(pack.batch.sequence << 8 | u64::from(layer)).fill_bytes(&mut bytes);
-    Sealed::new(Label { pack, server: SERVER, layer }, Bytes::from(bytes))
+    Sealed::new(Label { pack, owner: OWNER, layer }, Bytes::from(bytes))
 }
 
 fn delivery(number: u64, first_layer: Level, lens: &[usize]) -> Delivery {
@@ -66,7 +66,7 @@ fn assert_holds(store: &ShareStore, number: u64, level: Level) {
 }
 
 fn open(disk: &MemoryDisk) -> ShareStore {
-    ShareStore::open(disk.shared(), SERVER, ShareOptions::tiny()).unwrap()
+    ShareStore::open(disk.shared(), OWNER, ShareOptions::tiny()).unwrap()
 }
 
 fn reclaim_all(store: &ShareStore, thorough: bool) {

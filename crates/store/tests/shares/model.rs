@@ -89,7 +89,7 @@ impl Run {
             if self.rng.random_ratio(1, 4) {
                 self.disk.die_after(self.rng.random_range(0..8));
             }
-            match ShareStore::open(self.disk.shared(), SERVER, ShareOptions::tiny()) {
+            match ShareStore::open(self.disk.shared(), OWNER, ShareOptions::tiny()) {
                 Ok(store) => break store,
                 Err(error) => assert!(self.disk.is_dead(), "{error}"),
             }

@@ -12,7 +12,7 @@ fn a_range_reads_as_its_whole_blocks_with_their_sums() {
     let len = 100_000;
     store.append(&[delivery(1, 0, &[len])]).unwrap();
     let whole = layer(pack(1), 0, len).bytes;
-    let label = Label { pack: pack(1), server: SERVER, layer: 0 };
+    let label = Label { pack: pack(1), owner: OWNER, layer: 0 };
     for range in [0..0, 0..1, 4095..4097, 8192..12_288, 50_000..50_001, 99_999..200_000, ALL] {
         let blocks = whole_blocks(range.clone(), len);
         let sealed = store.read(pack(1), 0, range).unwrap();
@@ -58,7 +58,7 @@ fn pruning_never_rewrites_layer_0() {
     (0..40).for_each(|number| store.keep(pack(number), Some(0)));
     settle(&store);
     assert!(segments(&disk).iter().all(|segment| before.contains(segment)));
-    assert!(disk.used_bytes() < 40 * (5042 + 64));
+    assert!(disk.used_bytes() < 40 * (5042 + 80));
 }
 
 #[test]
