@@ -4,11 +4,9 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow};
-use shardwright_core::ids::Owner;
-use shardwright_core::index::{self, Index};
 use shardwright_host::Disk;
-use shardwright_node::{IndexDir, Stop};
-use shardwright_store::{LsmIndex, OsDisk};
+use shardwright_node::{IndexDir, LsmDir, Stop};
+use shardwright_store::OsDisk;
 
 use super::config::Config;
 
@@ -49,22 +47,7 @@ impl DataDir {
     pub fn lock(config: &Config) -> Result<DataDir> {
         let path = &config.data_dir;
         let disk = OsDisk::open(path).with_context(|| format!("cannot use {}", path.display()))?;
-        let index = LsmDir { path: path.clone(), owner: config.seat()?.owner() };
-        Ok(DataDir { disk: Arc::new(disk), index: Arc::new(index) })
-    }
-}
-
-struct LsmDir {
-    path: PathBuf,
-    owner: Owner,
-}
-
-impl IndexDir for LsmDir {
-    fn create(&self) -> index::Result<Arc<dyn Index>> {
-        Ok(Arc::new(LsmIndex::create(&self.path, self.owner)?))
-    }
-
-    fn open(&self) -> index::Result<Arc<dyn Index>> {
-        Ok(Arc::new(LsmIndex::open(&self.path, self.owner)?))
+        let disk = Arc::new(disk);
+        Ok(DataDir { index: Arc::new(LsmDir::new(disk.clone(), config.seat()?.owner())), disk })
     }
 }

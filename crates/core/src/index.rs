@@ -43,7 +43,8 @@ pub trait View: Send + Sync {
     fn scan(&self, from: &[u8], to: &[u8]) -> Box<dyn Iterator<Item = Result<Row>> + '_>;
 }
 
-/// The index. One task writes, seals and installs; another flushes; any may hold views.
+/// The index. One task writes, seals and installs, another flushes, and a third compacts. Any may
+/// hold views.
 pub trait Index: Send + Sync {
     /// The index as it is now. Cheap, and never waits for the disk.
     fn view(&self) -> Arc<dyn View>;
@@ -57,6 +58,10 @@ pub trait Index: Send + Sync {
     /// Makes the last checkpoint durable. If there is no room for it, nothing is lost: it returns
     /// `false`, and may be tried again.
     fn flush(&self) -> Result<bool>;
+
+    /// Takes one step of compaction, which changes no row, and frees what views have let go of.
+    /// Returns `false` if there is nothing to do until the next flush, or no room to do it in.
+    fn compact(&self) -> Result<bool>;
 
     /// Starts building a replacement, out of sight. A crash, or dropping it, leaves no trace.
     fn stage(&self) -> Result<Box<dyn Staged>>;

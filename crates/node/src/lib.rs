@@ -49,6 +49,7 @@ use shardwright_core::head::Head;
 use shardwright_core::ids::{Owner, ServerId, SetId};
 use shardwright_core::index::{self, Index};
 use shardwright_host::{Disk, Host, Inbox, Lane, Network};
+use shardwright_store::{IndexSizes, LsmIndex};
 
 pub use crate::boot::format;
 use crate::context::Context;
@@ -100,12 +101,39 @@ impl Seat {
     }
 }
 
-/// Where the index is kept.
+/// Where the index is kept. A server has an [`LsmDir`], which the simulator wraps to observe it.
 pub trait IndexDir: Send + Sync {
     /// Makes a durable, empty index, in place of any old one.
     fn create(&self) -> index::Result<Arc<dyn Index>>;
     /// Opens the index at its last checkpoint.
     fn open(&self) -> index::Result<Arc<dyn Index>>;
+}
+
+/// The index in a data directory.
+pub struct LsmDir {
+    /// The data directory.
+    pub disk: Arc<dyn Disk>,
+    /// Whose it is.
+    pub owner: Owner,
+    /// The sizes of the index's parts.
+    pub sizes: IndexSizes,
+}
+
+impl LsmDir {
+    /// With the sizes that a real server uses.
+    pub fn new(disk: Arc<dyn Disk>, owner: Owner) -> LsmDir {
+        LsmDir { disk, owner, sizes: IndexSizes::default() }
+    }
+}
+
+impl IndexDir for LsmDir {
+    fn create(&self) -> index::Result<Arc<dyn Index>> {
+        Ok(Arc::new(LsmIndex::create(self.disk.clone(), self.owner, self.sizes)?))
+    }
+
+    fn open(&self) -> index::Result<Arc<dyn Index>> {
+        Ok(Arc::new(LsmIndex::open(self.disk.clone(), self.owner, self.sizes)?))
+    }
 }
 
 /// Everything outside a server.

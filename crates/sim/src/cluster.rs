@@ -8,12 +8,13 @@ use shardwright_api::{NodeState, NodeStatus, Service};
 use shardwright_code::Shape;
 use shardwright_core::ids::{Owner, ServerId};
 use shardwright_host::{Host, MemoryDisk};
-use shardwright_node::{Node, Seat, Settings, Stop, Surroundings};
+use shardwright_node::{LsmDir, Node, Seat, Settings, Stop, Surroundings};
+use shardwright_store::IndexSizes;
 
 use crate::check::Oracle;
 use crate::dice::Dice;
 use crate::history::Operation;
-use crate::index::Shelf;
+use crate::index::{self, ObservedDir};
 use crate::network::Wires;
 use crate::runtime::{ServerRuntime, Timing};
 use crate::sets::Stage;
@@ -85,6 +86,7 @@ pub struct Cluster {
     pub wires: Arc<Wires>,
     pub shape: Shape,
     pub settings: Settings,
+    index_sizes: IndexSizes,
     pub oracle: Arc<Mutex<Oracle>>,
     pub history: Mutex<Vec<Operation>>,
     /// One for each set that has been added so far.
@@ -112,12 +114,26 @@ impl Cluster {
         let servers = (0..shape.servers() * sets).map(server).map(Mutex::new).collect();
         let (oracle, history) = Default::default();
         let stages = Mutex::new(vec![Stage::Kept]);
-        let cluster =
-            Arc::new(Cluster { world, wires, shape, settings, oracle, history, stages, servers });
+        let index_sizes = index::random_sizes(&mut dice);
+        let cluster = Arc::new(Cluster {
+            world,
+            wires,
+            shape,
+            settings,
+            index_sizes,
+            oracle,
+            history,
+            stages,
+            servers,
+        });
         for id in 0..cluster.servers.len() {
-            let shelf = cluster.shelf(id);
-            shardwright_node::format(cluster.seat(id), &shelf.disk.shared(), &shelf)
-                .expect("a fresh disk");
+            let disk = cluster.disk(id);
+            shardwright_node::format(
+                cluster.seat(id),
+                &disk.shared(),
+                &cluster.index_on(id, &disk),
+            )
+            .expect("a fresh disk");
         }
         cluster
     }
@@ -170,7 +186,7 @@ impl Cluster {
 
     /// Starts a server's process, unless it has one or is being held down.
     pub fn start(self: &Arc<Self>, id: usize) {
-        let (shelf, mut server) = (self.shelf(id), self.server(id));
+        let mut server = self.server(id);
         if server.process.is_some() || server.holds > 0 || server.retired {
             return;
         }
@@ -180,8 +196,8 @@ impl Cluster {
         let started = world.now() + timing.lock().jumped;
         let surroundings = Surroundings {
             host: Host::new(ServerRuntime { world, pid, server: id, cluster, timing, started }),
-            disk: shelf.disk.shared(),
-            index: Arc::new(shelf),
+            disk: server.disk.shared(),
+            index: Arc::new(self.index_on(id, &server.disk)),
             network: self.wires.port(id, server.tenure),
             address: format!("s{id}"),
         };
@@ -263,7 +279,9 @@ impl Cluster {
         Seat { cluster: owner(id).cluster, me: ServerId(id as u16), shape: self.shape }
     }
 
-    fn shelf(&self, id: usize) -> Shelf {
-        Shelf { disk: self.disk(id), owner: owner(id), oracle: self.oracle.clone() }
+    /// The index on a server's disk, or on a copy of it.
+    pub fn index_on(&self, id: usize, disk: &MemoryDisk) -> ObservedDir {
+        let real = LsmDir { disk: disk.shared(), owner: owner(id), sizes: self.index_sizes };
+        ObservedDir { real, oracle: self.oracle.clone() }
     }
 }

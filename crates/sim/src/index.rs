@@ -1,7 +1,8 @@
-//! The index, in memory, with its checkpoint in one file on the simulated disk.
+//! The real index, observed.
 //!
-//! The real index writes its own files, out of the simulator's reach. Keeping this one's checkpoint
-//! on the server's disk has it share that disk's fate: crashes, rot, rollbacks and lack of room.
+//! Each server's index is wrapped, for two purposes. The [`Oracle`] is shown every change, and so
+//! learns what was committed. And a plain map is kept beside the index, against which every row
+//! that the server reads is checked.
 
 use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Included};
@@ -9,156 +10,170 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use shardwright_core::ids::Owner;
-use shardwright_core::index::{Change, Index, IndexError, Result, Row, Staged, View};
-use shardwright_host::MemoryDisk;
-use shardwright_node::IndexDir;
-use shardwright_store::{StoreError, note};
+use shardwright_core::index::{Change, Index, Result, Row, Staged, View};
+use shardwright_core::rows;
+use shardwright_node::{IndexDir, LsmDir};
+use shardwright_store::IndexSizes;
 
 use crate::check::Oracle;
-
-const FILE: &str = "index";
+use crate::dice::Dice;
 
 /// Every row of an index, at one moment.
 #[derive(Clone, Default, PartialEq, Eq)]
 pub struct Rows(pub BTreeMap<Bytes, Bytes>);
 
-impl View for Rows {
-    fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
-        Ok(self.0.get(key).cloned())
-    }
-
-    fn scan(&self, from: &[u8], to: &[u8]) -> Box<dyn Iterator<Item = Result<Row>> + '_> {
-        let rows = self.0.range::<[u8], _>((Included(from), Excluded(to.max(from))));
-        Box::new(rows.map(|(key, value)| Ok((key.clone(), value.clone()))))
+/// Sizes so small that a few dozen rows fill several levels, and overflow the caches.
+pub fn random_sizes(dice: &mut Dice) -> IndexSizes {
+    IndexSizes {
+        block_bytes: dice.pick(&[1, 200, 1000]),
+        chapter_blocks: dice.pick(&[1, 3, 32]),
+        table_bytes: dice.pick(&[300, 1000, 5000]),
+        table_tombstones: dice.pick(&[3, 30]),
+        level_bytes: dice.pick(&[100, 500]),
+        level_ratio: dice.pick(&[2, 3, 8]),
+        slack_bytes: dice.pick(&[100, 2000, 20_000]),
+        max_fresh_runs: dice.pick(&[4, 24]),
+        // Caches this small have one shard, however many cores the machine has.
+        block_cache_bytes: dice.pick(&[0, 4000, 60_000]),
+        filter_cache_bytes: dice.pick(&[0, 2000, 60_000]),
     }
 }
 
 /// Where a server keeps its index.
-#[derive(Clone)]
-pub struct Shelf {
-    pub disk: MemoryDisk,
-    pub owner: Owner,
-    /// Is shown every change.
+pub struct ObservedDir {
+    pub real: LsmDir,
     pub oracle: Arc<Mutex<Oracle>>,
 }
 
-impl Shelf {
-    fn save(&self, rows: &Rows) -> Result<bool> {
-        match note::save(&self.disk, self.owner, FILE, &rows.0) {
-            Err(StoreError::Full) => Ok(false),
-            result => result.map(|()| true).map_err(index_error),
-        }
+impl ObservedDir {
+    /// Reads and checks every byte of the index.
+    pub fn verify(&self) -> Result<()> {
+        let index = self.open()?;
+        index.scrub(u64::MAX)?;
+        index.view().scan(b"", b"\xff").try_for_each(|row| row.map(drop))
     }
 
-    fn replace(&self, rows: &Rows) -> Result<()> {
-        self.save(rows)?.then_some(()).ok_or_else(|| IndexError::Failed("the disk is full".into()))
-    }
-
-    fn index(&self, rows: Rows) -> Arc<dyn Index> {
-        let state = State { current: Arc::new(rows), sealed: None };
-        Arc::new(MemoryIndex { shelf: self.clone(), state: Arc::new(Mutex::new(state)) })
+    fn observe(&self, real: Arc<dyn Index>, rows: Arc<Rows>) -> Arc<dyn Index> {
+        let expected = Arc::new(Mutex::new(rows));
+        Arc::new(ObservedIndex { real, expected, oracle: self.oracle.clone() })
     }
 }
 
-/// The checkpoint on a disk.
-pub fn load(disk: &MemoryDisk, owner: Owner) -> Result<Rows> {
-    let rows = note::load(disk, owner, FILE).map_err(index_error)?;
-    rows.map(Rows).ok_or_else(|| IndexError::Damaged("its file is missing".into()))
-}
-
-fn index_error(error: StoreError) -> IndexError {
-    match error {
-        StoreError::Damaged(why) => IndexError::Damaged(why),
-        other => IndexError::Failed(other.to_string()),
-    }
-}
-
-impl IndexDir for Shelf {
+impl IndexDir for ObservedDir {
     fn create(&self) -> Result<Arc<dyn Index>> {
-        self.replace(&Rows::default()).map(|()| self.index(Rows::default()))
+        Ok(self.observe(self.real.create()?, Arc::default()))
     }
 
+    /// An index must open exactly at a checkpoint, and its head says at which.
     fn open(&self) -> Result<Arc<dyn Index>> {
-        load(&self.disk, self.owner).map(|rows| self.index(rows))
+        let real = self.real.open()?;
+        let head = real.view().get(rows::HEAD)?;
+        let rows = head.map(|head| self.oracle.lock().checkpoint(&head));
+        Ok(self.observe(real, rows.unwrap_or_default()))
     }
-}
-
-struct State {
-    current: Arc<Rows>,
-    sealed: Option<Arc<Rows>>,
 }
 
 #[derive(Clone)]
-struct MemoryIndex {
-    shelf: Shelf,
-    state: Arc<Mutex<State>>,
+struct ObservedIndex {
+    real: Arc<dyn Index>,
+    expected: Arc<Mutex<Arc<Rows>>>,
+    oracle: Arc<Mutex<Oracle>>,
 }
 
-impl Index for MemoryIndex {
+impl Index for ObservedIndex {
     fn view(&self) -> Arc<dyn View> {
-        self.state.lock().current.clone()
+        Arc::new(CheckedView { real: self.real.view(), expected: self.expected.lock().clone() })
     }
 
     fn write(&self, changes: Vec<Change>) {
-        let current = &mut self.state.lock().current;
-        let rows = &mut Arc::make_mut(current).0;
-        self.shelf.oracle.lock().observe(&changes);
-        for (key, value) in changes {
+        self.oracle.lock().observe(&changes);
+        let mut expected = self.expected.lock();
+        let rows = &mut Arc::make_mut(&mut expected).0;
+        for (key, value) in changes.iter().cloned() {
             match value {
                 Some(value) => rows.insert(key.into(), value.into()),
                 None => rows.remove(&key[..]),
             };
         }
+        self.real.write(changes);
     }
 
     fn seal(&self) {
-        let mut state = self.state.lock();
-        self.shelf.oracle.lock().compare_checkpoint(&state.current);
-        state.sealed = Some(state.current.clone());
+        self.oracle.lock().compare_checkpoint(&self.expected.lock());
+        self.real.seal();
     }
 
     fn flush(&self) -> Result<bool> {
-        let mut state = self.state.lock();
-        let saved = state.sealed.as_ref().map_or(Ok(true), |rows| self.shelf.save(rows))?;
-        state.sealed.take_if(|_| saved);
-        Ok(saved)
+        self.real.flush()
+    }
+
+    fn compact(&self) -> Result<bool> {
+        self.real.compact()
     }
 
     fn stage(&self) -> Result<Box<dyn Staged>> {
-        Ok(Box::new(Replacement { index: self.clone(), rows: Rows::default() }))
+        let real = self.real.stage()?;
+        Ok(Box::new(ObservedReplacement { real, rows: Rows::default(), index: self.clone() }))
     }
 
-    fn scrub(&self, _bytes: u64) -> Result<()> {
-        load(&self.shelf.disk, self.shelf.owner).map(drop)
+    fn scrub(&self, bytes: u64) -> Result<()> {
+        self.real.scrub(bytes)
     }
 
     fn disk_bytes(&self) -> u64 {
-        self.shelf.disk.files().iter().filter(|file| file.0 == FILE).map(|file| file.1).sum()
+        self.real.disk_bytes()
     }
 }
 
-struct Replacement {
-    index: MemoryIndex,
+struct ObservedReplacement {
+    real: Box<dyn Staged>,
     rows: Rows,
+    index: ObservedIndex,
 }
 
-impl Staged for Replacement {
+impl Staged for ObservedReplacement {
     fn extend(&mut self, rows: Vec<Row>) -> Result<()> {
-        for (key, value) in rows {
-            let last = self.rows.0.keys().next_back();
-            assert!(last < Some(&key), "the keys of a snapshot must ascend");
-            self.rows.0.insert(key, value);
-        }
-        Ok(())
+        self.rows.0.extend(rows.iter().cloned());
+        self.real.extend(rows)
     }
 
     fn install(self: Box<Self>) -> Result<()> {
-        let Replacement { index, rows } = *self;
-        index.shelf.replace(&rows)?;
-        let current = Arc::new(rows);
-        index.shelf.oracle.lock().observe_snapshot(&current);
-        *index.state.lock() = State { current, sealed: None };
+        let ObservedReplacement { real, rows, index } = *self;
+        let rows = Arc::new(rows);
+        // The oracle comes first, since an install that fails may have reached the disk.
+        index.oracle.lock().observe_snapshot(&rows);
+        real.install()?;
+        *index.expected.lock() = rows;
         Ok(())
+    }
+}
+
+/// A view that may fail, but never gives a wrong answer.
+struct CheckedView {
+    real: Arc<dyn View>,
+    expected: Arc<Rows>,
+}
+
+impl View for CheckedView {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
+        let found = self.real.get(key)?;
+        let expected = self.expected.0.get(key);
+        assert!(found.as_ref() == expected, "wrong row: {key:?} has {found:?}, not {expected:?}");
+        Ok(found)
+    }
+
+    fn scan(&self, from: &[u8], to: &[u8]) -> Box<dyn Iterator<Item = Result<Row>> + '_> {
+        let mut found = self.real.scan(from, to);
+        let mut expected =
+            self.expected.0.range::<[u8], _>((Included(from), Excluded(to.max(from))));
+        Box::new(std::iter::from_fn(move || {
+            let next = found.next().transpose();
+            if let Ok(row) = &next {
+                let row = row.as_ref().map(|(key, value)| (key, value));
+                let expected = expected.next();
+                assert!(row == expected, "wrong row: a scan found {row:?}, not {expected:?}");
+            }
+            next.transpose()
+        }))
     }
 }

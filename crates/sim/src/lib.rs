@@ -1,8 +1,8 @@
 //! A deterministic simulator: whole clusters of the production server, on one thread, from a seed.
 //!
-//! The servers are `shardwright_node` with its Raft, its Raft log and its share store, unchanged.
-//! Only what is behind `shardwright_host` is replaced: time and tasks (`world`, `runtime`), the
-//! `network`, the disks and the `index`. A seed picks a `scenario`, in which `client`s work among
+//! The servers are `shardwright_node` with its Raft, its Raft log, its `index` and its share store,
+//! unchanged. Only what is behind `shardwright_host` is replaced: time and tasks (`world`,
+//! `runtime`), the `network` and the disks. A seed picks a `scenario`, in which `client`s work among
 //! `faults`, while the `check`s hold the cluster to its promises. See `docs/simulator.md`.
 
 mod check;

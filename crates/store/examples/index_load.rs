@@ -6,14 +6,14 @@
 //! order is random. The oldest three quarters of every stream are then deleted. Linux only.
 
 use std::path::Path;
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
 use shardwright_core::ids::{Owner, ServerId};
 use shardwright_core::index::Index;
-use shardwright_store::LsmIndex;
+use shardwright_store::{IndexSizes, LsmIndex, OsDisk};
 
 const OWNER: Owner = Owner { cluster: 1, server: ServerId(0) };
 
@@ -48,7 +48,14 @@ fn mutate(index: &LsmIndex, count: u64, streams: u64, put: bool) -> (Duration, D
     let (mut slowest_batch, mut slowest_listing) = Default::default();
     std::thread::scope(|scope| {
         let (checkpoints, requests) = mpsc::sync_channel(0);
-        scope.spawn(move || requests.iter().for_each(|()| assert!(index.flush().unwrap())));
+        let (flushes, flushed) = mpsc::channel();
+        scope.spawn(move || {
+            for () in requests {
+                assert!(index.flush().unwrap());
+                flushes.send(()).unwrap();
+            }
+        });
+        scope.spawn(move || flushed.iter().for_each(|()| while index.compact().unwrap() {}));
         for first in (0..count).step_by(BATCH as usize) {
             let (began, view) = (Instant::now(), index.view());
             let changes = (first..first + BATCH).map(|number| {
@@ -74,31 +81,21 @@ fn list(index: &LsmIndex) -> Duration {
     began.elapsed()
 }
 
-fn await_idle() {
-    loop {
-        let before = cpu_seconds();
-        std::thread::sleep(Duration::from_millis(500));
-        if cpu_seconds() == before {
-            return;
-        }
-    }
-}
-
 fn main() {
     let arguments: Vec<_> = std::env::args().skip(1).collect();
     let [dir, keys, streams] = &arguments[..] else { panic!("usage: DIR KEYS STREAMS") };
     let (dir, keys, streams): (_, u64, u64) =
         (Path::new(dir), keys.parse().unwrap(), streams.parse().unwrap());
-    let mut index = LsmIndex::create(dir, OWNER).unwrap();
+    let disk = Arc::new(OsDisk::open(dir).unwrap());
+    let mut index = LsmIndex::create(disk.clone(), OWNER, IndexSizes::default()).unwrap();
     for (phase, count, put) in [("put", keys, true), ("delete", keys * 3 / 4, false)] {
         let (began, cpu_before) = (Instant::now(), cpu_seconds());
         let (batch, listing) = mutate(&index, count, streams, put);
         let rate = count as f64 / began.elapsed().as_secs_f64();
-        await_idle();
         let cpu_us = (cpu_seconds() - cpu_before) * 1e6 / count as f64;
         drop(index);
         let began = Instant::now();
-        index = LsmIndex::open(dir, OWNER).unwrap();
+        index = LsmIndex::open(disk.clone(), OWNER, IndexSizes::default()).unwrap();
         let opening = began.elapsed();
         println!("{phase}: {rate:.0}/s, {cpu_us:.2} us of CPU each, slowest batch {batch:.1?}");
         println!("  listing {:.1?} cold, {listing:.1?} at worst under load", list(&index));

@@ -1,8 +1,7 @@
 //! What a server keeps on disk: shares, the Raft log, the index.
 //!
-//! Everything here is synchronous. The shares, the log and the notes reach the disk only through
-//! [`shardwright_host::Disk`], and have no threads, clocks or randomness of their own, so the
-//! simulator runs them unchanged.
+//! Everything here is synchronous, reaches the disk only through [`shardwright_host::Disk`], and has
+//! no threads, clocks or randomness of its own, so the simulator runs it unchanged.
 
 mod error;
 pub mod frame;
@@ -13,7 +12,7 @@ mod raft_log;
 mod shares;
 
 pub use error::{Result, StoreError};
-pub use index::LsmIndex;
+pub use index::{IndexSizes, LsmIndex};
 pub use os_disk::OsDisk;
 pub use raft_log::{Ballot, Base, Entry, LogWrite, RaftLog, Recovered};
 pub use shares::{Delivery, ShareOptions, ShareStore, Usage, WouldBlock};

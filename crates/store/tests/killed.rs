@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use shardwright_core::ids::{Owner, ServerId};
 use shardwright_core::index::{Change, Index};
-use shardwright_store::{Base, Entry, LogWrite, LsmIndex, OsDisk, RaftLog};
+use shardwright_host::Disk;
+use shardwright_store::{Base, Entry, IndexSizes, LogWrite, LsmIndex, OsDisk, RaftLog};
 
 /// Set in the process that is to be killed, which is this same test.
 const DIR_VARIABLE: &str = "SHARDWRIGHT_KILLED_DIR";
@@ -24,8 +25,16 @@ fn changes(round: u64) -> impl Iterator<Item = Change> {
     keys.map(move |key| (format!("{key:08}").into(), value(key).map(Vec::from)))
 }
 
-fn open_log(dir: &Path) -> (RaftLog, u64, u64) {
-    let (log, recovered) = RaftLog::open(Arc::new(OsDisk::open(dir).unwrap()), OWNER).unwrap();
+fn lock(dir: &Path) -> Arc<dyn Disk> {
+    Arc::new(OsDisk::open(dir).unwrap())
+}
+
+fn open_index(disk: &Arc<dyn Disk>) -> LsmIndex {
+    LsmIndex::open(disk.clone(), OWNER, IndexSizes::default()).unwrap()
+}
+
+fn open_log(disk: &Arc<dyn Disk>) -> (RaftLog, u64, u64) {
+    let (log, recovered) = RaftLog::open(disk.clone(), OWNER).unwrap();
     (log, recovered.base.index, recovered.base.index + recovered.entries.len() as u64)
 }
 
@@ -36,7 +45,16 @@ fn last_round(index: &LsmIndex) -> u64 {
 
 /// Logs a round, applies it, makes a checkpoint and compacts the log, as a voter does.
 fn work_until_killed(dir: &Path) {
-    let ((mut log, ..), index) = (open_log(dir), LsmIndex::open(dir, OWNER).unwrap());
+    let disk = lock(dir);
+    let (mut log, ..) = open_log(&disk);
+    let index = Arc::new(open_index(&disk));
+    let compacted = index.clone();
+    std::thread::spawn(move || {
+        loop {
+            while compacted.compact().unwrap() {}
+            std::thread::sleep(Duration::from_millis(1));
+        }
+    });
     for round in last_round(&index) + 1.. {
         let entry = Entry { index: round, term: 1, kind: 0, data: vec![7; 100_000].into() };
         let compact = LogWrite::Compact(Base { index: round - 1, term: 1 });
@@ -56,8 +74,8 @@ fn a_killed_process_keeps_what_it_made_durable() {
         return work_until_killed(dir.as_ref());
     }
     let dir = tempfile::tempdir().unwrap();
-    RaftLog::create(Arc::new(OsDisk::open(dir.path()).unwrap()), OWNER, Base::default()).unwrap();
-    LsmIndex::create(dir.path(), OWNER).unwrap();
+    RaftLog::create(lock(dir.path()), OWNER, Base::default()).unwrap();
+    LsmIndex::create(lock(dir.path()), OWNER, IndexSizes::default()).unwrap();
     for kill in 0..40 {
         let mut command = Command::new(std::env::current_exe().unwrap());
         command.arg("--nocapture").env(DIR_VARIABLE, dir.path()).stdout(Stdio::piped());
@@ -70,9 +88,10 @@ fn a_killed_process_keeps_what_it_made_durable() {
         child.wait().unwrap();
         let flushed = rounds.last().unwrap_or(seen.expect("the process died by itself"));
 
-        let index = LsmIndex::open(dir.path(), OWNER).unwrap();
+        let disk = lock(dir.path());
+        let index = open_index(&disk);
         let round = last_round(&index);
-        let (_, base, last) = open_log(dir.path());
+        let (_, base, last) = open_log(&disk);
         assert!(flushed <= round && (base..=last).contains(&round));
         let expected = (round.saturating_sub(STRIDE) + 1..=round).flat_map(changes);
         let mut expected: Vec<_> =

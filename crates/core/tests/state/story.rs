@@ -61,6 +61,10 @@ impl Index for Map {
         Ok(true)
     }
 
+    fn compact(&self) -> Result<bool> {
+        Ok(false)
+    }
+
     fn stage(&self) -> Result<Box<dyn Staged>> {
         unreachable!("the state machine never stages")
     }

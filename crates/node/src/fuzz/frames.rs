@@ -15,21 +15,18 @@ use rand::{Rng, SeedableRng};
 use shardwright_api::{Attributes, Command, Name, Result, Service};
 use shardwright_code::Shape;
 use shardwright_core::ids::{Incarnation, ServerId};
-use shardwright_core::index::{self, Index};
 use shardwright_core::membership::server_of;
 use shardwright_core::question::ExtentsIn;
 use shardwright_core::record::Rejoin;
 use shardwright_core::rows::Pack;
 use shardwright_host::{Frame, Host, Inbox, Lane, MemoryDisk, Network, TokioRuntime};
-use shardwright_store::LsmIndex;
-use tempfile::TempDir;
 use tokio::sync::mpsc;
 
 use super::{assert_no_wild_allocation, mutate, scaled};
 use crate::gateway::Loans;
 use crate::message::{Body, Envelope, Notice, Purpose, Request};
 use crate::relay::{Errand, Follow, Loaded};
-use crate::{IndexDir, Node, Seat, Settings, Surroundings, format};
+use crate::{LsmDir, Node, Seat, Settings, Surroundings, format};
 
 const SERVERS: u16 = 5;
 const STRANGER: ServerId = ServerId(SERVERS - 1);
@@ -56,19 +53,10 @@ impl Network for Port {
     fn locate(&self, _: ServerId, _: &str) {}
 }
 
-impl IndexDir for TempDir {
-    fn create(&self) -> index::Result<Arc<dyn Index>> {
-        Ok(Arc::new(LsmIndex::create(self.path(), super::OWNER)?))
-    }
-
-    fn open(&self) -> index::Result<Arc<dyn Index>> {
-        Ok(Arc::new(LsmIndex::open(self.path(), super::OWNER)?))
-    }
-}
-
 fn start(me: ServerId, wire: &mpsc::UnboundedSender<Sent>) -> Arc<Node> {
     let seat = Seat { cluster: 1, me, shape: Shape::new(SERVERS.into()).unwrap() };
-    let (disk, index) = (MemoryDisk::new(1).shared(), Arc::new(TempDir::new().unwrap()));
+    let disk = MemoryDisk::new(1).shared();
+    let index = Arc::new(LsmDir::new(disk.clone(), seat.owner()));
     format(seat, &disk, &*index).unwrap();
     let (host, network) = (Host::new(TokioRuntime::current()), Arc::new(Port(me, wire.clone())));
     let settings = Settings { segment_bytes: 1 << 20, ..Settings::default() };

@@ -11,11 +11,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use shardwright_core::ids::{Owner, ServerId};
 use shardwright_host::MAX_FRAME_BYTES;
-
-/// Nobody else reads these indexes, so one owner does for all of them.
-const OWNER: Owner = Owner { cluster: 1, server: ServerId(0) };
 
 /// Numbers at the edges of every width, since postcard writes them all alike.
 const EDGES: [u64; 10] = [0, 1, 127, 255, 65_535, 1 << 31, (1 << 32) - 1, 1 << 32, 1 << 63, !0];

@@ -11,7 +11,7 @@ use shardwright_api::{
 };
 use shardwright_code::Shape;
 use shardwright_core::head::Head;
-use shardwright_core::ids::{BatchId, PackId, ServerId, SessionId, SetId};
+use shardwright_core::ids::{BatchId, Owner, PackId, ServerId, SessionId, SetId};
 use shardwright_core::index::Index;
 use shardwright_core::machine::{Machine, Payload};
 use shardwright_core::marks::Marks;
@@ -22,10 +22,10 @@ use shardwright_core::record::{
 use shardwright_core::rows;
 use shardwright_core::session::Release;
 use shardwright_core::set::Size;
-use shardwright_store::LsmIndex;
-use tempfile::TempDir;
+use shardwright_host::MemoryDisk;
 
 use super::{assert_no_wild_allocation, mutate, scaled};
+use crate::{IndexDir, LsmDir};
 
 const BUCKET: &str = "b";
 const VALUE_BYTES: u32 = 100;
@@ -202,17 +202,16 @@ fn read_all(state: &State) -> bool {
     !sound.contains(&false)
 }
 
-fn empty_index() -> (TempDir, Arc<dyn Index>) {
-    let dir = TempDir::new().unwrap();
-    let index = Arc::new(LsmIndex::create(dir.path(), super::OWNER).unwrap());
-    (dir, index)
+fn empty_index() -> Arc<dyn Index> {
+    let owner = Owner { cluster: 1, server: ServerId(0) };
+    LsmDir::new(MemoryDisk::new(0).shared(), owner).create().unwrap()
 }
 
 #[test]
 fn any_record_that_decodes_can_be_applied_and_leaves_a_sound_state() {
     let mut mutants = 0;
     for seed in 0..scaled(500) {
-        let (_dir, index) = empty_index();
+        let index = empty_index();
         let (state, _, decoded) = live_through(&mut StdRng::seed_from_u64(seed), &index);
         mutants += decoded;
         assert!(read_all(&state), "seed {seed}");
@@ -239,7 +238,7 @@ fn any_record_that_decodes_can_be_applied_and_leaves_a_sound_state() {
 #[test]
 fn the_state_does_not_depend_on_where_rounds_end_or_voters_restart() {
     for seed in 0..scaled(100) {
-        let ([(_dir, index), (_other_dir, other)], mut random) =
+        let ([index, other], mut random) =
             ([empty_index(), empty_index()], StdRng::seed_from_u64(seed));
         let (state, records, _) = live_through(&mut random, &index);
         let open = || Machine::open(other.clone(), state.head.shape).unwrap();
@@ -264,7 +263,7 @@ fn the_state_does_not_depend_on_where_rounds_end_or_voters_restart() {
 fn a_mutated_row_is_read_or_called_damaged() {
     let mut damaged = 0;
     for seed in 0..scaled(50) {
-        let ((_dir, index), mut random) = (empty_index(), StdRng::seed_from_u64(seed));
+        let (index, mut random) = (empty_index(), StdRng::seed_from_u64(seed));
         let (state, ..) = live_through(&mut random, &index);
         let rows = state.snapshot_rows(b"", usize::MAX).unwrap();
         for _ in 0..200 {

@@ -1,4 +1,5 @@
-//! The task that applies committed entries, and the one that makes checkpoints durable.
+//! The task that applies committed entries, the one that makes checkpoints durable, and the one that
+//! compacts the index.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -23,6 +24,8 @@ use crate::order::{self, Follower};
 /// The longest that applied entries wait for a checkpoint.
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(5);
 const FULL_RETRY: Duration = Duration::from_millis(500);
+/// How soon compaction looks again for room on a full disk, or at memory that a view has pinned.
+const COMPACTION_PAUSE: Duration = Duration::from_secs(1);
 
 pub(super) enum Apply {
     Entries(Vec<Committed>),
@@ -70,6 +73,7 @@ pub(super) fn start(
     };
     voter.context.spawn_vital(run(Box::new(applier), queue));
     voter.context.spawn_vital(flush(voter.clone(), heads));
+    voter.context.spawn_vital(compact(voter.clone()));
     applies
 }
 
@@ -180,4 +184,16 @@ async fn flush(voter: Arc<Voter>, mut sealed: mpsc::Receiver<Arc<Head>>) -> Resu
         voter.tell(Event::Checkpointed(head.applied)).await;
     }
     Ok(())
+}
+
+async fn compact(voter: Arc<Voter>) -> Result<(), Stop> {
+    let host = &voter.context.host;
+    loop {
+        let flushed = voter.checkpoint.get().applied;
+        let index = voter.index.clone();
+        if !host.blocking(move || index.compact()).await? {
+            let next_flush = voter.checkpoint.wait(|head| (head.applied != flushed).then_some(()));
+            host.timeout(COMPACTION_PAUSE, next_flush).await;
+        }
+    }
 }

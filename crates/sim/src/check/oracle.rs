@@ -143,6 +143,13 @@ impl Oracle {
         }
     }
 
+    /// The rows of the checkpoint that has this head.
+    pub fn checkpoint(&self, head: &[u8]) -> Arc<Rows> {
+        let applied = rows::decode_head(head).expect("a head").applied;
+        let rows = self.checkpoints.get(&applied).cloned();
+        rows.unwrap_or_else(|| panic!("wrong row: nobody took a checkpoint at entry {applied}"))
+    }
+
     /// Sees a server take a checkpoint.
     pub fn compare_checkpoint(&mut self, index: &Arc<Rows>) {
         let Some(head) = index.0.get(rows::HEAD) else { return };

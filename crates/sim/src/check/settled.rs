@@ -9,7 +9,6 @@ use shardwright_store::RaftLog;
 
 use super::durability::open_shares;
 use crate::cluster::{Cluster, owner};
-use crate::index;
 
 /// Says why the cluster is not at rest, if it is not.
 pub async fn check(cluster: &Cluster) -> Result<(), String> {
@@ -17,6 +16,7 @@ pub async fn check(cluster: &Cluster) -> Result<(), String> {
     sets_are_in_order(cluster)?;
     machines_are_known(cluster)?;
     survey_says_so(cluster).await?;
+    cluster.members(0).try_for_each(|id| index_is_sound(cluster, id))?;
     cluster.sets().into_iter().try_for_each(|set| is_at_floor(cluster, set))
 }
 
@@ -49,6 +49,11 @@ fn is_settled(cluster: &Cluster, id: usize, status: &Status, servers: usize) -> 
             "at position {position} with {live_bytes} live, server {id} says {status:?}"
         )),
     }
+}
+
+fn index_is_sound(cluster: &Cluster, id: usize) -> Result<(), String> {
+    let index = cluster.index_on(id, &cluster.disk(id).copy());
+    index.verify().map_err(|error| format!("server {id}: {error}"))
 }
 
 /// Whether every drain is over and its servers have left, and each gateway has just its resident session.
@@ -113,7 +118,6 @@ fn is_at_floor(cluster: &Cluster, set: usize) -> Result<(), String> {
         if set == 0 {
             RaftLog::open(disk.shared(), owner(id))
                 .map_err(|error| format!("server {id}: {error}"))?;
-            index::load(&disk, owner(id)).map_err(|error| format!("server {id}: {error}"))?;
         }
         // What must be there must be durable. What must be gone need not be, as removals are not synced.
         let (shares, durable) =

@@ -11,7 +11,7 @@ use super::block::BlockBuilder;
 use super::filter::{self, KeyHash};
 use super::table::{Chapter, Contents, Label, Pointer, Shelf, Table, file_name};
 use super::tree::Run;
-use super::{Entry, Sizes};
+use super::{Entry, IndexSizes};
 use crate::{Result, StoreError};
 
 /// A run in the making. Dropping it removes the files that it made, unless they were adopted.
@@ -108,7 +108,7 @@ impl Drop for RunBuilder {
 
 struct TableBuilder {
     id: u64,
-    sizes: Sizes,
+    sizes: IndexSizes,
     file: Arc<dyn File>,
     written_bytes: u64,
     /// The finished blocks of this chapter, which goes out in one write.

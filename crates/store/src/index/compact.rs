@@ -1,8 +1,10 @@
-//! The compactor: the thread that merges tables downwards, and frees what views have let go of.
+//! Compaction: merging tables downwards.
+//!
+//! A compaction takes two steps. The first writes the merged tables, and the second commits them.
+//! Flushes and installs go on meanwhile, and since the simulator never interrupts a step, it needs
+//! that break to put them in between.
 
-use std::panic::{self, AssertUnwindSafe};
-use std::sync::Arc;
-use std::time::Duration;
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 
@@ -10,60 +12,85 @@ use super::builder::RunBuilder;
 use super::merge::Merge;
 use super::plan::{self, Job};
 use super::shared::Shared;
-use super::table::{Reading, Table};
+use super::table::{Reading, Shelf, Table};
 use super::tree::{self, Run, Tree};
 use crate::{Result, StoreError};
 
-/// How soon to look again for room on a full disk, or at what a view has pinned.
-const PAUSE: Duration = Duration::from_secs(1);
-
-/// Works until the index is closed or fails.
-pub fn run(shared: &Shared) {
-    if panic::catch_unwind(AssertUnwindSafe(|| work(shared))).is_err() {
-        shared.fail(StoreError::Failed("the index's compactor panicked".into()));
-    }
+/// Where compaction stands between two steps.
+#[derive(Default)]
+pub struct Compactor {
+    merged: Option<Merged>,
+    /// The last tree that needed no compaction, so that an idle index is not planned for again.
+    settled: Weak<Tree>,
 }
 
-fn work(shared: &Shared) {
-    while let Ok((epoch, tree)) = shared.basis().map(|basis| (basis.epoch, basis.tree)) {
-        let seen = Arc::downgrade(&tree);
-        let job = plan::next(&tree, &shared.shelf.sizes);
-        let outcome = job.map(|job| compact(shared, epoch, &tree, &job));
-        drop(tree);
+/// A compaction whose tables have been written, and are not in the tree yet.
+struct Merged {
+    epoch: u64,
+    job: Job,
+    builder: RunBuilder,
+}
 
-        let cramped = outcome == Some(Err(StoreError::Full));
-        if let Some(Err(fault)) = outcome.filter(|_| !cramped) {
-            return shared.fail(fault);
-        }
+impl Compactor {
+    /// Takes the next step. Returns `false` if there is none, or no room for it.
+    pub fn step(&mut self, shared: &Shared) -> Result<bool> {
+        let stepped = match self.merged.take() {
+            Some(merged) => merged.commit(shared).map(|()| true),
+            None => self.begin(shared),
+        };
         shared.free_retired();
-        let mut state = shared.state.lock();
-        state.cramped = cramped;
-        shared.changed.notify_all();
-        if state.fault.is_some() || seen.as_ptr() != Arc::as_ptr(&state.tree) {
-            continue;
+        match stepped {
+            Err(StoreError::Full) => Ok(false),
+            stepped => stepped,
         }
-        if cramped || !state.retired.is_empty() {
-            shared.changed.wait_for(&mut state, PAUSE);
-        } else {
-            shared.changed.wait(&mut state);
+    }
+
+    fn begin(&mut self, shared: &Shared) -> Result<bool> {
+        let (epoch, tree) = shared.basis().map(|basis| (basis.epoch, basis.tree))?;
+        if self.settled.as_ptr() == Arc::as_ptr(&tree) {
+            return Ok(false);
         }
+        let Some(job) = plan::next(&tree, &shared.shelf.sizes) else {
+            self.settled = Arc::downgrade(&tree);
+            return Ok(false);
+        };
+        let builder = merge(&shared.shelf, &tree, &job)?;
+        self.merged = Some(Merged { epoch, job, builder });
+        Ok(true)
     }
 }
 
-fn compact(shared: &Shared, epoch: u64, tree: &Tree, job: &Job) -> Result<()> {
+impl Merged {
+    fn commit(self, shared: &Shared) -> Result<()> {
+        let Merged { epoch, job, builder } = self;
+        let place = |tree: &mut Tree, run| {
+            let merged: Vec<_> = job.upper.iter().flat_map(|run| &run.0).map(|t| t.id()).collect();
+            for run in tree.fresh.iter_mut().chain(&mut tree.levels) {
+                run.0.retain(|table| !merged.contains(&table.id()));
+            }
+            tree.levels[job.level] = run;
+            let levels = tree.levels.iter().filter(|run| !run.0.is_empty()).count();
+            tracing::debug!(levels, "compacted the index");
+            if levels >= 3 {
+                tracing::debug!("the index has three levels or more");
+            }
+        };
+        shared.commit(Some(epoch), builder, place, |_| ())
+    }
+}
+
+/// Writes the run that will replace the job's level.
+fn merge(shelf: &Shelf, tree: &Tree, job: &Job) -> Result<RunBuilder> {
     let scan = |run| tree::scan(run, Bytes::new(), Reading::Once);
     let mut rewrite = Rewrite {
         upper: Merge::new(job.upper.iter().map(|run| scan(&run.0))),
-        builder: RunBuilder::new(&shared.shelf),
+        builder: RunBuilder::new(shelf),
         older: &tree.levels[job.level + 1..],
     };
     let lower = &tree.levels[job.level].0;
     for (at, table) in lower.iter().enumerate() {
-        if shared.is_closed() {
-            return Ok(());
-        }
         rewrite.copy_upper(|key| key < table.first_key())?;
-        let small = table.weight_bytes() < shared.shelf.sizes.table_bytes / 4;
+        let small = table.weight_bytes() < shelf.sizes.table_bytes / 4;
         if rewrite.touches(table)? || (small && rewrite.adjoins(lower.get(at + 1))?) {
             rewrite.merge(table)?;
         } else {
@@ -71,15 +98,7 @@ fn compact(shared: &Shared, epoch: u64, tree: &Tree, job: &Job) -> Result<()> {
         }
     }
     rewrite.copy_upper(|_| true)?;
-
-    let place = |tree: &mut Tree, run| {
-        let merged: Vec<_> = job.upper.iter().flat_map(|run| &run.0).map(|t| t.id()).collect();
-        for run in tree.fresh.iter_mut().chain(&mut tree.levels) {
-            run.0.retain(|table| !merged.contains(&table.id()));
-        }
-        tree.levels[job.level] = run;
-    };
-    shared.commit(Some(epoch), rewrite.builder, place, |_| ())
+    Ok(rewrite.builder)
 }
 
 /// One pass along a level. A table that no new entry falls in is kept as it is, so rows that are

@@ -2,8 +2,9 @@
 //!
 //! Writes go to a [`memtable`]. A checkpoint seals it, and a flush turns the sealed ones into
 //! immutable [`table`]s. The [`tree`] says which tables there are, and replacing its manifest is
-//! the only step that changes what a crash leaves. One thread [`compact`]s tables as [`plan`]
-//! directs. No lock that a read, a write or a seal takes is ever held across a call to the disk.
+//! the only step that changes what a crash leaves. Tables are [`compact`]ed as [`plan`] directs,
+//! a step at a time, on the caller's thread. No lock that a read, a write or a seal takes is ever
+//! held across a call to the disk.
 //!
 //! Every pointer carries the checksum of what it points to, from the manifest down to each block,
 //! so no stored byte is parsed before it has been verified.
@@ -23,9 +24,7 @@ mod tree;
 mod view;
 
 use std::cmp::Reverse;
-use std::path::Path;
 use std::sync::Arc;
-use std::thread::{self, JoinHandle};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -34,11 +33,12 @@ use shardwright_core::index::{self, Change, Index, IndexError, Row, Staged, View
 use shardwright_host::Disk;
 
 use self::builder::RunBuilder;
+use self::compact::Compactor;
 use self::merge::Merge;
 use self::shared::{Shared, State};
 use self::table::Shelf;
 use self::tree::Tree;
-use crate::{OsDisk, Result, StoreError};
+use crate::{Result, StoreError};
 
 /// A key and its value, or a tombstone: `None`, which hides the key's older values.
 type Entry = (Bytes, Option<Bytes>);
@@ -46,80 +46,101 @@ type Entry = (Bytes, Option<Bytes>);
 /// Entries in the order of their keys.
 type Entries<'a> = Box<dyn Iterator<Item = Result<Entry>> + 'a>;
 
-/// The sizes of things. Bytes are counted before compression.
+/// The sizes that shape an index. Bytes are counted before compression. They are no part of the
+/// format, so an index may be opened with other sizes than it was written with.
 #[derive(Clone, Copy, Debug)]
-struct Sizes {
-    block_bytes: usize,
-    chapter_blocks: usize,
-    table_bytes: u64,
+pub struct IndexSizes {
+    /// The unit of reading and caching.
+    pub block_bytes: usize,
+    /// How many blocks share a filter and a directory.
+    pub chapter_blocks: usize,
+    /// The size at which a table ends.
+    pub table_bytes: u64,
     /// Ends a table early, so that a stretch of deletes can be compacted by itself.
-    table_tombstones: u64,
+    pub table_tombstones: u64,
     /// No level is used that would have to be kept smaller than this.
-    level_bytes: u64,
+    pub level_bytes: u64,
+    /// Each level is kept this many times smaller than the one below it.
+    pub level_ratio: u64,
     /// Garbage that is not worth a compaction.
-    slack_bytes: u64,
-    block_cache_bytes: u64,
-    filter_cache_bytes: u64,
+    pub slack_bytes: u64,
+    /// With this many fresh runs, a flush first compacts them, or reads would grow ever slower.
+    pub max_fresh_runs: usize,
+    /// The memory for blocks.
+    pub block_cache_bytes: u64,
+    /// The memory for filters.
+    pub filter_cache_bytes: u64,
 }
 
-const SIZES: Sizes = Sizes {
-    block_bytes: 4 << 10,
-    chapter_blocks: 32,
-    table_bytes: 16 << 20,
-    table_tombstones: 32 << 10,
-    level_bytes: 16 << 20,
-    slack_bytes: 512 << 10,
-    block_cache_bytes: 48 << 20,
-    filter_cache_bytes: 40 << 20,
-};
+impl Default for IndexSizes {
+    fn default() -> IndexSizes {
+        IndexSizes {
+            block_bytes: 4 << 10,
+            chapter_blocks: 32,
+            table_bytes: 16 << 20,
+            table_tombstones: 32 << 10,
+            level_bytes: 16 << 20,
+            level_ratio: 8,
+            slack_bytes: 512 << 10,
+            max_fresh_runs: 24,
+            block_cache_bytes: 48 << 20,
+            filter_cache_bytes: 40 << 20,
+        }
+    }
+}
 
-/// The index, on real files.
+/// The index, in the directory `index/` of a disk.
 pub struct LsmIndex {
     shared: Arc<Shared>,
-    compactor: Option<JoinHandle<()>>,
     flushing: Mutex<()>,
+    compactor: Mutex<Compactor>,
     /// The table and chapter to scrub next, unless a round is about to begin.
     scrubbed: Mutex<Option<(u64, usize)>>,
 }
 
 impl LsmIndex {
-    /// Makes an empty, durable index under `dir/index`, in place of any that is there.
-    pub fn create(dir: &Path, owner: Owner) -> index::Result<LsmIndex> {
-        Ok(LsmIndex::create_on(own_disk(dir)?, owner, SIZES)?)
-    }
-
-    /// Opens the index under `dir/index` at its last flushed checkpoint. A missing one is damaged.
-    pub fn open(dir: &Path, owner: Owner) -> index::Result<LsmIndex> {
-        Ok(LsmIndex::open_on(own_disk(dir)?, owner, SIZES)?)
-    }
-
-    fn create_on(disk: Arc<dyn Disk>, owner: Owner, sizes: Sizes) -> Result<LsmIndex> {
+    /// Makes an empty, durable index, in place of any that is there.
+    pub fn create(disk: Arc<dyn Disk>, owner: Owner, sizes: IndexSizes) -> index::Result<LsmIndex> {
         let shelf = Shelf::new(disk, owner, sizes);
         let tree = Tree::create(&shelf)?;
-        LsmIndex::start(shelf, tree)
+        Ok(LsmIndex::new(shelf, tree))
     }
 
-    fn open_on(disk: Arc<dyn Disk>, owner: Owner, sizes: Sizes) -> Result<LsmIndex> {
+    /// Opens the index at its last flushed checkpoint. A missing one is damaged.
+    pub fn open(disk: Arc<dyn Disk>, owner: Owner, sizes: IndexSizes) -> index::Result<LsmIndex> {
         let shelf = Shelf::new(disk, owner, sizes);
         let tree = Tree::open(&shelf)?;
-        LsmIndex::start(shelf, tree)
+        Ok(LsmIndex::new(shelf, tree))
     }
 
-    fn start(shelf: Shelf, tree: Tree) -> Result<LsmIndex> {
-        let shared = Arc::new(Shared::new(shelf, tree));
-        let compactor = thread::Builder::new().name("index-compactor".into()).spawn({
-            let shared = shared.clone();
-            move || compact::run(&shared)
-        });
-        let compactor = Some(compactor.map_err(|error| StoreError::Failed(error.to_string()))?);
-        Ok(LsmIndex { shared, compactor, flushing: Mutex::default(), scrubbed: Mutex::default() })
+    fn new(shelf: Shelf, tree: Tree) -> LsmIndex {
+        LsmIndex {
+            shared: Arc::new(Shared::new(shelf, tree)),
+            flushing: Mutex::default(),
+            compactor: Mutex::default(),
+            scrubbed: Mutex::default(),
+        }
+    }
+
+    /// Backpressure: compacts for as long as there are too many fresh runs. It gives up when the
+    /// disk is full, since the flush may be what lets the Raft log make room.
+    fn catch_up_on_compaction(&self) -> Result<()> {
+        let max_runs = self.shared.shelf.sizes.max_fresh_runs;
+        let is_behind = || self.shared.state.lock().tree.fresh.len() >= max_runs;
+        if is_behind() {
+            tracing::debug!("a flush of the index waits for compaction");
+            let mut compactor = self.compactor.lock();
+            while is_behind() && compactor.step(&self.shared)? {}
+        }
+        Ok(())
     }
 
     fn flush_sealed(&self) -> Result<()> {
         let _flushing = self.flushing.lock();
         // A long compaction would let the memtables of earlier flushes pile up.
         self.shared.free_retired();
-        let basis = self.shared.await_compactor()?;
+        self.catch_up_on_compaction()?;
+        let basis = self.shared.basis()?;
         if basis.sealed.is_empty() {
             return Ok(());
         }
@@ -159,11 +180,6 @@ impl LsmIndex {
     }
 }
 
-fn own_disk(dir: &Path) -> Result<Arc<dyn Disk>> {
-    let disk = OsDisk::open(&dir.join("index")).map_err(|error| StoreError::io("index", error))?;
-    Ok(Arc::new(disk))
-}
-
 impl Index for LsmIndex {
     fn view(&self) -> Arc<dyn View> {
         Arc::new(self.shared.view())
@@ -185,6 +201,10 @@ impl Index for LsmIndex {
         }
     }
 
+    fn compact(&self) -> index::Result<bool> {
+        Ok(self.compactor.lock().step(&self.shared)?)
+    }
+
     fn stage(&self) -> index::Result<Box<dyn Staged>> {
         let builder = RunBuilder::new(&self.shared.shelf);
         Ok(Box::new(Replacement { shared: self.shared.clone(), builder, fault: None }))
@@ -200,16 +220,6 @@ impl Index for LsmIndex {
         let tree = self.shared.state.lock().tree.clone();
         let tables = tree.tables().map(|table| table.file_bytes().next_multiple_of(PAGE_BYTES));
         tables.sum::<u64>() + PAGE_BYTES
-    }
-}
-
-impl Drop for LsmIndex {
-    fn drop(&mut self) {
-        self.shared.close();
-        // Whoever opens the directory next must find nobody at work in it.
-        if let Some(compactor) = self.compactor.take() {
-            compactor.join().ok();
-        }
     }
 }
 

@@ -1,17 +1,16 @@
 //! Which tables to compact next.
 //!
-//! Whatever lies above the bottom level may be hiding garbage in it, so each level is kept to an
-//! eighth of the one below, with a tombstone weighing as much as the entry that it hides. The
+//! Whatever lies above the bottom level may be hiding garbage in it, so each level is kept to a
+//! fraction of the one below, with a tombstone weighing as much as the entry that it hides. The
 //! choice depends on the tree alone: garbage shrinks with no timer, and a settled tree is left be.
 
 use std::sync::Arc;
 
-use super::Sizes;
+use super::IndexSizes;
 use super::table::Table;
 use super::tree::{LEVELS, Run, Tree};
 
 const BOTTOM: usize = LEVELS - 1;
-const LEVEL_RATIO: u64 = 8;
 /// How many fresh runs are worth merging, however small.
 const FRESH_RUNS: usize = 4;
 /// How many bytes are worth rewriting to free one that is hidden. Tombstones slow listings, too.
@@ -25,7 +24,7 @@ pub struct Job {
 }
 
 /// The most pressing compaction, if any is called for.
-pub fn next(tree: &Tree, sizes: &Sizes) -> Option<Job> {
+pub fn next(tree: &Tree, sizes: &IndexSizes) -> Option<Job> {
     let fresh = (fresh_pressure(tree, sizes), None);
     let levels = (0..BOTTOM).map(|level| (level_pressure(tree, level, sizes), Some(level)));
     match levels.chain([fresh]).max_by(|a, b| a.0.total_cmp(&b.0))? {
@@ -42,26 +41,26 @@ pub fn next(tree: &Tree, sizes: &Sizes) -> Option<Job> {
 }
 
 /// The weight that a level above the bottom may have: none, if it would be too small to help.
-fn allowance_bytes(tree: &Tree, level: usize, sizes: &Sizes) -> u64 {
+fn allowance_bytes(tree: &Tree, level: usize, sizes: &IndexSizes) -> u64 {
     let bottom_bytes = tree.levels[BOTTOM].sum(Table::weight_bytes);
-    let bytes = bottom_bytes / LEVEL_RATIO.pow((BOTTOM - level) as u32);
+    let bytes = bottom_bytes / sizes.level_ratio.pow((BOTTOM - level) as u32);
     if bytes < sizes.level_bytes { 0 } else { bytes }
 }
 
 /// The level that fresh runs go to. They must not pass one that holds anything.
-fn top_level(tree: &Tree, sizes: &Sizes) -> usize {
+fn top_level(tree: &Tree, sizes: &IndexSizes) -> usize {
     let in_use = |&level: &usize| {
         !tree.levels[level].0.is_empty() || allowance_bytes(tree, level, sizes) > 0
     };
     (0..BOTTOM).find(in_use).unwrap_or(BOTTOM)
 }
 
-fn level_pressure(tree: &Tree, level: usize, sizes: &Sizes) -> f64 {
+fn level_pressure(tree: &Tree, level: usize, sizes: &IndexSizes) -> f64 {
     let weight_bytes = tree.levels[level].sum(Table::weight_bytes);
     weight_bytes as f64 / allowance_bytes(tree, level, sizes).max(1) as f64
 }
 
-fn fresh_pressure(tree: &Tree, sizes: &Sizes) -> f64 {
+fn fresh_pressure(tree: &Tree, sizes: &IndexSizes) -> f64 {
     let total = |runs: &[Run], measure: fn(&Table) -> u64| {
         runs.iter().map(|run| run.sum(measure)).sum::<u64>() as f64
     };
@@ -73,7 +72,7 @@ fn fresh_pressure(tree: &Tree, sizes: &Sizes) -> f64 {
 }
 
 /// A table of dense deletes, which pays for its own way down.
-fn deletes(tree: &Tree, sizes: &Sizes) -> Option<Job> {
+fn deletes(tree: &Tree, sizes: &IndexSizes) -> Option<Job> {
     (0..BOTTOM).find_map(|level| {
         let pays = |table: &&Arc<Table>| {
             let hidden_bytes = table.contents.hidden_bytes;

@@ -4,9 +4,8 @@
 use std::any::Any;
 use std::mem;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
-use parking_lot::{Condvar, Mutex};
+use parking_lot::Mutex;
 
 use super::builder::RunBuilder;
 use super::memtable::Memtable;
@@ -15,18 +14,12 @@ use super::tree::{Run, Tree};
 use super::view::LsmView;
 use crate::{Result, StoreError};
 
-/// With this many fresh runs, a flush waits for the compactor, lest reads grow ever slower.
-const MAX_FRESH_RUNS: usize = 24;
-
 pub struct Shared {
     pub shelf: Shelf,
     /// Never held across a call to the disk.
     pub state: Mutex<State>,
-    /// Signalled when there is news for the compactor, or from it.
-    pub changed: Condvar,
     /// Held while the manifest and the tree in memory may differ.
     committing: Mutex<()>,
-    closed: AtomicBool,
 }
 
 #[derive(Default)]
@@ -40,9 +33,7 @@ pub struct State {
     /// Tables and memtables that only views still need. Freeing them can take a while, so it is
     /// left to the compactor and the flusher, not to whoever drops the last view.
     pub retired: Vec<Arc<dyn Any + Send + Sync>>,
-    /// Whether the last compaction found no room.
-    pub cramped: bool,
-    /// What stopped the compactor, or left the manifest in doubt.
+    /// What left the manifest in doubt.
     pub fault: Option<StoreError>,
 }
 
@@ -78,9 +69,7 @@ impl Shared {
         Shared {
             shelf,
             state: Mutex::new(State { tree: Arc::new(tree), ..State::default() }),
-            changed: Condvar::new(),
             committing: Mutex::default(),
-            closed: AtomicBool::new(false),
         }
     }
 
@@ -98,15 +87,6 @@ impl Shared {
         Ok(Basis { epoch: state.epoch, sealed: state.sealed.clone(), tree: state.tree.clone() })
     }
 
-    /// The basis for a flush, once the compactor is not far behind. A compactor that has no room
-    /// is not waited for: the flush may be what lets the Raft log make some.
-    pub fn await_compactor(&self) -> Result<Basis> {
-        self.changed.wait_while(&mut self.state.lock(), |state| {
-            state.tree.fresh.len() >= MAX_FRESH_RUNS && !state.cramped && state.fault.is_none()
-        });
-        self.basis()
-    }
-
     /// Makes a new run durable and has `place` put it in the tree, unless `epoch` has passed.
     /// `then` runs as the new tree becomes visible. After [`StoreError::Full`] nothing has changed.
     pub fn commit(
@@ -120,6 +100,7 @@ impl Shared {
         let committing = self.committing.lock();
         let old = self.basis()?;
         if epoch.is_some_and(|epoch| epoch != old.epoch) {
+            tracing::debug!("a snapshot overtook a flush or a compaction of the index");
             return Ok(());
         }
         let mut tree = Tree::clone(&old.tree);
@@ -129,7 +110,7 @@ impl Shared {
             Err(StoreError::Full) => return Err(StoreError::Full),
             saved => {
                 builder.adopt();
-                saved.inspect_err(|fault| self.fail(fault.clone()))?;
+                saved.inspect_err(|fault| self.state.lock().fault = Some(fault.clone()))?;
             }
         }
 
@@ -142,7 +123,6 @@ impl Shared {
         state.retired.extend(unused.into_iter().map(|table| table as _));
         then(&mut state);
         drop((state, committing));
-        self.changed.notify_all();
         self.shelf.remove(&unused_ids);
         Ok(())
     }
@@ -159,20 +139,5 @@ impl Shared {
     pub fn check_files(&self) -> Result<()> {
         let _committing = self.committing.lock();
         self.basis()?.tree.check_files(&self.shelf)
-    }
-
-    pub fn fail(&self, fault: StoreError) {
-        self.state.lock().fault.get_or_insert(fault);
-        self.changed.notify_all();
-    }
-
-    pub fn close(&self) {
-        self.closed.store(true, Ordering::Relaxed);
-        self.fail(StoreError::Failed("the index is closed".into()));
-    }
-
-    /// Cheap enough for a compaction to ask as it goes.
-    pub fn is_closed(&self) -> bool {
-        self.closed.load(Ordering::Relaxed)
     }
 }

@@ -15,6 +15,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use quick_cache::Weighter;
+use quick_cache::sync::DefaultLifecycle;
+use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 use shardwright_core::ids::Owner;
 use shardwright_core::seal::checksum;
@@ -22,8 +24,11 @@ use shardwright_host::{Disk, File};
 
 use super::block::Block;
 use super::filter::{self, KeyHash};
-use super::{Entries, Entry, Sizes};
+use super::{Entries, Entry, IndexSizes};
 use crate::{Result, StoreError};
+
+/// The directory that holds the index.
+pub const DIR: &str = "index";
 
 /// Some bytes of a table, and what they must add up to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,8 +64,17 @@ pub struct Chapter {
     pub filter: Pointer,
 }
 
-/// Parts of tables, by the table's id and their offset.
-type Cache<T> = quick_cache::sync::Cache<(u64, u64), Arc<T>, ByMemory>;
+/// Parts of tables, by the table's id and their offset. The hash has no random seed, so that a
+/// simulation evicts the same parts each time that it is run.
+type Cache<T> = quick_cache::sync::Cache<(u64, u64), Arc<T>, ByMemory, FxBuildHasher>;
+
+fn new_cache<T: ?Sized>(bytes: u64, usual_part_bytes: u64) -> Arc<Cache<T>>
+where
+    ByMemory: Weighter<(u64, u64), Arc<T>>,
+{
+    let parts = (bytes / usual_part_bytes) as usize;
+    Arc::new(Cache::with(parts, bytes, ByMemory, FxBuildHasher, DefaultLifecycle::default()))
+}
 
 /// What it costs to keep anything in a cache.
 const CACHE_OVERHEAD_BYTES: usize = 192;
@@ -85,7 +99,7 @@ impl Weighter<(u64, u64), Arc<[u8]>> for ByMemory {
 pub struct Shelf {
     pub disk: Arc<dyn Disk>,
     pub owner: Owner,
-    pub sizes: Sizes,
+    pub sizes: IndexSizes,
     next_id: Arc<AtomicU64>,
     blocks: Arc<Cache<Block>>,
     /// Apart from the blocks, so that a long listing cannot push them out.
@@ -93,11 +107,9 @@ pub struct Shelf {
 }
 
 impl Shelf {
-    pub fn new(disk: Arc<dyn Disk>, owner: Owner, sizes: Sizes) -> Shelf {
-        let (block_bytes, filter_bytes) = (sizes.block_cache_bytes, sizes.filter_cache_bytes);
-        let blocks = Cache::with_weighter(block_bytes as usize / 4096, block_bytes, ByMemory);
-        let filters = Cache::with_weighter(filter_bytes as usize / 2048, filter_bytes, ByMemory);
-        let (blocks, filters) = (Arc::new(blocks), Arc::new(filters));
+    pub fn new(disk: Arc<dyn Disk>, owner: Owner, sizes: IndexSizes) -> Shelf {
+        let blocks = new_cache(sizes.block_cache_bytes, 4096);
+        let filters = new_cache(sizes.filter_cache_bytes, 2048);
         Shelf { disk, owner, sizes, next_id: Arc::default(), blocks, filters }
     }
 
@@ -117,7 +129,7 @@ impl Shelf {
     }
 
     pub fn sync_names(&self) -> Result<()> {
-        self.disk.sync_dir("").map_err(|error| StoreError::sync("index", error))
+        self.disk.sync_dir(DIR).map_err(|error| StoreError::sync(DIR, error))
     }
 
     /// Removes tables that no manifest names. Views that have them open can still read them.
@@ -136,7 +148,7 @@ impl Shelf {
 }
 
 pub fn file_name(id: u64) -> String {
-    format!("{id:010}.table")
+    format!("{DIR}/{id:010}.table")
 }
 
 /// Whether a read goes through the cache.

@@ -1,7 +1,7 @@
 //! The index against a plain map, and through crashes and rot.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::thread;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -9,15 +9,18 @@ use shardwright_core::seal::checksum;
 use shardwright_host::MemoryDisk;
 
 use super::*;
+use crate::TEST_OWNER;
 
 /// So small that a few thousand keys fill several levels, and the caches overflow.
-const TINY: Sizes = Sizes {
+const TINY: IndexSizes = IndexSizes {
     block_bytes: 100,
     chapter_blocks: 3,
     table_bytes: 1000,
     table_tombstones: 40,
     level_bytes: 300,
+    level_ratio: 8,
     slack_bytes: 200,
+    max_fresh_runs: 24,
     block_cache_bytes: 64 << 10,
     filter_cache_bytes: 64 << 10,
 };
@@ -29,7 +32,7 @@ fn key(number: u32) -> Vec<u8> {
 }
 
 fn create(disk: &MemoryDisk) -> LsmIndex {
-    LsmIndex::create_on(disk.shared(), crate::TEST_OWNER, TINY).unwrap()
+    LsmIndex::create(disk.shared(), TEST_OWNER, TINY).unwrap()
 }
 
 fn rows(view: &dyn View) -> index::Result<Model> {
@@ -37,7 +40,7 @@ fn rows(view: &dyn View) -> index::Result<Model> {
 }
 
 fn stored(disk: &MemoryDisk) -> index::Result<Model> {
-    rows(&*LsmIndex::open_on(disk.shared(), crate::TEST_OWNER, TINY)?.view())
+    rows(&*LsmIndex::open(disk.shared(), TEST_OWNER, TINY)?.view())
 }
 
 fn write(index: &LsmIndex, model: &mut Model, changes: impl IntoIterator<Item = Change>) {
@@ -68,15 +71,19 @@ fn checkpoint(index: &LsmIndex) {
     assert_eq!(index.flush(), Ok(true));
 }
 
-fn await_state(index: &LsmIndex, reached: impl Fn(&State) -> bool) {
-    while !reached(&index.shared.state.lock()) {
-        index.shared.basis().unwrap();
-        thread::sleep(Duration::from_millis(1));
-    }
+fn settle(index: &LsmIndex) {
+    while index.compact().unwrap() {}
 }
 
-fn settle(index: &LsmIndex) {
-    await_state(index, |state| plan::next(&state.tree, &TINY).is_none());
+/// Does `work` while another thread compacts, as in a server.
+fn beside_compaction(index: &LsmIndex, work: impl FnOnce() + Send) {
+    thread::scope(|scope| {
+        let worker = scope.spawn(work);
+        while !worker.is_finished() {
+            settle(index);
+            thread::yield_now();
+        }
+    });
 }
 
 fn replace(index: &LsmIndex, rows: &Model) -> index::Result<()> {
@@ -104,28 +111,37 @@ fn views_keep_their_moment_through_writes_compactions_and_installs() {
         let (disk, rng) = (MemoryDisk::new(seed), &mut SmallRng::seed_from_u64(seed));
         let (index, mut model) = (create(&disk), Model::new());
         let mut views = vec![(index.view(), model.clone()); 8];
-        for _ in 0..800 {
-            match rng.random_range(0..200) {
-                0 => {
-                    model = views[0].1.clone();
-                    replace(&index, &model).unwrap();
+        // The first seeds race the compactor. The rest wait for it, so that the shapes of their
+        // trees do not depend on timing.
+        let is_race = seed < 12;
+        let mut work = || {
+            for _ in 0..800 {
+                match rng.random_range(0..200) {
+                    0 => {
+                        model = views[0].1.clone();
+                        replace(&index, &model).unwrap();
+                    }
+                    1..30 => index.seal(),
+                    30..60 => assert_eq!(index.flush(), Ok(true)),
+                    60..70 => views[rng.random_range(0..8)] = (index.view(), model.clone()),
+                    70..80 => index.scrub(2000).unwrap(),
+                    _ => write_random(&index, &mut model, rng),
                 }
-                1..30 => index.seal(),
-                30..60 => assert_eq!(index.flush(), Ok(true)),
-                60..70 => views[rng.random_range(0..8)] = (index.view(), model.clone()),
-                70..80 => index.scrub(2000).unwrap(),
-                _ => write_random(&index, &mut model, rng),
+                assert_shows(&*index.view(), &model, rng);
+                let (old_view, old_model) = &views[rng.random_range(0..8)];
+                assert_shows(&**old_view, old_model, rng);
+                if !is_race {
+                    settle(&index);
+                    let tree = index.shared.basis().unwrap().tree;
+                    deepest =
+                        deepest.max(tree.levels.iter().filter(|run| !run.0.is_empty()).count());
+                }
             }
-            assert_shows(&*index.view(), &model, rng);
-            let (old_view, old_model) = &views[rng.random_range(0..8)];
-            assert_shows(&**old_view, old_model, rng);
-            // The first seeds race the compactor. The rest wait for it, so that the shapes of their
-            // trees do not depend on timing.
-            if seed >= 12 {
-                settle(&index);
-                let tree = index.shared.basis().unwrap().tree;
-                deepest = deepest.max(tree.levels.iter().filter(|run| !run.0.is_empty()).count());
-            }
+        };
+        if is_race {
+            beside_compaction(&index, work)
+        } else {
+            work()
         }
         settle(&index);
     }
@@ -139,7 +155,7 @@ fn a_crash_returns_to_exactly_one_checkpoint() {
         drop(create(&disk));
         let mut allowed = vec![Model::new()];
         for _ in 0..10 {
-            let index = LsmIndex::open_on(disk.shared(), crate::TEST_OWNER, TINY)
+            let index = LsmIndex::open(disk.shared(), TEST_OWNER, TINY)
                 .unwrap_or_else(|e| panic!("seed {seed}: {e}"));
             let mut model = rows(&*index.view()).unwrap();
             assert!(allowed.contains(&model), "seed {seed}");
@@ -160,7 +176,9 @@ fn a_crash_returns_to_exactly_one_checkpoint() {
                     model = allowed[1].clone();
                     replace(&index, &model)
                 } else {
-                    index.flush().map(|flushed| assert!(flushed))
+                    let steps = rng.random_range(0..4);
+                    let compacted = (0..steps).try_for_each(|_| index.compact().map(drop));
+                    compacted.and_then(|()| index.flush()).map(|flushed| assert!(flushed))
                 };
                 match outcome {
                     Ok(()) => allowed.remove(0),
@@ -188,10 +206,18 @@ fn an_install_voids_a_flush_that_began_before_it() {
 }
 
 #[test]
+fn a_flush_compacts_when_compaction_is_far_behind() {
+    let index = create(&MemoryDisk::new(0));
+    for number in 0..100 {
+        index.write(vec![(key(number), Some(vec![]))]);
+        checkpoint(&index);
+        assert!(index.shared.basis().unwrap().tree.fresh.len() <= TINY.max_fresh_runs);
+    }
+}
+
+#[test]
 fn flushed_memtables_are_freed_without_the_compactor() {
-    let shelf = Shelf::new(MemoryDisk::new(0).shared(), crate::TEST_OWNER, TINY);
-    let shared = Arc::new(Shared::new(shelf, Tree::default()));
-    let index = LsmIndex { shared, compactor: None, flushing: ().into(), scrubbed: None.into() };
+    let index = create(&MemoryDisk::new(0));
     let _long_kept = index.view();
     for number in 0..10 {
         index.write(vec![(key(number), Some(vec![]))]);
@@ -228,7 +254,8 @@ fn a_full_disk_loses_nothing_and_is_recovered_from() {
         disk.set_capacity(Some(disk.used_bytes() + rng.random_range(0..5000)));
         refusals += u32::from(!index.flush().unwrap());
         assert_shows(&*index.view(), &model, rng);
-        cramped |= index.shared.state.lock().cramped;
+        settle(&index);
+        cramped |= plan::next(&index.shared.basis().unwrap().tree, &TINY).is_some();
     }
     disk.set_capacity(None);
     checkpoint(&index);
@@ -250,7 +277,7 @@ fn garbage_goes_by_itself() {
             checkpoint(&index);
         }
         settle(&index);
-        await_state(&index, |state| state.retired.is_empty());
+        assert!(index.shared.state.lock().retired.is_empty());
         let tree = index.shared.basis().unwrap().tree;
         tree.tables().map(|table| table.contents.raw_bytes).sum::<u64>()
     };
@@ -285,8 +312,8 @@ fn every_flipped_bit_is_found_and_none_changes_an_answer() {
         for offset in 0..len {
             disk.flip_bit(&name, offset, offset as u8 % 8);
             assert!(is_damaged((0..40).try_for_each(|_| running.scrub(300))), "{name} {offset}");
-            match LsmIndex::open_on(disk.durable_copy().shared(), crate::TEST_OWNER, TINY) {
-                Err(error) => assert!(is_damaged::<()>(Err(error.into()))),
+            match LsmIndex::open(disk.durable_copy().shared(), TEST_OWNER, TINY) {
+                Err(error) => assert!(is_damaged::<()>(Err(error))),
                 Ok(index) => {
                     let view = index.view();
                     let found = rows(&*view);
@@ -339,8 +366,8 @@ fn compaction_reports_rot_rather_than_dropping_rows() {
     disk.flip_bit(&table::file_name(0), 10, 0);
     let fault = loop {
         write(&index, &mut model, (0..100).map(|n| (key(n), Some(vec![1]))));
-        index.seal();
-        if let Err(fault) = index.flush() {
+        checkpoint(&index);
+        if let Err(fault) = index.compact() {
             break fault;
         }
     };
@@ -358,11 +385,11 @@ fn the_format_is_pinned() {
     assert_eq!(
         files,
         [
-            "0000000000.table 933 5d483612",
-            "0000000001.table 948 c8144498",
-            "0000000002.table 235 1999f588",
-            "0000000003.table 107 181892e0",
-            "manifest 66 dcf67c0c"
+            "index/0000000000.table 933 5d483612",
+            "index/0000000001.table 948 c8144498",
+            "index/0000000002.table 235 1999f588",
+            "index/0000000003.table 107 181892e0",
+            "index/manifest 56 9563ec52"
         ]
     );
 }

@@ -9,13 +9,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use super::Entries;
-use super::table::{Label, Reading, Shelf, Table, file_name};
+use super::table::{DIR, Label, Reading, Shelf, Table, file_name};
 use crate::{Result, StoreError, note};
 
 /// Enough for hundreds of gigabytes. The upper ones stay empty until they are needed.
 pub const LEVELS: usize = 5;
 
-const MANIFEST: &str = "manifest";
+const MANIFEST: &str = "index/manifest";
 
 /// The fresh runs, then the levels.
 type Manifest = (Vec<Vec<Label>>, [Vec<Label>; LEVELS]);
@@ -74,6 +74,8 @@ impl Tree {
     }
 
     pub fn create(shelf: &Shelf) -> Result<Tree> {
+        shelf.disk.create_dir(DIR).map_err(|error| StoreError::io(DIR, error))?;
+        shelf.disk.sync_dir("").map_err(|error| StoreError::sync(DIR, error))?;
         // The old files go first, in case their room is needed, and for good, since their names
         // will be used again.
         remove_all_but(shelf, &BTreeSet::new())?;
@@ -141,7 +143,8 @@ fn load(shelf: &Shelf) -> Result<Manifest> {
 }
 
 fn list(shelf: &Shelf) -> Result<BTreeSet<String>> {
-    shelf.disk.list("").map(BTreeSet::from_iter).map_err(|error| StoreError::io("index", error))
+    let names = shelf.disk.list(DIR).map_err(|error| StoreError::io(DIR, error))?;
+    Ok(names.iter().map(|name| format!("{DIR}/{name}")).collect())
 }
 
 fn remove_all_but(shelf: &Shelf, kept: &BTreeSet<String>) -> Result<()> {
