@@ -71,6 +71,9 @@ pub trait Index: Send + Sync {
 
     /// The bytes allocated on disk.
     fn disk_bytes(&self) -> u64;
+
+    /// The bytes of the stored rows, without padding: a measure of what a snapshot would cost.
+    fn stored_bytes(&self) -> u64;
 }
 
 /// A replacement for the whole index, filled from a snapshot.

@@ -123,6 +123,10 @@ impl Index for ObservedIndex {
     fn disk_bytes(&self) -> u64 {
         self.real.disk_bytes()
     }
+
+    fn stored_bytes(&self) -> u64 {
+        self.real.stored_bytes()
+    }
 }
 
 struct ObservedReplacement {

@@ -73,6 +73,10 @@ impl Index for Map {
         Ok(())
     }
 
+    fn stored_bytes(&self) -> u64 {
+        0
+    }
+
     fn disk_bytes(&self) -> u64 {
         0
     }

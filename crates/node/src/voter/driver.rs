@@ -375,7 +375,7 @@ impl Driver {
         let (settings, host) = (&voter.context.settings, &voter.context.host);
         let (limit, keep) = (settings.log_keep_bytes, Duration::from_millis(settings.log_keep_ms));
         let (pinned, snapshot_bytes) =
-            (voter.transfers.oldest(host.now()), voter.index.disk_bytes());
+            (voter.transfers.oldest(host.now()), voter.index.stored_bytes());
         let now = host.now();
         let base = self.raft.mut_store().compact(|index, arrived, bytes| {
             let is_old = now >= arrived + keep && bytes > snapshot_bytes / 4;

@@ -221,6 +221,11 @@ impl Index for LsmIndex {
         let tables = tree.tables().map(|table| table.file_bytes().next_multiple_of(PAGE_BYTES));
         tables.sum::<u64>() + PAGE_BYTES
     }
+
+    fn stored_bytes(&self) -> u64 {
+        let tree = self.shared.state.lock().tree.clone();
+        tree.tables().map(|table| table.file_bytes()).sum()
+    }
 }
 
 /// Tables that no manifest names yet.

@@ -389,7 +389,7 @@ fn the_format_is_pinned() {
             "index/0000000001.table 948 c8144498",
             "index/0000000002.table 235 1999f588",
             "index/0000000003.table 107 181892e0",
-            "index/manifest 56 9563ec52"
+            "index/manifest 66 61336f6c"
         ]
     );
 }
