@@ -13,6 +13,12 @@ use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser, Subcommand};
 
+// Cargo builds a crate once, with every feature that anything in the same command asks for.
+const _: () = assert!(
+    !shardwright_core::flaws::ARE_BUILT_IN,
+    "the server must not be built with the simulator's flaws: build the simulator by itself"
+);
+
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 

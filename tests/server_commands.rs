@@ -2,6 +2,9 @@
 
 #![cfg(target_os = "linux")]
 
+#[path = "harness/binary.rs"]
+mod binary;
+
 use std::fs;
 use std::net::TcpListener;
 use std::os::unix::fs::PermissionsExt;
@@ -59,7 +62,7 @@ impl Site {
     }
 
     fn command(&self, line: &str) -> Command {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_shardwright"));
+        let mut command = Command::new(binary::binary());
         command.args(line.replace("PORT", &self.port.to_string()).split(' '));
         command.current_dir(&self.dir).env("RUST_LOG", "warn").stdout(Stdio::null());
         command

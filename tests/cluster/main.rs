@@ -1,6 +1,6 @@
 //! Tests with real processes, sockets, files and clients, in one binary so that it links once.
 //!
-//! To run some: `cargo test --release --test cluster outages`. With `SHARDWRIGHT_KEEP=1`, a test
+//! To run some: `cargo test --test cluster outages`. With `SHARDWRIGHT_KEEP=1`, a test
 //! that fails leaves its logs and data directories behind.
 
 #[path = "../harness/mod.rs"]

@@ -4,26 +4,33 @@
 //! the values checked. However it ends, its processes are killed and its files removed; if it
 //! failed, the end of each server's log is printed first.
 
+mod binary;
 mod cluster;
 pub mod files;
+mod http;
 mod load;
 pub mod monitoring;
 mod process;
 #[cfg(target_os = "linux")]
 mod shim;
 mod site;
+pub mod tls;
+mod up;
 mod values;
 
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 
+pub use binary::binary;
 pub use cluster::Cluster;
+pub use http::Request;
 pub use load::Load;
 pub use process::{Process, fails, shardwright, succeeds};
 #[cfg(target_os = "linux")]
 pub use shim::Shim;
 pub use site::Site;
+pub use up::Up;
 pub use values::{BUCKET, Value, Values};
 
 pub const KIB: usize = 1 << 10;

@@ -1,9 +1,8 @@
 //! What tests of the monitoring routes share.
 
 use std::fs;
-use std::process::Command;
 
-use super::{Cluster, succeeds};
+use super::Cluster;
 
 /// A name that is not loopback's, so that requests to it need the token.
 pub const ELSEWHERE: &str = "shardwright.test";
@@ -17,12 +16,4 @@ pub async fn two_sets_of_three() -> Cluster {
     cluster.open().await;
     cluster.recovered().await;
     cluster
-}
-
-/// The status and the body of an answer.
-pub async fn curl(url: &str, arguments: &[&str]) -> (u16, String) {
-    let mut curl = Command::new("curl");
-    curl.args(["--silent", "--noproxy", "*", "--write-out", "%{http_code}", url]).args(arguments);
-    let mut body = succeeds(&mut curl).await;
-    (body.split_off(body.len() - 3).parse().unwrap(), body)
 }

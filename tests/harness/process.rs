@@ -7,11 +7,11 @@ use std::process::{Child, Command, ExitStatus, Stdio};
 use anyhow::Context;
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 
-use super::{PATIENCE, eventually};
+use super::{PATIENCE, binary, eventually};
 
 /// The binary under test, with these space-separated arguments.
 pub fn shardwright(arguments: &str) -> Command {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_shardwright"));
+    let mut command = Command::new(binary());
     command.args(arguments.split_whitespace()).env_remove("SHARDWRIGHT_CLUSTER");
     command
 }
@@ -51,12 +51,12 @@ impl Process {
         Process::spawn(command.stdin(Stdio::null()).stdout(log.try_clone().unwrap()).stderr(log))
     }
 
-    fn spawn(command: &mut Command) -> Process {
+    pub fn spawn(command: &mut Command) -> Process {
         #[cfg(target_os = "linux")]
         die_with_this_thread(command);
         Process(command.spawn().unwrap_or_else(|error| {
             let program = command.get_program().display();
-            panic!("this test needs {program}; .ci/run shows how to install it ({error})")
+            panic!("this test needs {program}; `scripts/test install` installs it ({error})")
         }))
     }
 

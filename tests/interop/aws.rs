@@ -3,17 +3,23 @@
 use std::fs;
 use std::process::Command;
 
-use crate::harness::{BUCKET, Cluster, KIB, MIB, Value, succeeds};
+use shardwright_client::Config;
+
+use crate::harness::{BUCKET, Cluster, KIB, MIB, Site, Up, Value, fails, succeeds};
 
 pub fn require(what: &str, program: &str, arguments: &[&str]) {
     let works =
         Command::new(program).args(arguments).output().is_ok_and(|ran| ran.status.success());
-    assert!(works, "this test needs {what}; .ci/run shows how to install it");
+    assert!(works, "this test needs {what}; `scripts/test install` installs it");
 }
 
 /// A program that finds the cluster, and nothing of its user's own AWS settings.
 pub fn configured(cluster: &Cluster, program: &str) -> Command {
-    let (config, credentials) = (cluster.site.path("aws-config"), cluster.credentials());
+    configured_at(&cluster.site, cluster.credentials(), program)
+}
+
+fn configured_at(site: &Site, credentials: Config, program: &str) -> Command {
+    let config = site.path("aws-config");
     fs::write(&config, "[default]\nregion = us-east-1\ns3 =\n  signature_version = s3v4\n")
         .unwrap();
     let mut command = Command::new(program);
@@ -21,7 +27,7 @@ pub fn configured(cluster: &Cluster, program: &str) -> Command {
         command.env_remove(name);
     }
     command
-        .current_dir(cluster.site.dir())
+        .current_dir(site.dir())
         .env("AWS_CONFIG_FILE", config)
         .env("AWS_ACCESS_KEY_ID", credentials.access_key)
         .env("AWS_SECRET_ACCESS_KEY", credentials.secret_key)
@@ -111,4 +117,26 @@ async fn curl_appends_to_the_log_and_reads_it() {
     assert_eq!(curl("log/2", &[]).await, "hello");
     assert!(curl("log?from=2", &[]).await.starts_with(r#"{"position":2,"op":"append","size":5"#));
     assert!(curl("status", &[]).await.contains(r#""position":2"#));
+}
+
+#[tokio::test]
+async fn the_aws_cli_and_curl_speak_https() {
+    let up = Up::new(1, "--https").await;
+    let program = |name| {
+        let mut command = configured_at(&up.site, up.founder(), name);
+        let ca = up.file.ca.as_ref().unwrap();
+        command.env("AWS_CA_BUNDLE", ca).env("CURL_CA_BUNDLE", ca);
+        command
+    };
+    let (film, object) = (Value::fresh(3 * MIB).bytes(), format!("s3://{BUCKET}/film"));
+    fs::write(up.site.path("film"), &film).unwrap();
+    for (id, from, to) in [(0, "film", &*object), (1, &object, "copy")] {
+        let url = up.url(id, "");
+        succeeds(program("aws").args(["--endpoint-url", &url, "s3", "cp", from, to])).await;
+    }
+    assert!(fs::read(up.site.path("copy")).unwrap() == film);
+
+    let health = up.url(2, "/shardwright/health");
+    succeeds(program("curl").args(["--fail", "--tls-max", "1.2", &health])).await;
+    fails(program("curl").args(["--fail", &health.replace("https", "http")])).await;
 }

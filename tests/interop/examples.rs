@@ -8,7 +8,7 @@ use anyhow::ensure;
 use rustix::process::{Pid, Signal, kill_process_group};
 
 use crate::aws::require;
-use crate::harness::{Cluster, Process, Site, eventually, succeeds};
+use crate::harness::{Cluster, Process, Site, binary, eventually, succeeds};
 
 /// An example and all that it starts, which are killed together when this is dropped.
 struct Example(Process);
@@ -22,7 +22,7 @@ impl Example {
         require("ffmpeg", "ffmpeg", &["-version"]);
         require("jq", "jq", &["--version"]);
         let mut command = Command::new(format!("{}/examples/{name}", env!("CARGO_MANIFEST_DIR")));
-        command.env("SHARDWRIGHT", env!("CARGO_BIN_EXE_shardwright")).process_group(0);
+        command.env("SHARDWRIGHT", binary()).process_group(0);
         Example(Process::logged(arrange(&mut command), &site.path("example.log")))
     }
 }

@@ -1,5 +1,7 @@
 //! Tests with other people's programs: the AWS CLI, boto3, curl, rclone, s3cmd, ffmpeg, Prometheus
 //! and Chromium. A test that lacks its program fails, and names it.
+//!
+//! `cargo test` leaves this suite out. `scripts/test install interop` installs the programs and runs it.
 
 // The cluster tests use all of the harness, so they are the ones to report what is unused.
 #[allow(dead_code, unused_imports)]
@@ -9,4 +11,5 @@ mod harness;
 mod aws;
 mod examples;
 mod monitoring;
+mod shells;
 mod sync;

@@ -1,12 +1,16 @@
 //! Plausible mistakes, which the simulator plants one at a time to show that it would catch them.
 //!
-//! Only the simulator turns on the `flaws` feature. Without it nothing can be planted, and every
-//! hook is a constant that the compiler removes.
+//! Without the `flaws` feature nothing can be planted, and every hook is a constant that the
+//! compiler removes. No crate turns the feature on unless it is asked to, and the `shardwright`
+//! command does not compile with it.
 
 use shardwright_code::Level;
 
 use crate::ids::Serial;
 use crate::set::Excerpt;
+
+/// Whether flaws can be planted in this build.
+pub const ARE_BUILT_IN: bool = cfg!(feature = "flaws");
 
 /// A rule that is broken on purpose.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

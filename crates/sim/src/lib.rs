@@ -57,6 +57,13 @@ pub struct Options {
     pub verbose: bool,
 }
 
+impl Options {
+    /// Whether they change the servers' code, which only a build with the `flaws` feature can do.
+    pub fn needs_flaws(&self) -> bool {
+        self.flaw.is_some() || self.sweep_all
+    }
+}
+
 /// How a run went. The same seed and options give the same report.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Report {
@@ -87,8 +94,7 @@ where
     F: Future<Output = ()> + Send + 'static,
 {
     trace::begin(options.verbose);
-    shardwright_core::flaws::plant(options.flaw);
-    shardwright_core::flaws::sweep_all(options.sweep_all);
+    plant(options);
     let mut dice = Dice::new(seed);
     let scenario = Scenario::random(&mut dice, options);
     let world = World::new(dice);
@@ -106,6 +112,17 @@ where
     let (fingerprint, elapsed) = (world.fingerprint(), world.now());
     cluster.dismantle();
     Report { seed, failure, fingerprint, elapsed, counts: trace::finish() }
+}
+
+#[cfg(feature = "flaws")]
+fn plant(options: Options) {
+    shardwright_core::flaws::plant(options.flaw);
+    shardwright_core::flaws::sweep_all(options.sweep_all);
+}
+
+#[cfg(not(feature = "flaws"))]
+fn plant(options: Options) {
+    assert!(!options.needs_flaws(), "these options need `--features flaws`: {options:?}");
 }
 
 /// Runs seeds on several threads, and hands over each report, until `take` returns `false`.

@@ -60,7 +60,8 @@ impl Arguments {
         let sweep_all = self.sweep_all.then(|| " --sweep-all".into());
         let options: String =
             servers.into_iter().chain(sets).chain(flaw).chain(sweep_all).collect();
-        format!("cargo run --release -p shardwright-sim -- --replay {seed}{options}")
+        let features = if cfg!(feature = "flaws") { " --features flaws" } else { "" };
+        format!("cargo run --release -p shardwright-sim{features} -- --replay {seed}{options}")
     }
 }
 
@@ -77,6 +78,10 @@ fn main() -> ExitCode {
         sweep_all: arguments.sweep_all,
         verbose: arguments.replay.is_some(),
     };
+    if options.needs_flaws() && !cfg!(feature = "flaws") {
+        eprintln!("error: build with `--features flaws` to use --flaw or --sweep-all");
+        return ExitCode::FAILURE;
+    }
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let (started, mut simulated) = (Instant::now(), Duration::ZERO);
     let (mut totals, mut ran, mut failed) = (Counts::new(), 0, 0);

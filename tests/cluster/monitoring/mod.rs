@@ -2,40 +2,41 @@
 
 mod logs;
 
+use base64::prelude::{BASE64_STANDARD, Engine};
 use shardwright_client::{NodeState, Status};
 
-use crate::harness::monitoring::{ELSEWHERE, curl, token, two_sets_of_three};
-use crate::harness::{BUCKET, Cluster, KIB, Value};
+use crate::harness::monitoring::{ELSEWHERE, token, two_sets_of_three};
+use crate::harness::{BUCKET, Cluster, KIB, Request, Value};
 
 #[tokio::test]
 async fn the_routes_are_open_on_loopback_and_elsewhere_need_a_token_that_opens_nothing_else() {
     let mut cluster = Cluster::new(3).await;
-    let (token, keys, host) =
-        (token(&cluster), cluster.credentials(), format!("Host: {ELSEWHERE}"));
-    let (bearer, user) = (format!("Authorization: Bearer {token}"), format!("me:{token}"));
-    let key = format!("{}:{}", keys.access_key, keys.secret_key);
+    let (token, key) = (token(&cluster), cluster.credentials());
+    let bearer = |token: &str| format!("Authorization: Bearer {token}");
+    let basic = |password: &str| {
+        format!("Authorization: Basic {}", BASE64_STANDARD.encode(format!("me:{password}")))
+    };
     // Watching is wanted most when there is no majority.
     cluster.kill(&[1, 2]);
-    let url = |path: &str| format!("http://{}/{path}", cluster.endpoint(0));
+    let local = |path: &str| Request::get(&format!("http://{}/{path}", cluster.endpoint(0)));
+    let remote = |path: &str| local(path).header(&format!("Host: {ELSEWHERE}"));
     for route in ["shardwright/metrics", "shardwright/", "shardwright/?json"] {
-        for (arguments, status) in [
-            (&[][..], 200),
-            (&["-H", &host], 401),
-            (&["-H", "X-Forwarded-For: 192.0.2.1"], 401),
-            (&["-H", &host, "-H", &bearer], 200),
-            (&["-H", &host, "-H", "Authorization: Bearer guess"], 403),
-            (&["-H", &host, "--user", &user], 200),
-            (&["-H", &host, "--user", "me:guess"], 401),
-            (&["-H", &host, "--aws-sigv4", "aws:amz:us-east-1:s3", "--user", &key], 200),
+        for (case, request, status) in [
+            ("on loopback", local(route), 200),
+            ("from elsewhere", remote(route), 401),
+            ("through a proxy", local(route).header("X-Forwarded-For: 192.0.2.1"), 401),
+            ("with the token", remote(route).header(&bearer(&token)), 200),
+            ("with a wrong token", remote(route).header(&bearer("guess")), 403),
+            ("with the token as a password", remote(route).header(&basic(&token)), 200),
+            ("with a wrong password", remote(route).header(&basic("guess")), 401),
+            ("with a signature", remote(route).signed(&key), 200),
         ] {
-            // Older versions of curl sign a parameter without a value wrongly.
-            let route = route.replace("json", "json=1");
-            assert_eq!(curl(&url(&route), arguments).await.0, status, "{route} {arguments:?}");
+            assert_eq!(request.send().await.0, status, "{route} {case}");
         }
     }
     for path in ["shardwright/log", "shardwright/keys", BUCKET] {
-        assert_eq!(curl(&url(path), &[]).await.0, 403, "{path}");
-        assert_eq!(curl(&url(path), &["-H", &bearer]).await.0, 403, "{path}");
+        assert_eq!(local(path).send().await.0, 403, "{path}");
+        assert_eq!(local(path).header(&bearer(&token)).send().await.0, 403, "{path}");
     }
 }
 

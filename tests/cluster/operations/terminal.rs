@@ -1,18 +1,31 @@
 //! What the commands do for somebody at a terminal.
 
-use std::fs;
-use std::process::Command;
+use std::fs::{self, File};
+use std::io::Read;
+use std::process::{Command, ExitStatus, Stdio};
+
+use rustix::pty::{OpenptFlags, ioctl_tiocgptpeer, openpt, unlockpt};
 
 use super::{command, two_sets};
-use crate::harness::{BUCKET, Cluster, KIB, MIB, Value, Values, shardwright, succeeds};
+use crate::harness::{BUCKET, Cluster, KIB, MIB, Process, Value, Values, shardwright};
 
-/// Runs a command on a pseudo-terminal, and returns all that it drew.
-async fn on_screen(command: Command) -> String {
-    const SPAWN: &str =
-        "import os, pty, sys; sys.exit(os.waitstatus_to_exitcode(pty.spawn(sys.argv[1:])))";
-    let mut python = Command::new("python3");
-    python.args(["-c", SPAWN]).arg(command.get_program()).args(command.get_args());
-    succeeds(python.env("TERM", "xterm").stdin(std::process::Stdio::null())).await
+/// Runs a command on a pseudo-terminal, and returns how it ended and all that it drew.
+async fn on_screen(mut command: Command) -> (ExitStatus, String) {
+    let flags = OpenptFlags::RDWR | OpenptFlags::NOCTTY | OpenptFlags::CLOEXEC;
+    let screen = openpt(flags).unwrap();
+    unlockpt(&screen).unwrap();
+    let terminal = ioctl_tiocgptpeer(&screen, flags).unwrap();
+    command.env("TERM", "xterm").stdin(Stdio::null());
+    let mut process =
+        Process::spawn(command.stdout(terminal.try_clone().unwrap()).stderr(terminal));
+    // The reading ends, with an error, once nobody has the terminal open.
+    drop(command);
+    let drawn = tokio::task::spawn_blocking(|| {
+        let mut drawn = Vec::new();
+        let _ = File::from(screen).read_to_end(&mut drawn);
+        String::from_utf8_lossy(&drawn).into_owned()
+    });
+    (process.exit().await, drawn.await.unwrap())
 }
 
 #[tokio::test]
@@ -33,7 +46,8 @@ async fn long_commands_draw_bars() {
         (command(&cluster, "cluster drain 1"), &["Draining set 1 ["]),
         (shardwright(&format!("cluster init {hosts}")), &["Writing keys [", "of 3 servers"]),
     ] {
-        let screen = on_screen(command).await;
+        let (status, screen) = on_screen(command).await;
+        assert!(status.success(), "{screen:?}");
         assert!(expected.iter().all(|text| screen.contains(text)), "{expected:?}: {screen:?}");
     }
     cluster.release(&cluster.set(1));
@@ -47,22 +61,7 @@ async fn a_wait_says_what_it_is_waiting_for() {
     let mut cluster = Cluster::formatted(3).await;
     cluster.start(&[0, 1]);
     cluster.serving().await;
-    let wait = command(&cluster, "status --wait-up --timeout 1");
-    let mut shell = Command::new("sh");
-    shell.args(["-c", "! \"$@\"", "sh"]).arg(wait.get_program()).args(wait.get_args());
-    let screen = on_screen(shell).await;
+    let (status, screen) = on_screen(command(&cluster, "status --wait-up --timeout 1")).await;
+    assert!(!status.success(), "{screen:?}");
     assert!(screen.contains("] 2 of 3 up; server 2 is down"), "{screen:?}");
-}
-
-#[tokio::test]
-async fn bash_completes_commands() {
-    const ASK: &str = r#"eval "$("$0" completions bash)"
-        COMP_WORDS=(shardwright cluster rep) COMP_CWORD=2
-        _shardwright shardwright rep cluster; echo "${COMPREPLY[@]}""#;
-    let program = env!("CARGO_BIN_EXE_shardwright");
-    assert_eq!(succeeds(Command::new("bash").args(["-c", ASK, program])).await, "replace\n");
-    for shell in ["zsh", "fish"] {
-        let script = succeeds(&mut shardwright(&format!("completions {shell}"))).await;
-        assert!(script.contains("wait-settled"));
-    }
 }

@@ -2,14 +2,14 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::process::Command;
 
 use anyhow::ensure;
 use shardwright_core::seal::checksum;
 use shardwright_store::frame::HEADER_BYTES;
 use shardwright_store::{OsDisk, note};
+use tokio::net::TcpStream;
 
-use crate::harness::{Cluster, KIB, Values, eventually, fails, files, succeeds};
+use crate::harness::{Cluster, KIB, Values, eventually, fails, files, tls};
 
 const TRAILER_BYTES: usize = HEADER_BYTES + 8;
 
@@ -89,19 +89,14 @@ async fn a_directory_of_another_version_is_left_alone_even_if_one_note_is_lost()
 
 #[tokio::test]
 async fn a_peer_of_another_version_is_refused_and_named() {
-    const CALL: &str = "
-import socket, ssl, sys
-context = ssl.create_default_context()
-context.set_alpn_protocols(['shardwright/5/order'])
-try:
-    context.wrap_socket(socket.create_connection(sys.argv[1].split(':')), server_hostname='any')
-except ssl.SSLError as error:
-    print(error)";
     let cluster = Cluster::new(1).await;
     let config: toml::Table = fs::read_to_string(cluster.config(0)).unwrap().parse().unwrap();
     let address = config["peer_listen"].as_str().unwrap();
-    let answer = succeeds(Command::new("python3").args(["-c", CALL, address])).await;
-    assert!(answer.contains("no application protocol"), "{answer}");
+    let mut client = tls::trusting(&cluster.site.path("tls/ca.pem"));
+    client.alpn_protocols = vec![b"shardwright/5/order".into()];
+    let stream = TcpStream::connect(address).await.unwrap();
+    let answer = tls::handshake(stream, client, "any").await.unwrap_err().to_string();
+    assert!(answer.contains("NoApplicationProtocol"), "{answer}");
     eventually("a line in the log", async || {
         ensure!(cluster.log(0).contains("speaks version 5 of the wire format"));
         Ok(())

@@ -1,4 +1,4 @@
-//! HTTPS, with our own clients and other people's.
+//! HTTPS, with our own clients.
 
 use std::fs;
 
@@ -7,30 +7,25 @@ use shardwright_client::{Config, Error, Trust};
 use shardwright_net::HttpsAuthority;
 
 use super::Up;
-use crate::harness::{BUCKET, MIB, Value, eventually, fails, shardwright, succeeds};
+use crate::harness::{BUCKET, MIB, Value, eventually, shardwright, succeeds};
 
 #[tokio::test]
-async fn the_aws_cli_curl_and_our_commands_speak_https_also_to_a_set_that_is_added() {
+async fn our_commands_speak_https_also_to_a_set_that_is_added() {
     let up = Up::new(1, "--https").await;
-    let film = Value::fresh(3 * MIB).bytes();
-    fs::write(up.site.path("film"), &film).unwrap();
-    for (id, from, to) in [(0, "film", "s3://B/film"), (1, "s3://B/film", "copy")] {
-        let mut aws = up.program("aws", &up.founder());
-        aws.args(["--endpoint-url", &up.url(id, ""), "s3", "cp"]);
-        succeeds(aws.args([from, to].map(|name| name.replace('B', BUCKET)))).await;
-    }
-    assert!(fs::read(up.site.path("copy")).unwrap() == film);
-    assert_eq!(up.curl(&up.url(2, "/shardwright/health"), &["--tls-max", "1.2"]).await.0, 200);
+    up.at(0, &up.founder()).put(BUCKET, "film", Value::fresh(3 * MIB).bytes()).await.unwrap();
     succeeds(&mut up.command("bench put --rate 50 --duration 1 --warmup 0 --quiet")).await;
 
     succeeds(shardwright("cluster add-set --dir").arg(up.site.dir())).await;
     let added = shardwright_client::ClusterFile::load(&up.site.path("cluster.json")).unwrap();
-    let mut ls = up.program(env!("CARGO_BIN_EXE_shardwright"), &up.founder());
+    let mut ls = shardwright("");
+    ls.env("AWS_ACCESS_KEY_ID", &up.file.access_key)
+        .env("AWS_SECRET_ACCESS_KEY", &up.file.secret_key);
+    ls.env("AWS_CA_BUNDLE", up.file.ca.as_ref().unwrap());
     ls.args(["ls", BUCKET, "--endpoints", &format!("https://{}", added.nodes[4].endpoint)]);
     assert!(succeeds(&mut ls).await.contains("film"));
 
-    let plain = up.url(0, "/shardwright/health").replace("https", "http");
-    fails(up.program("curl", &up.founder()).args(["--silent", "--fail", &plain])).await;
+    let plain = Config { https: false, ..up.founder() };
+    assert!(up.at(0, &plain).health().await.is_err());
 }
 
 #[tokio::test]

@@ -11,7 +11,7 @@ use tokio::net::TcpStream;
 use tokio::time::sleep;
 
 use super::{Up, bearer};
-use crate::harness::{BUCKET, eventually, fails, refusal, succeeds};
+use crate::harness::{BUCKET, Request, eventually, fails, refusal, succeeds};
 
 /// What docs/security.md promises. A busy machine only makes the wait for it longer.
 const REVOCATION_BOUND: Duration = Duration::from_secs(5);
@@ -20,14 +20,8 @@ fn key_for(grant: Grant) -> NewCredential {
     NewCredential { kind: CredentialKind::Key, label: String::new(), grant }
 }
 
-async fn presign(up: &Up, id: usize, key: &Config, seconds: u32) -> String {
-    let script = format!(
-        "import boto3, botocore.config as c
-s3 = boto3.client('s3', endpoint_url='{}', config=c.Config(signature_version='s3v4'))
-print(s3.generate_presigned_url('get_object', dict(Bucket='{BUCKET}', Key='k'), {seconds}))",
-        up.url(id, "")
-    );
-    succeeds(up.program("python3", key).args(["-c", &script])).await.trim().into()
+fn presign(up: &Up, id: usize, key: &Config, seconds: u64) -> String {
+    up.request("GET", id, &format!("/{BUCKET}/k")).presigned(key, Duration::from_secs(seconds))
 }
 
 #[tokio::test]
@@ -80,10 +74,10 @@ async fn a_key_can_do_nothing_beyond_its_limits() {
             refusal(client.revoke_credential(&key.access_key).await),
         ];
         assert_eq!(refusals, [403; 13], "{right}");
-        let mut copy = up.program("aws", &key);
-        copy.args(["--endpoint-url", &up.url(id, ""), "s3api", "copy-object", "--key", "stolen"]);
-        copy.args(["--bucket", BUCKET, "--copy-source", "other/k"]);
-        assert!(fails(&mut copy).await.contains("AccessDenied"));
+        let copy = up.request("PUT", id, &format!("/{BUCKET}/stolen"));
+        let copy = copy.header("x-amz-copy-source: other/k").header("content-length: 0");
+        let (_, answer) = copy.signed(&key).send().await;
+        assert!(answer.contains("AccessDenied"), "{answer}");
     }
 
     let appender = up.at(3, &up.create_key("--right write --bucket shardwright").await);
@@ -104,8 +98,8 @@ async fn a_revoked_key_loses_its_requests_its_urls_and_its_follows_and_a_url_exp
     let up = Up::new(2, "").await;
     let key = up.create_key("--right write --label transcoder").await;
     let next = up.at(0, &key).put(BUCKET, "k", "v").await.unwrap().position.unwrap() + 1;
-    let (url, brief) = (presign(&up, 4, &key, 3600).await, presign(&up, 4, &up.founder(), 1).await);
-    assert_eq!(up.curl(&url, &[]).await, (200, "v".into()));
+    let (url, brief) = (presign(&up, 4, &key, 3600), presign(&up, 4, &up.founder(), 1));
+    assert_eq!(Request::get(&url).send().await, (200, "v".into()));
     let mut follows = Vec::new();
     for id in 0..6 {
         follows.push(up.at(id, &key).follow(LogQuery::from(next)).await.unwrap());
@@ -120,8 +114,8 @@ async fn a_revoked_key_loses_its_requests_its_urls_and_its_follows_and_a_url_exp
         let end = follow.next().await;
         assert!(matches!(&end, Err(Error::Unknown(why)) if !why.contains("silent")), "{end:?}");
     }
-    assert_eq!(up.curl(&url, &[]).await.0, 403);
-    assert!(up.curl(&brief, &[]).await.1.contains("the URL has expired"));
+    assert_eq!(Request::get(&url).send().await.0, 403);
+    assert!(Request::get(&brief).send().await.1.contains("the URL has expired"));
     assert!(!succeeds(&mut up.command("key list")).await.contains("transcoder"));
 }
 
@@ -173,10 +167,8 @@ async fn a_token_works_under_its_prefix_until_it_is_revoked_even_in_the_middle_o
     let up = Up::new(2, "").await;
     let token = up.create_token(&format!("--bucket {BUCKET} --prefix live/")).await;
     let send = async |token: &str, method, path: &str| {
-        let body: &[_] = &["-H", "Transfer-Encoding: chunked", "--data-binary", "frames"];
-        let head = ["-X", method, "-H", &bearer(token)];
-        let arguments = [&head[..], if method == "PUT" { body } else { &[] }].concat();
-        up.curl(&up.url(4, &path.replace('B', BUCKET)), &arguments).await
+        let request = up.request(method, 4, &path.replace('B', BUCKET)).header(&bearer(token));
+        if method == "PUT" { request.chunked("frames") } else { request }.send().await
     };
     assert_eq!(send(&token, "PUT", "/B/live/1.ts").await.0, 200);
     assert_eq!(send(&token, "GET", "/B/live/1.ts").await, (200, "frames".into()));

@@ -27,10 +27,10 @@ async fn secrets_are_in_no_log_or_answer_and_their_files_are_private() {
             shown += &format!("{:?}", up.at(id, &wrong).buckets().await.unwrap_err());
         }
         for path in [&format!("/{BUCKET}/a"), &format!("/{BUCKET}/b"), "/shardwright/keys"] {
-            shown += &up.curl(&up.url(id, path), &["-H", &bearer(&token)]).await.1;
+            shown += &up.request("GET", id, path).header(&bearer(&token)).send().await.1;
         }
         for path in ["/shardwright/status", "/shardwright/metrics", "/shardwright/"] {
-            shown += &up.curl(&up.url(id, path), &["-H", &bearer(&watcher)]).await.1;
+            shown += &up.request("GET", id, path).header(&bearer(&watcher)).send().await.1;
         }
         shown += &fs::read_to_string(up.site.path(&format!("node-{id}.log"))).unwrap();
     }

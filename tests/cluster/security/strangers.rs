@@ -9,7 +9,9 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 use super::{Up, bearer};
-use crate::harness::{BUCKET, Cluster, PATIENCE, eventually, fails, files, shardwright, succeeds};
+use crate::harness::{
+    BUCKET, Cluster, PATIENCE, eventually, fails, files, shardwright, succeeds, tls,
+};
 
 #[tokio::test]
 async fn a_server_with_another_clusters_certificate_is_kept_out_though_it_knows_all_else() {
@@ -50,13 +52,13 @@ async fn a_server_with_another_clusters_certificate_is_kept_out_though_it_knows_
 #[tokio::test]
 async fn a_caller_without_a_certificate_gets_nothing_from_the_peers_port() {
     let up = Up::new(1, "").await;
-    let script = "import socket, ssl, sys
-tls = ssl._create_unverified_context()
-tls.wrap_socket(socket.create_connection(('127.0.0.1', int(sys.argv[1])))).recv(1)";
-    let port = (up.site.port() + 3).to_string();
-    let mut python = up.program("python3", &up.founder());
-    let complaint = fails(python.args(["-c", script, &port])).await;
-    assert!(complaint.contains("CERTIFICATE_REQUIRED"), "{complaint}");
+    let stream = TcpStream::connect(("127.0.0.1", up.site.port() + 3)).await.unwrap();
+    let config = tls::trusting(&up.site.path("tls/ca.pem"));
+    // In TLS 1.3 the client finishes its handshake before the server has judged it.
+    let mut secured =
+        tls::handshake(stream, config, "server-0.shardwright.internal").await.unwrap();
+    let complaint = secured.read_u8().await.unwrap_err().to_string();
+    assert!(complaint.contains("CertificateRequired"), "{complaint}");
 }
 
 /// Sends some bytes and no more, and returns all that comes before the server hangs up.

@@ -9,8 +9,8 @@ use anyhow::{Result, ensure};
 use serde_json::Value as Json;
 
 use crate::aws::require;
-use crate::harness::monitoring::{curl, two_sets_of_three};
-use crate::harness::{BUCKET, Cluster, KIB, Process, Value, eventually, succeeds};
+use crate::harness::monitoring::two_sets_of_three;
+use crate::harness::{BUCKET, Cluster, KIB, Process, Request, Value, eventually, succeeds};
 
 fn path(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join(name)
@@ -56,8 +56,9 @@ impl Prometheus {
 
     /// The values of the series that a query finds. It must be valid.
     async fn query(&self, query: &str) -> Vec<f64> {
-        let url = format!("http://{}/api/v1/query", self.address);
-        let (status, body) = curl(&url, &["--data-urlencode", &format!("query={query}")]).await;
+        let escaped: String = query.bytes().map(|byte| format!("%{byte:02X}")).collect();
+        let url = format!("http://{}/api/v1/query?query={escaped}", self.address);
+        let (status, body) = Request::get(&url).send().await;
         assert_eq!(status, 200, "{query}: {body}");
         let answer: Json = serde_json::from_str(&body).unwrap();
         let value = |series: &Json| series["value"][1].as_str().unwrap().parse().unwrap();
@@ -154,7 +155,7 @@ async fn check_names(cluster: &Cluster) {
     let mut described = String::new();
     for id in [0, 3] {
         let url = format!("http://{}/shardwright/metrics", cluster.endpoint(id));
-        let (text, file) = (curl(&url, &[]).await.1, cluster.site.path("metrics"));
+        let (text, file) = (Request::get(&url).send().await.1, cluster.site.path("metrics"));
         fs::write(&file, &text).unwrap();
         succeeds(Command::new("sh").args(["-c", r#"promtool check metrics <"$0""#]).arg(file))
             .await;

@@ -1,0 +1,115 @@
+//! The simulator catches each mistake that is planted in the servers.
+//!
+//! To run these: `cargo test -p shardwright-sim --features flaws --test flaws`.
+
+mod common;
+
+use shardwright_code::Shape;
+use shardwright_sim::{Flaw, Options, run, sweep};
+
+use crate::common::{passes, threads};
+
+#[test]
+fn seeds_pass_when_every_deleted_value_is_left_to_a_sweep() {
+    let totals = passes(0..150, Options { sweep_all: true, ..Options::default() });
+    assert!(totals.contains_key("check: values moved while they waited for a sweep"));
+}
+
+/// Some seed must fail in the way that the flaw threatens; a mere stall does not count. The same
+/// seed must pass without the flaw.
+fn is_caught(flaw: Flaw, kind: &str) {
+    is_caught_among(1, flaw, kind);
+}
+
+fn is_caught_among(sets: usize, flaw: Flaw, kind: &str) {
+    let options = Options { shape: Shape::new(3).ok(), sets: Some(sets), ..Options::default() };
+    let mut caught = None;
+    sweep(0..20_000, Options { flaw: Some(flaw), ..options }, threads(), |report| {
+        if report.failure.is_some_and(|failure| failure.starts_with(kind)) {
+            caught = Some(report.seed);
+        }
+        caught.is_none()
+    });
+    let seed = caught.unwrap_or_else(|| panic!("{flaw:?} went unnoticed"));
+    assert_eq!(run(seed, options).failure, None);
+}
+
+#[test]
+fn committing_on_a_majority_is_caught() {
+    is_caught(Flaw::CommitOnMajority, "not durable");
+}
+
+#[test]
+fn announcing_before_the_sync_is_caught() {
+    is_caught(Flaw::AnnounceBeforeSync, "not durable");
+}
+
+#[test]
+fn counting_a_lost_disk_is_caught() {
+    is_caught(Flaw::CountLostDisk, "not durable");
+}
+
+#[test]
+fn rejoining_with_one_fragment_is_caught() {
+    is_caught(Flaw::RejoinWithOneFragment, "not durable");
+}
+
+#[test]
+fn rejoining_on_the_word_of_the_others_is_caught() {
+    is_caught(Flaw::RejoinOnOthersWord, "not durable");
+}
+
+#[test]
+fn reading_without_a_read_index_is_caught() {
+    is_caught(Flaw::SkipReadIndex, "not linearizable");
+}
+
+#[test]
+fn dropping_an_orphan_without_a_fence_is_caught() {
+    is_caught(Flaw::DropUnfenced, "not durable");
+}
+
+#[test]
+fn voting_as_a_former_self_is_caught() {
+    is_caught(Flaw::VoteAsFormerSelf, "two orders");
+}
+
+#[test]
+fn applying_a_retry_twice_is_caught() {
+    is_caught(Flaw::ApplyTwice, "not linearizable");
+}
+
+#[test]
+fn moving_a_value_without_checking_its_old_place_is_caught() {
+    is_caught(Flaw::MoveBlindly, "altered");
+}
+
+#[test]
+fn removing_a_set_that_still_holds_values_is_caught() {
+    is_caught_among(2, Flaw::RemoveUnemptied, "not durable");
+}
+
+#[test]
+fn relaying_without_a_read_index_is_caught() {
+    is_caught_among(2, Flaw::RelayStale, "not linearizable");
+}
+
+#[test]
+fn a_feed_with_gaps_is_caught() {
+    is_caught_among(2, Flaw::FeedWithGaps, "not durable");
+}
+
+#[test]
+fn dropping_the_pack_of_a_session_not_yet_heard_of_is_caught() {
+    is_caught_among(2, Flaw::DropUnheardOf, "not durable");
+}
+
+#[test]
+fn trusting_the_old_disk_of_a_subscriber_is_caught() {
+    is_caught_among(2, Flaw::TrustOldShares, "not durable");
+}
+
+#[test]
+fn leaving_a_guest_session_that_nobody_owns_is_caught() {
+    is_caught_among(2, Flaw::KeepIdleGuests, "not settled: a guest");
+}
