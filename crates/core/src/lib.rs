@@ -6,6 +6,7 @@
 //! - [`record`], [`machine`]: what Raft orders, and what applying it does to the [`head`] and the
 //!   [`index`]; [`query`] reads the result, and [`effect`] finds in it what came of a record;
 //! - [`set`], [`catalog`], [`question`]: what a server without an index follows, and asks;
+//! - [`snapshot`]: whether the rows that a peer sends can be a whole state;
 //! - [`placement`]: when a gateway writes to another set than its own;
 //! - [`session`]: exactly-once application, and the fences that make an orphan safe to drop;
 //! - [`marks`], [`ledger`]: how floors fall, and what one server prunes and repairs;
@@ -38,5 +39,6 @@ pub mod rows;
 pub mod seal;
 pub mod session;
 pub mod set;
+pub mod snapshot;
 pub mod strain;
 pub mod witness;

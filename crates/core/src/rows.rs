@@ -3,21 +3,21 @@
 //! | key | value |
 //! |---|---|
 //! | `a` position | an appended [`Value`] |
-//! | `h` last position | the [`Op`](shardwright_api::Op)s of one batch: history |
+//! | `h` last position | the [`Op`]s of one batch: history |
 //! | `i` idempotency key | the position and tag of its append, or of a completed upload |
 //! | `j` position | that idempotency key again, so that the oldest can be found |
 //! | `m` upload, number | a part's [`Value`], from its upload until its object's death |
 //! | `o` bucket, 0, key | an object's [`Value`] |
 //! | `p` set, pack | a live [`Pack`]: the pack table |
 //! | `s` number | a [`Sweep`] |
-//! | `u` bucket, 0, key, 0, upload | a [`Pending`](shardwright_api::Pending) upload |
+//! | `u` bucket, 0, key, 0, upload | a [`Pending`] upload |
 //! | `z` | a version and the [`Head`], as of the last checkpoint |
 //!
 //! Numbers in keys are big-endian, so that rows sort by them. Values are postcard.
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use shardwright_api::{Info, Key, Layout, Name, Position, UploadId};
+use shardwright_api::{Etag, Info, Key, Layout, Name, Op, Pending, Position, UploadId};
 use shardwright_code::Level;
 
 use crate::head::Head;
@@ -219,6 +219,34 @@ pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
 
 pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
     postcard::from_bytes(bytes).map_err(|error| IndexError::Invalid(format!("a row: {error}")))
+}
+
+/// Whether a row, other than the head, has the key and the value of one of the tables.
+pub(crate) fn is_well_formed(key: &[u8], row: &[u8]) -> bool {
+    fn exactly<T: DeserializeOwned>(row: &[u8]) -> Option<T> {
+        let (value, rest) = postcard::take_from_bytes(row).ok()?;
+        rest.is_empty().then_some(value)
+    }
+    let Some((&table, name)) = key.split_first() else { return false };
+    let is_number = name.len() == size_of::<u64>();
+    match table {
+        b'a' => is_number && exactly::<Value>(row).is_some(),
+        b'h' => is_number && exactly::<Vec<Op>>(row).is_some(),
+        b'i' => exactly::<(Position, Etag)>(row).is_some(),
+        b'j' => is_number && exactly::<String>(row).is_some(),
+        b'm' => {
+            name.len() == size_of::<UploadId>() + size_of::<u16>()
+                && exactly::<Value>(row).is_some()
+        }
+        b'o' => name.contains(&0) && exactly::<Value>(row).is_some(),
+        b'p' => {
+            let is_named = pack_in(key).is_ok_and(|id| pack(SetId::FIRST, id).len() == key.len());
+            is_named && exactly::<Pack>(row).is_some_and(|pack| pack.live_bytes <= pack.len)
+        }
+        b's' => is_number && exactly::<Sweep>(row).is_some(),
+        b'u' => name.len() >= 2 + size_of::<UploadId>() && exactly::<Pending>(row).is_some(),
+        _ => false,
+    }
 }
 
 /// The value of the head's row.

@@ -77,6 +77,7 @@ fn hundreds_of_seeds_pass_and_reach_every_fault_and_recovery() {
     for what in expected {
         assert!(totals.contains_key(what), "no run reached `{what}`");
     }
+    assert!(!totals.contains_key("server: a snapshot was refused"), "no peer lies in these runs");
 }
 
 #[test]

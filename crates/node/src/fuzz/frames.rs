@@ -31,15 +31,15 @@ use crate::{LsmDir, Node, Seat, Settings, Surroundings, format};
 const SERVERS: u16 = 5;
 const STRANGER: ServerId = ServerId(SERVERS - 1);
 const MUTANTS_PER_FRAME: usize = 8;
-const PATIENCE: Duration = Duration::from_secs(120);
+pub(super) const PATIENCE: Duration = Duration::from_secs(120);
 
 static PANICKED: AtomicBool = AtomicBool::new(false);
 
-struct Sent {
-    from: ServerId,
-    to: ServerId,
-    lane: Lane,
-    frame: Bytes,
+pub(super) struct Sent {
+    pub(super) from: ServerId,
+    pub(super) to: ServerId,
+    pub(super) lane: Lane,
+    pub(super) frame: Bytes,
 }
 
 struct Port(ServerId, mpsc::UnboundedSender<Sent>);
@@ -53,13 +53,17 @@ impl Network for Port {
     fn locate(&self, _: ServerId, _: &str) {}
 }
 
-fn start(me: ServerId, wire: &mpsc::UnboundedSender<Sent>) -> Arc<Node> {
+pub(super) fn start(
+    me: ServerId,
+    settings: Settings,
+    wire: &mpsc::UnboundedSender<Sent>,
+) -> Arc<Node> {
     let seat = Seat { cluster: 1, me, shape: Shape::new(SERVERS.into()).unwrap() };
     let disk = MemoryDisk::new(1).shared();
     let index = Arc::new(LsmDir::new(disk.clone(), seat.owner()));
     format(seat, &disk, &*index).unwrap();
     let (host, network) = (Host::new(TokioRuntime::current()), Arc::new(Port(me, wire.clone())));
-    let settings = Settings { segment_bytes: 1 << 20, ..Settings::default() };
+    let settings = Settings { segment_bytes: 1 << 20, ..settings };
     Node::start(
         seat,
         settings,
@@ -172,7 +176,7 @@ fn rare_requests(body: &Body) -> impl Iterator<Item = Body> + use<> {
 }
 
 /// Appends a value at one server, and reads it at another.
-async fn round_trip(nodes: &[Arc<Node>], turn: usize) -> Result<bool> {
+pub(super) async fn round_trip(nodes: &[Arc<Node>], turn: usize) -> Result<bool> {
     let value = Bytes::from(vec![turn as u8; 1 + turn * 131 % 10_000]);
     let mut upload = nodes[turn % nodes.len()].upload(None).await?;
     upload.push(value.clone()).await?;
@@ -191,7 +195,8 @@ async fn mutated_frames_crash_nothing_and_allocate_nothing_wild() {
         report(panic);
     }));
     let (wire, sent) = mpsc::unbounded_channel();
-    let nodes: Vec<_> = (0..STRANGER.0).map(|id| start(ServerId(id), &wire)).collect();
+    let nodes: Vec<_> =
+        (0..STRANGER.0).map(|id| start(ServerId(id), Settings::default(), &wire)).collect();
     let meddler = Arc::new(Meddler::default());
     tokio::spawn(meddler.clone().carry(nodes.clone(), sent));
 

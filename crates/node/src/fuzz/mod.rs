@@ -1,9 +1,11 @@
-//! Fuzzing what a server takes from its peers: [`frames`], and the records and rows that make up
-//! its [`state`]. Sound examples are mutated, since random bytes seldom get past the first field.
+//! Fuzzing what a server takes from its peers: [`frames`], [`snapshots`], and the records and rows
+//! that make up its [`state`]. Sound examples are mutated, since random bytes seldom get past the
+//! first field.
 //!
 //! `SHARDWRIGHT_FUZZ=N` makes each test N times as long.
 
 mod frames;
+mod snapshots;
 mod state;
 
 use std::alloc::{GlobalAlloc, Layout, System};

@@ -22,6 +22,7 @@ use shardwright_core::record::{
 use shardwright_core::rows;
 use shardwright_core::session::Release;
 use shardwright_core::set::Size;
+use shardwright_core::snapshot::Incoming;
 use shardwright_host::MemoryDisk;
 
 use super::{assert_no_wild_allocation, mutate, scaled};
@@ -229,6 +230,9 @@ fn any_record_that_decodes_can_be_applied_and_leaves_a_sound_state() {
             assert_eq!(size, Size { packs: packs.len() as u64, live_bytes }, "seed {seed}");
         }
         assert_eq!(rows::decode_head(&rows::encode_head(&state.head)).unwrap(), *state.head);
+        let snapshot = state.snapshot_rows(b"", usize::MAX).unwrap();
+        let checked = Incoming::new(state.head.shape).check(state.head.applied, &snapshot);
+        assert_eq!(checked.map(|head| head.is_some()), Ok(true), "seed {seed}");
     }
     println!("{mutants} mutated records were applied");
     assert!(mutants > 10_000, "only {mutants} mutated records decoded");

@@ -3,6 +3,7 @@
 //! Raft only makes the offer. The follower then pulls the rows of one of the leader's states, a
 //! page at a time, into a staged index, so neither side holds a snapshot in memory and writes go
 //! on. Meanwhile the leader keeps the log from that state on, or the follower might never finish.
+//! A page that makes no sense ends the transfer, and the next offer begins another.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,7 +16,7 @@ use shardwright_core::ids::ServerId;
 use shardwright_core::index::{Row, Staged};
 use shardwright_core::membership::server_of;
 use shardwright_core::query::State;
-use shardwright_core::rows;
+use shardwright_core::snapshot::Incoming;
 use shardwright_host::{Lane, Moment};
 use shardwright_store::Base;
 
@@ -87,17 +88,23 @@ pub(super) fn fetch(voter: &Arc<Voter>, offer: Message) {
 
 async fn pull(voter: &Voter, mut offer: Message) -> Option<Fetched> {
     let (host, index) = (&voter.context.host, voter.index.clone());
-    let (transfer, mut from, mut source) = (host.random(), Bytes::new(), None);
+    let sender = server_of(offer.from);
+    let transfer = host.random();
+    let mut incoming = Incoming::new(voter.context.seat.shape);
     let mut staged = host.blocking(move || index.stage()).await.inspect_err(warn).ok()?;
     let head = loop {
-        let (applied, page) = ask(voter, server_of(offer.from), transfer, &from).await?;
-        let (key, row) = page.last().filter(|_| *source.get_or_insert(applied) == applied)?.clone();
-        let extended = host.blocking(move || staged.extend(page).map(|()| staged));
-        staged = extended.await.inspect_err(warn).ok()?;
-        if key == rows::HEAD {
-            break rows::decode_head(&row).inspect_err(warn).ok()?;
+        let (applied, page) = ask(voter, sender, transfer, &incoming.next_key()).await?;
+        let stored = host.blocking(move || {
+            let refuse = |why: &_| tracing::warn!(%sender, "a snapshot was refused: {why}");
+            let head = incoming.check(applied, &page).inspect_err(refuse).ok()?;
+            staged.extend(page).inspect_err(warn).ok()?;
+            Some((incoming, staged, head))
+        });
+        let head;
+        (incoming, staged, head) = stored.await?;
+        if let Some(head) = head {
+            break head;
         }
-        from = [&key[..], b"\0"].concat().into();
     };
     // The sender may have been deposed since its offer, and have applied a later leader's entries.
     (head.term <= offer.term).then(|| {
