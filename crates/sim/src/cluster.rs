@@ -194,10 +194,11 @@ impl Cluster {
         let (world, pid) = (self.world.clone(), self.world.start_process(id as u16));
         let (timing, cluster) = (server.timing.clone(), Arc::downgrade(self));
         let started = world.now() + timing.lock().jumped;
+        let disk = server.disk.for_process();
         let surroundings = Surroundings {
             host: Host::new(ServerRuntime { world, pid, server: id, cluster, timing, started }),
-            disk: server.disk.shared(),
-            index: Arc::new(self.index_on(id, &server.disk)),
+            disk: disk.shared(),
+            index: Arc::new(self.index_on(id, &disk)),
             network: self.wires.port(id, server.tenure),
             address: format!("s{id}"),
         };
@@ -213,13 +214,14 @@ impl Cluster {
         say(format_args!("s{id} ends: {end:?}"));
         self.own_status(id);
         let process = self.server(id).process.take();
-        if let Some((pid, _)) = process {
-            self.wires.hang_up(id, end == End::Kill);
-            self.world.kill(pid);
-        }
+        // The disk comes first, since dropping the tasks runs destructors that would tidy it.
         match end {
             End::Kill => self.disk(id).kill(),
             End::PowerCut => self.disk(id).crash(),
+        }
+        if let Some((pid, _)) = process {
+            self.wires.hang_up(id, end == End::Kill);
+            self.world.kill(pid);
         }
     }
 

@@ -19,9 +19,10 @@ use crate::{Disk, File, Space};
 
 const UNLIMITED_BYTES: u64 = 1 << 40;
 
-/// A handle on a disk in memory. Clones are handles on the same disk.
+/// A handle on a disk in memory. Clones are handles on the same disk. One that belongs to a
+/// process also has the life of the disk in which it works.
 #[derive(Clone)]
-pub struct MemoryDisk(Arc<Mutex<State>>);
+pub struct MemoryDisk(Arc<Mutex<State>>, Option<u64>);
 
 /// A disk's contents at one moment, synced or not. It shares its bytes with the disk.
 #[derive(Clone, Default)]
@@ -78,23 +79,32 @@ impl State {
 impl MemoryDisk {
     /// An empty disk. The seed decides what crashes leave.
     pub fn new(seed: u64) -> MemoryDisk {
-        MemoryDisk(Arc::new(Mutex::new(State {
-            tree: Tree::default(),
-            rng: SmallRng::seed_from_u64(seed),
-            life: 0,
-            open_handles: BTreeMap::new(),
-            next_inode: 0,
-            operations: 0,
-            dies_at: None,
-            dead: false,
-            syncs_before_failure: None,
-            capacity_bytes: UNLIMITED_BYTES,
-        })))
+        MemoryDisk(
+            Arc::new(Mutex::new(State {
+                tree: Tree::default(),
+                rng: SmallRng::seed_from_u64(seed),
+                life: 0,
+                open_handles: BTreeMap::new(),
+                next_inode: 0,
+                operations: 0,
+                dies_at: None,
+                dead: false,
+                syncs_before_failure: None,
+                capacity_bytes: UNLIMITED_BYTES,
+            })),
+            None,
+        )
     }
 
     /// This disk, as the code under test takes it.
     pub fn shared(&self) -> Arc<dyn Disk> {
         Arc::new(self.clone())
+    }
+
+    /// This disk, for a process that starts now. The handle fails after the next restart, so that
+    /// the destructors of a dead process cannot change anything.
+    pub fn for_process(&self) -> MemoryDisk {
+        MemoryDisk(self.0.clone(), Some(self.0.lock().life))
     }
 
     /// Cuts the power and restarts: whatever is unsynced is kept, lost or torn.
@@ -204,12 +214,15 @@ impl MemoryDisk {
     }
 
     fn operate(&self) -> io::Result<MutexGuard<'_, State>> {
-        let mut state = self.0.lock();
+        let mut state = self.observe()?;
         state.operate().map(|()| state)
     }
 
     fn observe(&self) -> io::Result<MutexGuard<'_, State>> {
         let state = self.0.lock();
+        if self.1.is_some_and(|life| life != state.life) {
+            return Err(io::Error::other("the process has ended"));
+        }
         state.alive().map(|()| state)
     }
 }

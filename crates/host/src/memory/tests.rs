@@ -91,3 +91,13 @@ fn it_fills_up_fails_a_sync_rots_and_rolls_back() {
     disk.restore(&image);
     assert_eq!(read(&disk, "a").unwrap(), [0; 3]);
 }
+
+#[test]
+fn a_dead_process_cannot_touch_its_successors_files() {
+    let disk = MemoryDisk::new(0);
+    let dead = disk.for_process();
+    disk.kill();
+    disk.for_process().create("file").unwrap();
+    assert!(dead.remove("file").is_err());
+    assert_eq!(disk.list("").unwrap(), ["file"]);
+}
