@@ -48,8 +48,11 @@ pub struct Config {
     pub delay_ms: f64,
     /// Worker threads. One for each core if absent.
     pub threads: Option<NonZero<usize>>,
-    /// Opens the metrics and the status page from other machines.
+    /// Opens the metrics and the status page.
     pub monitor_token: Option<String>,
+    /// Opens them to requests from this machine, without the token.
+    #[serde(default)]
+    pub monitor_open_on_loopback: bool,
     #[serde(default)]
     pub log_format: LogFormat,
     #[serde(default)]
@@ -198,7 +201,11 @@ impl Config {
             secret_key: self.secret_key.clone(),
             region: self.region.clone(),
             domains: self.domains.clone(),
-            monitor: Monitor { token: self.monitor_token.clone(), ..Monitor::default() },
+            monitor: Monitor {
+                token: self.monitor_token.clone(),
+                is_open_on_loopback: self.monitor_open_on_loopback,
+                ..Monitor::default()
+            },
         })
     }
 

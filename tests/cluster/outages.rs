@@ -5,7 +5,8 @@ use std::time::Duration;
 use futures::future::join_all;
 use shardwright_client::{ListOptions, LogQuery};
 
-use crate::harness::{BUCKET, Cluster, KIB, Load, MIB, Request, UNCACHED, Values, eventually};
+use crate::harness::monitoring::watch;
+use crate::harness::{BUCKET, Cluster, KIB, Load, MIB, UNCACHED, Values, eventually};
 
 const SIZES: [usize; 8] = [0, 1, 13, 4 * KIB, 64 * KIB, 100_003, 500_000, 4 * MIB + 1];
 
@@ -19,8 +20,7 @@ async fn values_written_with_twelve_down_outlive_twelve_of_their_thirteen_holder
     // The holders of the large values coded their own shares, and those must be as good.
     let mut lent = 0;
     for id in cluster.running() {
-        let url = format!("http://{}/shardwright/metrics", cluster.endpoint(id));
-        let metrics = Request::get(&url).send().await.1;
+        let metrics = watch(&cluster, id, "metrics").await;
         let count =
             metrics.lines().find_map(|line| line.strip_prefix("shardwright_lent_packs_total "));
         lent += count.unwrap().parse::<u32>().unwrap();

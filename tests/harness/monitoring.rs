@@ -2,13 +2,22 @@
 
 use std::fs;
 
-use super::Cluster;
+use super::{Cluster, Request};
 
 /// A name that is not loopback's, so that requests to it need the token.
 pub const ELSEWHERE: &str = "shardwright.test";
 
 pub fn token(cluster: &Cluster) -> String {
     fs::read_to_string(cluster.site.path("monitor-token")).unwrap()
+}
+
+/// The body of one server's monitoring route, such as `metrics`, fetched with the monitor token.
+pub async fn watch(cluster: &Cluster, id: usize, route: &str) -> String {
+    let url = format!("http://{}/shardwright/{route}", cluster.endpoint(id));
+    let bearer = format!("Authorization: Bearer {}", token(cluster));
+    let (status, body) = Request::get(&url).header(&bearer).send().await;
+    assert_eq!(status, 200, "{body}");
+    body
 }
 
 pub async fn two_sets_of_three() -> Cluster {

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use hyper::Method;
 use hyper::body::Incoming;
-use hyper::header::{CONNECTION, HeaderValue};
+use hyper::header::{CONNECTION, HeaderValue, X_CONTENT_TYPE_OPTIONS};
 use hyper::http::request::Parts;
 use s3s::{S3ErrorCode, S3Result, s3_error};
 use serde_json::json;
@@ -95,6 +95,8 @@ impl Router {
             error::answer(&head, failure)
         });
         config::annotate(&*self.service, &head, &mut reply);
+        // A browser that guessed the type could run an upload as a script or a style sheet.
+        reply.headers_mut().insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
         counted.answered(&reply, wire.sent_bytes());
         if !wire.drain().await || self.is_closing.load(Ordering::Relaxed) {
             reply.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));

@@ -27,6 +27,7 @@ pub fn for_cluster(placements: &[Placement], shape: Shape, data_base: &Path) -> 
         delay_ms: 0.0,
         threads: None,
         monitor_token: Some(Alphanumeric.sample_string(&mut rand::rng(), 40)),
+        monitor_open_on_loopback: false,
         log_format: Default::default(),
         log_level: Default::default(),
         tls: tls_files(ServerId(0)),

@@ -91,6 +91,7 @@ fn give_birth(dir: &Directory, shape: Shape, args: &Args) -> Result<Vec<Config>>
     let machine = Machine::this();
     for config in &mut configs {
         machine.fit(config, founders);
+        config.monitor_open_on_loopback = true;
         args.overrides.apply(config)?;
     }
 

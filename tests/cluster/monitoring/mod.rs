@@ -9,7 +9,7 @@ use crate::harness::monitoring::{ELSEWHERE, token, two_sets_of_three};
 use crate::harness::{BUCKET, Cluster, KIB, Request, Value};
 
 #[tokio::test]
-async fn the_routes_are_open_on_loopback_and_elsewhere_need_a_token_that_opens_nothing_else() {
+async fn the_routes_need_a_token_that_opens_nothing_else() {
     let mut cluster = Cluster::new(3).await;
     let (token, key) = (token(&cluster), cluster.credentials());
     let bearer = |token: &str| format!("Authorization: Bearer {token}");
@@ -22,7 +22,7 @@ async fn the_routes_are_open_on_loopback_and_elsewhere_need_a_token_that_opens_n
     let remote = |path: &str| local(path).header(&format!("Host: {ELSEWHERE}"));
     for route in ["shardwright/metrics", "shardwright/", "shardwright/?json"] {
         for (case, request, status) in [
-            ("on loopback", local(route), 200),
+            ("on loopback", local(route), 401),
             ("from elsewhere", remote(route), 401),
             ("through a proxy", local(route).header("X-Forwarded-For: 192.0.2.1"), 401),
             ("with the token", remote(route).header(&bearer(&token)), 200),

@@ -10,7 +10,7 @@ use tokio::time::timeout;
 
 use super::{Up, bearer};
 use crate::harness::{
-    BUCKET, Cluster, PATIENCE, eventually, fails, files, shardwright, succeeds, tls,
+    BUCKET, Cluster, PATIENCE, Request, eventually, fails, files, shardwright, succeeds, tls,
 };
 
 #[tokio::test]
@@ -95,4 +95,22 @@ async fn slow_and_oversized_requests_are_refused_and_store_nothing() {
     assert!(huge_body.contains("EntityTooLarge"), "{huge_body}");
     assert!(huge_headers.starts_with("HTTP/1.1 431"), "{huge_headers}");
     assert!(up.at(0, &up.founder()).list_all(BUCKET, "").await.unwrap().is_empty());
+}
+
+#[tokio::test]
+async fn loopback_may_watch_without_a_token_only_under_cluster_up() {
+    let (up, initialised) = (Up::new(1, "").await, Cluster::new(1).await);
+    for route in ["/shardwright/metrics", "/shardwright/", "/shardwright/?json"] {
+        assert_eq!(Request::get(&up.url(0, route)).send().await.0, 200, "{route}");
+        for header in ["Host: shardwright.test", "X-Forwarded-For: 192.0.2.1"] {
+            assert_eq!(
+                Request::get(&up.url(0, route)).header(header).send().await.0,
+                401,
+                "{header}"
+            );
+        }
+        let url = format!("http://{}{route}", initialised.endpoint(0));
+        assert_eq!(Request::get(&url).send().await.0, 401, "{route}");
+    }
+    succeeds(shardwright("status --cluster").arg(initialised.site.dir())).await;
 }

@@ -7,8 +7,8 @@ use anyhow::ensure;
 use shardwright_client::{NodeState, NodeStatus, Phase, SetStatus, Status};
 
 use crate::aws::require;
-use crate::harness::monitoring::{ELSEWHERE, token};
-use crate::harness::{Cluster, KIB, Request, Values, eventually, succeeds};
+use crate::harness::monitoring::{ELSEWHERE, token, watch};
+use crate::harness::{Cluster, KIB, Values, eventually, succeeds};
 
 /// What a page shows when it has had time to refresh itself twice.
 async fn browse(cluster: &Cluster, url: &str) -> String {
@@ -74,8 +74,7 @@ async fn forty_sets_fit_and_a_page_that_cannot_refresh_says_so() {
     let status = Status { spare_failures: 9, problem, sets, nodes, ..Status::default() };
 
     let cluster = Cluster::new(1).await;
-    let (_, page) =
-        Request::get(&format!("http://{}/shardwright/", cluster.endpoint(0))).send().await;
+    let page = watch(&cluster, 0, "").await;
     let (page, _) = page.rsplit_once("<script>").unwrap();
     let (file, status) = (cluster.site.path("page.html"), serde_json::to_string(&status).unwrap());
     fs::write(&file, format!("{page}<script>start({status})</script>")).unwrap();

@@ -9,7 +9,7 @@ use anyhow::{Result, ensure};
 use serde_json::Value as Json;
 
 use crate::aws::require;
-use crate::harness::monitoring::two_sets_of_three;
+use crate::harness::monitoring::{two_sets_of_three, watch};
 use crate::harness::{BUCKET, Cluster, KIB, Process, Request, Value, eventually, succeeds};
 
 fn path(name: &str) -> PathBuf {
@@ -154,8 +154,8 @@ async fn prometheus_counts_right_draws_the_dashboard_and_alerts_when_servers_die
 async fn check_names(cluster: &Cluster) {
     let mut described = String::new();
     for id in [0, 3] {
-        let url = format!("http://{}/shardwright/metrics", cluster.endpoint(id));
-        let (text, file) = (Request::get(&url).send().await.1, cluster.site.path("metrics"));
+        let text = watch(cluster, id, "metrics").await;
+        let file = cluster.site.path("metrics");
         fs::write(&file, &text).unwrap();
         succeeds(Command::new("sh").args(["-c", r#"promtool check metrics <"$0""#]).arg(file))
             .await;

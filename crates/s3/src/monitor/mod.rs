@@ -1,7 +1,8 @@
 //! The two routes for watching a cluster: metrics, and the status page.
 //!
-//! They are open on loopback, and elsewhere to the monitor token, which is in the configuration and
-//! so works when nothing else does. Any other caller is judged by `access`, as for the status.
+//! They are open to the monitor token, which is in the configuration and so works when nothing else
+//! does, and to loopback if the configuration says so. Any other caller is judged by `access`, as
+//! for the status.
 
 mod requests;
 
@@ -37,15 +38,17 @@ const POLICY: &str = "default-src 'none'; connect-src 'self'; img-src data:; \
 /// What watchers are shown, and who they are.
 #[derive(Clone)]
 pub struct Monitor {
-    /// It opens the metrics and the status page from other machines, and nothing else.
+    /// It opens the metrics and the status page, and nothing else.
     pub token: Option<String>,
+    /// Whether requests from this machine need no token.
+    pub is_open_on_loopback: bool,
     /// All the metrics that are not about HTTP.
     pub metrics: Arc<dyn Fn() -> Vec<MetricFamily> + Send + Sync>,
 }
 
 impl Default for Monitor {
     fn default() -> Monitor {
-        Monitor { token: None, metrics: Arc::new(Vec::new) }
+        Monitor { token: None, is_open_on_loopback: false, metrics: Arc::new(Vec::new) }
     }
 }
 
@@ -73,7 +76,7 @@ impl Monitor {
     /// Whether a request may watch without a key.
     pub(crate) fn admits(&self, peer: IpAddr, headers: &HeaderMap) -> bool {
         let shown = self.token.as_ref().zip(bearer(headers).or_else(|| password(headers)));
-        is_local(peer, headers)
+        (self.is_open_on_loopback && is_local(peer, headers))
             || shown.is_some_and(|(ours, theirs)| ours.as_bytes().ct_eq(&theirs).into())
     }
 
@@ -150,7 +153,11 @@ mod tests {
     fn admits(token: Option<&str>, peer: &str, headers: &[(&'static str, &str)]) -> bool {
         let headers =
             headers.iter().map(|&(name, value)| (name.parse().unwrap(), value.parse().unwrap()));
-        let monitor = Monitor { token: token.map(Into::into), ..Monitor::default() };
+        let monitor = Monitor {
+            token: token.map(Into::into),
+            is_open_on_loopback: true,
+            ..Monitor::default()
+        };
         monitor.admits(peer.parse().unwrap(), &headers.collect())
     }
 

@@ -69,7 +69,7 @@ pub async fn read(
     if request.method == Method::HEAD || read.is_conditional() {
         let info = service.head(&name).await.map_err(from_service)?;
         if read.is_cached(&info)? {
-            return not_modified(&info);
+            return identify(&info, StatusCode::NOT_MODIFIED, request, query);
         }
         span = read.span_of(&info);
         if request.method == Method::HEAD {
@@ -86,7 +86,7 @@ pub async fn read(
         download = service.get(&name, span).await.map_err(from_service)?;
     }
     if read.is_cached(&download.info)? {
-        return not_modified(&download.info);
+        return identify(&download.info, StatusCode::NOT_MODIFIED, request, query);
     }
     let mut reply = describe(&download.info, span.and(Some(download.range)), request, query)?;
     *reply.body_mut() = reply::stream(download.body);
@@ -101,7 +101,7 @@ fn describe(
     query: &Query,
 ) -> S3Result<Reply> {
     let status = if range.is_some() { StatusCode::PARTIAL_CONTENT } else { StatusCode::OK };
-    let mut reply = identify(info, status)?;
+    let mut reply = identify(info, status, request, query)?;
     let headers = reply.headers_mut();
     headers.insert(header::ACCEPT_RANGES, HeaderValue::from_static("bytes"));
     let length = range.as_ref().map_or(info.size, |range| range.end - range.start);
@@ -112,6 +112,17 @@ fn describe(
     } else if checksum::is_wanted(&request.headers) {
         checksum::announce(&stored::checksums(&info.attributes.headers)?, headers);
     }
+    Ok(reply)
+}
+
+/// The headers that a 304 shares with a full answer. A browser updates its cached copy from them,
+/// the media type included, so they must confine a page as the full answer does.
+fn identify(info: &Info, status: StatusCode, request: &Parts, query: &Query) -> S3Result<Reply> {
+    let mut reply = reply::at(info.position, reply::empty(status));
+    let headers = reply.headers_mut();
+    headers.insert(header::LAST_MODIFIED, reply::date(info.modified_ms));
+    headers.insert(header::ETAG, reply::quoted(info.attributes.etag));
+    stored::decode(&info.attributes.headers, headers)?;
     for (parameter, value) in query.iter() {
         let wanted = parameter.strip_prefix("response-");
         if let Some(name) = stored::STANDARD.into_iter().find(|n| Some(n.as_str()) == wanted) {
@@ -120,18 +131,5 @@ fn describe(
         }
     }
     hosts::confine(request, headers);
-    Ok(reply)
-}
-
-fn not_modified(info: &Info) -> S3Result<Reply> {
-    identify(info, StatusCode::NOT_MODIFIED)
-}
-
-fn identify(info: &Info, status: StatusCode) -> S3Result<Reply> {
-    let mut reply = reply::at(info.position, reply::empty(status));
-    let headers = reply.headers_mut();
-    headers.insert(header::LAST_MODIFIED, reply::date(info.modified_ms));
-    headers.insert(header::ETAG, reply::quoted(info.attributes.etag));
-    stored::decode(&info.attributes.headers, headers)?;
     Ok(reply)
 }
