@@ -147,12 +147,14 @@ impl<New: Args> Action<New> {
     }
 }
 
-fn line(ListedCredential { id, label, grant, .. }: &ListedCredential) -> String {
+fn line(ListedCredential { id, label, issuer, grant, .. }: &ListedCredential) -> String {
     let right = format!("{:?}", grant.right).to_lowercase();
     let place = |bucket: &String| match &grant.prefix {
         Some(prefix) => format!("{bucket}/{prefix}*"),
         None => bucket.clone(),
     };
     let places = grant.buckets.as_ref().map(|all| Vec::from_iter(all.iter().map(place)).join(","));
-    format!("{id}  {right:<5}  {:<24}  {label}", places.as_deref().unwrap_or("*")).trim_end().into()
+    let places = places.as_deref().unwrap_or("*");
+    let issuer = issuer.as_ref().map(|issuer| format!("issued by {issuer}")).unwrap_or_default();
+    format!("{id}  {right:<5}  {places:<24}  {issuer:<30}  {label}").trim_end().into()
 }

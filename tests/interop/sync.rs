@@ -4,9 +4,10 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use crate::aws::{configured, require, url};
-use crate::harness::{BUCKET, Cluster, KIB, MIB, Value, succeeds};
+use crate::harness::{BUCKET, Cluster, KIB, MIB, Request, Value, fails, succeeds};
 
 /// The largest is over every tool's threshold for uploading in parts.
 const FILES: [(&str, usize); 6] = [
@@ -84,21 +85,41 @@ async fn the_aws_cli_syncs_both_ways() {
     assert_eq!(cluster.client().buckets().await.unwrap(), [BUCKET]);
 }
 
+/// An rclone command, for which the remote `it:` is one server.
+fn rclone(cluster: &Cluster, id: usize, arguments: &str) -> Command {
+    let remote = "[it]\ntype = s3\nprovider = Other\nenv_auth = true\n";
+    fs::write(cluster.site.path("rclone.conf"), remote).unwrap();
+    let mut command = configured(cluster, "rclone");
+    command.args(["--config=rclone.conf", "--retries=1", "--s3-upload-cutoff=8M"]);
+    command.args(["--s3-endpoint", &url(cluster, id)]).args(arguments.split(' '));
+    command
+}
+
+/// Before it uploads, rclone sends CreateBucket with the ACL that was asked for the file.
+#[tokio::test]
+async fn rclone_copying_one_public_file_does_not_open_a_private_bucket() {
+    require("rclone", "rclone", &["version"]);
+    let cluster = Cluster::new(3).await;
+    cluster.client().put(BUCKET, "secret", "private").await.unwrap();
+    fs::write(cluster.site.path("poster"), "public").unwrap();
+    let copy =
+        |bucket| rclone(&cluster, 0, &format!("copy --s3-acl public-read poster it:{bucket}"));
+    let anonymously =
+        async |path: &str| Request::get(&format!("{}/{path}", url(&cluster, 0))).send().await;
+
+    assert!(fails(&mut copy(BUCKET)).await.contains("NotImplemented"));
+    assert_eq!(anonymously(&format!("{BUCKET}/secret")).await.0, 403);
+    assert_eq!(anonymously(BUCKET).await.0, 403);
+
+    succeeds(&mut copy("posters")).await;
+    assert_eq!(anonymously("posters/poster").await, (200, "public".into()));
+}
+
 #[tokio::test]
 async fn rclone_syncs_and_checks() {
     require("rclone", "rclone", &["version"]);
     let cluster = Cluster::new(3).await;
-    fs::write(
-        cluster.site.path("rclone.conf"),
-        "[it]\ntype = s3\nprovider = Other\nenv_auth = true\n",
-    )
-    .unwrap();
-    let rclone = async |id, arguments: &str| {
-        let mut command = configured(&cluster, "rclone");
-        command.args(["--config=rclone.conf", "--retries=1", "--s3-upload-cutoff=8M"]);
-        succeeds(command.args(["--s3-endpoint", &url(&cluster, id)]).args(arguments.split(' ')))
-            .await
-    };
+    let rclone = async |id, arguments: &str| succeeds(&mut rclone(&cluster, id, arguments)).await;
     rclone(0, "mkdir it:video").await;
     let send = async || rclone(0, "sync up it:video").await;
     mirror(&cluster, send, async || rclone(1, "sync it:video down").await).await;

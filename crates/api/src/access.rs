@@ -90,10 +90,30 @@ pub struct Credential {
     pub label: String,
     /// When it was made, in milliseconds since 1970.
     pub created_ms: u64,
+    /// The id of the key that issued it. The founding key has no issuer.
+    pub issuer: Option<String>,
     /// What it allows.
     pub grant: Grant,
     /// How its holder is recognised.
     pub proof: Proof,
+}
+
+/// The key that signed an administrative request, by its id. It travels in the request's record, so
+/// that the request and a revocation of the key are decided in one order.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Author {
+    /// The founding key. The keyring knows its id only once it has been revoked.
+    Founder(String),
+    /// A key in the keyring.
+    Holder(String),
+}
+
+impl Author {
+    /// The key's id.
+    pub fn id(&self) -> &str {
+        let (Author::Founder(id) | Author::Holder(id)) = self;
+        id
+    }
 }
 
 /// All credentials but the *founding key*, which is in the servers' configuration files.
@@ -108,6 +128,16 @@ pub struct Keyring {
 }
 
 impl Keyring {
+    /// Refuses an author whose key has been revoked. A key's rights never change, so those that
+    /// the front end checked need no second check.
+    pub fn check(&self, author: &Author) -> Result<(), Refusal> {
+        let is_valid = match author {
+            Author::Founder(id) => !self.retired.contains(id),
+            Author::Holder(id) => self.credentials.contains_key(id),
+        };
+        if is_valid { Ok(()) } else { Err(Refusal::Revoked) }
+    }
+
     /// Adds a credential under an id that is not in use.
     pub fn issue(&mut self, credential: Arc<Credential>) -> Result<(), Refusal> {
         if self.credentials.contains_key(&credential.id) {
@@ -190,5 +220,6 @@ pub struct ListedCredential {
     pub label: String,
     /// The founding key has none.
     pub created_ms: Option<u64>,
+    pub issuer: Option<String>,
     pub grant: Grant,
 }

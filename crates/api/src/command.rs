@@ -95,8 +95,8 @@ impl Likeness {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the fields are named for what they are")]
 pub enum Command {
-    /// Creates a bucket.
-    CreateBucket { bucket: String },
+    /// Creates a bucket, with the ACL `public-read` or `private`. It never changes one that exists.
+    CreateBucket { bucket: String, is_public: bool },
     /// Deletes an empty bucket.
     DeleteBucket { bucket: String },
     /// Points a key at the uploaded value.

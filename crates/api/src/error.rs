@@ -66,4 +66,8 @@ pub enum Refusal {
     PartsChanged,
     #[error("a cluster may have 10,000 buckets")]
     TooManyBuckets,
+    #[error("the bucket exists already, with another ACL: only PutBucketAcl changes that")]
+    BucketHasOtherAcl,
+    #[error("the key that signed the request has been revoked")]
+    Revoked,
 }

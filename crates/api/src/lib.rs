@@ -18,8 +18,8 @@ use async_trait::async_trait;
 use bytes::Bytes;
 
 pub use access::{
-    Credential, CredentialKind, Grant, HeldKeyring, IssuedCredential, Keyring, ListedCredential,
-    MOST_CREDENTIALS, NewCredential, Proof, Right, Secret,
+    Author, Credential, CredentialKind, Grant, HeldKeyring, IssuedCredential, Keyring,
+    ListedCredential, MOST_CREDENTIALS, NewCredential, Proof, Right, Secret,
 };
 pub use command::{Attributes, Change, Command, Condition, Etag, Key, Likeness, Position};
 pub use config::{BucketConfig, BucketSetting, CorsRule, LifecycleRule, Lifetime, Policy};
@@ -46,8 +46,12 @@ pub trait Service: Send + Sync + 'static {
     /// them. Each is judged by itself.
     async fn execute_all(&self, commands: Vec<Command>) -> Result<Vec<Result<Position, Refusal>>>;
 
-    /// Changes how the cluster is run. This server has seen the change by the time it returns.
-    async fn change(&self, change: Change) -> Result<()>;
+    /// Creates or deletes a bucket, or trims the log, unless a revocation of the author's key is
+    /// ordered first. This server has seen the write by the time it returns.
+    async fn administer(&self, author: Author, command: Command) -> Result<Position>;
+
+    /// Changes how the cluster is run, on the same terms.
+    async fn change(&self, author: Author, change: Change) -> Result<()>;
 
     /// This server's copy of the keys and tokens. It asks nobody.
     fn keyring(&self) -> HeldKeyring;

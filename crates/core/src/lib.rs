@@ -12,9 +12,11 @@
 //! - [`marks`], [`ledger`]: how floors fall, and what one server prunes and repairs;
 //! - [`compaction`]: which sparse packs are worth rewriting;
 //! - [`expiry`]: which objects to look at for having outlived a lifecycle rule, and when;
+//! - [`audit`]: what voters log about each administrative change;
 //! - [`strain`]: when a slow server is spared some of its work;
 //! - [`membership`], [`witness`]: lost disks and old disks.
 
+pub mod audit;
 pub mod catalog;
 pub mod compaction;
 pub mod dense;

@@ -4,7 +4,7 @@
 //! sent. Each kind is harmless then. This is a stored format: add variants at the end.
 
 use serde::{Deserialize, Serialize};
-use shardwright_api::{Change, Command, LifecycleRule, Lifetime, Name};
+use shardwright_api::{Author, Change, Command, LifecycleRule, Lifetime, Name};
 use shardwright_code::Level;
 
 use crate::ids::{BatchId, Incarnation, PackId, ServerId, SessionId, SetId};
@@ -112,8 +112,10 @@ pub enum Action {
         /// Where in that pack.
         offset: u32,
     },
-    /// What an operator asked for.
-    Change(Change),
+    /// A change that an administrator asked for. It is refused if their key has been revoked.
+    Change(Author, Change),
+    /// A command that only an administrator may give, on the same terms.
+    Administer(Author, Box<Command>),
 }
 
 /// A run of bytes in one of a batch's packs.

@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use shardwright_api::{
-    Bucket, BucketConfig, Change, Command, Download, Error, HeldKeyring, Info, Keyring, Line,
-    ListRequest, Listing, LogRequest, Meter, Name, ObjectParts, ObjectPartsRequest, PartListing,
-    PartsRequest, Position, Refusal, Result, Service, Span, Status, Upload, UploadListing,
-    UploadsRequest,
+    Author, Bucket, BucketConfig, Change, Command, Download, Error, HeldKeyring, Info, Keyring,
+    Line, ListRequest, Listing, LogRequest, Meter, Name, ObjectParts, ObjectPartsRequest,
+    PartListing, PartsRequest, Position, Refusal, Result, Service, Span, Status, Upload,
+    UploadListing, UploadsRequest,
 };
+use shardwright_core::record::Action;
 
 use crate::server::Server;
 use crate::{Node, status, survey};
@@ -30,6 +31,16 @@ impl Node {
         done.unwrap_or_else(|| Err(self.timed_out()))
     }
 
+    /// Commits an administrator's action, and brings this server's catalog up to date with it.
+    async fn commit_and_catch_up(&self, action: Action) -> Result<Position> {
+        self.serve(async |server| {
+            let position = server.gateway.administer(action).await?;
+            self.keeper.adopt(&server.order.current().await.catalog.keyring);
+            Ok(position)
+        })
+        .await
+    }
+
     fn timed_out(&self) -> Error {
         status::timed_out(&self.context, self.server.get().as_ref().map(|server| &server.order))
     }
@@ -42,29 +53,19 @@ impl Service for Node {
     }
 
     async fn execute(&self, command: Command) -> Result<Position> {
-        let is_of_bucket =
-            matches!(command, Command::CreateBucket { .. } | Command::DeleteBucket { .. });
-        self.serve(async |server| {
-            let position = server.gateway.execute(command).await?;
-            if is_of_bucket {
-                server.order.current().await;
-            }
-            Ok(position)
-        })
-        .await
+        self.serve(async |server| server.gateway.execute(command).await).await
     }
 
     async fn execute_all(&self, commands: Vec<Command>) -> Result<Vec<Result<Position, Refusal>>> {
         self.serve(async |server| server.gateway.execute_all(commands).await).await
     }
 
-    async fn change(&self, change: Change) -> Result<()> {
-        self.serve(async |server| {
-            server.gateway.change(change).await?;
-            self.keeper.adopt(&server.order.current().await.catalog.keyring);
-            Ok(())
-        })
-        .await
+    async fn administer(&self, author: Author, command: Command) -> Result<Position> {
+        self.commit_and_catch_up(Action::Administer(author, Box::new(command))).await
+    }
+
+    async fn change(&self, author: Author, change: Change) -> Result<()> {
+        self.commit_and_catch_up(Action::Change(author, change)).await.map(drop)
     }
 
     fn keyring(&self) -> HeldKeyring {

@@ -68,7 +68,8 @@ impl Dispatcher {
                 Box::pin(attributes::get(service, key, &head.headers)).await
             }
             Operation::Copy(copy) => {
-                Box::pin(copy.run(self.service.clone(), &head.headers, query, &self.limits)).await
+                let service = self.service.clone();
+                Box::pin(copy.run(service, caller, &head.headers, query, &self.limits)).await
             }
 
             Operation::PutPart(key) => {
@@ -92,14 +93,15 @@ impl Dispatcher {
                 let is_closing = self.is_closing.clone();
                 Box::pin(log::read(self.service.clone(), caller, query, is_closing)).await
             }
-            Operation::Trim => Box::pin(log::trim(service, query)).await,
+            Operation::Trim => Box::pin(log::trim(service, caller.author()?, query)).await,
             Operation::Status => Ok(reply::json(&service.survey().await)),
             Operation::Change(change) => {
-                service.change(change).await.map_err(from_service)?;
+                service.change(caller.author()?, change).await.map_err(from_service)?;
                 Ok(reply::empty(StatusCode::NO_CONTENT))
             }
             Operation::Keys(operation) => {
-                Box::pin(keys::answer(service, &self.founder, operation, &document)).await
+                let author = caller.author()?;
+                Box::pin(keys::answer(service, &self.founder, author, operation, &document)).await
             }
         }
     }
@@ -129,6 +131,7 @@ async fn delegate(
     let parameters = query.iter().filter(|(name, _)| !sigv4::PARAMETERS.contains(name));
     let query = form_urlencoded::Serializer::new(String::new()).extend_pairs(parameters).finish();
     let uri = Uri::try_from(format!("{}?{query}", head.uri.path()));
+
 
     let mut headers = head.headers.clone();
     headers.remove(AUTHORIZATION);

@@ -10,7 +10,7 @@ use hyper::header::ETAG;
 use s3s::{S3Error, S3Result, s3_error};
 use serde::Serialize;
 use serde_json::json;
-use shardwright_api::{Command, Line, LogRequest, Op, Position, Service};
+use shardwright_api::{Author, Command, Line, LogRequest, Op, Position, Service};
 use tokio::time::timeout;
 
 use crate::auth::access;
@@ -47,11 +47,12 @@ pub async fn append(
     Ok(reply)
 }
 
-pub async fn trim(service: &dyn Service, query: &Query<'_>) -> S3Result<Reply> {
+pub async fn trim(service: &dyn Service, author: Author, query: &Query<'_>) -> S3Result<Reply> {
     let before = query.parsed("before")?;
     let before =
         before.ok_or_else(|| s3_error!(InvalidArgument, "a trim needs before=POSITION"))?;
-    Ok(written(service.execute(Command::Trim { before }).await.map_err(from_service)?))
+    let position = service.administer(author, Command::Trim { before }).await;
+    Ok(written(position.map_err(from_service)?))
 }
 
 fn written(position: Position) -> Reply {

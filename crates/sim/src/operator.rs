@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use shardwright_api::{Change, Error, Service};
+use shardwright_api::{Author, Change, Error, Service};
 
 use crate::cluster::Cluster;
 use crate::dice::Dice;
@@ -58,6 +58,11 @@ impl Operator {
     }
 }
 
+/// The operator's key, which is never revoked.
+pub fn author() -> Author {
+    Author::Founder("operator".into())
+}
+
 /// Asks a server for a change, once. Returns whether it is known to have been made.
 pub async fn change(cluster: &Cluster, server: usize, change: Change) -> bool {
     let Some((pid, node)) = cluster.process(server) else { return false };
@@ -73,7 +78,7 @@ pub async fn change(cluster: &Cluster, server: usize, change: Change) -> bool {
     if is_drain {
         shift(Stage::Kept, Stage::Draining);
     }
-    let answer = cluster.world.call(pid, async move { node.change(change).await }).await;
+    let answer = cluster.world.call(pid, async move { node.change(author(), change).await }).await;
     say(format_args!("the operator hears: {answer:?}"));
     match (&answer, is_drain) {
         (Some(Ok(())), true) => count("operator: began to drain a set"),

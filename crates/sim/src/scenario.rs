@@ -113,7 +113,8 @@ impl Scenario {
 /// Starts a new cluster, and creates the bucket that the clients use.
 pub async fn found(cluster: Arc<Cluster>) {
     cluster.ids().for_each(|id| cluster.start(id));
-    let create = Request::Write(Command::CreateBucket { bucket: STEADY_BUCKET.into() });
+    let create =
+        Request::Write(Command::CreateBucket { bucket: STEADY_BUCKET.into(), is_public: false });
     Client::new(&cluster).insist(0, || create.clone()).await;
 }
 

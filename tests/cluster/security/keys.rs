@@ -16,7 +16,7 @@ use crate::harness::{BUCKET, Request, eventually, fails, refusal, succeeds};
 /// What docs/security.md promises. A busy machine only makes the wait for it longer.
 const REVOCATION_BOUND: Duration = Duration::from_secs(5);
 
-fn key_for(grant: Grant) -> NewCredential {
+pub fn key_for(grant: Grant) -> NewCredential {
     NewCredential { kind: CredentialKind::Key, label: String::new(), grant }
 }
 

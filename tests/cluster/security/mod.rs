@@ -1,5 +1,6 @@
 //! What is refused, and what stays secret. docs/security.md lists these tests.
 
+mod administration;
 mod https;
 mod keys;
 mod secrets;

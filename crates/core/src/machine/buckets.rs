@@ -6,6 +6,7 @@ use shardwright_api::{BucketConfig, BucketSetting, Condition, Key, Op, Pending, 
 
 use super::Machine;
 use super::writes::Verdict;
+use crate::catalog::Catalog;
 use crate::index::Result;
 use crate::record::{Expiry, Mortal};
 use crate::rows::{self, ByKey, Value};
@@ -16,15 +17,30 @@ const BUCKET_CONFIG_BYTES: usize = 64 << 10;
 const ALL_CONFIG_BYTES: usize = 1 << 20;
 
 impl Machine {
-    pub(super) fn create_bucket(&mut self, bucket: String, time_ms: u64) -> Verdict {
-        let buckets = &self.head.catalog.buckets;
+    pub(super) fn create_bucket(
+        &mut self,
+        bucket: String,
+        is_public: bool,
+        time_ms: u64,
+    ) -> Verdict {
+        let Catalog { buckets, configs, .. } = &*self.head.catalog;
         if buckets.contains_key(&bucket) {
-            return Verdict::Refused(Refusal::BucketExists);
+            let has_that_acl =
+                configs.get(&bucket).is_some_and(|config| config.is_public) == is_public;
+            let refusal =
+                if has_that_acl { Refusal::BucketExists } else { Refusal::BucketHasOtherAcl };
+            return Verdict::Refused(refusal);
         }
         if buckets.len() >= MOST_BUCKETS {
             return Verdict::Refused(Refusal::TooManyBuckets);
         }
         self.catalog().buckets.insert(bucket.clone(), time_ms);
+        if is_public
+            && let Err(refusal) = self.configure(bucket.clone(), BucketSetting::Public(true))
+        {
+            self.catalog().buckets.remove(&bucket);
+            return Verdict::Refused(refusal);
+        }
         Verdict::New(Op::CreateBucket { bucket })
     }
 

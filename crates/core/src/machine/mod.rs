@@ -3,6 +3,7 @@
 //! It is a function of the records and their order alone. A record that makes no sense, because it
 //! is a repeat or has come too late, does nothing.
 
+mod administration;
 mod buckets;
 mod draft;
 mod sessions;
@@ -17,6 +18,7 @@ use std::sync::Arc;
 use shardwright_code::Shape;
 
 use self::draft::Draft;
+use crate::audit::Event;
 use crate::catalog::Catalog;
 use crate::flaws::Flaw;
 use crate::head::Head;
@@ -51,6 +53,7 @@ pub struct Machine {
     packs: PackChanges,
     /// How many extents the entry that is being applied has freed so far.
     freed_extents: usize,
+    audit_events: Vec<Event>,
 }
 
 impl Machine {
@@ -62,7 +65,7 @@ impl Machine {
             None => Head::genesis(shape),
         };
         let (draft, packs) = (Draft::new(view), PackChanges::new());
-        Ok(Machine { index, head, draft, packs, freed_extents: 0 })
+        Ok(Machine { index, head, draft, packs, freed_extents: 0, audit_events: Vec::new() })
     }
 
     /// Applies the next entry. Nobody sees its effect until [`Machine::publish`].

@@ -51,10 +51,10 @@ impl Machine {
                 Action::Move { name, pack, offset } => {
                     self.relocate(&name, (pack, offset), &mut incoming)?
                 }
-                Action::Change(change) => match self.change(change) {
-                    Ok(()) => Verdict::Done(self.head.position),
-                    Err(refusal) => Verdict::Refused(refusal),
-                },
+                Action::Change(author, change) => self.apply_change(author, change)?,
+                Action::Administer(author, command) => {
+                    self.administer(author, *command, &mut incoming)?
+                }
             };
             results.push(match verdict {
                 Verdict::New(op) => {
@@ -81,9 +81,15 @@ impl Machine {
     }
 
     /// Applies a client's write. If it keeps its value, it takes the extents out of `incoming`.
-    fn apply_command(&mut self, command: Command, incoming: &mut Incoming) -> Result<Verdict> {
+    pub(super) fn apply_command(
+        &mut self,
+        command: Command,
+        incoming: &mut Incoming,
+    ) -> Result<Verdict> {
         match command {
-            Command::CreateBucket { bucket } => Ok(self.create_bucket(bucket, incoming.time_ms)),
+            Command::CreateBucket { bucket, is_public } => {
+                Ok(self.create_bucket(bucket, is_public, incoming.time_ms))
+            }
             Command::DeleteBucket { bucket } => self.delete_bucket(bucket),
             Command::Put { key, attributes, condition } => {
                 self.replace(key, &condition, Some((attributes, incoming)))

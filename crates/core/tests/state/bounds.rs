@@ -57,7 +57,8 @@ fn large_objects_that_go_in_one_record_are_freed_a_few_to_a_record() {
 
 #[test]
 fn the_catalog_holds_ten_thousand_buckets_and_no_more() {
-    let (mut story, create) = (Story::new(), |n| Command::CreateBucket { bucket: format!("b{n}") });
+    let (mut story, create) =
+        (Story::new(), |n| Command::CreateBucket { bucket: format!("b{n}"), is_public: false });
     assert!(story.write((1..10_000).map(create)).iter().all(Result::is_ok));
     let results = story.write([create(0), Command::DeleteBucket { bucket: "b".into() }, create(0)]);
     assert!(matches!(results[..], [Err(Refusal::TooManyBuckets), Ok(_), Ok(_)]), "{results:?}");

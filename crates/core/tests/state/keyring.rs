@@ -1,17 +1,27 @@
-//! Keys that are issued and revoked, and the admin key that must stay.
+//! Keys that are issued and revoked, what administrators do with them, and its audit trail.
 
 use std::sync::Arc;
 
-use shardwright_api::{Change, Credential, Grant, MOST_CREDENTIALS, Proof, Refusal, Right, Secret};
+use shardwright_api::{
+    Author, BucketSetting, Change, Command, CorsRule, Credential, Grant, MOST_CREDENTIALS, Proof,
+    Refusal, Right, Secret,
+};
 use shardwright_core::ids::SetId;
-use shardwright_core::record::Record;
+use shardwright_core::record::{Action, Record};
 
-use crate::sets::change;
+use crate::sets::{act, change};
 use crate::story::Story;
 
 fn issue(id: &str, grant: Grant) -> Change {
     let (id, label, proof) = (id.into(), "l".into(), Proof::Key(Secret("hush".into())));
-    Change::Issue(Arc::new(Credential { id, label, created_ms: 1, grant, proof }))
+    Change::Issue(Arc::new(Credential {
+        id,
+        label,
+        created_ms: 1,
+        issuer: Some("f".into()),
+        grant,
+        proof,
+    }))
 }
 
 fn encode(value: &impl serde::Serialize) -> Vec<u8> {
@@ -48,15 +58,86 @@ fn of_two_admins_who_revoke_each_other_one_stays() {
     assert!(!format!("{:?}", story.state.head).contains("hush"));
 }
 
+fn create(bucket: &str, is_public: bool) -> Box<Command> {
+    Box::new(Command::CreateBucket { bucket: bucket.into(), is_public })
+}
+
+#[test]
+fn nothing_that_is_ordered_after_its_authors_revocation_takes_effect() {
+    let admin = || Grant::everywhere(Right::Admin);
+    for author in [Author::Founder("founder".into()), Author::Holder("a".into())] {
+        let mut story = Story::new();
+        story.apply(Record::Enlist(SetId(1)));
+        change(&mut story, issue("a", admin())).unwrap();
+        let by = |change| Action::Change(author.clone(), change);
+        let administer = |command| Action::Administer(author.clone(), command);
+        assert_eq!(act(&mut story, by(issue("b", admin()))), Ok(()));
+        change(&mut story, revoke(author.id())).unwrap();
+
+        let before = story.state.head.clone();
+        story.machine.take_audit_events();
+        for action in [
+            by(issue("successor", admin())),
+            by(revoke("b")),
+            by(Change::Drain { set: 1 }),
+            by(Change::Configure { bucket: "b".into(), setting: BucketSetting::Public(true) }),
+            administer(create("new", true)),
+            administer(Box::new(Command::DeleteBucket { bucket: "b".into() })),
+            administer(Box::new(Command::Trim { before: 2 })),
+        ] {
+            assert_eq!(act(&mut story, action.clone()), Err(Refusal::Revoked), "{action:?}");
+        }
+        assert_eq!(story.state.head.catalog, before.catalog);
+        assert_eq!(story.state.head.position, before.position);
+        assert_eq!(story.machine.take_audit_events(), []);
+    }
+}
+
+#[test]
+fn a_bucket_gets_its_acl_when_it_is_created_and_not_when_it_is_created_again() {
+    let mut story = Story::new();
+    for (bucket, is_public, outcome) in [
+        ("b", true, Err(Refusal::BucketHasOtherAcl)),
+        ("b", false, Err(Refusal::BucketExists)),
+        ("open", true, Ok(2)),
+        ("open", true, Err(Refusal::BucketExists)),
+        ("open", false, Err(Refusal::BucketHasOtherAcl)),
+    ] {
+        assert_eq!(story.write([*create(bucket, is_public)]), [outcome]);
+    }
+    let configs = &story.state.head.catalog.configs;
+    assert!(configs["open"].is_public && !configs.contains_key("b"));
+}
+
+#[test]
+fn the_audit_trail_has_one_short_line_for_each_change_and_no_secret() {
+    let mut story = Story::new();
+    let origins = vec!["a\nforged".into(), "é".repeat(9000)];
+    let cors = BucketSetting::Cors(vec![CorsRule { origins, ..CorsRule::default() }]);
+    change(&mut story, issue("k", Grant::everywhere(Right::Read))).unwrap();
+    change(&mut story, revoke("unknown")).unwrap_err();
+    change(&mut story, Change::Configure { bucket: "b".into(), setting: cors }).unwrap();
+
+    let [issued, configured] = &story.machine.take_audit_events()[..] else { panic!("not two") };
+    assert_eq!(issued.description, "issue the key k with the right Read over all buckets");
+    assert_eq!((configured.index, configured.author.id()), (story.state.head.applied, "operator"));
+    let start = r#"set the CORS rules of b to allow these origins (2): ["a\nforged", "é"#;
+    assert!(configured.description.starts_with(start) && configured.description.len() < 1000);
+}
+
 #[test]
 fn credentials_are_encoded_as_they_always_were() {
     let grant =
         Grant { right: Right::Write, buckets: Some(["b".into()].into()), prefix: Some("p".into()) };
     assert_eq!(
         encode(&issue("i", grant)),
-        b"\x02\x01i\x01l\x01\x02\x01\x01\x01b\x01\x01p\x00\x04hush"
+        b"\x02\x01i\x01l\x01\x01\x01f\x02\x01\x01\x01b\x01\x01p\x00\x04hush"
     );
     assert_eq!(encode(&revoke("i")), b"\x03\x01i\x07founder");
+    let by_holder = Action::Change(Author::Holder("a".into()), Change::Keep { set: 7 });
+    assert_eq!(encode(&by_holder), b"\x02\x01\x01a\x01\x07");
+    let by_founder = Action::Administer(Author::Founder("f".into()), create("b", true));
+    assert_eq!(encode(&by_founder), b"\x03\x00\x01f\x00\x01b\x01");
     assert_eq!(encode(&Proof::Token([1; 32])), [1; 33]);
 }
 

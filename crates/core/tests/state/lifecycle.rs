@@ -5,9 +5,9 @@ use shardwright_api::{
     Step,
 };
 use shardwright_core::expiry::{Duty, Schedule};
-use shardwright_core::record::{Action, Expiry, Mortal, Record, Write};
-use shardwright_core::session::Outcome;
+use shardwright_core::record::{Expiry, Mortal, Record};
 
+use crate::sets::change;
 use crate::story::{Story, VALUE_BYTES, key, put};
 
 const MINUTE_MS: u64 = 60_000;
@@ -19,11 +19,7 @@ fn rule(prefix: &str) -> LifecycleRule {
 
 impl Story {
     fn configure(&mut self, bucket: &str, setting: BucketSetting) -> Result<(), Refusal> {
-        let mut batch = self.batch(1, []);
-        let action = Action::Change(Change::Configure { bucket: bucket.into(), setting });
-        batch.writes.push(Write { action, slices: Vec::new() });
-        let Some(Outcome::Applied(results)) = self.outcome(&batch) else { panic!("not applied") };
-        results[0].map(drop)
+        change(self, Change::Configure { bucket: bucket.into(), setting })
     }
 
     /// Replaces the bucket's rules with one. Returns the schedule for it.
@@ -191,13 +187,24 @@ fn configuration_is_bounded_and_goes_with_its_bucket() {
     assert_eq!(story.configure("none", policy(1)), Err(Refusal::NoSuchBucket));
     assert_eq!(story.configure("b", policy(64)), Err(Refusal::TooMuchConfig));
     for number in 0..17 {
-        story.write([Command::CreateBucket { bucket: number.to_string() }]);
+        story.write([Command::CreateBucket { bucket: number.to_string(), is_public: false }]);
         assert_eq!(story.configure(&number.to_string(), policy(63)).is_ok(), number < 16);
     }
+    // Less room is left than a public bucket's configuration takes, so no bucket is made.
+    let fills = |bytes| {
+        let policy = Policy { document: " ".repeat(bytes), prefixes: Vec::new() };
+        story.configure("b", BucketSetting::Policy(Some(policy))).is_ok()
+    };
+    assert!((16_000..16_384).rev().any(fills));
+    let public = Command::CreateBucket { bucket: "public".into(), is_public: true };
+    assert_eq!(story.write([public]), [Err(Refusal::TooMuchConfig)]);
+    assert!(!story.state.head.catalog.buckets.contains_key("public"));
+    assert_eq!(story.configure("b", BucketSetting::Policy(None)), Ok(()));
+
     let bucket = String::from("0");
     story.write([
         Command::DeleteBucket { bucket: bucket.clone() },
-        Command::CreateBucket { bucket },
+        Command::CreateBucket { bucket, is_public: false },
     ]);
     assert!(!story.state.head.catalog.configs.contains_key("0"));
     assert_eq!(story.configure("16", policy(63)), Ok(()));

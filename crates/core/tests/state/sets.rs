@@ -1,6 +1,6 @@
 //! Sets that come and go, and gateways that write to another set than their own.
 
-use shardwright_api::{Change, Command, Phase, Refusal};
+use shardwright_api::{Author, Change, Command, Phase, Refusal};
 use shardwright_core::effect::Effect;
 use shardwright_core::ids::{Incarnation, ServerId, SessionId, SetId};
 use shardwright_core::record::{Action, Record};
@@ -20,8 +20,12 @@ fn guest() -> Story {
 }
 
 pub fn change(story: &mut Story, change: Change) -> Result<(), Refusal> {
+    act(story, Action::Change(Author::Founder("operator".into()), change))
+}
+
+pub fn act(story: &mut Story, action: Action) -> Result<(), Refusal> {
     let mut batch = story.batch(0, [Command::Trim { before: 0 }]);
-    batch.writes[0].action = Action::Change(change);
+    batch.writes[0].action = action;
     let Some(Outcome::Applied(results)) = story.outcome(&batch) else { panic!("not applied") };
     results[0].map(drop)
 }

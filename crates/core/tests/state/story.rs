@@ -83,7 +83,7 @@ impl Index for Map {
 }
 
 pub struct Story {
-    machine: Machine,
+    pub machine: Machine,
     pub state: State,
     pub changes: PackChanges,
     pub set: SetId,
@@ -110,7 +110,10 @@ impl Story {
             nonce: 7,
             seen: 0,
         });
-        assert_eq!(story.write([Command::CreateBucket { bucket: "b".into() }]), [Ok(1)]);
+        assert_eq!(
+            story.write([Command::CreateBucket { bucket: "b".into(), is_public: false }]),
+            [Ok(1)]
+        );
         story
     }
 

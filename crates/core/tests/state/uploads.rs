@@ -103,7 +103,7 @@ fn parts_are_freed_however_they_come_to_be_unwanted() {
     let upload = story.upload([1]);
     let bucket = || "b".to_owned();
     story.one(Command::DeleteBucket { bucket: bucket() }).unwrap();
-    story.one(Command::CreateBucket { bucket: bucket() }).unwrap();
+    story.one(Command::CreateBucket { bucket: bucket(), is_public: false }).unwrap();
     assert_eq!(story.one(complete(upload, &[1])), Err(Refusal::NoSuchUpload));
     assert_eq!((story.tidied(), story.tables()), (0, "hijz".into()), "gone with the bucket");
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use shardwright_api::{
-    Attributes, BucketSetting, Change, Command, Condition, Credential, Grant, Key, Layout,
+    Attributes, Author, BucketSetting, Change, Command, Condition, Credential, Grant, Key, Layout,
     LifecycleRule, Lifetime, ListRequest, LogRequest, Name, ObjectPartsRequest, PartsRequest,
     Proof, Right, Step, UploadsRequest,
 };
@@ -46,7 +46,7 @@ fn any_command(random: &mut StdRng, head: &Head) -> Command {
     ];
     let condition = condition[random.random_range(0..condition.len())].clone();
     match random.random_range(0..16) {
-        0 => Command::CreateBucket { bucket: BUCKET.into() },
+        0 => Command::CreateBucket { bucket: BUCKET.into(), is_public: random.random() },
         1 => Command::DeleteBucket { bucket: BUCKET.into() },
         2 => Command::Delete { key, condition },
         3 => Command::Trim { before: head.position / 2 },
@@ -74,6 +74,13 @@ fn any_step(random: &mut StdRng, head: &Head, condition: Condition) -> Command {
     Command::Multipart { key: key(0), step: Box::new(step) }
 }
 
+fn any_author(random: &mut StdRng) -> Author {
+    match random.random_range(0..4) {
+        0 => Author::Founder("0".into()),
+        id => Author::Holder(id.to_string()),
+    }
+}
+
 fn any_key_change(random: &mut StdRng) -> Change {
     let id = random.random_range(0..4).to_string();
     if random.random() {
@@ -81,7 +88,14 @@ fn any_key_change(random: &mut StdRng) -> Change {
     }
     let grant = Grant::everywhere(if random.random() { Right::Admin } else { Right::Read });
     let proof = Proof::Token(random.random());
-    Change::Issue(Arc::new(Credential { id, label: String::new(), created_ms: 0, grant, proof }))
+    Change::Issue(Arc::new(Credential {
+        id,
+        label: String::new(),
+        created_ms: 0,
+        issuer: None,
+        grant,
+        proof,
+    }))
 }
 
 fn any_batch(random: &mut StdRng, head: &Head, set: SetId, session: SessionId) -> Batch {
@@ -102,15 +116,14 @@ fn any_batch(random: &mut StdRng, head: &Head, set: SetId, session: SessionId) -
             let (objects, uploads) = (Some(Lifetime::Seconds(1)), Some(Lifetime::Days(1)));
             let rule = LifecycleRule { is_enabled: true, objects, uploads, ..Default::default() };
             let setting = BucketSetting::Lifecycle(vec![rule]);
-            Action::Change(Change::Configure { bucket: BUCKET.into(), setting })
+            Action::Change(any_author(random), Change::Configure { bucket: BUCKET.into(), setting })
         } else if random.random_ratio(1, 40) {
-            Action::Change(if random.random() {
-                Change::Drain { set: 1 }
-            } else {
-                Change::Keep { set: 1 }
-            })
+            Action::Change(
+                any_author(random),
+                if random.random() { Change::Drain { set: 1 } } else { Change::Keep { set: 1 } },
+            )
         } else if random.random_ratio(1, 20) {
-            Action::Change(any_key_change(random))
+            Action::Change(any_author(random), any_key_change(random))
         } else {
             Action::Client(any_command(random, head))
         };

@@ -25,7 +25,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use shardwright_api::{Change, Command, Error, Name, Position, Refusal, Result};
+use shardwright_api::{Command, Error, Name, Position, Refusal, Result};
 use shardwright_code::Level;
 use shardwright_core::effect::Effect;
 use shardwright_core::ids::{PackId, SetId};
@@ -163,10 +163,11 @@ impl Gateway {
         Ok(self.commit(Packed::new(writes.collect()), Purpose::Write, None).await?.to_vec())
     }
 
-    pub(crate) async fn change(&self, change: Change) -> Result<()> {
-        let packed = Packed::new(vec![(Action::Change(change), Bytes::new())]);
-        self.commit(packed, Purpose::Write, None).await?[0]?;
-        Ok(())
+    /// Commits an administrator's action, in a batch of its own.
+    pub(crate) async fn administer(&self, action: Action) -> Result<Position> {
+        let _memory = self.bare_memory.reserve(WRITE_OVERHEAD_BYTES).await?;
+        let packed = Packed::new(vec![(action, Bytes::new())]);
+        Ok(self.commit(packed, Purpose::Write, None).await?[0]?)
     }
 
     /// How many values of these lengths go into the next pack: at least one.

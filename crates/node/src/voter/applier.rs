@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use shardwright_core::audit;
 use shardwright_core::head::Head;
 use shardwright_core::ids::{Incarnation, SetId};
 use shardwright_core::index::Staged;
@@ -131,7 +132,11 @@ impl Applier {
             None => Payload::Record(Record::decode(&data).ok_or_else(unknown)?),
         };
         self.dirty.get_or_insert_with(|| (0, self.voter.context.host.now())).0 += data.len() as u64;
-        Ok(self.machine.apply(index, term, payload)?)
+        self.machine.apply(index, term, payload)?;
+        for audit::Event { index, author, description } in self.machine.take_audit_events() {
+            tracing::info!(target: "shardwright::audit", index, author = %author.id(), "{description}");
+        }
+        Ok(())
     }
 
     fn install(&mut self, staged: Box<dyn Staged>) -> Result<(), Stop> {

@@ -110,7 +110,7 @@ pub async fn authorise(
     match need {
         // It is wanted most when there is no majority to confirm anything.
         Need::Watch => Ok(()),
-        // Or a key that has just been revoked could make itself a successor.
+        // This refuses a revoked key before its body is read. Changes are checked again in the order.
         Need::Cluster => caller.confirm_now(service).await,
         _ if *is_confirmed => Ok(()),
         _ => caller.confirm(service).await,

@@ -3,9 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use s3s::{S3Error, S3Result, s3_error};
+use s3s::{S3Error, S3Request, S3Result, s3_error};
 use sha2::{Digest, Sha256};
-use shardwright_api::{Credential, Grant, HeldKeyring, Keyring, Proof, Right, Secret, Service};
+use shardwright_api::{
+    Author, Credential, Grant, HeldKeyring, Keyring, Proof, Right, Secret, Service,
+};
 use subtle::ConstantTimeEq;
 
 use crate::auth::sigv4::{Claim, Signature, Verifier};
@@ -34,6 +36,20 @@ impl Caller {
             Caller::Anyone => None,
             Caller::Founder(credential) | Caller::Holder(credential) => Some(&credential.grant),
         }
+    }
+
+    /// The caller, as an administrative request's record names it.
+    pub fn author(&self) -> S3Result<Author> {
+        match self {
+            Caller::Anyone => Err(s3_error!(AccessDenied, "the request must be signed")),
+            Caller::Founder(founder) => Ok(Author::Founder(founder.id.clone())),
+            Caller::Holder(credential) => Ok(Author::Holder(credential.id.clone())),
+        }
+    }
+
+    /// The caller of a request that has been handed to `s3s`.
+    pub fn of<T>(request: &S3Request<T>) -> &Caller {
+        request.extensions.get().unwrap_or(&Caller::Anyone)
     }
 
     pub fn may_read(&self, bucket: &str) -> bool {
@@ -86,6 +102,7 @@ impl Identifier {
             id: options.access_key.clone(),
             label: "the founding key".into(),
             created_ms: 0,
+            issuer: None,
             grant: Grant::everywhere(Right::Admin),
             proof: Proof::Key(Secret(options.secret_key.clone())),
         });

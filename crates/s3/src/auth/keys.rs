@@ -9,8 +9,8 @@ use rand::distr::{Alphanumeric, SampleString};
 use s3s::path::check_bucket_name;
 use s3s::{S3Result, s3_error};
 use shardwright_api::{
-    Change, Credential, CredentialKind, Grant, IssuedCredential, ListedCredential, NewCredential,
-    Proof, Right, Secret, Service,
+    Author, Change, Credential, CredentialKind, Grant, IssuedCredential, ListedCredential,
+    NewCredential, Proof, Right, Secret, Service,
 };
 
 use crate::auth::caller::{TOKEN_MARK, hash_token};
@@ -33,22 +33,22 @@ pub enum KeyOperation {
 pub async fn answer(
     service: &dyn Service,
     founder: &Credential,
+    author: Author,
     operation: KeyOperation,
     document: &[u8],
 ) -> S3Result<Reply> {
     match operation {
-        KeyOperation::Create => create(service, document).await,
-        KeyOperation::List => list(service, founder).await,
+        KeyOperation::Create => create(service, author, document).await,
+        KeyOperation::List => list(service, founder, &author).await,
         KeyOperation::Revoke(id) => {
-            let change = Change::Revoke { id: id.clone(), founder: founder.id.clone() };
-            service.change(change).await.map_err(from_service)?;
-            tracing::info!(id, "a credential has been revoked");
+            let change = Change::Revoke { id, founder: founder.id.clone() };
+            service.change(author, change).await.map_err(from_service)?;
             Ok(reply::empty(StatusCode::NO_CONTENT))
         }
     }
 }
 
-async fn create(service: &dyn Service, document: &[u8]) -> S3Result<Reply> {
+async fn create(service: &dyn Service, author: Author, document: &[u8]) -> S3Result<Reply> {
     let asked = serde_json::from_slice(document);
     let asked: NewCredential = asked.map_err(|error| s3_error!(InvalidArgument, "{error}"))?;
     check(&asked).map_err(|why| s3_error!(InvalidArgument, "{why}"))?;
@@ -64,9 +64,9 @@ async fn create(service: &dyn Service, document: &[u8]) -> S3Result<Reply> {
         }
     };
     let created_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-    let credential = Arc::new(Credential { id: id.clone(), label, created_ms, grant, proof });
-    service.change(Change::Issue(credential.clone())).await.map_err(from_service)?;
-    tracing::info!(id, ?kind, grant = ?credential.grant, "a credential has been issued");
+    let issuer = Some(author.id().to_owned());
+    let credential = Credential { id: id.clone(), label, created_ms, issuer, grant, proof };
+    service.change(author, Change::Issue(Arc::new(credential))).await.map_err(from_service)?;
 
     let mut reply = reply::json(&IssuedCredential { id, secret: Secret(secret) });
     reply.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
@@ -99,8 +99,9 @@ fn check(NewCredential { kind, label, grant }: &NewCredential) -> Result<(), Str
     }
 }
 
-async fn list(service: &dyn Service, founder: &Credential) -> S3Result<Reply> {
+async fn list(service: &dyn Service, founder: &Credential, author: &Author) -> S3Result<Reply> {
     let keyring = service.current_keyring().await.map_err(from_service)?;
+    keyring.check(author).map_err(|refusal| from_service(refusal.into()))?;
     let describe = |credential: &Credential, created_ms| ListedCredential {
         id: credential.id.clone(),
         kind: match credential.proof {
@@ -109,6 +110,7 @@ async fn list(service: &dyn Service, founder: &Credential) -> S3Result<Reply> {
         },
         label: credential.label.clone(),
         created_ms,
+        issuer: credential.issuer.clone(),
         grant: credential.grant.clone(),
     };
     let issued = keyring.credentials.values().map(|one| describe(one, Some(one.created_ms)));

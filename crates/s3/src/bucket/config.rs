@@ -9,8 +9,9 @@ use hyper::http::request::Parts;
 use hyper::{Method, StatusCode};
 use s3s::dto::*;
 use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
-use shardwright_api::{BucketConfig, BucketSetting, Change, Refusal, Service};
+use shardwright_api::{Author, BucketConfig, BucketSetting, Change, Refusal, Service};
 
+use crate::auth::caller::Caller;
 use crate::bucket::owner;
 use crate::bucket::{cors, lifecycle, policy};
 use crate::query::{self, Query};
@@ -55,10 +56,11 @@ pub struct Configs(pub Arc<dyn Service>);
 impl Configs {
     async fn set<T: Default>(
         &self,
+        author: Author,
         bucket: String,
         setting: BucketSetting,
     ) -> S3Result<S3Response<T>> {
-        self.0.change(Change::Configure { bucket, setting }).await.map_err(from_service)?;
+        self.0.change(author, Change::Configure { bucket, setting }).await.map_err(from_service)?;
         Ok(S3Response::new(T::default()))
     }
 
@@ -78,8 +80,9 @@ impl S3 for Configs {
         &self,
         request: S3Request<PutBucketCorsInput>,
     ) -> S3Result<S3Response<PutBucketCorsOutput>> {
+        let author = Caller::of(&request).author()?;
         let rules = cors::from_xml(request.input.cors_configuration.cors_rules)?;
-        self.set(request.input.bucket, BucketSetting::Cors(rules)).await
+        self.set(author, request.input.bucket, BucketSetting::Cors(rules)).await
     }
 
     async fn get_bucket_cors(
@@ -98,15 +101,22 @@ impl S3 for Configs {
         &self,
         request: S3Request<DeleteBucketCorsInput>,
     ) -> S3Result<S3Response<DeleteBucketCorsOutput>> {
-        self.set(request.input.bucket, BucketSetting::Cors(Vec::new())).await
+        let author = Caller::of(&request).author()?;
+        self.set(author, request.input.bucket, BucketSetting::Cors(Vec::new())).await
     }
 
     async fn put_bucket_lifecycle_configuration(
         &self,
         request: S3Request<PutBucketLifecycleConfigurationInput>,
     ) -> S3Result<S3Response<PutBucketLifecycleConfigurationOutput>> {
+        let author = Caller::of(&request).author()?;
         let rules = request.input.lifecycle_configuration.unwrap_or_default().rules;
-        self.set(request.input.bucket, BucketSetting::Lifecycle(lifecycle::from_xml(rules)?)).await
+        self.set(
+            author,
+            request.input.bucket,
+            BucketSetting::Lifecycle(lifecycle::from_xml(rules)?),
+        )
+        .await
     }
 
     async fn get_bucket_lifecycle_configuration(
@@ -125,16 +135,18 @@ impl S3 for Configs {
         &self,
         request: S3Request<DeleteBucketLifecycleInput>,
     ) -> S3Result<S3Response<DeleteBucketLifecycleOutput>> {
-        self.set(request.input.bucket, BucketSetting::Lifecycle(Vec::new())).await
+        let author = Caller::of(&request).author()?;
+        self.set(author, request.input.bucket, BucketSetting::Lifecycle(Vec::new())).await
     }
 
     async fn put_bucket_policy(
         &self,
         request: S3Request<PutBucketPolicyInput>,
     ) -> S3Result<S3Response<PutBucketPolicyOutput>> {
+        let author = Caller::of(&request).author()?;
         let PutBucketPolicyInput { bucket, policy, .. } = request.input;
         let setting = BucketSetting::Policy(Some(policy::parse(&bucket, policy)?));
-        let mut response = self.set(bucket, setting).await?;
+        let mut response = self.set(author, bucket, setting).await?;
         response.status = Some(StatusCode::NO_CONTENT);
         Ok(response)
     }
@@ -152,19 +164,21 @@ impl S3 for Configs {
         &self,
         request: S3Request<DeleteBucketPolicyInput>,
     ) -> S3Result<S3Response<DeleteBucketPolicyOutput>> {
-        self.set(request.input.bucket, BucketSetting::Policy(None)).await
+        let author = Caller::of(&request).author()?;
+        self.set(author, request.input.bucket, BucketSetting::Policy(None)).await
     }
 
     async fn put_bucket_acl(
         &self,
         request: S3Request<PutBucketAclInput>,
     ) -> S3Result<S3Response<PutBucketAclOutput>> {
+        let author = Caller::of(&request).author()?;
         let is_public = match (request.input.acl, request.input.access_control_policy) {
             (Some(canned), None) => canned.as_str() == BucketCannedACL::PUBLIC_READ,
             (None, Some(acl)) => policy::is_public(owner(), &acl.grants.unwrap_or_default())?,
             _ => return Err(s3_error!(InvalidRequest, "give either x-amz-acl or a document")),
         };
-        self.set(request.input.bucket, BucketSetting::Public(is_public)).await
+        self.set(author, request.input.bucket, BucketSetting::Public(is_public)).await
     }
 
     async fn get_bucket_acl(

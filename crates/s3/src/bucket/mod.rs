@@ -14,9 +14,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use s3s::dto::*;
 use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
-use shardwright_api::{
-    BucketSetting, Change, Command, Error, Key, Name, Position, Refusal, Service,
-};
+use shardwright_api::{Command, Error, Key, Name, Position, Refusal, Service};
 
 use self::listing::{check_bucket, from_token, token};
 use crate::auth::caller::Caller;
@@ -40,42 +38,40 @@ impl S3 for Buckets {
         &self,
         request: S3Request<CreateBucketInput>,
     ) -> S3Result<S3Response<CreateBucketOutput>> {
+        let author = Caller::of(&request).author()?;
         let CreateBucketInput { bucket, create_bucket_configuration, acl, .. } = request.input;
         self.check_configuration(create_bucket_configuration.unwrap_or_default())?;
         if bucket.contains(".-") || bucket.contains("-.") {
             return Err(s3_error!(InvalidBucketName, "a hyphen cannot be next to a dot"));
         }
         let output = CreateBucketOutput { location: Some(format!("/{bucket}")) };
-        let create = Command::CreateBucket { bucket: bucket.clone() };
-        // Clients create buckets again as a matter of course, so that must not close one. Nor may
-        // it seem to.
-        let asks_public = acl.map(|acl| acl.as_str() == BucketCannedACL::PUBLIC_READ);
-        let is_public = || self.service.bucket(&bucket).is_some_and(|config| config.is_public);
-        let response = match self.service.execute(create).await {
-            Ok(position) => at(position, output),
-            Err(Error::Refused(Refusal::BucketExists))
-                if self.region == CLASSIC_REGION
-                    && (asks_public != Some(false) || !is_public()) =>
-            {
-                S3Response::new(output)
-            }
-            Err(error) => return Err(from_service(error)),
+        let is_public =
+            acl.as_ref().is_some_and(|acl| acl.as_str() == BucketCannedACL::PUBLIC_READ);
+        let create = Command::CreateBucket { bucket, is_public };
+        // Clients create buckets again as a matter of course, and this region answers that with
+        // success. It changes nothing, so it must fail if it names an ACL that the bucket lacks.
+        let is_repeat = |refusal| match refusal {
+            Refusal::BucketExists => true,
+            Refusal::BucketHasOtherAcl => acl.is_none(),
+            _ => false,
         };
-        if asks_public == Some(true) {
-            let open = Change::Configure { bucket, setting: BucketSetting::Public(true) };
-            // The bucket has been made, so this is no longer a refusal.
-            let failed = |why| s3_error!(ServiceUnavailable, "the bucket may not be open: {why}");
-            self.service.change(open).await.map_err(failed)?;
+        match self.service.administer(author, create).await {
+            Ok(position) => Ok(at(position, output)),
+            Err(Error::Refused(refusal)) if self.region == CLASSIC_REGION && is_repeat(refusal) => {
+                Ok(S3Response::new(output))
+            }
+            Err(error) => Err(from_service(error)),
         }
-        Ok(response)
     }
 
     async fn delete_bucket(
         &self,
         request: S3Request<DeleteBucketInput>,
     ) -> S3Result<S3Response<DeleteBucketOutput>> {
+        let author = Caller::of(&request).author()?;
         let command = Command::DeleteBucket { bucket: request.input.bucket };
-        Ok(at(self.service.execute(command).await.map_err(from_service)?, DeleteBucketOutput {}))
+        let position = self.service.administer(author, command).await.map_err(from_service)?;
+        Ok(at(position, DeleteBucketOutput {}))
     }
 
     async fn head_bucket(
@@ -101,6 +97,7 @@ impl S3 for Buckets {
         &self,
         request: S3Request<ListBucketsInput>,
     ) -> S3Result<S3Response<ListBucketsOutput>> {
+        let caller = Caller::of(&request).clone();
         let ListBucketsInput { prefix, continuation_token, max_buckets, .. } = request.input;
         let after = continuation_token.as_deref().map(from_token).transpose()?.unwrap_or_default();
         let limit = match max_buckets.unwrap_or(i32::MAX) {
@@ -108,7 +105,6 @@ impl S3 for Buckets {
             _ => return Err(s3_error!(InvalidArgument, "max-buckets must be at least 1")),
         };
         let mut buckets = self.service.buckets().await.map_err(from_service)?;
-        let caller = request.extensions.get::<Caller>().unwrap_or(&Caller::Anyone);
         buckets.retain(|bucket| caller.may_read(&bucket.name));
         buckets.retain(|b| b.name > after && b.name.starts_with(prefix.as_deref().unwrap_or("")));
         let next = (buckets.len() > limit).then(|| token(&buckets[limit - 1].name));

@@ -19,6 +19,7 @@ use shardwright_api::{
 use tokio::time::timeout;
 
 use crate::Limits;
+use crate::auth::caller::Caller;
 use crate::body::checksum::{Algorithm, Checksums, Verified};
 use crate::multipart::Slot;
 use crate::object::conditions::{self, Read};
@@ -80,6 +81,7 @@ impl Copy {
     pub async fn run(
         self,
         service: Arc<dyn Service>,
+        caller: Caller,
         request: &HeaderMap,
         query: &Query<'_>,
         limits: &Limits,
@@ -94,8 +96,8 @@ impl Copy {
             Some(slot) => ("CopyPartResult", Target::Part(slot)),
             None => ("CopyObjectResult", self.object(&download.info, request)?),
         };
-        answer(root, limits.keep_alive_time, Box::pin(transfer(service, source, download, target)))
-            .await
+        let copying = Box::pin(transfer(service, caller, source, download, target));
+        answer(root, limits.keep_alive_time, copying).await
     }
 
     fn object(self, source: &Info, request: &HeaderMap) -> S3Result<Target> {
@@ -147,6 +149,12 @@ async fn open(
         Some((name.try_into().ok()?, request.get(format!("{SOURCE}-{name}"))?.clone()))
     };
     let conditions: HeaderMap = CONDITIONS.into_iter().filter_map(of_source).collect();
+    // HTTP has a read ignore a date that it cannot parse, but this condition guards a write.
+    for name in CONDITIONS.into_iter().filter(|name| name.ends_with("-since")) {
+        if header(&conditions, name)?.is_some_and(|date| httpdate::parse_http_date(date).is_err()) {
+            return Err(s3_error!(InvalidArgument, "{SOURCE}-{name} must be an HTTP date"));
+        }
+    }
     if Read::of(&conditions)?.is_cached(&download.info)? {
         return Err(from_service(Refusal::ConditionFailed.into()));
     }
@@ -172,6 +180,7 @@ type Copied = S3Result<(Option<Position>, Document)>;
 
 async fn transfer(
     service: Arc<dyn Service>,
+    caller: Caller,
     source: Name,
     Download { info, range, mut body }: Download,
     target: Target,
@@ -189,6 +198,8 @@ async fn transfer(
     if service.head(&source).await.map_err(source_failed)?.position != info.position {
         return Err(source_changed());
     }
+    // A large copy takes longer than a revocation may.
+    caller.confirm(&*service).await?;
     let verified = checksums.verify(&[])?;
     let position = match target {
         Target::Part(slot) => upload.finish(slot.fill(&verified)).await.map(|_| None),

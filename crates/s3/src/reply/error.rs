@@ -34,7 +34,9 @@ fn from_refusal(refusal: Refusal, message: String) -> S3Error {
     let mut error = match refusal {
         Refusal::NoSuchBucket => standard(S3ErrorCode::NoSuchBucket),
         Refusal::NoSuchKey => standard(S3ErrorCode::NoSuchKey),
-        Refusal::BucketExists => standard(S3ErrorCode::BucketAlreadyOwnedByYou),
+        Refusal::BucketExists | Refusal::BucketHasOtherAcl => {
+            standard(S3ErrorCode::BucketAlreadyOwnedByYou)
+        }
         Refusal::BucketNotEmpty => standard(S3ErrorCode::BucketNotEmpty),
         Refusal::ConditionFailed => standard(S3ErrorCode::PreconditionFailed),
         Refusal::BadRange { .. } => standard(S3ErrorCode::InvalidRange),
@@ -49,6 +51,7 @@ fn from_refusal(refusal: Refusal, message: String) -> S3Error {
         Refusal::TooManyCredentials => custom(StatusCode::CONFLICT, "TooManyCredentials"),
         Refusal::TooMuchConfig => standard(S3ErrorCode::InvalidRequest),
         Refusal::TooManyBuckets => standard(S3ErrorCode::TooManyBuckets),
+        Refusal::Revoked => standard(S3ErrorCode::InvalidAccessKeyId),
         Refusal::NoSuchUpload => standard(S3ErrorCode::NoSuchUpload),
         Refusal::PartsChanged => standard(S3ErrorCode::OperationAborted),
     };

@@ -136,6 +136,43 @@ fn an_object_that_could_be_a_page_does_not_share_the_status_pages_origin() {
 }
 
 #[test]
+fn a_304_is_confined_like_the_answer_that_it_stands_for() {
+    let server = Server::start();
+    server.send(request("PUT /pail/page").header("content-type", "text/html")).expect(200);
+    server.send(request("PUT /pail/film").header("content-type", "video/mp4")).expect(200);
+    for target in ["page", "page?partNumber=1", "film?response-content-type=text%2Fhtml"] {
+        let read = request(&format!("GET /pail/{target}"));
+        let whole = server.send(read.clone()).expect(200).headers;
+        let cached = server.send(read.header("if-none-match", &whole["etag"])).expect(304).headers;
+        for name in ["content-security-policy", "content-type"] {
+            assert_eq!(cached.get(name), Some(&whole[name]), "{target}");
+        }
+    }
+}
+
+#[test]
+fn no_answer_lets_a_browser_guess_its_type() {
+    let server = Server::start();
+    server.send(request("PUT /pail/a").body("<script></script>")).expect(200);
+    for line in ["GET /pail/a", "GET /pail/b", "GET /pail", "GET /shardwright/log"] {
+        let headers = server.send(request(line)).headers;
+        assert_eq!(headers.get("x-content-type-options").unwrap(), "nosniff", "{line}");
+    }
+}
+
+#[test]
+fn creating_a_bucket_again_does_not_open_it() {
+    let server = Server::start();
+    let create = |name| request(&format!("PUT /{name}")).header("x-amz-acl", "public-read");
+    server.refuses(create("pail"), 409, "BucketAlreadyOwnedByYou");
+    server.refuses(request("GET /pail").anonymous(), 403, "AccessDenied");
+    for again in [create("tub"), create("tub"), request("PUT /tub")] {
+        server.send(again).expect(200);
+        server.send(request("GET /tub").anonymous()).expect(200);
+    }
+}
+
+#[test]
 fn an_open_bucket_is_not_said_to_have_been_made_private() {
     let server = Server::start();
     let create = || request("PUT /pail").header("x-amz-acl", "private");

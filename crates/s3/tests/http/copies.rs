@@ -49,6 +49,16 @@ fn a_source_that_changes_or_goes_stores_nothing() {
 }
 
 #[test]
+fn a_copy_that_outlasts_its_key_stores_nothing() {
+    let (server, connection) = stuck(copy("c"));
+    let heir = r#"{"kind": "key", "grant": {"right": "admin"}}"#;
+    server.send(request("POST /shardwright/keys").body(heir)).expect(200);
+    server.send(request("DELETE /shardwright/keys/key")).expect(204);
+    assert!(outcome(&server, connection).starts_with("<Error><Code>InvalidAccessKeyId"));
+    assert_eq!(server.position(), 2);
+}
+
+#[test]
 fn a_source_that_is_cut_short_stores_nothing() {
     let server = Server::start();
     server.send(request("PUT /pail/a%20b").body("first")).expect(200);

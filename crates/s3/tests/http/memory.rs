@@ -55,10 +55,18 @@ impl State {
         let (position, size) = (self.lines.len() as u64 + 1, value.len() as u64);
         let stored = |attributes| (Info { position, size, modified_ms: NOW_MS, attributes }, value);
         let op = match command {
-            Command::CreateBucket { bucket } if self.buckets.contains_key(&bucket) => {
-                return Err(Refusal::BucketExists);
+            Command::CreateBucket { bucket, is_public } if self.buckets.contains_key(&bucket) => {
+                let was_public = self.configs.get(&bucket).is_some_and(|config| config.is_public);
+                return Err(match was_public == is_public {
+                    true => Refusal::BucketExists,
+                    false => Refusal::BucketHasOtherAcl,
+                });
             }
-            Command::CreateBucket { bucket } => {
+            Command::CreateBucket { bucket, is_public } => {
+                if is_public {
+                    let config = BucketConfig { is_public, ..BucketConfig::default() };
+                    self.configs.insert(bucket.clone(), Arc::new(config));
+                }
                 self.buckets.insert(bucket.clone(), BTreeMap::new());
                 Op::CreateBucket { bucket }
             }
@@ -252,7 +260,13 @@ impl Service for Memory {
         Ok(commands.into_iter().map(|command| state.apply(command, Bytes::new())).collect())
     }
 
-    async fn change(&self, change: Change) -> Result<()> {
+    async fn administer(&self, author: Author, command: Command) -> Result<Position> {
+        self.with(|state| state.keyring.check(&author))?;
+        self.execute(command).await
+    }
+
+    async fn change(&self, author: Author, change: Change) -> Result<()> {
+        self.with(|state| state.keyring.check(&author))?;
         self.with(|state| match change {
             Change::Issue(credential) => Arc::make_mut(&mut state.keyring).issue(credential),
             Change::Revoke { id, founder } => {

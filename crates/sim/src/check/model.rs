@@ -125,10 +125,10 @@ impl<'a> Model<'a> {
     pub fn decide(&self, at: Position, command: &Command) -> Verdict {
         let contents = &self.states[at as usize];
         match command.clone() {
-            Command::CreateBucket { bucket } if contents.buckets.contains(&bucket) => {
+            Command::CreateBucket { bucket, .. } if contents.buckets.contains(&bucket) => {
                 Verdict::Refused(Refusal::BucketExists)
             }
-            Command::CreateBucket { bucket } => Verdict::Takes(Op::CreateBucket { bucket }),
+            Command::CreateBucket { bucket, .. } => Verdict::Takes(Op::CreateBucket { bucket }),
             Command::DeleteBucket { bucket } if !contents.buckets.contains(&bucket) => {
                 Verdict::Refused(Refusal::NoSuchBucket)
             }

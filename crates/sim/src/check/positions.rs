@@ -117,7 +117,11 @@ mod tests {
         let at =
             |called, request, answer| Operation { request, called, answer, returned: called + 1 };
         let mut history = vec![
-            at(1, Request::Write(Command::CreateBucket { bucket }), Answer::Written(1)),
+            at(
+                1,
+                Request::Write(Command::CreateBucket { bucket, is_public: false }),
+                Answer::Written(1),
+            ),
             at(10, Request::Write(command), put),
         ];
         for &(called, found) in reads {

@@ -189,7 +189,10 @@ impl Client {
                 Request::Write(Command::Trim { before: recent.min(self.position).max(1) })
             }
             Kind::Bucket => match dice.below(3) {
-                0 => Request::Write(Command::CreateBucket { bucket: FICKLE_BUCKET.into() }),
+                0 => Request::Write(Command::CreateBucket {
+                    bucket: FICKLE_BUCKET.into(),
+                    is_public: false,
+                }),
                 1 => Request::Write(Command::DeleteBucket { bucket: FICKLE_BUCKET.into() }),
                 _ => Request::Buckets,
             },

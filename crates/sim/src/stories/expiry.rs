@@ -32,7 +32,9 @@ async fn make_rule(cluster: Arc<Cluster>) {
     loop {
         if let Some((pid, node)) = cluster.process(0) {
             let change = change.clone();
-            let answer = cluster.world.call(pid, async move { node.change(change).await });
+            let answer = cluster
+                .world
+                .call(pid, async move { node.change(crate::operator::author(), change).await });
             if let Some(Ok(())) = answer.await {
                 return;
             }

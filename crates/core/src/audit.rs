@@ -1,0 +1,94 @@
+//! The audit trail: who changed access, configuration or the cluster, and how.
+//!
+//! Events come from applying a record, not from answering a request. So a change is logged even if
+//! its client hangs up or its gateway dies, and every voter logs the same changes in the same order.
+
+use std::collections::BTreeSet;
+
+use shardwright_api::{Author, BucketSetting, Change, Command, Credential, Grant, Proof};
+
+/// A configuration can have 64 KiB, which is too much for a line in every voter's log.
+const MAX_LIST_BYTES: usize = 512;
+
+/// An administrative change that took effect.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Event {
+    /// The Raft index of its record. It identifies an event that is logged again in a replay.
+    pub index: u64,
+    /// Who asked for it.
+    pub author: Author,
+    /// What they asked for, in one line that holds no secret.
+    pub description: String,
+}
+
+pub(crate) fn describe_command(command: &Command) -> String {
+    match command {
+        Command::CreateBucket { bucket, is_public } => {
+            format!("create the bucket {bucket} with the ACL {}", acl(*is_public))
+        }
+        Command::DeleteBucket { bucket } => format!("delete the bucket {bucket}"),
+        Command::Trim { before } => format!("trim the log before position {before}"),
+        _ => "write or delete a value".into(),
+    }
+}
+
+pub(crate) fn describe_change(change: &Change) -> String {
+    match change {
+        Change::Drain { set } => format!("drain set {set}"),
+        Change::Keep { set } => format!("stop draining set {set}"),
+        Change::Issue(credential) => describe_issue(credential),
+        Change::Revoke { id, .. } => format!("revoke the credential {id}"),
+        Change::Configure { bucket, setting } => describe_setting(bucket, setting),
+    }
+}
+
+fn describe_issue(Credential { id, grant, proof, .. }: &Credential) -> String {
+    let Grant { right, buckets, prefix } = grant;
+    let kind = match proof {
+        Proof::Key(_) => "key",
+        Proof::Token(_) => "token",
+    };
+    let buckets = match buckets {
+        Some(buckets) => format!("these buckets {}", list(buckets)),
+        None => "all buckets".into(),
+    };
+    let prefix = prefix.as_ref().map(|prefix| format!(", under {prefix:?}")).unwrap_or_default();
+    format!("issue the {kind} {id} with the right {right:?} over {buckets}{prefix}")
+}
+
+fn describe_setting(bucket: &str, setting: &BucketSetting) -> String {
+    match setting {
+        BucketSetting::Public(is_public) => {
+            format!("set the ACL of {bucket} to {}", acl(*is_public))
+        }
+        BucketSetting::Policy(None) => format!("remove the policy of {bucket}"),
+        BucketSetting::Policy(Some(policy)) => {
+            format!("set the policy of {bucket} to open these prefixes {}", list(&policy.prefixes))
+        }
+        BucketSetting::Cors(rules) => {
+            let origins = list(rules.iter().flat_map(|rule| &rule.origins));
+            format!("set the CORS rules of {bucket} to allow these origins {origins}")
+        }
+        BucketSetting::Lifecycle(rules) => {
+            let enabled = rules.iter().filter(|rule| rule.is_enabled);
+            let prefixes = list(enabled.map(|rule| &rule.prefix));
+            format!("set the lifecycle rules of {bucket} to apply to these prefixes {prefixes}")
+        }
+    }
+}
+
+fn acl(is_public: bool) -> &'static str {
+    if is_public { "public-read" } else { "private" }
+}
+
+/// The number of distinct items, and as many of them as fit. They are quoted, so that a client
+/// cannot forge a line, and sorted, so that the empty prefix (a whole bucket) is never cut off.
+fn list<'a>(items: impl IntoIterator<Item = &'a String>) -> String {
+    let items = Vec::from_iter(BTreeSet::from_iter(items));
+    let mut text = format!("({}): {items:?}", items.len());
+    if text.len() > MAX_LIST_BYTES {
+        text.truncate(text.floor_char_boundary(MAX_LIST_BYTES));
+        text.push('…');
+    }
+    text
+}
