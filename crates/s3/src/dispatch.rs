@@ -21,7 +21,7 @@ use crate::reply::error::from_service;
 use crate::reply::{self, Reply};
 use crate::request::Request;
 use crate::supported::Operation;
-use crate::{Limits, log, object};
+use crate::{Limits, log, object, xml};
 
 /// The size of a body that is not a value, such as a list of 10,000 parts and their checksums.
 const MAX_DOCUMENT_BYTES: u64 = 4 << 20;
@@ -128,10 +128,13 @@ async fn delegate(
     caller: Caller,
     document: Bytes,
 ) -> S3Result<Reply> {
+    let is_policy = query.has("policy");
     let parameters = query.iter().filter(|(name, _)| !sigv4::PARAMETERS.contains(name));
     let query = form_urlencoded::Serializer::new(String::new()).extend_pairs(parameters).finish();
     let uri = Uri::try_from(format!("{}?{query}", head.uri.path()));
 
+    // A policy is JSON, and is stored as its author wrote it.
+    let document = if is_policy { document } else { xml::canonical(&document)? };
 
     let mut headers = head.headers.clone();
     headers.remove(AUTHORIZATION);

@@ -31,6 +31,7 @@ mod request;
 mod router;
 mod server;
 mod supported;
+mod xml;
 
 use std::io;
 use std::sync::Arc;

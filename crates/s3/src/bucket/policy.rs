@@ -3,8 +3,12 @@
 //! Both can say far more than is understood here. To skip a condition or a denial would give away
 //! what its author meant to keep, so a document is either understood in full or refused.
 
+use std::collections::BTreeSet;
+use std::fmt;
+
 use s3s::dto::{Grant, Grantee, Owner, Permission, Type};
 use s3s::{S3Error, S3Result, s3_error};
+use serde::de::{self, Deserialize, Deserializer, MapAccess, SeqAccess, Visitor};
 use serde_json::{Map, Value, json};
 use shardwright_api::Policy;
 
@@ -16,7 +20,8 @@ pub fn parse(bucket: &str, document: String) -> S3Result<Policy> {
         return Err(s3_error!(MalformedPolicy, "the limit is {MAX_POLICY_BYTES} bytes"));
     }
     let policy = serde_json::from_str(&document)
-        .map_err(|error| s3_error!(MalformedPolicy, "it is not JSON: {error}"))?;
+        .and_then(|DistinctFields| serde_json::from_str(&document))
+        .map_err(|error| s3_error!(MalformedPolicy, "it is not valid JSON: {error}"))?;
     let mut prefixes = Vec::new();
     for statement in list(fields(&policy, &["Version", "Id", "Statement"])?, "Statement")? {
         let statement = fields(statement, &["Sid", "Effect", "Principal", "Action", "Resource"])?;
@@ -32,6 +37,51 @@ pub fn parse(bucket: &str, document: String) -> S3Result<Policy> {
         }
     }
     Ok(Policy { document, prefixes })
+}
+
+/// Deserializes from JSON in which no object has a field twice. A [`Value`] silently keeps the last
+/// one, which could turn a denial into a permission.
+struct DistinctFields;
+
+impl<'de> Deserialize<'de> for DistinctFields {
+    fn deserialize<D: Deserializer<'de>>(json: D) -> Result<Self, D::Error> {
+        json.deserialize_any(DistinctFields)
+    }
+}
+
+impl<'de> Visitor<'de> for DistinctFields {
+    type Value = DistinctFields;
+
+    fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("an object, a list, a string, an integer or a boolean")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, mut fields: A) -> Result<Self, A::Error> {
+        let mut names = BTreeSet::<String>::new();
+        while let Some((name, DistinctFields)) = fields.next_entry()? {
+            if let Some(name) = names.replace(name) {
+                return Err(de::Error::custom(format!("the field {name:?} is given twice")));
+            }
+        }
+        Ok(self)
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut items: A) -> Result<Self, A::Error> {
+        while let Some(DistinctFields) = items.next_element()? {}
+        Ok(self)
+    }
+
+    fn visit_str<E>(self, _: &str) -> Result<Self, E> {
+        Ok(self)
+    }
+
+    fn visit_u64<E>(self, _: u64) -> Result<Self, E> {
+        Ok(self)
+    }
+
+    fn visit_bool<E>(self, _: bool) -> Result<Self, E> {
+        Ok(self)
+    }
 }
 
 fn fields<'a>(value: &'a Value, known: &[&str]) -> S3Result<&'a Map<String, Value>> {
@@ -88,7 +138,7 @@ pub fn is_public(owner: Owner, asked: &[Grant]) -> S3Result<bool> {
             let who = grant.grantee.as_ref().map(|who| (who.id.clone(), who.uri.clone()));
             (who, grant.permission.as_ref().map(|permission| permission.as_str().to_owned()))
         };
-        grants.iter().map(gist).collect::<std::collections::BTreeSet<_>>()
+        grants.iter().map(gist).collect::<BTreeSet<_>>()
     };
     let found =
         [false, true].into_iter().find(|&is| gist(&grants(owner.clone(), is)) == gist(asked));

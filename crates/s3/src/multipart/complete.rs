@@ -21,6 +21,7 @@ use crate::query::ESCAPED_IN_PATH;
 use crate::reply::error::from_service;
 use crate::reply::{self, Reply};
 use crate::request::header;
+use crate::xml;
 
 const LEAST_PART_BYTES: u64 = 5 << 20;
 const MOST_OBJECT_BYTES: u64 = 5 << 40;
@@ -90,7 +91,8 @@ fn answer(key: &Key, position: Position, etag: Etag, sum: Option<Checksum>) -> R
 /// A client that has sent a part twice may list it twice. As with the part, the later one counts.
 fn parse(document: &[u8]) -> S3Result<Wanted> {
     let malformed = || s3_error!(MalformedXML, "expected a list of parts, with numbers and tags");
-    let mut reader = Deserializer::new(document);
+    let document = xml::canonical(document)?;
+    let mut reader = Deserializer::new(&document);
     let parsed = CompletedMultipartUpload::deserialize(&mut reader).map_err(|_| malformed())?;
     reader.expect_eof().map_err(|_| malformed())?;
     let mut wanted = Wanted::new();

@@ -5,6 +5,7 @@ mod buckets;
 mod client;
 mod connections;
 mod copies;
+mod documents;
 mod fuzz;
 mod guards;
 mod log;
