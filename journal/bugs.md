@@ -199,3 +199,20 @@ restart, when the catalog shows a later tenure for its seat. That alone would no
 after its incarnation, and a restart has other causes too. So a server also hands its tenure across the restart, and stops if
 its files then give a later one. Tests: `a_machine_does_not_try_to_win_its_seat_back_from_a_later_tenure`,
 `a_replaced_server_that_restarts_itself_does_not_become_its_successor`.
+
+**CreateBucket with `public-read` opened an existing private bucket** (outside testing). rclone sends it before each upload.
+The ACL is now part of the one record that creates a bucket. Tests: `creating_a_bucket_again_does_not_open_it`,
+`rclone_copying_one_public_file_does_not_open_a_private_bucket`.
+
+**A revoked admin key finished requests that it had held open** (outside testing), and so issued its own successor. Every
+administrative record now [names its key](administration.md). A long copy also outlasted its key. Tests:
+`a_request_that_is_held_open_while_its_admin_key_is_revoked_changes_nothing`, `a_copy_that_outlasts_its_key_stores_nothing`.
+
+**CDATA, stray text and partial numbers in XML were misread** (outside testing), which expired whole buckets and deleted the wrong
+keys. Documents are now [read strictly](strict-xml.md). Tests: `a_lifecycle_rule_is_not_widened_by_ignoring_part_of_it`,
+`delete_objects_removes_the_key_that_it_names_and_no_other`, `json_that_gives_a_field_twice_is_refused`.
+
+**A 304 lacked the sandbox of the page that it stood for, and no answer sent `nosniff`** (outside testing). Also, any process or
+proxy on a server's machine could see the status page of a production cluster. Tests:
+`a_304_is_confined_like_the_answer_that_it_stands_for`, `no_answer_lets_a_browser_guess_its_type`,
+`loopback_may_watch_without_a_token_only_under_cluster_up`.
