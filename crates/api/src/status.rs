@@ -97,6 +97,8 @@ pub struct NodeStatus {
     pub written_bytes: u64,
     /// Shares that it has found damaged since it started.
     pub damaged_shares: u64,
+    /// Files of shares that it cannot read at present, and keeps in case they are needed.
+    pub unreadable_files: u64,
 }
 
 /// Whether a server can be counted on.

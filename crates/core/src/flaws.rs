@@ -47,6 +47,10 @@ pub enum Flaw {
     TrustOldShares,
     /// A guest session is closed only by its own gateway, and so never if that crashes.
     KeepIdleGuests,
+    /// A share that cannot be read is taken to be lost, and its blocks are freed.
+    FreeUnreadable,
+    /// A restart believes the cached bytes of a file of shares, though their sync may have failed.
+    TrustCache,
 }
 
 #[cfg(feature = "flaws")]
@@ -77,7 +81,7 @@ pub(crate) fn sweeps_all() -> bool {
 
 impl Flaw {
     /// Every flaw.
-    pub const ALL: [Flaw; 16] = [
+    pub const ALL: [Flaw; 18] = [
         Flaw::CommitOnMajority,
         Flaw::AnnounceBeforeSync,
         Flaw::CountLostDisk,
@@ -94,6 +98,8 @@ impl Flaw {
         Flaw::DropUnheardOf,
         Flaw::TrustOldShares,
         Flaw::KeepIdleGuests,
+        Flaw::FreeUnreadable,
+        Flaw::TrustCache,
     ];
 
     /// Whether to make this mistake.

@@ -23,10 +23,12 @@ use crate::marks::Marks;
 use crate::rows::Pack;
 use crate::set::Excerpt;
 
-/// A server's shares, as far as the ledger needs them. Neither call waits for the disk.
+/// A server's shares, as far as the ledger needs them. No call waits for the disk.
 pub trait Shelf {
     /// The level of a pack that is on disk.
     fn level(&self, pack: PackId) -> Option<Level>;
+    /// The highest layer of a pack that is kept although it cannot be used at present.
+    fn highest_set_aside(&self, pack: PackId) -> Option<Level>;
     /// Lets go of the layers above `level`.
     fn keep(&self, pack: PackId, level: Option<Level>);
 }
@@ -59,7 +61,7 @@ pub struct Ledger<S> {
 }
 
 impl<S: Shelf> Ledger<S> {
-    /// The ledger of a server that holds `held`, at a state whose pack table is `table`.
+    /// The ledger of a server that holds or has set aside `held`, at a state whose pack table is `table`.
     pub fn new(
         shelf: S,
         held: Vec<PackId>,
@@ -123,14 +125,15 @@ impl<S: Shelf> Ledger<S> {
     /// Looks at a pack again, after its share or its floor has changed.
     pub fn review(&mut self, id: PackId) {
         let held = self.shelf.level(id);
+        let stored = held.max(self.shelf.highest_set_aside(id));
         let Some(serial) = self.serials.get(id) else {
-            if held.is_some() {
+            if stored.is_some() {
                 self.unclaimed.entry(id).or_default();
             }
             return;
         };
         let floor = Some(self.floor(&self.row(serial).1));
-        if held > floor {
+        if stored > floor {
             self.shelf.keep(id, floor);
         }
         if held < floor {

@@ -41,9 +41,13 @@ pub trait File: Send + Sync + 'static {
     fn write_at(&self, offset: u64, parts: &[&[u8]]) -> io::Result<()>;
     /// Cuts the file to `len` bytes.
     fn truncate(&self, len: u64) -> io::Result<()>;
-    /// Makes its bytes and length durable. After an error, what was not yet durable may be lost or
-    /// torn, and then cannot be read any more either: recovery believes what it can read and sync.
+    /// Makes its bytes and length durable. After an error, what was not yet durable may never
+    /// become so, although it can still be read and later syncs succeed, even in another process.
     fn sync(&self) -> io::Result<()>;
+    /// Forgets the cached bytes that are not waiting to be written. What is read after this is on
+    /// the device, or will be after a sync. So recovery calls it before it reads a file whose last
+    /// sync may have failed.
+    fn drop_cache(&self) -> io::Result<()>;
 }
 
 /// The size of a file system.

@@ -12,7 +12,7 @@ mod tokio_runtime;
 
 pub use disk::{Disk, File, Space};
 #[cfg(any(test, feature = "memory"))]
-pub use memory::{DiskImage, MemoryDisk};
+pub use memory::{DiskImage, MemoryDisk, ReadFault};
 pub use network::{Frame, Inbox, Lane, MAX_FRAME_BYTES, Network};
 pub use runtime::{Host, Moment, Runtime};
 pub use tokio_runtime::TokioRuntime;

@@ -88,6 +88,9 @@ pub(crate) async fn boot(context: &Arc<Context>) -> Result<Loaded, Stop> {
 
 async fn establish(context: &Arc<Context>) -> Result<Loaded, Stop> {
     on_disk(context, check_version).await?;
+    // Before a rejoin, which would depose this server's real disk.
+    on_disk(context, |context| Ok(ShareStore::check_owner(&*context.disk, context.seat.owner())?))
+        .await?;
     // Before anything is heard, or a machine that has been replaced might be.
     let moves = on_disk(context, addresses::recall).await?;
     let witness = on_disk(context, |context| {
@@ -159,7 +162,12 @@ fn load(context: &Context) -> Result<(Incarnation, Option<Durable>, ShareStore),
     let incarnation = load_identity(context)?;
     let durable = context.seat.is_voter().then(|| Durable::load(context)).transpose()?;
     let options = context.settings.share_options(context.disk.space()?.total_bytes);
-    let shares = ShareStore::open(context.disk.clone(), context.seat.owner(), options)?;
+    let shares = ShareStore::open(
+        context.disk.clone(),
+        context.seat.owner(),
+        context.host.random(),
+        options,
+    )?;
     Ok((incarnation, durable, shares))
 }
 

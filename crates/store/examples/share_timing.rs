@@ -20,7 +20,7 @@ const APPENDING: Duration = Duration::from_secs(2);
 
 fn open(dir: &Path) -> ShareStore {
     let disk = Arc::new(OsDisk::open(dir).expect("a directory"));
-    ShareStore::open(disk, OWNER, ShareOptions::default()).expect("a store")
+    ShareStore::open(disk, OWNER, rand::random(), ShareOptions::default()).expect("a store")
 }
 
 /// Appends for a while, and returns how long each commit took.

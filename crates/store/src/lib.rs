@@ -15,7 +15,7 @@ pub use error::{Result, StoreError};
 pub use index::{IndexSizes, LsmIndex};
 pub use os_disk::OsDisk;
 pub use raft_log::{Ballot, Base, Entry, LogWrite, RaftLog, Recovered};
-pub use shares::{Delivery, ShareOptions, ShareStore, Usage, WouldBlock};
+pub use shares::{Delivery, Rechecked, ShareOptions, ShareStore, Usage, WouldBlock};
 
 #[cfg(test)]
 const TEST_OWNER: shardwright_core::ids::Owner =

@@ -1,7 +1,8 @@
 //! Notes: small files that hold one value each, replaced atomically and durably.
 //!
 //! A note is a single [`frame`] around the value's Postcard encoding. It is written
-//! under a draft name and renamed, so a crash leaves the old value or the new one.
+//! under a draft name and renamed, so a crash leaves the old value or the new one. A draft
+//! whose sync fails is never renamed, and the next attempt writes it afresh.
 
 use std::io::ErrorKind;
 

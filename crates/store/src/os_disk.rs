@@ -108,18 +108,6 @@ struct OsFile {
     is_in_memory: bool,
 }
 
-impl OsFile {
-    /// Linux marks the pages that it failed to write as clean, and keeps them. The next process
-    /// would read them, sync them without error, and take them for durable. So they are dropped.
-    fn conclude_sync(&self, outcome: io::Result<()>) -> io::Result<()> {
-        #[cfg(target_os = "linux")]
-        if outcome.is_err() {
-            rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::DontNeed).ok();
-        }
-        outcome
-    }
-}
-
 impl File for OsFile {
     fn size(&self) -> io::Result<u64> {
         Ok(self.file.metadata()?.len())
@@ -170,7 +158,15 @@ impl File for OsFile {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.conclude_sync(self.file.sync_data())
+        self.file.sync_data()
+    }
+
+    /// Linux marks the pages that it failed to write as clean, and keeps them. The process that saw
+    /// the error may be killed before it can act, so the next one has to drop them.
+    fn drop_cache(&self) -> io::Result<()> {
+        #[cfg(target_os = "linux")]
+        rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::DontNeed)?;
+        Ok(())
     }
 }
 
@@ -188,16 +184,15 @@ mod tests {
         OsDisk::open(&dir).unwrap();
     }
 
-    /// Only a privileged test could make the sync itself fail.
     #[test]
-    fn what_is_read_after_a_failed_sync_comes_from_the_device() {
+    fn what_is_read_after_the_cache_is_dropped_comes_from_the_device() {
         let file = tempfile::tempfile().unwrap();
         let file = OsFile { is_in_memory: is_tmpfs(&file), file };
         // A read that does not wait still sends for the page, and now and then gets it in time.
         let was_dropped = (0..100).any(|_| {
             file.write_at(0, &[&[1; 4096]]).unwrap();
             file.sync().unwrap();
-            file.conclude_sync(Err(io::Error::other("fsync failed"))).unwrap_err();
+            file.drop_cache().unwrap();
             file.read_cached(0, 4096).is_err()
         });
         assert!(was_dropped || file.is_in_memory);

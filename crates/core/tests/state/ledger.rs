@@ -17,6 +17,10 @@ use crate::story::{Story, delete, put};
 struct Held(Rc<Cell<Option<Level>>>);
 
 impl Shelf for Held {
+    fn highest_set_aside(&self, _pack: PackId) -> Option<Level> {
+        None
+    }
+
     fn level(&self, _: PackId) -> Option<Level> {
         self.0.get()
     }

@@ -1,4 +1,4 @@
-//! A disk in memory that crashes, fills up, fails a sync and rots, as a test and its seed decide.
+//! A disk in memory that crashes, fills up, fails syncs and reads, and rots, as a test and its seed decide.
 //!
 //! An *operation* is a call that changes something: `create`, `remove`, `rename`, `create_dir`,
 //! `sync_dir`, `write_at`, `truncate` or `sync`. To try a crash at every point of some work, run it
@@ -28,6 +28,17 @@ pub struct MemoryDisk(Arc<Mutex<State>>, Option<u64>);
 #[derive(Clone, Default)]
 pub struct DiskImage(Tree);
 
+/// Calls that fail although nothing is wrong with what is stored.
+#[derive(Clone, Copy, Debug)]
+pub struct ReadFault {
+    /// It strikes the files whose paths start with this.
+    pub under: &'static str,
+    /// The chance that opening one fails, as it would with the wrong permissions.
+    pub open_chance: f64,
+    /// The chance that a read fails.
+    pub read_chance: f64,
+}
+
 struct State {
     tree: Tree,
     rng: SmallRng,
@@ -41,6 +52,9 @@ struct State {
     dead: bool,
     syncs_before_failure: Option<u64>,
     capacity_bytes: u64,
+    read_fault: Option<ReadFault>,
+    /// The bytes that can never be read.
+    bad_sectors: Vec<(Inode, u64)>,
 }
 
 impl State {
@@ -59,6 +73,19 @@ impl State {
         let left = self.syncs_before_failure;
         self.syncs_before_failure = left.and_then(|left| left.checked_sub(1));
         if left == Some(0) { Err(io::Error::other("fsync failed")) } else { Ok(()) }
+    }
+
+    /// Whether the read fault strikes this call, of which it gives the `chance`.
+    fn strikes(&mut self, path: &str, chance: fn(ReadFault) -> f64) -> bool {
+        let fault = self.read_fault.filter(|fault| path.starts_with(fault.under));
+        fault.is_some_and(|fault| self.rng.random_bool(chance(fault)))
+    }
+
+    /// Changes a directory durably, behind the process's back.
+    fn tamper(&mut self, directory: &str, naming: Naming) {
+        let directory = self.tree.directory(directory).expect("a directory to tamper with");
+        directory.change(naming);
+        directory.settle(|| true);
     }
 
     fn free_bytes(&self) -> u64 {
@@ -91,6 +118,8 @@ impl MemoryDisk {
                 dead: false,
                 syncs_before_failure: None,
                 capacity_bytes: UNLIMITED_BYTES,
+                read_fault: None,
+                bad_sectors: Vec::new(),
             })),
             None,
         )
@@ -137,7 +166,8 @@ impl MemoryDisk {
     }
 
     /// Lets this many more syncs, of files or directories, succeed, and fails the next one only.
-    /// What a file's failed sync should have made durable is kept, lost or torn.
+    /// What a file's failed sync should have made durable is kept, lost or torn, but reads go on
+    /// showing all of it until the power fails or [`File::drop_cache`] is called.
     pub fn fail_sync_after(&self, syncs: u64) {
         self.0.lock().syncs_before_failure = Some(syncs);
     }
@@ -175,9 +205,49 @@ impl MemoryDisk {
         let mut state = self.0.lock();
         state.tree.inode(path).expect("a file to lose");
         let (directory, name) = split(path);
-        let directory = state.tree.directory(directory).expect("the file's directory");
-        directory.change(Naming { remove: Some(name.into()), add: None });
-        directory.settle(|| true);
+        state.tamper(directory, Naming { remove: Some(name.into()), add: None });
+    }
+
+    /// Renames a file within its directory in the same way. Panics if there is no such file.
+    pub fn move_file(&self, from: &str, to: &str) {
+        let mut state = self.0.lock();
+        let inode = state.tree.inode(from).expect("a file to move");
+        let (directory, old) = split(from);
+        let add = Some((split(to).1.into(), Target::File(inode)));
+        state.tamper(directory, Naming { remove: Some(old.into()), add });
+    }
+
+    /// Makes a file in the same way. Panics if there is no directory for it.
+    pub fn plant_file(&self, path: &str, bytes: &[u8]) {
+        let mut state = self.0.lock();
+        let (inode, mut content) = (state.next_inode, Content::default());
+        content.change(0..bytes.len()).extend(bytes);
+        content.sync();
+        state.next_inode += 1;
+        state.tree.contents.insert(inode, content);
+        let (directory, name) = split(path);
+        let add = Some((name.into(), Target::File(inode)));
+        state.tamper(directory, Naming { remove: None, add });
+    }
+
+    /// A file's bytes, whatever faults the disk has, if there is such a file.
+    pub fn contents(&self, path: &str) -> Option<Vec<u8>> {
+        let mut state = self.0.lock();
+        let inode = state.tree.inode(path).ok()?;
+        Some(state.content(inode).bytes().to_vec())
+    }
+
+    /// Has opens and reads fail, through any restarts, until this is called with `None`.
+    pub fn set_read_fault(&self, fault: Option<ReadFault>) {
+        self.0.lock().read_fault = fault;
+    }
+
+    /// Has every read of the byte at `offset` fail, for as long as the file exists. A copy of the
+    /// disk can read it. Panics if there is no such file.
+    pub fn break_sector(&self, path: &str, offset: u64) {
+        let mut state = self.0.lock();
+        let inode = state.tree.inode(path).expect("a file to damage");
+        state.bad_sectors.push((inode, offset));
     }
 
     /// Its contents now.
@@ -189,6 +259,7 @@ impl MemoryDisk {
     pub fn restore(&self, image: &DiskImage) {
         let mut state = self.0.lock();
         state.tree = image.0.clone();
+        state.bad_sectors.clear();
         let unused = state.tree.contents.keys().next_back().map_or(0, |inode| inode + 1);
         state.next_inode = state.next_inode.max(unused);
         state.restart();
@@ -208,9 +279,9 @@ impl MemoryDisk {
         copy
     }
 
-    fn handle(&self, state: &mut State, inode: Inode) -> Arc<dyn File> {
+    fn handle(&self, state: &mut State, path: &str, inode: Inode) -> Arc<dyn File> {
         *state.open_handles.entry(inode).or_default() += 1;
-        Arc::new(MemoryFile { disk: self.clone(), inode, life: state.life })
+        Arc::new(MemoryFile { disk: self.clone(), path: path.into(), inode, life: state.life })
     }
 
     fn operate(&self) -> io::Result<MutexGuard<'_, State>> {
@@ -236,13 +307,16 @@ impl Disk for MemoryDisk {
         state.tree.directory(directory)?.change(Naming { remove: None, add });
         state.next_inode += 1;
         state.tree.contents.insert(inode, Content::default());
-        Ok(self.handle(&mut state, inode))
+        Ok(self.handle(&mut state, path, inode))
     }
 
     fn open(&self, path: &str) -> io::Result<Arc<dyn File>> {
         let mut state = self.observe()?;
         let inode = state.tree.inode(path)?;
-        Ok(self.handle(&mut state, inode))
+        if state.strikes(path, |fault| fault.open_chance) {
+            return Err(ErrorKind::PermissionDenied.into());
+        }
+        Ok(self.handle(&mut state, path, inode))
     }
 
     fn remove(&self, path: &str) -> io::Result<()> {
@@ -293,6 +367,8 @@ impl Disk for MemoryDisk {
 
 struct MemoryFile {
     disk: MemoryDisk,
+    /// The path by which it was opened.
+    path: String,
     inode: Inode,
     life: u64,
 }
@@ -321,6 +397,14 @@ impl File for MemoryFile {
 
     fn read_at(&self, offset: u64, len: usize) -> io::Result<Vec<u8>> {
         let mut state = self.state()?;
+        let is_read = |&(inode, at): &(Inode, u64)| {
+            inode == self.inode && (offset..offset + len as u64).contains(&at)
+        };
+        if state.bad_sectors.iter().any(is_read)
+            || state.strikes(&self.path, |fault| fault.read_chance)
+        {
+            return Err(io::Error::other("the read failed"));
+        }
         let rest = state.content(self.inode).bytes().get(offset as usize..);
         Ok(rest.and_then(|rest| rest.get(..len)).ok_or(ErrorKind::UnexpectedEof)?.to_vec())
     }
@@ -341,7 +425,7 @@ impl File for MemoryFile {
         }
         if !data.is_empty() {
             let range = offset as usize..offset as usize + data.len();
-            let bytes = state.content(self.inode).change_from(range.start);
+            let bytes = state.content(self.inode).change(range.clone());
             bytes.resize(bytes.len().max(range.end), 0);
             bytes[range].copy_from_slice(&data);
         }
@@ -351,7 +435,7 @@ impl File for MemoryFile {
     fn truncate(&self, len: u64) -> io::Result<()> {
         let mut state = self.state()?;
         state.operate()?;
-        state.content(self.inode).change_from(len as usize).resize(len as usize, 0);
+        state.content(self.inode).change(len as usize..usize::MAX).resize(len as usize, 0);
         Ok(())
     }
 
@@ -362,9 +446,14 @@ impl File for MemoryFile {
         let content = state.tree.contents.get_mut(&self.inode).expect("an open file has contents");
         match result {
             Ok(()) => content.sync(),
-            Err(_) => content.tear(&mut state.rng),
+            Err(_) => content.fail_sync(&mut state.rng),
         }
         result
+    }
+
+    fn drop_cache(&self) -> io::Result<()> {
+        self.state()?.content(self.inode).drop_cache();
+        Ok(())
     }
 }
 

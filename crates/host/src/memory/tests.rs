@@ -101,3 +101,26 @@ fn a_dead_process_cannot_touch_its_successors_files() {
     assert!(dead.remove("file").is_err());
     assert_eq!(disk.list("").unwrap(), ["file"]);
 }
+
+#[test]
+fn the_cache_hides_what_a_failed_sync_lost_until_it_is_dropped() {
+    let mut losses = 0;
+    for seed in 0..20 {
+        let disk = MemoryDisk::new(seed);
+        let file = write(&disk, "a", &[1; 100]);
+        disk.sync_dir("").unwrap();
+        file.write_at(100, &[&[2; 1000]]).unwrap();
+        disk.fail_sync_after(0);
+        file.sync().unwrap_err();
+        disk.kill();
+
+        let file = disk.open("a").unwrap();
+        file.sync().unwrap();
+        assert_eq!(file.read_at(100, 1000).unwrap(), [2; 1000]);
+        let durable = read(&disk.durable_copy(), "a").unwrap();
+        losses += usize::from(durable.contains(&0));
+        file.drop_cache().unwrap();
+        assert_eq!(read(&disk, "a").unwrap(), durable);
+    }
+    assert!(losses > 0);
+}

@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::sync::Arc;
 
 use rand::Rng;
@@ -17,6 +18,9 @@ pub struct Content {
     synced_len: usize,
     /// The durable bytes, set aside only once `bytes` no longer begins with them.
     overwritten: Option<Arc<Vec<u8>>>,
+    /// By offset, what the device has where a failed sync left it different from the cache. Linux
+    /// marks such pages as clean, so no later sync writes them.
+    unwritten: BTreeMap<usize, u8>,
 }
 
 impl Content {
@@ -24,17 +28,37 @@ impl Content {
         &self.bytes
     }
 
-    /// The bytes, for a change that touches nothing before `offset`.
-    pub fn change_from(&mut self, offset: usize) -> &mut Vec<u8> {
-        if offset < self.synced_len && self.overwritten.is_none() {
-            self.overwritten = Some(self.bytes.clone());
+    /// The bytes, for a change that touches nothing outside `range`.
+    pub fn change(&mut self, range: Range<usize>) -> &mut Vec<u8> {
+        if range.start < self.synced_len && self.overwritten.is_none() {
+            let mut durable = self.clone();
+            durable.drop_cache();
+            self.overwritten = Some(durable.bytes);
         }
+        self.unwritten.retain(|offset, _| !range.contains(offset));
         Arc::make_mut(&mut self.bytes)
     }
 
     pub fn sync(&mut self) {
         self.synced_len = self.bytes.len();
         self.overwritten = None;
+    }
+
+    /// Writes what a power cut might, and keeps the rest in the cache as if it had been written.
+    pub fn fail_sync(&mut self, rng: &mut impl Rng) {
+        let mut device = self.clone();
+        device.tear(rng);
+        let stored = |offset| device.bytes.get(offset).copied().unwrap_or(0);
+        let differing =
+            (0..self.bytes.len()).filter(|&offset| stored(offset) != self.bytes[offset]);
+        self.unwritten = differing.map(|offset| (offset, stored(offset))).collect();
+        self.sync();
+    }
+
+    pub fn drop_cache(&mut self) {
+        for (offset, stored) in std::mem::take(&mut self.unwritten) {
+            Arc::make_mut(&mut self.bytes)[offset] = stored;
+        }
     }
 
     /// Flips a bit on the medium, and in the cache too.
@@ -51,6 +75,7 @@ impl Content {
     }
 
     fn drop_unsynced(&mut self) {
+        self.drop_cache();
         if let Some(old) = self.overwritten.take() {
             self.bytes = old;
         }
@@ -61,6 +86,7 @@ impl Content {
 
     /// Keeps none of what is unsynced, or all, or a prefix, or a scattering with holes of zeros.
     pub fn tear(&mut self, rng: &mut impl Rng) {
+        self.drop_cache();
         if self.is_synced() {
             return;
         }

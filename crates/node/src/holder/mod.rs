@@ -61,6 +61,10 @@ impl Shelf for Shares {
         self.0.level(pack)
     }
 
+    fn highest_set_aside(&self, pack: PackId) -> Option<Level> {
+        self.0.highest_set_aside(pack)
+    }
+
     fn keep(&self, pack: PackId, level: Option<Level>) {
         self.0.keep(pack, level);
     }
@@ -77,7 +81,8 @@ impl Holder {
         let shares = Arc::new(shares);
         let shelf = Shares(shares.clone());
         let ledger = context.host.blocking(move || {
-            let (held, mut failure) = (shelf.0.packs(), None);
+            let held = [shelf.0.packs(), shelf.0.packs_set_aside()].concat();
+            let mut failure = None;
             let table = table.map_while(|row| row.map_err(|error| failure = Some(error)).ok());
             let ledger = Ledger::new(shelf, held, excerpt, table);
             failure.map_or(Ok(ledger), Err)
@@ -104,6 +109,7 @@ impl Holder {
         context.spawn_vital(intake::run(self.clone()));
         context.spawn_vital(upkeep::reclaim(self.clone()));
         context.spawn_vital(upkeep::scrub(self.clone()));
+        context.spawn_vital(upkeep::recheck(self.clone()));
         let (holder, order) = (self.clone(), order.clone());
         context.host.spawn(async move {
             // An old checkpoint lists packs that have since died and floors that have since
@@ -168,6 +174,7 @@ impl Holder {
             compacted_bytes: compaction.compacted_bytes,
             written_bytes: usage.written_bytes,
             damaged_shares: self.damaged_shares.load(Ordering::Relaxed),
+            unreadable_files: usage.unreadable_files,
             ..NodeStatus::default()
         };
         for want in ledger.wants(absent) {

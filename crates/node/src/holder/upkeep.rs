@@ -1,4 +1,5 @@
-//! The holder's background work: announcing marks, freeing blocks, and looking for rot.
+//! The holder's background work: announcing marks, freeing blocks, looking for rot, and taking back
+//! shares that were set aside.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -23,6 +24,11 @@ const RECLAIM_INTERVAL: Duration = Duration::from_millis(250);
 const STEADY_WASTE_DIVISOR: u64 = 12;
 const STEADY_BYTES_PER_S: u64 = 16 << 20;
 const SCRUB_INTERVAL: Duration = Duration::from_secs(1);
+const RECHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// A step of rechecking that finds nothing is followed by a pause this many times as long. So
+/// neither a bad sector nor a directory of a million files takes much of the disk's time.
+const RECHECK_PAUSE_FACTOR: u32 = 20;
+const MAX_RECHECK_PAUSE: Duration = Duration::from_secs(20);
 /// How long a dead pack stays, for readers who looked it up while it lived.
 const GRACE: Duration = Duration::from_secs(1);
 
@@ -41,6 +47,9 @@ impl Holder {
             tracing::debug!(%pack, "a share is damaged, and will be repaired");
             self.damaged_shares.fetch_add(1, Ordering::Relaxed);
             ledger.damaged(pack);
+        }
+        if self.caught_up.load(Ordering::Relaxed) && !ledger.is_recovering() {
+            self.shares.release_damaged();
         }
         ledger.drop_unclaimed(self.host().now(), GRACE);
         let latest = (ledger.excerpt().position, ledger.excerpt().set.last_serial);
@@ -95,5 +104,25 @@ pub(super) async fn scrub(holder: Arc<Holder>) -> Result<(), Stop> {
         let shares = holder.shares.clone();
         let scrubbed = holder.host().blocking(move || shares.scrub(rate)).await;
         scrubbed.map_err(|error| Stop::Fatal(error.to_string()))?;
+    }
+}
+
+/// Holds shares again once they can be read. If every server lost them at once, nothing else can.
+pub(super) async fn recheck(holder: Arc<Holder>) -> Result<(), Stop> {
+    let host = holder.host();
+    loop {
+        let (shares, started) = (holder.shares.clone(), host.now());
+        let step = host.blocking(move || shares.recheck()).await;
+        let step = step.map_err(|error| Stop::Fatal(error.to_string()))?;
+        if step.packs.is_empty() {
+            host.sleep((host.since(started) * RECHECK_PAUSE_FACTOR).min(MAX_RECHECK_PAUSE)).await;
+        } else {
+            tracing::debug!(packs = step.packs.len(), "shares have been found again");
+            let mut ledger = holder.ledger.lock();
+            step.packs.into_iter().for_each(|pack| ledger.review(pack));
+        }
+        if step.ends_round {
+            host.sleep(RECHECK_INTERVAL).await;
+        }
     }
 }

@@ -2,12 +2,14 @@
 //!
 //! The code is systematic, so usually that is a plain read from the one or few servers whose
 //! fragments the extent lies in. If one of them is slow or away, the same columns are read from K
-//! others ([`strip`]). If fewer than K servers hold the pack at all, whole shares are decoded.
+//! others ([`strip`]). If fewer than K servers hold the pack at all, whole shares are decoded
+//! ([`decode`]), as they are if a value fails its checksum.
 //! Servers are always asked side by side, never one after another. A small value that lies in many
 //! fragments is first asked of the server that caches it for everybody ([`home`]).
 //! The bytes then wait for their client on the [`shelf`].
 
 mod cache;
+mod decode;
 mod foreign;
 mod home;
 mod shelf;
@@ -19,13 +21,11 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
 use shardwright_api::Result;
 use shardwright_code::Level;
 use shardwright_core::ids::{PackId, ServerId};
 use shardwright_core::rows::{Extent, Pack};
-use shardwright_core::seal::{Label, Sealed, checksum, checksum_of, seal_layers};
+use shardwright_core::seal::{checksum, checksum_of, seal_layers};
 use shardwright_host::Lane;
 
 use self::cache::Cache;
@@ -225,44 +225,12 @@ impl Reader {
                 vec![Bytes::copy_from_slice(&self.decode_shares(extent, lane).await?[in_pack])]
             }
         };
-        // Every block has been checked already. This guards against mistakes in putting them together.
+        // Every block has been checked already, so a share was wrong before it was sealed.
         if range.len() == extent.len as usize && checksum_of(&pieces) != extent.checksum {
-            tracing::error!(pack = %extent.pack, "intact fragments gave the wrong bytes");
-            return None;
+            tracing::error!(pack = %extent.pack, "intact fragments gave the wrong bytes; trying others");
+            return Some(vec![self.search_shares(extent, lane).await?]);
         }
         Some(pieces)
-    }
-
-    async fn decode_shares(&self, extent: &Extent, lane: Lane) -> Option<Bytes> {
-        let (context, shape, pack) = (&self.context, self.context.seat.shape, extent.pack);
-        // Shares can be as large as the pack, and several may come before enough have.
-        let _memory = self.decodes.reserve(u64::from(extent.pack_len) * 4).await.ok()?;
-        let ask = |server| {
-            context
-                .peers
-                .call(server, lane, Request::Share { pack })
-                .map(move |reply| (server, reply))
-        };
-        let mut replies: FuturesUnordered<_> = extent.set.servers(shape).map(ask).collect();
-        let decode = async {
-            let mut shares = Vec::new();
-            loop {
-                let (server, Reply::Share(layers)) = replies.next().await? else { continue };
-                let owner = context.seat.owner_of(server);
-                let open = |(sealed, layer): (&Sealed, Level)| {
-                    sealed.open(Label { pack, owner, layer }, 0).ok().cloned()
-                };
-                let layers: Vec<_> =
-                    layers.iter().zip(0..=shape.faults()).map_while(open).collect();
-                if !layers.is_empty() {
-                    shares.push((pack.row(shape, server.place(shape)), layers));
-                }
-                if let Ok(bytes) = context.code.decode(extent.pack_len as usize, &shares) {
-                    return Some(bytes);
-                }
-            }
-        };
-        context.host.timeout(self.patience() * 2, decode).await?
     }
 
     /// How long to wait for a fragment before asking others. It follows the usual wait, or a busy

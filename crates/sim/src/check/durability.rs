@@ -21,7 +21,8 @@ type Survivors = Vec<(Option<Level>, usize)>;
 
 /// The shares that a server would find on a copy of its disk.
 pub fn open_shares(copy: MemoryDisk, id: usize) -> ShareStore {
-    ShareStore::open(copy.shared(), owner(id), ShareOptions::tiny()).expect("damage never fails it")
+    ShareStore::open(copy.shared(), owner(id), 0, ShareOptions::tiny())
+        .expect("damage never fails it")
 }
 
 pub struct Auditor {

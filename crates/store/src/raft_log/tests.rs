@@ -118,7 +118,7 @@ fn crashes_kills_failed_syncs_and_full_disks_leave_a_whole_commit() {
             allowed = work(&mut log, &disk, model, rng);
             assert!(log.commit(&[]).is_err(), "seed {seed}: it went on after a failure");
             disk.set_capacity(None);
-            if sync_fails || rng.random() { disk.crash() } else { disk.kill() }
+            if rng.random() { disk.crash() } else { disk.kill() }
         }
     }
 }

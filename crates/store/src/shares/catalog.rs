@@ -3,15 +3,16 @@
 //! A pack's extents always form a prefix of its layers, without gaps or overlaps, and each of
 //! them is durable. Every change here is also booked in the [`Ledger`].
 
-use std::collections::BTreeSet;
 use std::ops::Bound;
 
 use shardwright_code::Level;
 use shardwright_core::dense::DenseMap;
+use shardwright_core::flaws::Flaw;
 use shardwright_core::ids::{BatchId, PackId};
 
 use super::ledger::Ledger;
-use super::segment::{Extent, SegmentId};
+use super::quarantine::Quarantine;
+use super::segment::{Doubt, Extent, SegmentId};
 
 /// A pack and a layer, flattened so that the layer takes the place of the id's padding.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -47,20 +48,23 @@ fn join((Key { batch, number, layer }, slot): (Key, Slot)) -> Extent {
 
 pub struct Catalog {
     slots: DenseMap<Key, Slot>,
-    damaged: BTreeSet<PackId>,
+    pub quarantine: Quarantine,
     pub ledger: Ledger,
 }
 
 impl Catalog {
-    /// A catalog of extents that form a prefix for each pack. Building it in bulk is much faster
-    /// than adding them one by one.
-    pub fn new(mut ledger: Ledger, mut extents: Vec<Extent>) -> Catalog {
-        let slots = extents.iter().map(split).collect();
+    pub fn new(ledger: Ledger) -> Catalog {
+        Catalog { slots: DenseMap::default(), quarantine: Quarantine::default(), ledger }
+    }
+
+    /// Fills an empty catalog with extents that form a prefix for each pack. Doing that in bulk is
+    /// much faster than adding them one by one.
+    pub fn hold_all(&mut self, mut extents: Vec<Extent>) {
+        self.slots = extents.iter().map(split).collect();
         extents.sort_unstable_by_key(|extent| extent.segment);
         for neighbours in extents.chunk_by(|a, b| a.segment == b.segment) {
-            ledger.hold(neighbours[0].segment, neighbours);
+            self.ledger.hold(neighbours[0].segment, neighbours);
         }
-        Catalog { slots, damaged: BTreeSet::new(), ledger }
     }
 
     pub fn level(&self, pack: PackId) -> Option<Level> {
@@ -88,6 +92,7 @@ impl Catalog {
     pub fn add(&mut self, extent: Extent) {
         if self.level(extent.pack) == extent.layer.checked_sub(1) {
             self.insert(extent);
+            self.quarantine.release_replaced(&mut self.ledger, extent.pack, extent.top);
         }
     }
 
@@ -99,7 +104,17 @@ impl Catalog {
         }
     }
 
+    /// Forgets a pack's layers above `level`, whether they are held or set aside.
     pub fn keep(&mut self, pack: PackId, level: Option<Level>) {
+        self.quarantine.release_above(&mut self.ledger, pack, level);
+        self.cut(pack, level, |catalog, extent| catalog.ledger.died(&extent));
+        if let Some(held) = level.and_then(|_| self.level(pack)) {
+            self.quarantine.release_replaced(&mut self.ledger, pack, held);
+        }
+    }
+
+    /// Stops holding a pack's layers above `level`, and hands each of their extents to `dispose`.
+    fn cut(&mut self, pack: PackId, level: Option<Level>, dispose: fn(&mut Catalog, Extent)) {
         while let Some(last) = self.last_up_to(pack, Level::MAX) {
             let key = key(pack, last.layer);
             if let Some(level) = level.filter(|&level| level >= last.layer) {
@@ -108,25 +123,43 @@ impl Catalog {
             }
             self.slots.remove(key);
             self.ledger.release(&last);
-            self.ledger.died(&last);
+            dispose(self, last);
         }
     }
 
-    /// Forgets a damaged extent and the layers above it. Returns false, and does nothing, if it
-    /// had been forgotten or moved already: its file may then be gone for a good reason.
-    pub fn condemn(&mut self, extent: &Extent) -> bool {
-        let held = self.current(extent).is_some();
-        if held {
-            self.keep(extent.pack, extent.layer.checked_sub(1));
-            self.damaged.insert(extent.pack);
-            // Otherwise the bad copy would pass for a good one after the next restart.
-            self.ledger.doom(extent.segment);
+    /// Sets aside an extent that failed a read, and the layers above it. Returns false, and does
+    /// nothing, if it had been forgotten or moved already: its file may then be gone for a good reason.
+    pub fn set_aside(&mut self, extent: &Extent, doubt: Doubt) -> bool {
+        if self.current(extent).is_none() {
+            return false;
         }
-        held
+        self.cut(extent.pack, extent.layer.checked_sub(1), |catalog, extent| {
+            if !Flaw::FreeUnreadable.is_planted() {
+                catalog.quarantine.insert(&mut catalog.ledger, extent);
+            }
+        });
+        self.quarantine.note_damaged(extent.pack);
+        self.quarantine.suspect(&mut self.ledger, extent.segment, doubt);
+        true
     }
 
-    pub fn take_damaged(&mut self) -> Vec<PackId> {
-        std::mem::take(&mut self.damaged).into_iter().collect()
+    /// Whether an extent is set aside, and has no gap below it.
+    pub fn could_take_back(&self, extent: &Extent) -> bool {
+        self.quarantine.current(extent).is_some()
+            && extent.layer.checked_sub(1) <= self.level(extent.pack)
+    }
+
+    /// Holds an extent that was set aside and has proved sound and durable, if it still can.
+    pub fn take_back(&mut self, extent: &Extent) -> bool {
+        let Some(now) = self.quarantine.current(extent).filter(|now| self.could_take_back(now))
+        else {
+            return false;
+        };
+        assert!(Some(now.top) > self.level(now.pack), "an extent that adds nothing is released");
+        // Whatever is held from this layer on is an equal copy of it, or empty.
+        self.cut(now.pack, now.layer.checked_sub(1), |_, _| {});
+        self.add(now);
+        true
     }
 
     fn last_up_to(&self, pack: PackId, layer: Level) -> Option<Extent> {
@@ -163,7 +196,7 @@ mod tests {
 
     #[test]
     fn what_is_forgotten_while_the_disk_works_stays_forgotten() {
-        let catalog = &mut Catalog::new(Ledger::new(ShareOptions::tiny(), 0), Vec::new());
+        let catalog = &mut Catalog::new(Ledger::new(ShareOptions::tiny(), 0));
         let [original, copy, second_copy] = [(); 3].map(|()| written(catalog, 0, 2));
         let upper = written(catalog, 3, 3);
         catalog.add(original);

@@ -1,6 +1,6 @@
 //! The directory of segments, with the most recently read of them kept open.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
@@ -10,14 +10,27 @@ use shardwright_core::ids::Owner;
 use shardwright_host::Disk;
 
 use super::DIR;
+use super::names::{Kind, Name};
 use super::segment::{Segment, SegmentId};
 use crate::{Result, StoreError};
 
 pub struct Files {
     pub disk: Arc<dyn Disk>,
-    owner: Owner,
+    pub owner: Owner,
+    /// The tag in the names of the segments that this run begins.
+    run: u64,
     capacity: usize,
+    names: Mutex<Names>,
     cache: Mutex<Cache>,
+}
+
+/// The names of the segments that the store knows of. A name is entered before its file is made,
+/// and leaves after that is removed, so any other file has come from elsewhere.
+#[derive(Default)]
+struct Names {
+    by_id: BTreeMap<SegmentId, Name>,
+    all: BTreeSet<Name>,
+    last_number: u64,
 }
 
 /// Closing a removed file frees its blocks, which is I/O: entries are dropped outside the lock.
@@ -35,19 +48,59 @@ pub fn is_transient(error: &io::Error) -> bool {
 }
 
 impl Files {
-    pub fn new(disk: Arc<dyn Disk>, owner: Owner, capacity: usize) -> Files {
-        Files { disk, owner, capacity, cache: Mutex::default() }
+    pub fn new(disk: Arc<dyn Disk>, owner: Owner, run: u64, capacity: usize) -> Files {
+        Files { disk, owner, run, capacity, names: Mutex::default(), cache: Mutex::default() }
+    }
+
+    /// Gives an id to a file that has been found.
+    pub fn enter(&self, id: SegmentId, name: Name) {
+        let mut names = self.names.lock();
+        names.by_id.insert(id, name);
+        names.all.insert(name);
+        names.last_number = names.last_number.max(name.number);
+    }
+
+    pub fn is_known(&self, name: Name) -> bool {
+        self.names.lock().all.contains(&name)
+    }
+
+    /// The path of a segment or of its marker, unless the segment has been removed.
+    pub fn path(&self, id: SegmentId, kind: Kind) -> Option<String> {
+        Some(self.name(id)?.path(self.owner, kind))
+    }
+
+    fn name(&self, id: SegmentId) -> Option<Name> {
+        self.names.lock().by_id.get(&id).copied()
+    }
+
+    fn new_name(&self, id: SegmentId) -> Name {
+        let mut names = self.names.lock();
+        names.last_number = names.last_number.wrapping_add(1);
+        let name = Name { number: names.last_number, tag: self.run };
+        drop(names);
+        self.enter(id, name);
+        name
     }
 
     pub fn create(&self, id: SegmentId) -> Result<Segment> {
-        let path = id.path();
-        let file = self.disk.create(&path).map_err(|error| StoreError::io(&path, error))?;
-        Ok(Segment { id, owner: self.owner, file })
+        let name = self.new_name(id);
+        let path = name.path(self.owner, Kind::Segment);
+        let created = self.disk.create(&path).inspect_err(|_| self.forget(id));
+        let file = created.map_err(|error| StoreError::io(&path, error))?;
+        Ok(Segment { id, owner: self.owner, name, file })
+    }
+
+    /// Makes a file whose name says everything. The caller syncs the names.
+    pub fn create_empty(&self, path: &str) -> Result<()> {
+        let file = self.disk.create(path).map_err(|error| StoreError::io(path, error))?;
+        file.sync().map_err(|error| StoreError::sync(path, error))
     }
 
     /// Opens a segment by its name, which shows whether the name is still there.
     pub fn open(&self, id: SegmentId) -> io::Result<Segment> {
-        Ok(Segment { id, owner: self.owner, file: self.disk.open(&id.path())? })
+        let name = self.name(id).ok_or(ErrorKind::NotFound)?;
+        let file = self.disk.open(&name.path(self.owner, Kind::Segment))?;
+        Ok(Segment { id, owner: self.owner, name, file })
     }
 
     /// A segment, if it is open already. In memory.
@@ -75,30 +128,47 @@ impl Files {
     }
 
     pub fn remove(&self, id: SegmentId) -> Result<()> {
-        match self.disk.remove(&id.path()) {
-            Err(error) if error.kind() == ErrorKind::NotFound => {}
-            outcome => outcome.map_err(|error| StoreError::io(&id.path(), error))?,
-        }
-        self.evict(id);
+        let path = self.path(id, Kind::Segment).expect("a segment is removed once");
+        self.unlink(&path)?;
+        self.forget(id);
         Ok(())
     }
 
-    /// Gives a dead segment's file to a new one, unless the file has gone missing.
+    /// Removes a file, unless it is missing.
+    pub fn unlink(&self, path: &str) -> Result<()> {
+        match self.disk.remove(path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            outcome => outcome.map_err(|error| StoreError::io(path, error)),
+        }
+    }
+
+    /// Gives a dead segment's file to a new one, unless the file cannot be opened.
     ///
     /// The new name is durable before a byte is written. Under the old one, the old footer would
     /// vouch for layers that are no longer there; under the new, no old frame is valid.
     pub fn reuse(&self, dead: SegmentId, id: SegmentId) -> Result<Option<Segment>> {
-        let renamed = self.disk.rename(&dead.path(), &id.path());
-        self.evict(dead);
-        match renamed {
+        let Ok(spare) = self.open(dead) else { return self.remove(dead).map(|()| None) };
+        let segment = Segment { id, name: self.new_name(id), ..spare.clone() };
+        let renamed = self.disk.rename(&spare.path(), &segment.path());
+        self.forget(dead);
+        match renamed.inspect_err(|_| self.forget(id)) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-            outcome => outcome.map_err(|error| StoreError::io(&id.path(), error))?,
+            outcome => outcome.map_err(|error| StoreError::io(&spare.path(), error))?,
         }
-        self.sync_names()?;
-        self.open(id).map(Some).map_err(|error| StoreError::io(&id.path(), error))
+        self.sync_names().map(|()| Some(segment))
     }
 
-    fn evict(&self, id: SegmentId) {
+    fn forget(&self, id: SegmentId) {
+        let mut names = self.names.lock();
+        if let Some(name) = names.by_id.remove(&id) {
+            names.all.remove(&name);
+        }
+        drop(names);
+        self.evict(id);
+    }
+
+    /// Has the next read open the segment afresh.
+    pub fn evict(&self, id: SegmentId) {
         let mut cache = self.cache.lock();
         cache.removals += 1;
         let evicted = cache.segments.remove(&id);

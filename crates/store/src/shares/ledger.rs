@@ -47,9 +47,13 @@ pub struct Account {
     pub open: bool,
     /// It is to be emptied and removed, however little of it is waste.
     pub doomed: bool,
+    /// A read of it has failed.
+    pub suspect: bool,
     /// What its file has beyond `size`, left from the segment that it was before.
     pub stale_bytes: u64,
     held_extents: u64,
+    /// How many reasons there are to keep its file: see the `quarantine` module.
+    pins: u64,
     forgotten_bytes: u64,
 }
 
@@ -116,7 +120,14 @@ impl Ledger {
         let spare_bytes: u64 = self.spares.iter().map(|spare| spare.size).sum();
         let disk_bytes = self.disk_bytes + spare_bytes;
         let reclaim_bytes = self.due_bytes + excess_bytes + spare_bytes;
-        Usage { disk_bytes, held_bytes, reclaim_bytes, waste_bytes, written_bytes }
+        Usage {
+            disk_bytes,
+            held_bytes,
+            reclaim_bytes,
+            waste_bytes,
+            written_bytes,
+            ..Usage::default()
+        }
     }
 
     pub fn account(&self, id: SegmentId) -> Option<Account> {
@@ -166,6 +177,27 @@ impl Ledger {
 
     pub fn doom(&mut self, id: SegmentId) {
         self.update(id, |account| account.doomed = true);
+    }
+
+    /// Notes that a read of a segment has failed, and tells whether it is the first.
+    pub fn mark_suspect(&mut self, id: SegmentId) -> bool {
+        let mut is_first = false;
+        self.update(id, |account| is_first = !std::mem::replace(&mut account.suspect, true));
+        is_first
+    }
+
+    /// Keeps a segment from being removed or written over, until as many calls of
+    /// [`Ledger::unpin`].
+    pub fn pin(&mut self, id: SegmentId) {
+        self.update(id, |account| account.pins += 1);
+    }
+
+    pub fn unpin(&mut self, id: SegmentId) {
+        self.update(id, |account| account.pins -= 1);
+    }
+
+    pub fn is_pinned(&self, id: SegmentId) -> bool {
+        self.accounts.get(&id).is_some_and(|account| account.pins > 0)
     }
 
     pub fn remove(&mut self, id: SegmentId) {
@@ -221,7 +253,7 @@ impl Ledger {
         left_bytes.inspect(|&left_bytes| self.mingle_bytes = left_bytes).is_some()
     }
 
-    /// A closed segment in which nothing is held. It stays so.
+    /// A closed segment in which nothing is held or set aside. It stays so.
     pub fn next_dead(&self) -> Option<SegmentId> {
         self.dead.first().copied()
     }
@@ -245,6 +277,9 @@ impl Ledger {
         // A segment that copying has filled is never small, so merging comes to an end.
         let small = !account.open && account.size < SMALL_BYTES.min(self.options.segment_bytes);
         match account.forgotten_bytes + if small { FILE_BYTES } else { 0 } {
+            // What is sound in it moves out even so, since a restart might not find it there.
+            _ if account.pins > 0 && account.doomed && account.held_extents > 0 => Standing::Doomed,
+            _ if account.pins > 0 => Standing::Tight,
             _ if !account.open && account.held_extents == 0 => Standing::Dead,
             _ if account.doomed => Standing::Doomed,
             0 => Standing::Tight,

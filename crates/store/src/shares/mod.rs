@@ -6,7 +6,8 @@
 //! - [`writer`] makes a group commit durable, and only then enters it in the catalog.
 //! - [`ledger`] counts each segment's waste, and [`reclaim`] frees it: by removing segments in
 //!   which nothing is held, after copying out the remainder if need be.
-//! - [`read`] and [`scrub`] verify blocks, and forget the layers that fail.
+//! - [`read`] and [`scrub`] verify blocks, and put the layers that fail in [`quarantine`].
+//! - [`recheck`] takes back those that can be read again, and files that have returned.
 //! - [`recover`] rebuilds the catalog after a restart.
 //!
 //! A pack's id always means the same bytes, so all sound copies of a layer are equal. That is why
@@ -19,8 +20,11 @@
 mod catalog;
 mod files;
 mod ledger;
+mod names;
 mod progress;
+mod quarantine;
 mod read;
+mod recheck;
 mod reclaim;
 mod recover;
 mod scrub;
@@ -41,6 +45,8 @@ use self::catalog::Catalog;
 use self::files::Files;
 use self::progress::Mark;
 pub use self::read::WouldBlock;
+pub use self::recheck::Rechecked;
+use self::recheck::Stage;
 use self::reclaim::Reclaimer;
 use self::scrub::Scrubber;
 use self::segment::Extent;
@@ -104,6 +110,8 @@ pub struct Usage {
     pub waste_bytes: u64,
     /// What appending and copying have written since the store was opened.
     pub written_bytes: u64,
+    /// The segments that are missing or give I/O errors, and may have shares that are needed.
+    pub unreadable_files: u64,
 }
 
 /// The shares that one server holds. Methods said to work in memory never wait for the disk.
@@ -111,6 +119,7 @@ pub struct ShareStore {
     options: ShareOptions,
     files: Files,
     failure: OnceLock<StoreError>,
+    recheck_stage: Mutex<Stage>,
     scrubber: Mutex<Scrubber>,
     reclaimer: Mutex<Reclaimer>,
     appender: Mutex<Writer>,
@@ -120,23 +129,42 @@ pub struct ShareStore {
 }
 
 impl ShareStore {
-    /// Opens the store, or creates it. All that it then holds is durable. Damage never fails
-    /// this: a share that is bad or missing is just not held.
-    pub fn open(disk: Arc<dyn Disk>, owner: Owner, options: ShareOptions) -> Result<Self> {
+    /// Opens the store, or creates it. All that it then holds is durable. A share that is
+    /// rotten, missing or unreadable is just not held, but this fails if many files are unreadable.
+    ///
+    /// `run` is a random number, drawn anew for each call.
+    pub fn open(
+        disk: Arc<dyn Disk>,
+        owner: Owner,
+        run: u64,
+        options: ShareOptions,
+    ) -> Result<Self> {
         assert!(options.segment_bytes <= 1 << 30, "offsets in a segment must fit in 32 bits");
-        let files = Files::new(disk, owner, options.open_files);
+        let files = Files::new(disk, owner, run, options.open_files);
         let (catalog, mark) = recover::recover(&files, options)?;
-        Ok(ShareStore {
+        let store = ShareStore {
             options,
             files,
             failure: OnceLock::new(),
+            recheck_stage: Mutex::default(),
             scrubber: Mutex::default(),
             reclaimer: Mutex::default(),
             appender: Mutex::default(),
             mark: Mutex::new(mark),
             catalog: Mutex::new(catalog),
             damaged_layers: AtomicU64::new(0),
-        })
+        };
+        store.take_back_all()?;
+        Ok(store)
+    }
+
+    /// Fails if a disk has the shares of anyone but `owner`. It changes nothing.
+    pub fn check_owner(disk: &dyn Disk, owner: Owner) -> Result<()> {
+        match names::list(disk, owner) {
+            // There is no such directory.
+            Err(StoreError::Damaged(_)) => Ok(()),
+            listed => listed.map(drop),
+        }
     }
 
     /// One group commit, of under 2 GiB: durable on return, and visible no sooner. Layers that are
@@ -158,20 +186,33 @@ impl ShareStore {
         self.catalog.lock().level(pack)
     }
 
+    /// The highest layer of a pack that is set aside. In memory.
+    pub fn highest_set_aside(&self, pack: PackId) -> Option<Level> {
+        self.catalog.lock().quarantine.extents_of(pack).map(|extent| extent.top).max()
+    }
+
     /// The packs of which anything is held, sorted. In memory.
     pub fn packs(&self) -> Vec<PackId> {
         self.sweep(|extent| (extent.layer == 0).then_some(extent.pack))
     }
 
-    /// Forgets a pack's layers above `level`, or all of them. In memory: they may be held again
-    /// after a restart, until the caller repeats this.
+    /// The packs of which anything is set aside, sorted. In memory.
+    pub fn packs_set_aside(&self) -> Vec<PackId> {
+        let catalog = self.catalog.lock();
+        let mut packs: Vec<_> = catalog.quarantine.extents_after(None).map(|it| it.pack).collect();
+        packs.dedup();
+        packs
+    }
+
+    /// Forgets a pack's layers above `level`, or all of them, even if they are set aside. In
+    /// memory: they may be held again after a restart, until the caller repeats this.
     pub fn keep(&self, pack: PackId, level: Option<Level>) {
         self.catalog.lock().keep(pack, level);
     }
 
-    /// The packs that have lost layers to damage since the last call, sorted. In memory.
+    /// The packs that have had layers set aside since the last call, sorted. In memory.
     pub fn take_damaged(&self) -> Vec<PackId> {
-        self.catalog.lock().take_damaged()
+        self.catalog.lock().quarantine.take_damaged()
     }
 
     /// How many appends have ever stored something. No honest crash lowers it. In memory.
@@ -181,7 +222,12 @@ impl ShareStore {
 
     /// What the shares take up. In memory.
     pub fn usage(&self) -> Usage {
-        self.catalog.lock().ledger.usage()
+        let Catalog { ledger, quarantine, .. } = &mut *self.catalog.lock();
+        let mut usage = ledger.usage();
+        let damaged = quarantine.damaged_segments().filter_map(|id| ledger.account(id));
+        usage.reclaim_bytes += damaged.map(|account| account.size.max(1)).sum::<u64>();
+        usage.unreadable_files = quarantine.count_failing(ledger) as u64;
+        usage
     }
 
     /// The layers that extend what is held. An empty layer rides on the piece before it.

@@ -1,4 +1,4 @@
-//! Reading layers. Whatever is returned has been verified, and whatever fails is forgotten.
+//! Reading layers. Whatever is returned has been verified, and whatever fails is set aside.
 
 use std::io;
 use std::ops::Range;
@@ -9,9 +9,10 @@ use shardwright_code::Level;
 use shardwright_core::ids::PackId;
 use shardwright_core::seal::{Sealed, whole_blocks};
 
-use super::ShareStore;
 use super::files::is_transient;
-use super::segment::{Extent, Segment, SegmentId};
+use super::names::Kind;
+use super::segment::{Doubt, Extent, Segment, SegmentId};
+use super::{DIR, ShareStore};
 use crate::{Result, StoreError};
 
 /// The bytes are not in memory. [`ShareStore::read`] will wait for them.
@@ -25,7 +26,7 @@ fn no_blocks() -> Sealed {
 
 impl ShareStore {
     /// The whole blocks of a layer that contain `range`, or `None` if it is not held. If they are
-    /// damaged, the layer and those above it are forgotten, and the pack is noted as damaged.
+    /// damaged or unreadable, the layer and those above it are set aside, and the pack is noted as damaged.
     pub fn read(&self, pack: PackId, layer: Level, range: Range<usize>) -> Option<Sealed> {
         loop {
             let (extent, blocks) = self.locate(pack, layer, range.clone())?;
@@ -38,8 +39,8 @@ impl ShareStore {
             match read {
                 Ok(sealed) => return Some(sealed),
                 Err(error) if is_transient(&error) => return None,
-                // The next turn finds it forgotten, or in the place to which it has been moved.
-                Err(error) => self.condemn(&extent, &error),
+                // The next turn finds it set aside, or in the place to which it has been moved.
+                Err(error) => self.set_aside(&extent, &error),
             }
         }
     }
@@ -72,25 +73,27 @@ impl ShareStore {
         Some((extent, whole_blocks(range, len)))
     }
 
-    fn condemn(&self, extent: &Extent, error: &io::Error) {
-        if !self.catalog.lock().condemn(extent) {
+    fn set_aside(&self, extent: &Extent, error: &io::Error) {
+        if !self.catalog.lock().set_aside(extent, Doubt::from(error)) {
             return;
         }
         // A rotten disk has millions, so after the first few they are logged ever more rarely.
         let so_far = self.damaged_layers.fetch_add(1, Ordering::Relaxed) + 1;
         if so_far < 16 || so_far.is_power_of_two() {
-            let (pack, layer, path) = (extent.pack, extent.layer, extent.segment.path());
-            tracing::warn!(%pack, layer, path, %error, so_far, "a stored layer is damaged");
+            let (pack, layer, path) =
+                (extent.pack, extent.layer, self.files.path(extent.segment, Kind::Segment));
+            tracing::warn!(%pack, layer, path, %error, so_far, "a stored layer is set aside");
         }
     }
 
-    /// Opens a segment to go through it. If it is lost, so is all that was held in it.
+    /// Opens a segment to go through it. If that fails, all that was held in it is set aside.
     pub(super) fn visit(&self, id: SegmentId) -> Result<Option<Segment>> {
+        self.check_health()?;
         match self.files.open(id) {
             Ok(segment) => Ok(Some(segment)),
-            Err(error) if is_transient(&error) => Err(StoreError::io(&id.path(), error)),
+            Err(error) if is_transient(&error) => Err(StoreError::io(DIR, error)),
             Err(error) => {
-                self.doom_and_list(id).iter().for_each(|extent| self.condemn(extent, &error));
+                self.doom_and_list(id).iter().for_each(|extent| self.set_aside(extent, &error));
                 Ok(None)
             }
         }
@@ -119,7 +122,7 @@ impl ShareStore {
     /// A listed extent as it is now and its bytes, if it is still held and proves sound.
     pub(super) fn check(&self, segment: &Segment, listed: &Extent) -> Option<(Extent, Sealed)> {
         let extent = self.catalog.lock().current(listed)?;
-        let read = segment.read_extent(&extent).inspect_err(|error| self.condemn(&extent, error));
+        let read = segment.read_extent(&extent).inspect_err(|error| self.set_aside(&extent, error));
         Some((extent, read.ok()?))
     }
 }

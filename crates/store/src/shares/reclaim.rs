@@ -1,15 +1,16 @@
 //! Freeing the blocks of forgotten layers.
 //!
-//! A segment is removed only when it is closed and the catalog points at nothing in it, and the
+//! A segment is removed only when it is closed and nothing in it is held or set aside, and the
 //! catalog turns to a copy only when that is durable. So whatever runs alongside, and wherever
 //! the power fails, every held layer is on the disk at least once.
 //!
 //! Under load a dead segment is not removed but kept as a *spare*, for the next to be written over.
 
 use super::ShareStore;
+use super::names::Kind;
 use super::segment::{Extent, SegmentId};
 use super::writer::{Piece, Writer};
-use crate::Result;
+use crate::{Result, StoreError};
 
 #[derive(Default)]
 pub struct Reclaimer {
@@ -23,11 +24,12 @@ impl ShareStore {
     /// more to do. Unless it is `thorough`, which is for when writes are quiet, it puts up with
     /// waste of a quarter of what is held and four segments, and keeps spare files.
     ///
-    /// [`StoreError::Full`](crate::StoreError::Full) means that all that is left to do takes
+    /// [`StoreError::Full`] means that all that is left to do takes
     /// copying, and that there is no room for that.
     pub fn reclaim(&self, thorough: bool) -> Result<bool> {
         let reclaimer = &mut *self.reclaimer.lock();
         self.unless_failed(|| {
+            self.mark_suspects()?;
             if thorough {
                 self.give_up_spares(reclaimer)?;
             }
@@ -45,6 +47,22 @@ impl ShareStore {
         })
     }
 
+    /// A restart believes footers, and would vouch again for a layer that is known to be bad. An empty
+    /// file beside the segment has it verify every layer instead. Without room for that, the scrub
+    /// will find the layer again.
+    fn mark_suspects(&self) -> Result<()> {
+        let next_unmarked = || self.catalog.lock().quarantine.next_unmarked();
+        let path = |id| self.files.path(id, Kind::Suspect);
+        for path in std::iter::from_fn(next_unmarked).filter_map(path) {
+            match self.files.create_empty(&path) {
+                Ok(()) => self.files.sync_names()?,
+                Err(StoreError::Full | StoreError::Damaged(_)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+
     fn give_up_spares(&self, reclaimer: &Reclaimer) -> Result<()> {
         let take_spare = || self.catalog.lock().ledger.take_spare();
         std::iter::from_fn(take_spare).try_for_each(|spare| self.files.remove(spare.id))?;
@@ -59,10 +77,14 @@ impl ShareStore {
         if !thorough && self.catalog.lock().ledger.keep_as_spare(id) {
             return Ok(());
         }
+        let marker = self.files.path(id, Kind::Suspect).filter(|_| account.suspect);
         self.files.remove(id)?;
         self.catalog.lock().ledger.remove(id);
         // A crash may bring back mere surplus, but should not bring back known rot.
-        if account.doomed { self.files.sync_names() } else { Ok(()) }
+        if account.doomed {
+            self.files.sync_names()?;
+        }
+        marker.map_or(Ok(()), |path| self.files.unlink(&path))
     }
 
     fn start_emptying(&self, reclaimer: &mut Reclaimer, id: SegmentId) -> Result<()> {

@@ -1,106 +1,166 @@
 //! Rebuilding the catalog from the segments.
 //!
-//! All is read before anything is written, so that a newer format is left untouched. Segments
-//! that were open are scanned, synced and closed, and never added to again: a process that was
-//! killed leaves bytes that can be read but are not yet durable.
+//! All is read before anything is written, so that a newer format, another server's files and a
+//! disk that fails many reads are left untouched. Segments that were open are scanned, synced and
+//! closed, and never added to again: a process that was killed leaves bytes that can be read but
+//! are not yet durable.
 
-use std::cmp::Reverse;
+use std::collections::BTreeSet;
+use std::io::{self, ErrorKind};
+
+use shardwright_core::flaws::Flaw;
 
 use super::catalog::Catalog;
-use super::files::{Files, is_transient};
+use super::files::Files;
 use super::ledger::Ledger;
+use super::names::{self, Kind, Name};
 use super::progress::Mark;
-use super::segment::{Extent, Listing, Segment, SegmentId};
+use super::recheck::check_failing;
+use super::segment::{Doubt, Extent, Listing, SegmentId};
 use super::{DIR, ShareOptions};
 use crate::{Result, StoreError};
 
-/// A segment without a sound footer.
-struct Unfinished {
-    id: SegmentId,
-    size: u64,
-    listing: Listing,
-    /// Nothing in it is torn or rotten.
-    clean: bool,
+/// What could be learned of a segment from its file.
+#[derive(Default)]
+pub struct Examined {
+    pub size: u64,
+    pub listing: Listing,
+    pub has_footer: bool,
+    pub doubt: Option<Doubt>,
 }
 
 pub fn recover(files: &Files, options: ShareOptions) -> Result<(Catalog, Mark)> {
-    let failed = |error| StoreError::io(DIR, error);
-    files.disk.create_dir(DIR).map_err(failed)?;
-    let names = files.disk.list(DIR).map_err(failed)?;
-    let mark = names.iter().filter_map(|name| Mark::from_name(name)).max().unwrap_or_default();
+    files.disk.create_dir(DIR).map_err(|error| StoreError::io(DIR, error))?;
+    let names = names::list(&*files.disk, files.owner)?;
+    let named = |kind| names.iter().filter(move |it| it.0 == kind).map(|&(_, name)| name);
+    let mark = named(Kind::Progress).filter_map(Mark::from_name).max().unwrap_or_default();
+    let mut suspects: BTreeSet<Name> = named(Kind::Suspect).collect();
 
-    let mut ledger = Ledger::new(options, mark.0);
-    let (mut extents, mut unfinished) = (Vec::new(), Vec::new());
-    for id in names.iter().filter_map(|name| SegmentId::from_name(name)) {
-        let segment = open(files, id)?;
-        let size = segment.file.size().map_err(|error| StoreError::io(&id.path(), error))?;
-        let mut enter = |listing: &Listing| {
-            ledger.open(id, 0);
-            ledger.grow(id, size, listing);
-            ledger.close(id, size);
-            extents.extend_from_slice(&listing.extents);
-        };
-        if let Some(listing) = segment.read_footer(size)? {
-            enter(&listing);
+    let mut catalog = Catalog::new(Ledger::new(options, mark.0));
+    let (mut extents, mut unverified, mut unfinished) = (Vec::new(), Vec::new(), Vec::new());
+    for name in named(Kind::Segment) {
+        let id = catalog.enter_segment(files, name);
+        let examined = examine(files, id)?;
+        let found = catalog.enter_listing(id, &examined);
+        check_failing(&mut catalog)?;
+        if suspects.remove(&name) {
+            catalog.ledger.doom(id);
+            catalog.ledger.mark_suspect(id);
+            unverified.extend(found);
         } else {
-            let (listing, clean) = segment.scan(size)?;
-            enter(&listing);
-            unfinished.push(Unfinished { id, size, listing, clean });
+            extents.extend(found);
+        }
+        if !examined.has_footer {
+            unfinished.push((id, examined));
         }
     }
 
-    for Unfinished { id, size, listing, clean } in unfinished {
-        let segment = open(files, id)?;
-        segment.sync()?;
-        if clean {
-            ledger.close(id, segment.write_footer(size, &listing)?);
-        } else {
-            ledger.doom(id);
-        }
+    for (id, examined) in unfinished {
+        finish(files, &mut catalog.ledger, id, &examined)?;
     }
+    // These markers have outlived their segments. One that returns is verified in any case.
+    suspects.iter().try_for_each(|name| files.unlink(&name.path(files.owner, Kind::Suspect)))?;
     files.sync_names()?;
     files.disk.sync_dir("").map_err(|error| StoreError::sync(DIR, error))?;
-    ledger.written_bytes = 0;
-    let held = prefixes(files, &mut ledger, extents)?;
-    Ok((Catalog::new(ledger, held), mark))
+    catalog.ledger.written_bytes = 0;
+    let (held, rest) = prefixes(extents);
+    catalog.hold_all(held);
+    unverified.into_iter().chain(rest).for_each(|extent| catalog.enter_unverified(extent));
+    Ok((catalog, mark))
 }
 
-fn open(files: &Files, id: SegmentId) -> Result<Segment> {
-    files.open(id).map_err(|error| StoreError::io(&id.path(), error))
+/// Lists a segment by its footer, or else by scanning it.
+pub fn examine(files: &Files, id: SegmentId) -> Result<Examined> {
+    let failed = |error: io::Error| {
+        let path = files.path(id, Kind::Segment);
+        tracing::debug!(path, %error, "a file of shares cannot be opened");
+        // There is nothing to keep of a missing file, and if it comes back it is found again.
+        let is_missing = error.kind() == ErrorKind::NotFound;
+        let doubt = if is_missing { Doubt::Damaged } else { Doubt::Unreadable };
+        Ok(Examined { doubt: Some(doubt), ..Examined::default() })
+    };
+    let (size, segment) = match files.open(id).and_then(|it| Ok((it.file.size()?, it))) {
+        Ok(opened) => opened,
+        Err(error) => return failed(error),
+    };
+    if let Some(listing) = segment.read_footer(size)? {
+        return Ok(Examined { size, listing, has_footer: true, doubt: None });
+    }
+    if !Flaw::TrustCache.is_planted()
+        && let Err(error) = segment.file.drop_cache()
+    {
+        return failed(error);
+    }
+    let (listing, doubt) = segment.scan(size)?;
+    Ok(Examined { size, listing, has_footer: false, doubt })
 }
 
-/// The extents that make up the longest prefix of each pack's layers.
-fn prefixes(files: &Files, ledger: &mut Ledger, mut found: Vec<Extent>) -> Result<Vec<Extent>> {
-    found.sort_unstable_by_key(|it| (it.pack, it.layer, Reverse((it.top, it.segment, it.offset))));
-    let mut held: Vec<Extent> = Vec::with_capacity(found.len());
+/// Makes what was found in a segment without a footer durable, and closes it if that is everything.
+fn finish(files: &Files, ledger: &mut Ledger, id: SegmentId, examined: &Examined) -> Result<()> {
+    if examined.doubt.is_some() && examined.listing == Listing::default() {
+        return Ok(());
+    }
+    let segment = files.open(id).map_err(|error| StoreError::io(DIR, error))?;
+    segment.sync()?;
+    if examined.doubt.is_none() {
+        ledger.close(id, segment.write_footer(examined.size, &examined.listing)?);
+    }
+    Ok(())
+}
+
+/// Divides extents into those that make up a prefix of each pack's layers, and the rest.
+///
+/// Layers above a gap are among the rest. So is a layer with several copies, as after a crash in the
+/// middle of reclaiming: it may have been stored again because one copy is rotten.
+fn prefixes(mut found: Vec<Extent>) -> (Vec<Extent>, Vec<Extent>) {
+    found.sort_unstable_by_key(|extent| (extent.pack, extent.layer));
+    let (mut held, mut rest) = (Vec::<Extent>::with_capacity(found.len()), Vec::new());
     for copies in found.chunk_by(|a, b| (a.pack, a.layer) == (b.pack, b.layer)) {
-        let Some(extent) = choose(files, ledger, copies)? else { continue };
-        let below = held.last_mut().filter(|below| below.pack == extent.pack);
-        match (below, extent.layer.checked_sub(1)) {
-            (None, None) => {}
-            // They overlap if empty layers were forgotten and then appended again.
-            (Some(below), Some(needed)) if (needed..extent.top).contains(&below.top) => {
-                below.top = needed;
-            }
-            _ => continue,
+        let level = held.last().filter(|below| below.pack == copies[0].pack).map(|below| below.top);
+        match copies {
+            &[only] if only.layer.checked_sub(1) == level => held.push(only),
+            _ => rest.extend(copies),
         }
-        held.push(extent);
     }
-    Ok(held)
+    (held, rest)
 }
 
-/// The first sound copy. There are several after a crash in the middle of reclaiming, and where a
-/// layer was stored again. That may be because one is rotten, so in this rare case they are read.
-fn choose(files: &Files, ledger: &mut Ledger, copies: &[Extent]) -> Result<Option<Extent>> {
-    if let &[only] = copies {
-        return Ok(Some(only));
+/// Entering what is found on the disk, at the start or later.
+impl Catalog {
+    /// Enters a file as a closed segment, of which nothing is known yet.
+    pub fn enter_segment(&mut self, files: &Files, name: Name) -> SegmentId {
+        let id = self.ledger.next_id();
+        files.enter(id, name);
+        self.ledger.open(id, 0);
+        self.quarantine.begin_listing(&mut self.ledger, id);
+        self.ledger.close(id, 0);
+        id
     }
-    for copy in copies {
-        match open(files, copy.segment)?.read_extent(copy) {
-            Ok(_) => return Ok(Some(*copy)),
-            Err(error) if is_transient(&error) => return Err(StoreError::io(DIR, error)),
-            Err(_) => ledger.doom(copy.segment),
+
+    /// Books a look at a segment whose listing is incomplete, and returns the extents that are new.
+    pub fn enter_listing(&mut self, id: SegmentId, examined: &Examined) -> Vec<Extent> {
+        let Some(incomplete) = self.quarantine.incomplete_mut(id) else { return Vec::new() };
+        let mut extents = examined.listing.extents.clone();
+        extents.retain(|extent| !incomplete.found.contains(&extent.offset));
+        if let Some(doubt) = examined.doubt {
+            incomplete.doubt = doubt;
+            incomplete.found.extend(extents.iter().map(|extent| extent.offset));
+        }
+        let new = Listing { progress: examined.listing.progress, extents };
+        let size = self.ledger.account(id).map_or(0, |it| it.size).max(examined.size);
+        self.ledger.grow(id, size, &new);
+        match examined.doubt {
+            None => self.quarantine.end_listing(&mut self.ledger, id),
+            Some(Doubt::Damaged) => self.ledger.doom(id),
+            Some(doubt) => self.quarantine.suspect(&mut self.ledger, id, doubt),
+        }
+        new.extents
+    }
+
+    /// Sets aside an extent that has been found, unless its layers are held already.
+    pub fn enter_unverified(&mut self, extent: Extent) {
+        if Some(extent.top) > self.level(extent.pack) {
+            self.quarantine.insert(&mut self.ledger, extent);
         }
     }
-    Ok(None)
 }

@@ -31,7 +31,7 @@ impl Scrubber {
 
 impl ShareStore {
     /// Checks about this many more bytes, going round for ever. A call ends with the round at the
-    /// latest. Layers that are rotten or whose file is gone are forgotten as in
+    /// latest. Layers that are rotten, unreadable or missing are set aside as in
     /// [`ShareStore::read`]; a segment with a rotten listing is left for reclaiming to rewrite.
     pub fn scrub(&self, bytes: u64) -> Result<()> {
         let scrubber = &mut *self.scrubber.lock();

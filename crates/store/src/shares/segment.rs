@@ -18,10 +18,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shardwright_code::Level;
 use shardwright_core::ids::{Owner, PackId};
-use shardwright_core::seal::{BLOCK_BYTES, Label, Sealed};
+use shardwright_core::seal::{BLOCK_BYTES, Corrupt, Label, Sealed};
 use shardwright_host::File;
 
-use super::DIR;
+use super::names::{Kind, Name};
 use crate::frame::{self, Frame, HEADER_BYTES, Place};
 use crate::{Result, StoreError};
 
@@ -33,18 +33,28 @@ const TRAILER_BYTES: u64 = HEADER_BYTES as u64 + 8;
 /// Reading over this many unwanted bytes is cheaper than a second call.
 const BRIDGE_BYTES: usize = 2 * BLOCK_BYTES;
 
-/// A segment's number, which is also its file's name.
+/// A scan gives up after this many blocks that cannot be read, since each may take seconds.
+const MAX_BAD_BLOCKS: usize = 8;
+
+/// A segment's number in memory, for one run. Later segments have higher ones.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct SegmentId(pub u32);
 
-impl SegmentId {
-    pub fn path(self) -> String {
-        format!("{DIR}/{:010}.segment", self.0)
-    }
+/// Why a segment may contain layers that its listing lacks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Doubt {
+    /// Part of it is torn, rotten or cut off.
+    Damaged,
+    /// Part of it could not be read, and may be sound.
+    Unreadable,
+}
 
-    pub fn from_name(name: &str) -> Option<SegmentId> {
-        let id = SegmentId(name.strip_suffix(".segment")?.parse().ok()?);
-        (id.path() == format!("{DIR}/{name}")).then_some(id)
+impl From<&io::Error> for Doubt {
+    /// Only a checksum that does not match, or a file that ends too soon, says anything of the bytes.
+    fn from(error: &io::Error) -> Doubt {
+        let is_rotten = error.get_ref().is_some_and(|cause| cause.is::<Corrupt>());
+        let is_short = error.kind() == io::ErrorKind::UnexpectedEof;
+        if is_rotten || is_short { Doubt::Damaged } else { Doubt::Unreadable }
     }
 }
 
@@ -106,12 +116,17 @@ impl Listing {
 pub struct Segment {
     pub id: SegmentId,
     pub owner: Owner,
+    pub name: Name,
     pub file: Arc<dyn File>,
 }
 
 impl Segment {
+    pub fn path(&self) -> String {
+        self.name.path(self.owner, Kind::Segment)
+    }
+
     fn place(&self, offset: u64) -> Place {
-        Place { owner: self.owner, file: self.id.0.into(), offset }
+        Place { owner: self.owner, file: self.name.tag.wrapping_add(self.name.number), offset }
     }
 
     fn label(&self, extent: &Extent) -> Label {
@@ -139,16 +154,16 @@ impl Segment {
     }
 
     pub fn write(&self, offset: u64, parts: &[&[u8]]) -> Result<()> {
-        self.file.write_at(offset, parts).map_err(|error| StoreError::io(&self.id.path(), error))
+        self.file.write_at(offset, parts).map_err(|error| StoreError::io(&self.path(), error))
     }
 
     pub fn truncate(&self, size: u64) -> Result<()> {
-        let failed = |error| StoreError::Failed(format!("cutting {}: {error}", self.id.path()));
+        let failed = |error| StoreError::Failed(format!("cutting {}: {error}", self.path()));
         self.file.truncate(size).map_err(failed)
     }
 
     pub fn sync(&self) -> Result<()> {
-        self.file.sync().map_err(|error| StoreError::sync(&self.id.path(), error))
+        self.file.sync().map_err(|error| StoreError::sync(&self.path(), error))
     }
 
     /// A run of whole blocks of an extent, verified.
@@ -179,9 +194,9 @@ impl Segment {
         self.read_blocks(extent, 0..extent.len as usize, |file, at, len| file.read_at(at, len))
     }
 
-    /// The frame at `offset`. Bytes that cannot be read are as good as rotten.
+    /// The frame at `offset`, if it can be read and is sound.
     fn read_frame(&self, size: u64, offset: u64) -> Result<Option<Frame<Vec<u8>>>> {
-        match frame::read(&*self.file, &self.id.path(), size, self.place(offset)) {
+        match frame::read(&*self.file, &self.path(), size, self.place(offset)) {
             Err(StoreError::Damaged(_) | StoreError::Failed(_)) => Ok(None),
             outcome => outcome,
         }
@@ -220,13 +235,14 @@ impl Segment {
         Some((listing, end))
     }
 
-    /// Lists every extent that is whole and sound, and tells whether there was nothing else.
+    /// Lists every extent that is whole and sound, and says why if there may be others.
     /// A bad frame costs its own batch, and a bad block its own extent.
-    pub fn scan(&self, size: u64) -> Result<(Listing, bool)> {
-        let bytes = self.salvage(size.min(u32::MAX.into()) as usize);
+    pub fn scan(&self, size: u64) -> Result<(Listing, Option<Doubt>)> {
+        let (bytes, is_all_read) = self.salvage(size.min(u32::MAX.into()) as usize);
+        let path = self.path();
         let (mut all, mut offset, mut clean) = (Listing::default(), 0, true);
         while let Some(rest) = bytes.get(offset as usize..).filter(|rest| !rest.is_empty()) {
-            let frame = frame::parse(rest, &self.id.path(), self.place(offset))?;
+            let frame = frame::parse(rest, &path, self.place(offset))?;
             if let Some((mut listing, end)) = frame.and_then(|frame| self.batch(offset, frame)) {
                 let listed = listing.extents.len();
                 listing.extents.retain(|extent| self.is_sound(extent, &bytes));
@@ -239,7 +255,9 @@ impl Segment {
                 clean = false;
             }
         }
-        Ok((all, clean))
+        let doubt =
+            if is_all_read { (!clean).then_some(Doubt::Damaged) } else { Some(Doubt::Unreadable) };
+        Ok((all, doubt))
     }
 
     fn is_sound(&self, extent: &Extent, segment: &Bytes) -> bool {
@@ -250,13 +268,18 @@ impl Segment {
         }
     }
 
-    /// The whole file, with zeros for any sectors that cannot be read.
-    fn salvage(&self, size: usize) -> Bytes {
-        let block_or_zeros = |start: usize| {
-            let len = BLOCK_BYTES.min(size - start);
-            self.file.read_at(start as u64, len).unwrap_or_else(|_| vec![0; len])
-        };
-        let by_blocks = |_| (0..size).step_by(BLOCK_BYTES).flat_map(block_or_zeros).collect();
-        self.file.read_at(0, size).unwrap_or_else(by_blocks).into()
+    /// The file, with zeros for any blocks that cannot be read, and whether all of them could.
+    fn salvage(&self, size: usize) -> (Bytes, bool) {
+        if let Ok(bytes) = self.file.read_at(0, size) {
+            return (bytes.into(), true);
+        }
+        let (mut bytes, mut bad_blocks) = (Vec::new(), 0);
+        while bytes.len() < size && bad_blocks < MAX_BAD_BLOCKS {
+            let len = BLOCK_BYTES.min(size - bytes.len());
+            let block = self.file.read_at(bytes.len() as u64, len);
+            bad_blocks += usize::from(block.is_err());
+            bytes.extend(block.unwrap_or_else(|_| vec![0; len]));
+        }
+        (bytes.into(), bad_blocks == 0)
     }
 }

@@ -55,7 +55,7 @@ impl Writer {
         // A doomed segment may have lost its very name.
         self.close_spent(store)?;
         let batches = self.write_and_sync(store, pieces, progress).or_else(|error| {
-            // After a failed sync, the cache would show the next start bytes that the disk lacks.
+            // A batch that was written in part takes room, and would look like damage.
             self.streams.iter().flatten().try_for_each(|open| open.cut(store)).and(Err(error))
         })?;
 

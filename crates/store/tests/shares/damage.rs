@@ -45,14 +45,41 @@ fn a_rotten_copy_in_a_later_segment_does_not_shadow_it_either() {
 }
 
 #[test]
-fn known_rot_is_cleared_away_even_under_load() {
+fn known_rot_is_kept_until_it_is_replaced_but_never_believed_again() {
     let disk = MemoryDisk::new(0);
     let store = open(&disk);
     store.append(&[delivery(1, 0, &[100]), delivery(2, 0, &[20_000])]).unwrap();
     rot(&disk, &layer(pack(1), 0, 100));
     assert_eq!(store.read(pack(1), 0, ALL), None);
-    reclaim_all(&store, false);
-    assert_eq!(open(&disk.durable_copy()).packs(), [pack(2)]);
+    let (rotten, _) = segments(&disk).remove(0);
+    settle(&store);
+    let restarted = disk.durable_copy();
+    let store_after_restart = open(&restarted);
+    assert_eq!(store_after_restart.packs(), [pack(2)]);
+    settle(&store_after_restart);
+
+    // Once it is replaced it goes, even under load, and its marker with it.
+    for (disk, store) in [(&disk, &store), (&restarted, &store_after_restart)] {
+        assert!(disk.contents(&rotten).is_some());
+        store.append(&[delivery(1, 0, &[100])]).unwrap();
+        reclaim_all(store, false);
+        let stem = rotten.strip_suffix("segment").unwrap();
+        assert!(!disk.files().iter().any(|(path, _)| path.starts_with(stem)));
+        assert_eq!(open(&disk.durable_copy()).packs(), [pack(1), pack(2)]);
+    }
+}
+
+#[test]
+fn a_damaged_segment_is_kept_for_what_it_may_contain() {
+    let disk = MemoryDisk::new(0);
+    open(&disk).append(&[delivery(1, 0, &[100])]).unwrap();
+    let (path, _) = segments(&disk).remove(0);
+    disk.flip_bit(&path, 0, 0);
+    let store = open(&disk);
+    reclaim_all(&store, true);
+    assert_eq!((store.packs(), segments(&disk).len()), (vec![], 1));
+    settle(&store);
+    assert_eq!(segments(&disk), []);
 }
 
 #[test]

@@ -7,7 +7,7 @@ use shardwright_store::frame::{self, Place};
 
 use super::*;
 
-const PATH: &str = "shares/0000000001.segment";
+const PATH: &str = "shares/0000000000000001-7-0000000001-0000000000000000.segment";
 const PINNED: &str = concat!(
     "575ba2e001420a00000032a4ec0700000000000000010007", // the batch's frame
     "010103ac020000010500",                             // its listing
@@ -36,7 +36,8 @@ fn a_segment_and_the_progress_mark_are_pinned() {
     };
     let layers = vec![seal(0, b"share"), seal(1, b"")];
     let disk = MemoryDisk::new(0);
-    open(&disk).append(&[Delivery { pack: pack(300), first_layer: 0, layers }]).unwrap();
+    let first_run = ShareStore::open(disk.shared(), OWNER, 0, ShareOptions::tiny()).unwrap();
+    first_run.append(&[Delivery { pack: pack(300), first_layer: 0, layers }]).unwrap();
     let store = open(&disk);
     let hex: String = contents(&disk, PATH).iter().map(|byte| format!("{byte:02x}")).collect();
     assert_eq!(hex, PINNED);
@@ -44,7 +45,8 @@ fn a_segment_and_the_progress_mark_are_pinned() {
 
     store.keep(pack(300), None);
     settle(&store);
-    assert_eq!(disk.files(), [("shares/0000000000000001-fffffffffffffffe.progress".into(), 0)]);
+    let mark = "shares/0000000000000001-7-0000000001-fffffffffffffffe.progress";
+    assert_eq!(disk.files(), [(mark.into(), 0)]);
 }
 
 #[test]
@@ -53,11 +55,11 @@ fn a_newer_format_is_refused_and_left_untouched() {
     open(&disk).append(&[delivery(1, 0, &[100])]).unwrap();
     let fields = [[2, b'B', 0, 0, 0, 0, 0, 0, 0, 0], OWNER.to_bytes()].concat();
     let sum = checksum(&[&(place(0).file + 1).to_le_bytes()[..], &[0; 8], &fields].concat());
-    let newer = disk.shared().create("shares/0000000002.segment").unwrap();
+    let newer = disk.shared().create(&PATH.replace("-0000000001-", "-0000000002-")).unwrap();
     newer.write_at(0, &[&sum.to_le_bytes(), &fields]).unwrap();
 
     let before = disk.files();
-    let outcome = ShareStore::open(disk.shared(), OWNER, ShareOptions::tiny());
+    let outcome = try_open(&disk);
     assert!(matches!(outcome, Err(StoreError::Unsupported(_))));
     assert_eq!(disk.files(), before);
 }
@@ -90,5 +92,31 @@ fn nonsense_under_valid_checksums_is_harmless() {
         scrub_all(&store);
         settle(&store);
         assert_eq!(store.usage().held_bytes, 0, "seed {seed}");
+    }
+}
+
+#[test]
+fn the_shares_of_another_server_are_refused_and_left_untouched() {
+    for owner in [Owner { cluster: 2, ..OWNER }, Owner { server: ServerId(0), ..OWNER }] {
+        let theirs = MemoryDisk::new(0);
+        let store = ShareStore::open(theirs.shared(), owner, 0, ShareOptions::tiny()).unwrap();
+        let layers = vec![Sealed::new(Label { pack: pack(1), owner, layer: 0 }, "theirs".into())];
+        store.append(&[Delivery { pack: pack(1), first_layer: 0, layers }]).unwrap();
+        let (path, _) = segments(&theirs).remove(0);
+        let bytes = contents(&theirs, &path);
+        forget_all(&store);
+        settle(&store);
+        let (mark, _) = theirs.files().remove(0);
+
+        // Under one of this server's names, the first frame still gives it away.
+        for (path, bytes) in [(&*path, &*bytes), (PATH, &bytes), (&mark, &[])] {
+            let disk = MemoryDisk::new(0);
+            let running = open(&disk);
+            disk.plant_file(path, bytes);
+            let foreign = Some(StoreError::Foreign { path: path.into(), owner });
+            assert_eq!(running.recheck().err(), foreign);
+            assert_eq!(try_open(&disk).err(), foreign);
+            assert_eq!((disk.files().len(), &*contents(&disk, path)), (1, bytes));
+        }
     }
 }

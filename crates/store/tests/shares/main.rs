@@ -6,7 +6,9 @@ mod model;
 mod races;
 mod space;
 mod stories;
+mod unreadable;
 
+use std::cell::Cell;
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
@@ -16,7 +18,7 @@ use shardwright_code::Level;
 use shardwright_core::ids::{BatchId, Owner, PackId, ServerId, SessionId};
 use shardwright_core::seal::{Label, Sealed};
 use shardwright_host::MemoryDisk;
-use shardwright_store::{Delivery, ShareOptions, ShareStore};
+use shardwright_store::{Delivery, Result, ShareOptions, ShareStore};
 
 const OWNER: Owner = Owner { cluster: 1, server: ServerId(7) };
 const ALL: std::ops::Range<usize> = 0..usize::MAX;
@@ -66,14 +68,34 @@ fn assert_holds(store: &ShareStore, number: u64, level: Level) {
 }
 
 fn open(disk: &MemoryDisk) -> ShareStore {
-    ShareStore::open(disk.shared(), OWNER, ShareOptions::tiny()).unwrap()
+    try_open(disk).unwrap()
+}
+
+fn try_open(disk: &MemoryDisk) -> Result<ShareStore> {
+    thread_local!(static RUNS: Cell<u64> = const { Cell::new(0) });
+    RUNS.set(RUNS.get() + 1);
+    ShareStore::open(disk.shared(), OWNER, RUNS.get(), ShareOptions::tiny())
+}
+
+/// Does a round of rechecking.
+fn recheck_all(store: &ShareStore) {
+    while !store.recheck().unwrap().ends_round {}
+}
+
+fn forget_all(store: &ShareStore) {
+    [store.packs(), store.packs_set_aside()]
+        .concat()
+        .into_iter()
+        .for_each(|it| store.keep(it, None));
 }
 
 fn reclaim_all(store: &ShareStore, thorough: bool) {
     assert!((0..100_000).any(|_| !store.reclaim(thorough).unwrap()), "reclaiming never ends");
 }
 
+/// Frees all that a server would once it lacks nothing.
 fn settle(store: &ShareStore) {
+    store.release_damaged();
     reclaim_all(store, true);
     assert_eq!(store.usage().reclaim_bytes, 0);
 }
@@ -89,6 +111,5 @@ fn segments(disk: &MemoryDisk) -> Vec<(String, u64)> {
 }
 
 fn contents(disk: &MemoryDisk, path: &str) -> Vec<u8> {
-    let file = disk.shared().open(path).unwrap();
-    file.read_at(0, file.size().unwrap() as usize).unwrap()
+    disk.contents(path).unwrap()
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use shardwright_store::{Result, StoreError};
+use shardwright_store::StoreError;
 
 use super::*;
 
@@ -89,7 +89,7 @@ impl Run {
             if self.rng.random_ratio(1, 4) {
                 self.disk.die_after(self.rng.random_range(0..8));
             }
-            match ShareStore::open(self.disk.shared(), OWNER, ShareOptions::tiny()) {
+            match try_open(&self.disk) {
                 Ok(store) => break store,
                 Err(error) => assert!(self.disk.is_dead(), "{error}"),
             }
@@ -127,7 +127,7 @@ impl Run {
 
         // Rot in layers that are not held is never looked for, so let none of them return.
         let held: Vec<_> = self.levels.iter().map(|(&it, &level)| mixed(it, 0..=level)).collect();
-        self.store.packs().into_iter().for_each(|pack| self.store.keep(pack, None));
+        forget_all(&self.store);
         settle(&self.store);
         self.disk.shared().sync_dir("shares").unwrap();
         self.store.append(&held).unwrap();
@@ -179,7 +179,7 @@ fn no_fault_loses_a_promised_layer_or_shows_a_torn_one() {
         let store = open(&run.disk);
         settle(&store);
         run.check_promises(&store);
-        store.packs().into_iter().for_each(|pack| store.keep(pack, None));
+        forget_all(&store);
         settle(&store);
         assert_eq!(run.disk.used_bytes(), 0);
     }

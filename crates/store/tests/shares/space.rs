@@ -16,7 +16,7 @@ const LENS: [usize; 3] = [5042, 420, 497];
 
 fn open_real(dir: &Path, segment_bytes: u64) -> ShareStore {
     let options = ShareOptions { segment_bytes, open_files: 4, ..ShareOptions::default() };
-    ShareStore::open(Arc::new(OsDisk::open(dir).unwrap()), OWNER, options).unwrap()
+    ShareStore::open(Arc::new(OsDisk::open(dir).unwrap()), OWNER, 0, options).unwrap()
 }
 
 fn allocated_bytes(dir: &Path) -> u64 {
