@@ -43,6 +43,37 @@ async fn a_write_whose_sync_fails_is_not_acknowledged() {
 }
 
 #[tokio::test]
+async fn a_share_whose_sync_failed_is_not_believed_after_a_kill() {
+    let (mut cluster, shim) = Shim::cluster(3, &[]).await;
+    shim.lose_one_write(0, "shares");
+    let values = Values::write(&cluster.client_of(&[1]), [100 * KIB]).await;
+    assert_eq!(cluster.exit(0).await.code(), None);
+    shim.start_server(&mut cluster, 0);
+    cluster.settled().await;
+
+    cluster.kill(&cluster.all());
+    shim.cut_power(0);
+    cluster.start(&[0, 1]);
+    values.check(&cluster.client()).await;
+}
+
+#[tokio::test]
+async fn a_commit_whose_sync_failed_is_not_built_on_after_a_kill() {
+    let (mut cluster, shim) = Shim::cluster(1, &[]).await;
+    let mut values = Values::write(&cluster.client(), SIZES).await;
+    shim.lose_one_write(0, "raft");
+    cluster.at(0).put(BUCKET, "key", "value").await.unwrap_err();
+    assert_eq!(cluster.exit(0).await.code(), None);
+    shim.start_server(&mut cluster, 0);
+    values.write_more(&cluster.client(), SIZES).await;
+
+    cluster.kill(&[0]);
+    shim.cut_power(0);
+    cluster.start(&[0]);
+    values.check(&cluster.client()).await;
+}
+
+#[tokio::test]
 async fn with_no_space_for_shares_values_are_refused_while_reads_and_deletes_go_on() {
     let (mut cluster, shim) = Shim::cluster(5, &[]).await;
     let client = cluster.client();

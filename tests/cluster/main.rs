@@ -17,6 +17,7 @@ mod damage;
 mod failing_disks;
 #[cfg(target_os = "linux")]
 mod faults;
+mod foreign_shares;
 mod large_sets;
 mod log;
 mod lost_disks;
@@ -31,3 +32,5 @@ mod security;
 mod sets;
 mod slow_clients;
 mod space;
+#[cfg(target_os = "linux")]
+mod unreadable_shares;

@@ -26,6 +26,11 @@ pub fn copy(from: &Path, to: &Path) {
     }
 }
 
+/// The path and the bytes of every file below `dir`.
+pub fn contents(dir: &Path) -> Vec<(PathBuf, Vec<u8>)> {
+    under(dir).into_iter().map(|path| (path.clone(), fs::read(path).unwrap())).collect()
+}
+
 pub fn len(file: &Path) -> u64 {
     fs::metadata(file).unwrap().len()
 }

@@ -6,13 +6,21 @@
 //   $SHIM_FAIL_SYNC   the next sync fails with EIO. Later ones succeed, as they do on Linux
 //                     although the data is gone.
 //   $SHIM_NO_SPACE    writes that would lengthen a file fail with ENOSPC.
+//   $SHIM_FAIL_READS  reads fail with EIO.
+//   $SHIM_LOSE_WRITE  the next write never reaches the device, and the process is killed as its
+//                     sync fails. The bytes can be read until they are dropped from the cache, and
+//                     are zeros from then on. Meanwhile the file $SHIM_LOST says where they are.
+//
+// Permissions bind the server even if the tests run as root.
 //
 // And from the start, $SHIM_DISK, a directory, can be made a file system of $SHIM_DISK_BYTES.
 
 #define _GNU_SOURCE
 #include <errno.h>
+#include <fcntl.h>
 #include <ftw.h>
 #include <limits.h>
+#include <linux/capability.h>
 #include <linux/filter.h>
 #include <linux/seccomp.h>
 #include <signal.h>
@@ -28,9 +36,15 @@
 #include <ucontext.h>
 #include <unistd.h>
 
-static const char *fail_sync, *no_space, *disk;
+static const char *fail_sync, *no_space, *fail_reads, *lose_write, *lost, *disk;
 static off_t disk_bytes;
 static _Thread_local off_t used_bytes;
+
+// The write that is to be lost.
+static struct {
+    int fd;
+    off_t start, end;
+} doomed = {.fd = -1};
 
 static int count_file(const char *path, const struct stat *file, int kind) {
     if (kind == FTW_F) used_bytes += file->st_size;
@@ -50,15 +64,51 @@ static long describe_disk(struct statfs *answer) {
     return 0;
 }
 
+// Fills `path`, and returns its length.
+static ssize_t path_of(int fd, char path[PATH_MAX]) {
+    char name[32];
+    snprintf(name, sizeof name, "/proc/self/fd/%d", fd);
+    ssize_t length = readlink(name, path, PATH_MAX - 1);
+    path[length < 0 ? 0 : length] = 0;
+    return length;
+}
+
 static int is_armed(const char *link, int fd) {
-    char prefix[PATH_MAX], path[PATH_MAX], name[32];
+    char prefix[PATH_MAX], path[PATH_MAX];
     ssize_t length = readlink(link, prefix, sizeof prefix);
     if (length < 0) return 0;
-    snprintf(name, sizeof name, "/proc/self/fd/%d", fd);
-    return readlink(name, path, sizeof path) >= length && memcmp(path, prefix, length) == 0;
+    return path_of(fd, path) >= length && memcmp(path, prefix, length) == 0;
+}
+
+static void lose_write_and_die(void) {
+    char path[PATH_MAX];
+    path_of(doomed.fd, path);
+    dprintf(creat(lost, 0600), "%ld %ld %s", (long)doomed.start, (long)doomed.end, path);
+    raise(SIGKILL);
+}
+
+// Shows what the device has, if a write to this file was lost.
+static long drop_cache(int fd) {
+    char note[PATH_MAX + 64] = "", path[PATH_MAX];
+    long start, end;
+    int path_at = 0, file = open(lost, O_RDONLY);
+    if (file < 0) return 0;
+    int is_noted = read(file, note, sizeof note - 1) > 0 &&
+                   sscanf(note, "%ld %ld %n", &start, &end, &path_at) == 2;
+    close(file);
+    if (!is_noted || path_of(fd, path) < 0 || strcmp(path, note + path_at) != 0) return 0;
+    while (start < end && pwrite(fd, "", 1, start) == 1) start++;
+    return unlink(lost);
+}
+
+static long read_or_fail(int fd, const struct iovec *parts, long count, off_t offset) {
+    if (is_armed(fail_reads, fd)) return -EIO;
+    long got = syscall(SYS_preadv, fd, parts, count, offset, 0L);
+    return got < 0 ? -errno : got;
 }
 
 static int sync_or_fail(long call, int fd) {
+    if (fd == doomed.fd) lose_write_and_die();
     if (is_armed(fail_sync, fd) && unlink(fail_sync) == 0) {
         errno = EIO;
         return -1;
@@ -76,12 +126,23 @@ static long write_or_fail(int fd, const struct iovec *parts, long count, off_t o
     for (long part = 0; part < count; part++) end += parts[part].iov_len;
     off_t growth = fstat(fd, &file) == 0 ? end - file.st_size : 0;
     if (growth > 0 && (is_armed(no_space, fd) || (disk && growth > free_bytes()))) return -ENOSPC;
+    if (is_armed(lose_write, fd) && unlink(lose_write) == 0) {
+        doomed.start = offset;
+        doomed.end = end;
+        doomed.fd = fd;
+    }
     long written = syscall(SYS_pwritev2, fd, parts, count, offset, 0L, 0L);
     return written < 0 ? -errno : written;
 }
 
 static long answer(int call, long a, long b, long c, long d) {
-    return call == SYS_pwritev ? write_or_fail(a, (void *)b, c, d) : describe_disk((void *)b);
+    switch (call) {
+    case SYS_pwritev: return write_or_fail(a, (void *)b, c, d);
+    case SYS_pread64: return read_or_fail(a, &(struct iovec){(void *)b, c}, 1, d);
+    case SYS_preadv2: return read_or_fail(a, (void *)b, c, d);
+    case SYS_fadvise64: return d == POSIX_FADV_DONTNEED ? drop_cache(a) : 0;
+    default: return describe_disk((void *)b);
+    }
 }
 
 // The server makes these calls without going through the C library, so the kernel diverts them.
@@ -99,14 +160,29 @@ static void on_call(int signal, siginfo_t *info, void *context) {
     errno = saved;
 }
 
+static void obey_permissions(void) {
+    struct __user_cap_header_struct header = {.version = _LINUX_CAPABILITY_VERSION_3};
+    struct __user_cap_data_struct sets[2];
+    if (syscall(SYS_capget, &header, sets) != 0) return;
+    sets[0].effective &= ~(1u << CAP_DAC_OVERRIDE);
+    syscall(SYS_capset, &header, sets);
+}
+
 __attribute__((constructor)) static void install(void) {
+    obey_permissions();
     fail_sync = getenv("SHIM_FAIL_SYNC");
     no_space = getenv("SHIM_NO_SPACE");
+    fail_reads = getenv("SHIM_FAIL_READS");
+    lose_write = getenv("SHIM_LOSE_WRITE");
+    lost = getenv("SHIM_LOST");
     disk = getenv("SHIM_DISK");
     if (disk) disk_bytes = atoll(getenv("SHIM_DISK_BYTES"));
     struct sigaction action = {.sa_sigaction = on_call, .sa_flags = SA_SIGINFO};
     struct sock_filter rules[] = {
         BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(struct seccomp_data, nr)),
+        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_fadvise64, 4, 0),
+        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_pread64, 3, 0),
+        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_preadv2, 2, 0),
         BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_pwritev, 1, 0),
         BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, disk ? SYS_fstatfs : SYS_pwritev, 0, 1),
         BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_TRAP),

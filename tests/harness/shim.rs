@@ -1,15 +1,17 @@
 //! Disks that return errors, by way of a library preloaded into the servers: see `shim.c`.
 
 use std::fs;
-use std::os::unix::fs::symlink;
-use std::path::PathBuf;
+use std::os::unix::fs::{FileExt, symlink};
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use super::{Cluster, UNCACHED, succeeds};
+use super::{Cluster, UNCACHED, files, succeeds};
 
 /// The switches of a cluster's disks. A server that is started again in the usual way has none.
 pub struct Shim {
+    library: PathBuf,
     data_dirs: Vec<PathBuf>,
+    disk_bytes: Option<usize>,
 }
 
 impl Shim {
@@ -34,18 +36,55 @@ impl Shim {
         let library = cluster.site.path("shim.so");
         succeeds(Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library)).await;
 
-        let shim = Shim { data_dirs: (0..servers).map(|id| cluster.data_dir(id).into()).collect() };
-        for id in cluster.all() {
-            let mut command = cluster.command("node", id);
-            command.env("LD_PRELOAD", &library).env("SHIM_FAIL_SYNC", shim.link(id, "fail-sync"));
-            if let Some(bytes) = disk_bytes {
-                command.env("SHIM_DISK", cluster.data_dir(id));
-                command.env("SHIM_DISK_BYTES", bytes.to_string());
-            }
-            cluster.start_with(id, command.env("SHIM_NO_SPACE", shim.link(id, "no-space")));
-        }
+        let data_dirs = (0..servers).map(|id| cluster.data_dir(id).into()).collect();
+        let shim = Shim { library, data_dirs, disk_bytes };
+        cluster.all().into_iter().for_each(|id| shim.start_server(&mut cluster, id));
         cluster.open().await;
         (cluster, shim)
+    }
+
+    /// Starts a dead server with the shim in it.
+    pub fn start_server(&self, cluster: &mut Cluster, id: usize) {
+        let mut command = cluster.command("node", id);
+        command.env("LD_PRELOAD", &self.library);
+        for (variable, fault) in [
+            ("SHIM_FAIL_SYNC", "fail-sync"),
+            ("SHIM_NO_SPACE", "no-space"),
+            ("SHIM_FAIL_READS", "fail-reads"),
+            ("SHIM_LOSE_WRITE", "lose-write"),
+            ("SHIM_LOST", "lost"),
+        ] {
+            command.env(variable, self.link(id, fault));
+        }
+        if let Some(bytes) = self.disk_bytes {
+            command.env("SHIM_DISK", cluster.data_dir(id));
+            command.env("SHIM_DISK_BYTES", bytes.to_string());
+        }
+        cluster.start_with(id, &mut command);
+    }
+
+    /// Fails every read of a file whose path starts with `part` of the server's data directory.
+    pub fn fail_reads(&self, id: usize, part: impl AsRef<Path>) {
+        symlink(self.data_dirs[id].join(part), self.link(id, "fail-reads")).unwrap();
+    }
+
+    pub fn mend_reads(&self, id: usize) {
+        fs::remove_file(self.link(id, "fail-reads")).unwrap();
+    }
+
+    /// Leaves the server's next write under `part` in the cache alone, and kills it as the sync fails.
+    pub fn lose_one_write(&self, id: usize, part: &str) {
+        symlink(self.data_dirs[id].join(part), self.link(id, "lose-write")).unwrap();
+    }
+
+    /// Empties a dead server's cache, which may still have had that write.
+    pub fn cut_power(&self, id: usize) {
+        let Ok(note) = fs::read_to_string(self.link(id, "lost")) else { return };
+        let [start, end, path] = note.splitn(3, ' ').collect::<Vec<_>>()[..] else {
+            panic!("the shim noted `{note}`");
+        };
+        let [start, end] = [start, end].map(|offset| offset.parse::<usize>().unwrap());
+        files::edit(path.as_ref()).write_all_at(&vec![0; end - start], start as u64).unwrap();
     }
 
     /// Fails the server's next sync under `part` of its data directory, and only that one.

@@ -51,6 +51,11 @@ pub struct Server {
     pub rotten: bool,
     /// Its disk has been made to fail requests, so it may stop.
     pub may_stop: bool,
+    /// Some of its shares have been out of its reach. A subscriber counts its progress in them, so
+    /// it may be taken for an old disk, and rejoin. That excuses no loss.
+    pub missed_shares: bool,
+    /// The paths and bytes of the files on its disk that belong to another server.
+    pub foreign_files: Vec<(String, Vec<u8>)>,
     /// The number of faults that keep it from starting.
     pub holds: u32,
     /// It has stopped because its set was removed, and never starts again.
@@ -78,6 +83,7 @@ impl Server {
     /// Notes that its disk has been emptied or rolled back.
     pub fn lose_disk(&mut self) {
         self.lost = Some(self.incarnation);
+        self.foreign_files.clear();
     }
 }
 
@@ -108,6 +114,8 @@ impl Cluster {
             lost: None,
             rotten: false,
             may_stop: false,
+            missed_shares: false,
+            foreign_files: Vec::new(),
             holds: 0,
             retired: false,
         };
@@ -237,8 +245,9 @@ impl Cluster {
     /// A server has asked to stop. It must have a reason that was really given to it.
     fn stopped(self: &Arc<Self>, id: usize, stop: Stop) {
         say(format_args!("s{id} stops: {stop:?}"));
+        let seems_old = self.set_of(id) > 0 && self.server(id).missed_shares;
         let (justified, what, max_delay_ms) = match stop {
-            Stop::Restart(_) => (self.is_harmed(id), "stop: to rejoin", 20),
+            Stop::Restart(_) => (self.is_harmed(id) || seems_old, "stop: to rejoin", 20),
             Stop::Fatal(_) => (self.server(id).may_stop, "stop: fatal", 1000),
             Stop::Removed => return self.retire(id),
             Stop::Replaced => panic!("stopped: server {id} gave way, but has the latest tenure"),

@@ -113,3 +113,13 @@ fn trusting_the_old_disk_of_a_subscriber_is_caught() {
 fn leaving_a_guest_session_that_nobody_owns_is_caught() {
     is_caught_among(2, Flaw::KeepIdleGuests, "not settled: a guest");
 }
+
+#[test]
+fn freeing_a_share_that_cannot_be_read_is_caught() {
+    is_caught(Flaw::FreeUnreadable, "not durable");
+}
+
+#[test]
+fn believing_the_cache_after_a_failed_sync_is_caught() {
+    is_caught(Flaw::TrustCache, "not durable");
+}

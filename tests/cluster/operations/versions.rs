@@ -1,7 +1,6 @@
 //! What a later release has written or says is refused, and never taken for damage.
 
 use std::fs;
-use std::path::{Path, PathBuf};
 
 use anyhow::ensure;
 use shardwright_core::seal::checksum;
@@ -21,10 +20,6 @@ fn renew(frame: &mut [u8]) {
     let change = checksum(&change) ^ checksum(&[0; 12 + HEADER_BYTES]);
     frame.iter_mut().zip(change.to_le_bytes()).for_each(|(byte, bits)| *byte ^= bits);
     frame[4] = 2;
-}
-
-fn contents(dir: &Path) -> Vec<(PathBuf, Vec<u8>)> {
-    files::under(dir).into_iter().map(|path| (path.clone(), fs::read(path).unwrap())).collect()
 }
 
 /// A cluster whose server 0 has values, and has been killed.
@@ -75,13 +70,14 @@ async fn each_kind_of_file_is_refused_if_its_frames_are_newer() {
 async fn a_directory_of_another_version_is_left_alone_even_if_one_note_is_lost() {
     let (cluster, values) = used_cluster().await;
     let dir = cluster.data_dir(0);
-    let sound = contents(dir);
+    let sound = files::contents(dir);
     for (kept, lost, version) in [("version", "identity", 5u8), ("identity", "version", 3)] {
         note::save(&OsDisk::open(dir).unwrap(), cluster.owner(0), kept, &version).unwrap();
         fs::remove_file(dir.join(lost)).unwrap();
-        let (before, complaint) = (contents(dir), fails(&mut cluster.command("node", 0)).await);
+        let (before, complaint) =
+            (files::contents(dir), fails(&mut cluster.command("node", 0)).await);
         assert!(complaint.contains(&format!("in format version {version}, and")), "{complaint}");
-        assert!(contents(dir) == before);
+        assert!(files::contents(dir) == before);
         sound.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
     }
     assert_unharmed(cluster, values).await;

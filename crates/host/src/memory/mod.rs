@@ -51,6 +51,7 @@ struct State {
     dies_at: Option<u64>,
     dead: bool,
     syncs_before_failure: Option<u64>,
+    dies_at_failed_sync: bool,
     capacity_bytes: u64,
     read_fault: Option<ReadFault>,
     /// The bytes that can never be read.
@@ -72,6 +73,7 @@ impl State {
     fn try_sync(&mut self) -> io::Result<()> {
         let left = self.syncs_before_failure;
         self.syncs_before_failure = left.and_then(|left| left.checked_sub(1));
+        self.dead |= left == Some(0) && self.dies_at_failed_sync;
         if left == Some(0) { Err(io::Error::other("fsync failed")) } else { Ok(()) }
     }
 
@@ -95,6 +97,7 @@ impl State {
     fn restart(&mut self) {
         self.life += 1;
         self.open_handles.clear();
+        self.dies_at_failed_sync = false;
         (self.dies_at, self.dead, self.syncs_before_failure) = (None, false, None);
     }
 
@@ -117,6 +120,7 @@ impl MemoryDisk {
                 dies_at: None,
                 dead: false,
                 syncs_before_failure: None,
+                dies_at_failed_sync: false,
                 capacity_bytes: UNLIMITED_BYTES,
                 read_fault: None,
                 bad_sectors: Vec::new(),
@@ -170,6 +174,11 @@ impl MemoryDisk {
     /// showing all of it until the power fails or [`File::drop_cache`] is called.
     pub fn fail_sync_after(&self, syncs: u64) {
         self.0.lock().syncs_before_failure = Some(syncs);
+    }
+
+    /// Has it die as that sync fails, so that the process can do nothing about the error.
+    pub fn die_at_failed_sync(&self) {
+        self.0.lock().dies_at_failed_sync = true;
     }
 
     /// Limits the total length of its files. Writes beyond it fail with `StorageFull`.

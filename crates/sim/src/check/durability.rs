@@ -14,13 +14,15 @@ use shardwright_host::MemoryDisk;
 use shardwright_store::{ShareOptions, ShareStore};
 
 use crate::cluster::{Cluster, owner};
+use crate::faults::put_files_back;
 use crate::trace::count;
 
 /// The servers that a pack is rebuilt from, and the level that each holds.
 type Survivors = Vec<(Option<Level>, usize)>;
 
-/// The shares that a server would find on a copy of its disk.
+/// The shares that a server would find on a copy of its disk, once any files that are away are back.
 pub fn open_shares(copy: MemoryDisk, id: usize) -> ShareStore {
+    put_files_back(&copy, id);
     ShareStore::open(copy.shared(), owner(id), 0, ShareOptions::tiny())
         .expect("damage never fails it")
 }

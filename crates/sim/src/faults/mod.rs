@@ -5,6 +5,7 @@
 //! rollbacks and rot are kept to F servers of each set at once, which is what promise 1 allows.
 
 mod disks;
+mod files;
 mod lasting;
 mod stops;
 
@@ -15,6 +16,7 @@ use futures::future::join_all;
 use shardwright_host::DiskImage;
 
 pub use self::disks::replace_disk;
+pub use self::files::put_files_back;
 pub use self::lasting::{Disabled, lose_too_many_disks};
 use crate::cluster::{Cluster, End};
 use crate::dice::Dice;
@@ -35,6 +37,9 @@ enum Fault {
     SlowDisk,
     FullDisk,
     FailedSync,
+    FailingReads,
+    MissingShares,
+    ForeignShares,
     Wipe,
     Rollback,
     Rot,
@@ -61,7 +66,10 @@ impl Menace {
             (ClockJump, 1),
             (SlowDisk, 2),
             (FullDisk, 2),
-            (FailedSync, 1),
+            (FailedSync, 2),
+            (FailingReads, 2),
+            (MissingShares, 2),
+            (ForeignShares, 1),
             (Wipe, 5),
             (Rollback, 3),
             (Rot, 2),
@@ -85,6 +93,8 @@ impl Menace {
         }
         join_all(faults).await;
         cluster.wires.set_weather(Weather::FAIR);
+        // A rollback may have brought back a disk whose files were mixed up at the time.
+        cluster.ids().for_each(|id| files::end_mix_up(cluster, id));
         for disk in cluster.ids().map(|id| cluster.disk(id)) {
             disk.die_after(u32::MAX.into());
             disk.fail_sync_after(u32::MAX.into());
@@ -142,7 +152,13 @@ impl Saboteur {
                 let mut server = self.cluster.server(victims[0]);
                 server.may_stop = true;
                 server.disk.fail_sync_after(self.dice.spread(0..=10));
+                if self.dice.chance(0.5) {
+                    server.disk.die_at_failed_sync();
+                }
             }
+            Fault::FailingReads => self.fail_reads(victims).await,
+            Fault::MissingShares => self.hide_shares(victims).await,
+            Fault::ForeignShares => self.swap_shares(&victims).await,
             Fault::Wipe => {
                 self.keep_to_budget(&mut victims);
                 let is_new_machine = self.dice.chance(0.3);

@@ -137,9 +137,10 @@ fn under_load_dead_files_are_written_over_and_at_rest_they_are_freed() {
     let dir = tempfile::tempdir().unwrap();
     let store = open_real(dir.path(), 16 << 10);
     stream(&store, 4);
-    let first = fs::File::open(dir.path().join("shares/0000000001.segment")).unwrap();
+    let path = dir.path().join("shares/0000000000000001-7-0000000001-0000000000000000.segment");
+    let first = fs::File::open(&path).unwrap();
     stream(&store, 22);
-    assert!(!dir.path().join("shares/0000000001.segment").exists());
+    assert!(!path.exists());
     assert_eq!(first.metadata().unwrap().nlink(), 1, "it lives on under another name");
     store.packs().into_iter().for_each(|pack| store.keep(pack, None));
     settle(&store);

@@ -156,8 +156,7 @@ fn a_kill_just_after_a_failed_sync_leaves_nothing_believed_that_is_not_durable()
         let disk = MemoryDisk::new(seed);
         let store = filled(&disk, 1);
         disk.fail_sync_after(0);
-        // The write and the sync are the last things that the process does.
-        disk.die_after(2);
+        disk.die_at_failed_sync();
         store.append(&[delivery(1, 0, &[100])]).unwrap_err();
         disk.kill();
         let believed = open(&disk).read(pack(1), 0, ALL);
