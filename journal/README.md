@@ -29,6 +29,7 @@ The baseline is commit `d21590e`. Later versions are compared with [its figures]
 ## Disk and network
 
 - [The share store](share-store.md), and [its spare segments](spare-segments.md)
+- [Shares that cannot be read, and files that say whose they are](unreadable-shares.md)
 - [The Raft log](raft-log.md)
 - [The index](index.md)
 - [The network](network.md)

@@ -161,11 +161,29 @@ What was wrong, how it was found, and the test that now guards against it.
   entry that was gone after a remount; with one more commit on top, it was damaged. Shares are recovered in the same way.
   A failed sync now drops the file's cached pages. In the same trial, eight times of eight, the log then refused to open,
   with `EIO`, and after the remount it was sound. A process that is killed between those two calls still leaves the pages.
-  Test: `what_is_read_after_a_failed_sync_comes_from_the_device`.
+  [That was closed later](unreadable-shares.md#a-failed-sync). Test: `what_is_read_after_the_cache_is_dropped_comes_from_the_device`.
 - **Under steady writes, the index's scrub never came back to old tables** (review). It went through them in the order
   of their ids, and began again only on reaching the newest, which kept moving away. So it stopped reading just those
   that no compaction reads either. It now goes from the newest to the oldest. Test:
   `the_scrub_returns_to_old_tables_though_new_ones_come_faster_than_it_reads`.
+
+## In the handling of failing disks
+
+[The design that mends these](unreadable-shares.md) has its own entry.
+
+- **A passing read error deleted intact shares** (outside testing). Any error but a lack of descriptors or memory counted as
+  rot, and rot was freed at once. Tests: `reads_that_fail_on_every_server_lose_nothing`,
+  `reads_that_fail_while_every_server_starts_lose_nothing`, `wrong_permissions_on_every_server_lose_nothing`.
+- **A missing file's name was given to a new segment,** so one of the two was lost when it came back (review). Intact upper
+  layers were freed too, when the file with the layer below them was missing. Test:
+  `files_that_were_missing_at_the_start_are_taken_back_beside_the_new_ones`.
+- **A server served another cluster's shares** (outside testing). Pack ids repeat from one cluster to the next, and nothing
+  else was in a checksum. Another server's Raft log was accepted too. Test:
+  `the_files_of_another_cluster_or_server_are_refused_and_left_alone`.
+- **A value that failed its checksum got 503,** though other shares would have given it (outside testing). Test:
+  `a_value_that_fails_its_checksum_is_read_from_other_shares`.
+- **A kill just after a failed sync left lost bytes believed durable** (outside testing). Tests:
+  `a_share_whose_sync_failed_is_not_believed_after_a_kill`, `a_commit_whose_sync_failed_is_not_built_on_after_a_kill`.
 
 ## In the load generator
 

@@ -89,6 +89,4 @@ ended when it began.
 - The scrub reads through the page cache, so it sees rot under a cached page only once that is evicted.
 - Rot in a forgotten layer is not looked for. If a restart brings the layer back, it is held until a read
   or the scrub reaches it.
-- A frame's checksum binds it to its server, segment and offset, but is no secret. A client who guessed
-  all three could put a false frame in a value, which a restart would heed if it ended an open segment or
-  followed a torn frame.
+- What happens to a layer that fails a read, and how files are named, [changed later](unreadable-shares.md).

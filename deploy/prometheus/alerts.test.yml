@@ -107,6 +107,7 @@ tests:
       - {series: 'shardwright_disk_free_bytes{job="shardwright", set="0", server="3"}', values: 0 39-1x39}
       - {series: 'shardwright_disk_full{job="shardwright", set="0", server="3"}', values: 0x35 1x4}
       - {series: 'shardwright_damaged_shares_total{job="shardwright", set="0", server="3"}', values: 0x19 2x20}
+      - {series: 'shardwright_unreadable_files{job="shardwright", set="0", server="3"}', values: 0x19 1x20}
     alert_rule_test:
       - {alertname: ShardwrightDiskFillingUp, eval_time: 30m}
       - alertname: ShardwrightDiskFillingUp
@@ -132,6 +133,14 @@ tests:
             exp_annotations:
               summary: "Server 3 has found damaged shares in the last hour."
               runbook: docs/operations.md#damaged-shares
+      - {alertname: ShardwrightUnreadableFiles, eval_time: 22m}
+      - alertname: ShardwrightUnreadableFiles
+        eval_time: 26m
+        exp_alerts:
+          - exp_labels: {job: shardwright, set: 0, server: 3, severity: ticket}
+            exp_annotations:
+              summary: "Server 3 has files of shares that it cannot read: 1."
+              runbook: docs/operations.md#files-that-cannot-be-read
 
   - name: one repair gains, one loses ground, and one is stuck
     interval: 1m

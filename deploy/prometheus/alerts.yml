@@ -84,6 +84,14 @@ groups:
           summary: "Server {{ $labels.server }} has found damaged shares in the last hour."
           runbook: docs/operations.md#damaged-shares
 
+      - alert: ShardwrightUnreadableFiles
+        expr: shardwright_unreadable_files > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Server {{ $labels.server }} has files of shares that it cannot read: {{ $value }}."
+          runbook: docs/operations.md#files-that-cannot-be-read
+
       - alert: ShardwrightRepairNotKeepingUp
         # Under load a few megabytes are always on their way.
         expr: |

@@ -147,6 +147,7 @@ impl Overview<'_> {
             (node.strained, "strained".to_owned()),
             (node.incarnation > 1, format!("incarnation {}", node.incarnation)),
             (node.damaged_shares > 0, format!("{} damaged shares found", node.damaged_shares)),
+            (node.unreadable_files > 0, format!("{} unreadable files", node.unreadable_files)),
         ];
         let [disk, repair, prune] =
             [node.disk_bytes, node.repair_bytes, node.reclaim_bytes].map(bytes_or_dash);
@@ -207,7 +208,11 @@ impl Overview<'_> {
 }
 
 fn is_unwell(node: &NodeStatus) -> bool {
-    node.state != NodeState::Up || node.full || node.strained || node.damaged_shares > 0
+    node.state != NodeState::Up
+        || node.full
+        || node.strained
+        || node.damaged_shares > 0
+        || node.unreadable_files > 0
 }
 
 fn bytes_or_dash(count: u64) -> String {

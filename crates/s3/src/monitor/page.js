@@ -156,6 +156,7 @@ function notes(node) {
     isRunning && node.strained && "strained",
     node.incarnation > 1 && `incarnation ${node.incarnation}`,
     node.damaged_shares && `${count(node.damaged_shares, "damaged share")} found`,
+    node.unreadable_files && count(node.unreadable_files, "unreadable file"),
   ]);
 }
 
@@ -214,7 +215,7 @@ function serverCells(node) {
 }
 
 function drawServers(nodes) {
-  const needsCare = node => isUnwell(node) || node.damaged_shares;
+  const needsCare = node => isUnwell(node) || node.damaged_shares || node.unreadable_files;
   const isAll = chosenSet === null && latest.sets.length < 2;
   const wanted = isAll ? [...nodes].sort((a, b) => !needsCare(a) - !needsCare(b))
     : nodes.filter(chosenSet === null ? needsCare : node => node.set === chosenSet);
