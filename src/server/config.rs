@@ -212,6 +212,7 @@ impl Config {
     pub fn s3_limits(&self) -> Result<shardwright_s3::Limits> {
         let mut limits = shardwright_s3::Limits::default();
         limits.value_bytes = limits.value_bytes.min(self.settings()?.max_value_bytes());
+        limits.write_memory_bytes = self.settings()?.write_memory_bytes as usize;
         Ok(limits)
     }
 }

@@ -37,8 +37,9 @@ pub fn start(format: LogFormat, level: LogLevel) {
         LogLevel::Debug => LevelFilter::DEBUG,
     };
     let filter = EnvFilter::builder().with_default_directive(level.into()).from_env_lossy();
-    // That library logs every 5xx answer in full, which under overload is every request.
-    let quiet = "s3s::service=off".parse().expect("the directive is valid");
+    // That library logs every malformed body and every 5xx answer in full, so any client could fill
+    // the disk.
+    let quiet = "s3s=off".parse().expect("the directive is valid");
     let log = tracing_subscriber::fmt()
         .with_env_filter(filter.add_directive(quiet))
         .with_ansi(format == LogFormat::Text && io::stderr().is_terminal())

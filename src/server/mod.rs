@@ -3,6 +3,7 @@
 pub mod cluster;
 mod config;
 pub mod data_dir;
+mod descriptors;
 mod logging;
 mod metrics;
 pub mod node;

@@ -20,6 +20,7 @@ use tracing::{info, warn};
 
 use super::config::Config;
 use super::data_dir::DataDir;
+use super::descriptors::Descriptors;
 use super::port::ShutPort;
 use super::{logging, metrics, process};
 
@@ -96,13 +97,17 @@ fn has_successors_files(tenure: u64) -> bool {
 }
 
 /// Returns why the server stopped itself, or `None` if it was asked to.
-async fn serve(config: &Config, mesh_options: shardwright_net::Options) -> Result<Option<Stop>> {
+async fn serve(
+    config: &Config,
+    mut mesh_options: shardwright_net::Options,
+) -> Result<Option<Stop>> {
     let mut signals = process::StopSignals::catch()?;
     // The ports come first, so that a server which cannot have them leaves the disk untouched.
     let s3_port = patiently(async || ShutPort::reserve(&config.s3_listen).await)
         .await
         .with_context(|| format!("cannot listen for S3 on {}", config.s3_listen))?;
-    let (mut s3_options, limits) = (config.s3_options()?, config.s3_limits()?);
+    let (mut s3_options, mut limits) = (config.s3_options()?, config.s3_limits()?);
+    fit_open_file_limit(config, &mut limits, &mut mesh_options.limits);
     let mesh = patiently(async || Mesh::bind(mesh_options.clone()).await).await?;
     (0..).zip(&config.voters).for_each(|(id, address)| mesh.introduce(ServerId(id), address));
     let DataDir { disk, index } = patiently(async || DataDir::lock(config)).await?;
@@ -151,6 +156,26 @@ async fn serve(config: &Config, mesh_options: shardwright_net::Options) -> Resul
     }
     info!("stopped");
     Ok(None)
+}
+
+/// Lowers the limits on connections to what the limit on open files allows.
+fn fit_open_file_limit(
+    config: &Config,
+    s3: &mut shardwright_s3::Limits,
+    mesh: &mut shardwright_net::Limits,
+) {
+    let open_files = process::open_file_limit();
+    let Descriptors { clients, other_sets, handshakes } =
+        Descriptors::divide(open_files, config.peers.len());
+    if clients < s3.connections {
+        info!(
+            open_files,
+            clients, "the limit on open files lowers the limit on client connections"
+        );
+        s3.connections = clients;
+    }
+    mesh.connections = mesh.connections.min(other_sets);
+    mesh.handshakes = mesh.handshakes.min(handshakes);
 }
 
 /// A client that is refused tries another server at once, and one that is let in would wait. So the

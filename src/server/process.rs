@@ -45,6 +45,11 @@ pub fn raise_open_file_limit() {
     }
 }
 
+/// How many files and sockets this process may have open.
+pub fn open_file_limit() -> usize {
+    getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize)
+}
+
 #[cfg(target_os = "linux")]
 fn die_with_parent() {
     use rustix::process::{Signal, set_parent_process_death_signal};

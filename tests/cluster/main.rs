@@ -14,6 +14,8 @@ mod commands;
 mod compaction;
 mod damage;
 #[cfg(target_os = "linux")]
+mod exhaustion;
+#[cfg(target_os = "linux")]
 mod failing_disks;
 #[cfg(target_os = "linux")]
 mod faults;

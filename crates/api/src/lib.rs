@@ -110,9 +110,10 @@ pub trait Upload: Send {
     async fn push(&mut self, bytes: Bytes) -> Result<()>;
 
     /// To be called a few times a second for as long as bytes are awaited, so that a slow upload
-    /// can give up its memory to others.
-    async fn dawdle(&mut self) -> Result<()> {
-        Ok(())
+    /// can give up its memory to others. Returns the bytes of memory that it keeps although it is
+    /// slow, which come back only if it is dropped.
+    async fn dawdle(&mut self) -> Result<usize> {
+        Ok(0)
     }
 
     /// Orders `command` (a put, an append or a part) with the bytes pushed so far as its value.

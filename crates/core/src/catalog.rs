@@ -4,9 +4,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use shardwright_api::{Bucket, BucketConfig, Keyring, Phase};
+use shardwright_api::{Bucket, BucketConfig, BucketSetting, Keyring, Phase, Refusal};
 
 use crate::ids::{ServerId, SetId};
+use crate::rows;
+
+// Every server is sent all of the catalog in one message when it changes.
+const BUCKET_CONFIG_BYTES: usize = 64 << 10;
+const ALL_CONFIG_BYTES: usize = 1 << 20;
 
 /// The buckets, the sets, and where the servers are.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,6 +46,27 @@ impl Catalog {
     pub fn buckets(&self) -> Vec<Bucket> {
         let buckets = self.buckets.iter();
         buckets.map(|(name, &created_ms)| Bucket { name: name.clone(), created_ms }).collect()
+    }
+
+    /// A bucket's configuration as it would be with this setting, unless there is no room for that.
+    pub fn configured(
+        &self,
+        bucket: &str,
+        setting: BucketSetting,
+    ) -> Result<BucketConfig, Refusal> {
+        self.buckets.get(bucket).ok_or(Refusal::NoSuchBucket)?;
+        let mut config = self.configs.get(bucket).map(|old| (**old).clone()).unwrap_or_default();
+        config.set(setting);
+        if config == BucketConfig::default() {
+            return Ok(config);
+        }
+        let bytes = rows::encode(&(bucket, &config)).len();
+        let others = self.configs.iter().filter(|(name, _)| *name != bucket);
+        let others_bytes: usize = others.map(|other| rows::encode(&other).len()).sum();
+        if bytes > BUCKET_CONFIG_BYTES || bytes + others_bytes > ALL_CONFIG_BYTES {
+            return Err(Refusal::TooMuchConfig);
+        }
+        Ok(config)
     }
 
     /// The sets that are in a phase.

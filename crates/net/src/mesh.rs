@@ -1,8 +1,8 @@
 //! A server's links, and the tasks that find connections for them by listening and dialling.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -12,7 +12,7 @@ use shardwright_host::{Frame, Inbox, Lane, Network};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
-use tokio::sync::SetOnce;
+use tokio::sync::{Semaphore, SetOnce};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{sleep, timeout, timeout_at};
 use tracing::{debug, info, warn};
@@ -33,10 +33,6 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// Beyond this many unfinished handshakes the oldest is dropped. Dropping the newest would let a
-/// stranger lock the peers out with idle sockets.
-const MAX_HANDSHAKES: usize = 256;
-
 /// A connection is dropped when the peer has taken none of its bytes for this long. By then TCP
 /// has tried about four times, and its next try is further off than a new connection.
 #[cfg(target_os = "linux")]
@@ -48,18 +44,21 @@ const KEEPALIVE_IDLE: Duration = Duration::from_secs(10);
 /// Anyone can claim another version, so callers that do get one line in the log this often.
 const COMPLAINT_PAUSE: Duration = Duration::from_secs(10);
 
-/// What a server spends on connections to servers outside [`Options::peers`].
+/// What a server spends on connections to others than [`Options::peers`].
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
     /// Beyond this many, the least recently used is closed.
     pub connections: usize,
     /// One that this server dialled is closed after this long without a frame either way.
     pub idle: Duration,
+    /// Unfinished handshakes. Beyond this many, the address that has the most loses its oldest.
+    /// Refusing the newest would let a stranger lock the peers out with idle sockets.
+    pub handshakes: usize,
 }
 
 impl Default for Limits {
     fn default() -> Limits {
-        Limits { connections: 2048, idle: Duration::from_secs(15) }
+        Limits { connections: 2048, idle: Duration::from_secs(15), handshakes: 256 }
     }
 }
 
@@ -223,14 +222,23 @@ impl Shared {
     }
 
     async fn listen(self: Arc<Self>, listener: TcpListener, inbox: Arc<dyn Inbox>) {
-        let mut handshakes = VecDeque::<AbortHandle>::new();
+        let mut handshakes = VecDeque::<(IpAddr, AbortHandle)>::new();
+        // An aborted task closes its socket a little later, and keeps its permit until then.
+        let sockets = Arc::new(Semaphore::new(self.limits.handshakes));
         loop {
             match listener.accept().await {
                 Ok((socket, from)) => {
-                    handshakes.retain(|handshake| !handshake.is_finished());
-                    handshakes.extend(self.spawn(self.clone().greet(socket, from, inbox.clone())));
-                    let excess = handshakes.len().saturating_sub(MAX_HANDSHAKES);
-                    handshakes.drain(..excess).for_each(|oldest| oldest.abort());
+                    handshakes.retain(|(_, handshake)| !handshake.is_finished());
+                    if handshakes.len() >= self.limits.handshakes {
+                        take_victim(&mut handshakes).inspect(|victim| victim.abort());
+                    }
+                    let permit = sockets.clone().acquire_owned().await;
+                    let greeting = self.clone().greet(socket, from, inbox.clone());
+                    let handshake = self.spawn(async move {
+                        greeting.await;
+                        drop(permit);
+                    });
+                    handshakes.extend(handshake.map(|handshake| (from.ip(), handshake)));
                 }
                 Err(error) => {
                     // Most likely there are no file descriptors left, and spinning frees none.
@@ -341,6 +349,15 @@ impl Shared {
     }
 }
 
+/// Removes the oldest handshake of the address that has the most.
+fn take_victim<T>(handshakes: &mut VecDeque<(IpAddr, T)>) -> Option<T> {
+    let mut counts = HashMap::<IpAddr, usize>::new();
+    handshakes.iter().for_each(|(address, _)| *counts.entry(*address).or_default() += 1);
+    let most = counts.values().max()?;
+    let oldest = handshakes.iter().position(|(address, _)| counts[address] == *most)?;
+    handshakes.remove(oldest).map(|(_, handshake)| handshake)
+}
+
 fn tune(socket: &TcpStream) -> io::Result<()> {
     let socket = SockRef::from(socket);
     socket.set_tcp_nodelay(true)?;
@@ -348,4 +365,16 @@ fn tune(socket: &TcpStream) -> io::Result<()> {
     socket.set_tcp_user_timeout(Some(STALL_TIMEOUT))?;
     let keepalive = TcpKeepalive::new().with_time(KEEPALIVE_IDLE);
     socket.set_tcp_keepalive(&keepalive.with_interval(Duration::from_secs(1)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_flood_from_one_address_does_not_displace_the_handshake_of_another() {
+        let [peer, stranger] = [[10, 0, 0, 1], [10, 0, 0, 2]].map(IpAddr::from);
+        let mut handshakes = [(peer, 0), (stranger, 1), (stranger, 2)].into();
+        assert_eq!(take_victim(&mut handshakes), Some(1));
+    }
 }

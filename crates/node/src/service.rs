@@ -65,6 +65,12 @@ impl Service for Node {
     }
 
     async fn change(&self, author: Author, change: Change) -> Result<()> {
+        // Every voter would write a setting to its log before refusing it, however large it is.
+        // A refusal from a current catalog is as linearizable as one from the state machine.
+        if let Change::Configure { bucket, setting } = &change {
+            let catalog = self.serve(async |server| Ok(server.order.current().await.catalog));
+            catalog.await?.configured(bucket, setting.clone())?;
+        }
         self.commit_and_catch_up(Action::Change(author, change)).await.map(drop)
     }
 

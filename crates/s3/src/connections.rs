@@ -1,54 +1,180 @@
-//! The open connections, and closing them all without cutting a request short.
+//! The open connections: which of them make room for new ones, and how all are closed at a stop.
 //!
-//! A request that crosses the close of an idle connection leaves its client in doubt. So for a
-//! moment every answer only says `Connection: close`, which ends the connections that are in use.
-//! Then the rest are *dismissed*: each ends as soon as it has no request under way.
+//! At the limit a new connection is still accepted, or idle ones could lock everybody out. The
+//! client that has the most connections loses those that have been silent for longest.
+//!
+//! A request that crosses the close of an idle connection leaves its client in doubt. So at a stop,
+//! for a moment every answer only says `Connection: close`, which ends the connections that are in
+//! use. Then the rest are *dismissed*: each ends as soon as it has no request under way.
 
+use std::collections::HashMap;
+use std::net::IpAddr;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::sync::oneshot;
-use tokio::task::JoinSet;
-use tokio::time::timeout;
+use tokio::task::{self, AbortHandle, JoinError, JoinSet};
+use tokio::time::{Instant, timeout};
+
+use crate::Limits;
+use crate::budget::Budgets;
+use crate::budget::client::{Candidate, Client, eviction_order};
 
 /// How long a connection that is idle may still bring one last request.
 pub const LAST_CALL: Duration = Duration::from_millis(250);
+/// A request with a credential has this long to finish before its connection can be taken from it.
+const GRACE: Duration = Duration::from_secs(1);
+const GRACE_POLL: Duration = Duration::from_millis(20);
+/// Choosing takes a sort of all connections, so one in this many is chosen at once.
+const BATCH_DIVISOR: usize = 64;
 
 /// Dropping this closes them at once.
-#[derive(Default)]
 pub struct Connections {
+    most: usize,
+    budgets: Arc<Budgets>,
     tasks: JoinSet<()>,
-    /// One for each, since a signal that all shared would be a lock that every request took.
-    dismissals: Vec<oneshot::Sender<()>>,
+    /// Each has its own signal, since one that all shared would be a lock that every request took.
+    staying: HashMap<task::Id, (Arc<Connection>, oneshot::Sender<()>)>,
+    /// Those that have been dismissed to make room, and have not ended yet.
+    leaving: HashMap<task::Id, Arc<Connection>>,
+}
+
+/// What is known of one connection outside its own task.
+pub struct Connection {
+    pub peer: IpAddr,
+    pub budgets: Arc<Budgets>,
+    opened_at: Instant,
+    /// When it last moved a byte, counted from `opened_at`.
+    active_us: AtomicU64,
+    /// Who sent its latest request, and when.
+    latest: Mutex<(Client, Instant)>,
+    task: OnceLock<AbortHandle>,
+    is_evicted: AtomicBool,
 }
 
 pub struct Dismissal(Option<oneshot::Receiver<()>>);
 
 impl Connections {
-    /// Waits until fewer than `most` are open.
-    pub async fn make_room(&mut self, most: usize) {
-        while self.tasks.try_join_next().is_some() {}
-        if self.tasks.len() >= most {
-            self.tasks.join_next().await;
-        }
-        if self.dismissals.len() > 2 * self.tasks.len() {
-            self.dismissals.retain(|dismissal| !dismissal.is_closed());
+    pub fn new(limits: Limits) -> Connections {
+        Connections {
+            most: limits.connections,
+            budgets: Arc::new(Budgets::new(limits)),
+            tasks: JoinSet::new(),
+            staying: HashMap::new(),
+            leaving: HashMap::new(),
         }
     }
 
-    pub fn open<F>(&mut self, converse: impl FnOnce(Dismissal) -> F)
+    /// Closes connections until there are no more than the limit. The newest is never chosen.
+    pub async fn enforce_limit(&mut self) {
+        while let Some(ended) = self.tasks.try_join_next_with_id() {
+            self.forget(ended);
+        }
+        while self.tasks.len() > self.most {
+            if self.leaving.len() <= self.most / BATCH_DIVISOR / 2 {
+                self.dismiss(1 + self.most / BATCH_DIVISOR);
+            }
+            self.leaving.values().filter(|one| !one.has_grace()).for_each(|one| one.evict());
+            if let Ok(Some(ended)) = timeout(GRACE_POLL, self.tasks.join_next_with_id()).await {
+                self.forget(ended);
+            }
+        }
+    }
+
+    /// How many more there may be.
+    pub fn room(&self) -> usize {
+        self.most.saturating_sub(self.tasks.len())
+    }
+
+    fn dismiss(&mut self, count: usize) {
+        let staying = self.staying.values().map(|(connection, _)| connection);
+        let newest = staying.clone().map(|connection| connection.opened_at).max();
+        let older = staying.filter(|connection| Some(connection.opened_at) != newest);
+        let candidates = older.filter_map(|one| one.candidate(one.client(), 1)).collect();
+        for Candidate { item: connection, .. } in eviction_order(candidates).into_iter().take(count)
+        {
+            let id = connection.task.get().expect("it is set when it is opened").id();
+            self.staying.remove(&id);
+            self.leaving.insert(id, connection);
+        }
+    }
+
+    fn forget(&mut self, ended: Result<(task::Id, ()), JoinError>) {
+        let id = ended.map_or_else(|error| error.id(), |(id, ())| id);
+        self.staying.remove(&id);
+        self.leaving.remove(&id);
+    }
+
+    pub fn open<F>(&mut self, peer: IpAddr, converse: impl FnOnce(Arc<Connection>, Dismissal) -> F)
     where
         F: Future<Output = ()> + Send + 'static,
     {
+        let opened_at = Instant::now();
+        let connection = Arc::new(Connection {
+            peer,
+            budgets: self.budgets.clone(),
+            opened_at,
+            active_us: AtomicU64::new(0),
+            latest: Mutex::new((Client::anonymous(peer), opened_at)),
+            task: OnceLock::new(),
+            is_evicted: AtomicBool::new(false),
+        });
         let (sender, receiver) = oneshot::channel();
-        self.dismissals.push(sender);
-        self.tasks.spawn(converse(Dismissal(Some(receiver))));
+        let task = self.tasks.spawn(converse(connection.clone(), Dismissal(Some(receiver))));
+        let id = connection.task.get_or_init(|| task).id();
+        self.staying.insert(id, (connection, sender));
     }
 
     /// Returns when all have ended.
     pub async fn close(mut self) {
         timeout(LAST_CALL, async { while self.tasks.join_next().await.is_some() {} }).await.ok();
-        self.dismissals.clear();
+        self.staying.clear();
         while self.tasks.join_next().await.is_some() {}
+    }
+}
+
+impl Connection {
+    pub fn client(&self) -> Client {
+        self.latest.lock().0
+    }
+
+    /// From now on, the connection and what its request reserves count against this credential.
+    pub fn attribute(&self, credential: Option<&str>, url_signature: Option<&str>) {
+        let mut latest = self.latest.lock();
+        *latest = (latest.0.with(credential, url_signature), Instant::now());
+    }
+
+    pub fn note_activity(&self) {
+        self.active_us.store(self.opened_at.elapsed().as_micros() as u64, Ordering::Relaxed);
+    }
+
+    /// The connection as the holder of some amount, unless that is being given back already.
+    pub fn candidate(
+        self: &Arc<Self>,
+        client: Client,
+        amount: usize,
+    ) -> Option<Candidate<Arc<Self>>> {
+        let active_at =
+            self.opened_at + Duration::from_micros(self.active_us.load(Ordering::Relaxed));
+        let is_evicted = self.is_evicted.load(Ordering::Relaxed);
+        (!is_evicted).then(|| Candidate { client, amount, active_at, item: self.clone() })
+    }
+
+    /// Closes it at once, and abandons its request.
+    pub fn evict(&self) {
+        if let Some(task) = self.task.get()
+            && !self.is_evicted.swap(true, Ordering::Relaxed)
+        {
+            tracing::debug!(peer = %self.peer, "closed a connection to make room for others");
+            task.abort();
+        }
+    }
+
+    fn has_grace(&self) -> bool {
+        let (client, began_at) = *self.latest.lock();
+        !client.is_anonymous() && began_at.elapsed() < GRACE
     }
 }
 

@@ -15,6 +15,8 @@ use crate::auth::{keys, sigv4};
 use crate::body::payload::Payload;
 use crate::bucket::Buckets;
 use crate::bucket::config::Configs;
+use crate::budget::documents;
+use crate::budget::pool::{Reservation, UNCOUNTED_BYTES};
 use crate::multipart::{self, Verb};
 use crate::object::attributes;
 use crate::reply::error::from_service;
@@ -27,6 +29,11 @@ use crate::{Limits, log, object, xml};
 const MAX_DOCUMENT_BYTES: u64 = 4 << 20;
 /// The size of a body that nothing will look at. Whoever has a presigned URL can send one.
 const MAX_STRAY_BYTES: u64 = 4 << 10;
+const _: () = assert!(MAX_STRAY_BYTES <= UNCOUNTED_BYTES as u64);
+/// The size of a bucket's configuration as XML, which is several times what is stored of it.
+const MAX_CONFIG_BYTES: u64 = 1 << 20;
+/// The size of a request for a key or a token.
+const MAX_CREDENTIAL_BYTES: u64 = 16 << 10;
 
 pub struct Dispatcher {
     service: Arc<dyn Service>,
@@ -50,7 +57,7 @@ impl Dispatcher {
         Dispatcher { service, buckets, configs, founder, is_closing, limits }
     }
 
-    /// All but the plain operations on objects are boxed, so that those do not carry their futures.
+    /// Reads an operation's body, and reserves its memory, before it is carried out.
     pub async fn perform(
         &self,
         operation: Operation,
@@ -58,8 +65,38 @@ impl Dispatcher {
         caller: Caller,
         payload: &mut Payload<'_>,
     ) -> S3Result<Reply> {
+        let work_bytes = documents::work_bytes(&operation, request);
+        let connection = payload.connection();
+        let memory = match operation {
+            Operation::Status => Some(connection.budgets.monitoring.open(connection)),
+            _ if work_bytes > 0 || max_body_bytes(&operation) > MAX_STRAY_BYTES => {
+                Some(connection.budgets.documents.open(connection))
+            }
+            _ => None,
+        };
+        memory.iter().for_each(Reservation::await_client);
+        let document = document(&operation, payload, memory.as_ref()).await?;
+        if let Some(memory) = &memory {
+            Box::pin(memory.grow(work_bytes + documents::parsed_bytes(&document)?)).await?;
+            memory.await_server();
+        }
+        let reply = self.carry_out(operation, request, caller, payload, document).await?;
+        Ok(match memory {
+            Some(memory) => documents::attach(memory, reply),
+            None => reply,
+        })
+    }
+
+    /// All but the plain operations on objects are boxed, so that those do not carry their futures.
+    async fn carry_out(
+        &self,
+        operation: Operation,
+        request: &Request<'_>,
+        caller: Caller,
+        payload: &mut Payload<'_>,
+        document: Bytes,
+    ) -> S3Result<Reply> {
         let (service, Request { head, query, .. }) = (&*self.service, request);
-        let document = document(&operation, payload).await?;
         match operation {
             Operation::Put(key) => object::put(service, key, &head.headers, payload).await,
             Operation::Read(name) => object::read(service, name, head, query).await,
@@ -91,7 +128,8 @@ impl Dispatcher {
             Operation::Append => Box::pin(log::append(service, &head.headers, payload)).await,
             Operation::ReadLog => {
                 let is_closing = self.is_closing.clone();
-                Box::pin(log::read(self.service.clone(), caller, query, is_closing)).await
+                let (service, connection) = (self.service.clone(), payload.connection().clone());
+                Box::pin(log::read(service, connection, caller, query, is_closing)).await
             }
             Operation::Trim => Box::pin(log::trim(service, caller.author()?, query)).await,
             Operation::Status => Ok(reply::json(&service.survey().await)),
@@ -108,17 +146,26 @@ impl Dispatcher {
 }
 
 /// Reads and checks the whole body, unless it is a value, which its operation streams.
-async fn document(operation: &Operation, payload: &mut Payload<'_>) -> S3Result<Bytes> {
-    let limit_bytes = match operation {
+async fn document(
+    operation: &Operation,
+    payload: &mut Payload<'_>,
+    memory: Option<&Reservation>,
+) -> S3Result<Bytes> {
+    match operation {
         Operation::Put(_) | Operation::PutPart(_) | Operation::Append => return Ok(Bytes::new()),
-        Operation::Multipart(Verb::Complete, _) => {
-            payload.checksums.forget_stated();
-            MAX_DOCUMENT_BYTES
-        }
-        Operation::Xml | Operation::Config | Operation::Keys(_) => MAX_DOCUMENT_BYTES,
+        Operation::Multipart(Verb::Complete, _) => payload.checksums.forget_stated(),
+        _ => {}
+    }
+    payload.document(max_body_bytes(operation), memory).await
+}
+
+fn max_body_bytes(operation: &Operation) -> u64 {
+    match operation {
+        Operation::Multipart(Verb::Complete, _) | Operation::Xml => MAX_DOCUMENT_BYTES,
+        Operation::Config => MAX_CONFIG_BYTES,
+        Operation::Keys(_) => MAX_CREDENTIAL_BYTES,
         _ => MAX_STRAY_BYTES,
-    };
-    payload.document(limit_bytes).await
+    }
 }
 
 /// Hands a request to `s3s` without its signature, which is not for `s3s` to judge again.

@@ -2,7 +2,8 @@
 //!
 //! A request passes through the modules in this order:
 //!
-//! 1. `server` accepts its connection, and bounds what a slow client can hold.
+//! 1. `server` accepts its connection, and bounds what a slow client can hold. `budget` shares
+//!    out the memory that the later steps take.
 //! 2. `router` takes its head apart as a `request`. It has `auth` find out who sent it and decide
 //!    whether they may, and `supported` name its operation and refuse what would be ignored.
 //! 3. `body` yields its content, and ends without an error only if that was whole and right.
@@ -16,6 +17,7 @@ mod auth;
 mod body;
 mod brake;
 mod bucket;
+mod budget;
 mod connections;
 mod dispatch;
 mod encoder;
@@ -63,7 +65,7 @@ pub struct Options {
 /// What clients may hold, and for how long.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
-    /// Open connections. Further ones wait in the listener's backlog.
+    /// Open connections. A further one takes the place of one from the client that has the most.
     pub connections: usize,
     /// The wait for a request's headers, which includes the idle time between requests. A TLS
     /// handshake gets as long.
@@ -82,6 +84,8 @@ pub struct Limits {
     /// The size of a body that must be held in memory before its signature can be checked,
     /// because it came without `x-amz-content-sha256`. Four of this size may be held at once.
     pub held_body_bytes: usize,
+    /// The service's memory for values on their way in. Slow uploads may keep half of it.
+    pub write_memory_bytes: usize,
 }
 
 impl Default for Limits {
@@ -95,6 +99,7 @@ impl Default for Limits {
             keep_alive_time: Duration::from_secs(5),
             value_bytes: 5 << 30,
             held_body_bytes: 64 << 20,
+            write_memory_bytes: 96 << 20,
         }
     }
 }

@@ -16,6 +16,8 @@ use tokio::time::timeout;
 use crate::auth::access;
 use crate::auth::caller::{Caller, RECHECK};
 use crate::body::payload::Payload;
+use crate::budget::documents::ENTRY_BYTES;
+use crate::connections::Connection;
 use crate::object::stored;
 use crate::query::Query;
 use crate::reply::error::from_service;
@@ -24,6 +26,8 @@ use crate::request::header;
 
 const DEFAULT_LIMIT: u64 = 1000;
 const PAGE_LINES: u64 = 1000;
+/// A follower that has caught up asks for short pages, so that each reserves little memory.
+const SHORTEST_PAGE_LINES: u64 = 16;
 /// Every voter remembers these.
 const MAX_IDEMPOTENCY_KEY_BYTES: usize = 256;
 
@@ -63,11 +67,12 @@ fn written(position: Position) -> Reply {
 /// A later failure cuts the answer short; the client learns why when it resumes.
 pub async fn read(
     service: Arc<dyn Service>,
+    connection: Arc<Connection>,
     caller: Caller,
     query: &Query<'_>,
     is_closing: Arc<AtomicBool>,
 ) -> S3Result<Reply> {
-    let mut reader = Reader::new(service, caller, query)?;
+    let mut reader = Reader::new(service, connection, caller, query)?;
     let first = reader.page().await?;
     let body = if reader.lines_left == 0 {
         first.into()
@@ -86,15 +91,23 @@ pub async fn read(
 
 struct Reader {
     service: Arc<dyn Service>,
+    connection: Arc<Connection>,
     caller: Caller,
     from: Position,
     lines_left: u64,
+    page_lines: u64,
+    has_begun: bool,
     appends_only: bool,
     follow: bool,
 }
 
 impl Reader {
-    fn new(service: Arc<dyn Service>, caller: Caller, query: &Query) -> S3Result<Reader> {
+    fn new(
+        service: Arc<dyn Service>,
+        connection: Arc<Connection>,
+        caller: Caller,
+        query: &Query,
+    ) -> S3Result<Reader> {
         let follow = query.parsed("follow")?.unwrap_or(false);
         let lines_left = match query.parsed("limit")? {
             Some(0) => return Err(s3_error!(InvalidArgument, "limit must be at least 1")),
@@ -106,7 +119,17 @@ impl Reader {
             Some(_) => return Err(s3_error!(NotImplemented, "the only filter is op=append")),
         };
         let from = query.parsed("from")?.unwrap_or(1).max(1);
-        Ok(Reader { service, caller, from, lines_left, appends_only, follow })
+        Ok(Reader {
+            service,
+            connection,
+            caller,
+            from,
+            lines_left,
+            page_lines: PAGE_LINES,
+            has_begun: false,
+            appends_only,
+            follow,
+        })
     }
 
     /// Waits for the next line to be written, unless the reader's key is revoked first.
@@ -128,12 +151,20 @@ impl Reader {
         let applied = if skips { self.service.status().position } else { 0 };
         // Most of a page may be hidden from a reader who is limited to some buckets.
         let wanted = if self.caller.may_read_all() { self.lines_left } else { PAGE_LINES };
-        let limit = wanted.min(PAGE_LINES) as usize;
+        let limit = wanted.min(self.page_lines) as usize;
+        let memory = self.connection.budgets.documents.open(&self.connection);
+        match self.has_begun {
+            true => memory.grow_eventually(limit * ENTRY_BYTES).await,
+            false => memory.grow(limit * ENTRY_BYTES).await?,
+        }
+        self.has_begun = true;
         let request = LogRequest { from: self.from, limit, appends_only: self.appends_only };
         let mut lines = self.service.log(request).await.map_err(from_service)?;
         self.caller.confirm(&*self.service).await?;
 
         let is_short = lines.len() < limit;
+        let growth = if is_short { 2 } else { 8 };
+        self.page_lines = (growth * lines.len() as u64).clamp(SHORTEST_PAGE_LINES, PAGE_LINES);
         self.from = lines.last().map_or(self.from, |last| last.position + 1);
         lines.retain(|line| access::shows(&self.caller, line));
         lines.truncate(self.lines_left.min(PAGE_LINES) as usize);
@@ -146,7 +177,7 @@ impl Reader {
         }
         let mut text = Vec::new();
         lines.iter().for_each(|line| reply::push_json_line(&mut text, &JsonLine::of(line)));
-        Ok(text.into())
+        Ok(memory.attach(text.into()))
     }
 }
 

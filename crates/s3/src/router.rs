@@ -3,13 +3,12 @@
 //! [`Router::route`] is the order in which it is judged. [`Router::answer`] is what happens to every
 //! request whatever the verdict: it is counted, gets its bucket's headers, and has its body drained.
 
-use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use hyper::Method;
 use hyper::body::Incoming;
-use hyper::header::{CONNECTION, HeaderValue, X_CONTENT_TYPE_OPTIONS};
+use hyper::header::{AUTHORIZATION, CONNECTION, HeaderValue, X_CONTENT_TYPE_OPTIONS};
 use hyper::http::request::Parts;
 use s3s::{S3ErrorCode, S3Result, s3_error};
 use serde_json::json;
@@ -22,6 +21,8 @@ use crate::body::payload::Payload;
 use crate::body::wire::Wire;
 use crate::brake::Brake;
 use crate::bucket::config;
+use crate::budget::documents::{self, STATUS_BYTES};
+use crate::connections::Connection;
 use crate::dispatch::Dispatcher;
 use crate::encoder::Encoders;
 use crate::monitor::{self, Kind, Monitor, Requests, View};
@@ -47,7 +48,7 @@ pub struct Router {
 
 impl Router {
     pub fn new(service: Arc<dyn Service>, options: Options, limits: Limits) -> Router {
-        let identifier = Identifier::new(&options, limits);
+        let identifier = Identifier::new(&options);
         let (founder, is_closing) = (identifier.founder(), Arc::<AtomicBool>::default());
         let dispatcher =
             Dispatcher::new(service.clone(), options.region, founder, is_closing.clone(), limits);
@@ -70,16 +71,24 @@ impl Router {
         self.is_closing.store(true, Ordering::Relaxed);
     }
 
-    pub async fn answer_encoder(&self, peer: IpAddr, request: hyper::Request<Incoming>) -> Reply {
-        self.encoders.write(request, |request| self.answer(peer, request)).await
+    pub async fn answer_encoder(
+        &self,
+        connection: &Arc<Connection>,
+        request: hyper::Request<Incoming>,
+    ) -> Reply {
+        self.encoders.write(request, |request| self.answer(connection, request)).await
     }
 
-    pub async fn answer(&self, peer: IpAddr, request: hyper::Request<Incoming>) -> Reply {
+    pub async fn answer(
+        &self,
+        connection: &Arc<Connection>,
+        request: hyper::Request<Incoming>,
+    ) -> Reply {
         let (mut head, body) = request.into_parts();
-        let mut wire = Wire::new(&head.headers, body, self.limits);
+        let mut wire = Wire::new(&head.headers, body, connection.clone(), self.limits);
         let began = Instant::now();
         let mut counted = self.requests.begin(self.service.meter(), began);
-        let outcome = self.route(peer, &mut head, &mut wire, &mut counted.kind).await;
+        let outcome = self.route(&mut head, &mut wire, &mut counted.kind).await;
         let is_held_back = match &outcome {
             Ok(_) => {
                 self.brake.note_served(wire.sent_bytes());
@@ -108,13 +117,7 @@ impl Router {
     }
 
     /// Sets `kind` as soon as that is known, so that a request that is abandoned has one.
-    async fn route(
-        &self,
-        peer: IpAddr,
-        head: &mut Parts,
-        wire: &mut Wire,
-        kind: &mut Kind,
-    ) -> S3Result<Reply> {
+    async fn route(&self, head: &mut Parts, wire: &mut Wire, kind: &mut Kind) -> S3Result<Reply> {
         let service = &*self.service;
         hosts::rewrite(head, &self.domains)?;
         let path = query::decode(head.uri.path())?;
@@ -130,7 +133,7 @@ impl Router {
         let request = &Request::new(head, &path)?;
         *kind = Kind::of(request);
         if let Some(view) = View::of(request) {
-            return Box::pin(self.watch(view, peer, request, wire)).await;
+            return Box::pin(self.watch(view, request, wire)).await;
         }
 
         let Identified { caller, claim, .. } = self.admit(request, wire).await?;
@@ -144,6 +147,10 @@ impl Router {
     /// Finds out who sent a request, and refuses it unless they may.
     async fn admit(&self, request: &Request<'_>, wire: &mut Wire) -> S3Result<Identified> {
         let identified = self.identifier.identify(&*self.service, request, wire).await?;
+        let is_presigned = !request.head.headers.contains_key(AUTHORIZATION);
+        let url_signature = request.query.get("X-Amz-Signature").filter(|_| is_presigned);
+        let id = identified.caller.id();
+        wire.connection.attribute(id, id.and(url_signature));
         access::authorise(&*self.service, &identified, request).await?;
         // By sending it slowly, one could read long after a bucket was closed or a URL expired.
         if request.reads() && wire.length() != Some(0) {
@@ -153,20 +160,17 @@ impl Router {
     }
 
     /// Shows the metrics or the status page, to whoever may see them.
-    async fn watch(
-        &self,
-        view: View,
-        peer: IpAddr,
-        request: &Request<'_>,
-        wire: &mut Wire,
-    ) -> S3Result<Reply> {
-        if !self.monitor.admits(peer, &request.head.headers) {
+    async fn watch(&self, view: View, request: &Request<'_>, wire: &mut Wire) -> S3Result<Reply> {
+        if !self.monitor.admits(wire.connection.peer, &request.head.headers) {
             if let Some(challenge) = monitor::challenge(request) {
                 return Ok(challenge);
             }
             self.admit(request, wire).await?;
         }
-        Ok(self.monitor.show(view, &*self.service, &self.requests).await)
+        let reservation = wire.connection.budgets.monitoring.open(&wire.connection);
+        reservation.grow(STATUS_BYTES).await?;
+        let reply = self.monitor.show(view, &*self.service, &self.requests).await;
+        Ok(documents::attach(reservation, reply))
     }
 }
 

@@ -3,7 +3,6 @@
 use std::convert::Infallible;
 use std::io::{self, IoSlice};
 use std::iter;
-use std::net::IpAddr;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
@@ -18,7 +17,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::{Sleep, sleep, timeout};
 
-use crate::connections::{Connections, Dismissal, LAST_CALL};
+use crate::connections::{Connection, Connections, Dismissal, LAST_CALL};
 use crate::encoder::{self, Unattended};
 use crate::router::Router;
 use crate::{Https, Limits};
@@ -44,17 +43,17 @@ pub async fn accept(
     if let Some(https) = &https {
         chores.spawn(https.clone().keep_current());
     }
-    let (mut connections, mut stop) = (Connections::default(), pin!(stop));
+    let (mut connections, mut stop) = (Connections::new(limits), pin!(stop));
     let open = |connections: &mut Connections, stream, peer| {
         let (router, https, counted) = (router.clone(), https.clone(), router.requests.connected());
-        connections.open(|dismissal| async move {
-            converse(stream, peer, router, https, limits, dismissal).await;
+        connections.open(peer, |connection, dismissal| async move {
+            converse(stream, &connection, router, https, limits, dismissal).await;
             drop(counted);
         })
     };
     loop {
         let next = async {
-            connections.make_room(limits.connections).await;
+            connections.enforce_limit().await;
             listener.accept().await
         };
         let accepted = tokio::select! {
@@ -74,7 +73,7 @@ pub async fn accept(
     router.begin_closing();
     // Clients in the backlog have connected, and would be reset with their requests sent.
     let listener = listener.into_std()?;
-    for (stream, peer) in iter::from_fn(|| listener.accept().ok()).take(limits.connections) {
+    for (stream, peer) in iter::from_fn(|| listener.accept().ok()).take(connections.room()) {
         stream.set_nonblocking(true)?;
         open(&mut connections, TcpStream::from_std(stream)?, peer.ip());
     }
@@ -85,7 +84,7 @@ pub async fn accept(
 
 async fn converse(
     mut stream: TcpStream,
-    peer: IpAddr,
+    connection: &Arc<Connection>,
     router: Arc<Router>,
     https: Option<Arc<Https>>,
     limits: Limits,
@@ -97,15 +96,16 @@ async fn converse(
     let probes = TcpKeepalive::new().with_time(Duration::from_secs(60));
     let _ = SockRef::from(&stream).set_tcp_keepalive(&probes);
 
-    let socket = Socket { stream: &mut stream, patience: limits.stall_timeout, stalled: None };
+    let socket =
+        Socket { stream: &mut stream, connection, patience: limits.stall_timeout, stalled: None };
     let outcome = match https {
-        None => speak(socket, peer, &router, limits, &mut dismissal).await,
+        None => speak(socket, connection, &router, limits, &mut dismissal).await,
         Some(https) => {
             // Boxed, so that a plain connection does not carry the room for it.
             let handshake = Box::pin(https.acceptor().accept(socket));
             match timeout(limits.header_timeout, handshake).await {
                 Ok(Ok(secured)) => {
-                    Box::pin(speak(secured, peer, &router, limits, &mut dismissal)).await
+                    Box::pin(speak(secured, connection, &router, limits, &mut dismissal)).await
                 }
                 Ok(Err(error)) => return tracing::debug!(%error, "a TLS handshake failed"),
                 Err(_) => return,
@@ -124,7 +124,7 @@ async fn converse(
 
 async fn speak<S>(
     socket: S,
-    peer: IpAddr,
+    connection: &Arc<Connection>,
     router: &Router,
     limits: Limits,
     dismissal: &mut Dismissal,
@@ -135,32 +135,32 @@ where
     let unattended = &Unattended::default();
     let answer = |request| {
         let attended = if encoder::is_writing(&request) {
-            unattended.hold(Box::pin(router.answer_encoder(peer, request)));
+            unattended.hold(Box::pin(router.answer_encoder(connection, request)));
             None
         } else {
             Some(request)
         };
         async move {
             Ok::<_, Infallible>(match attended {
-                Some(request) => router.answer(peer, request).await,
+                Some(request) => router.answer(connection, request).await,
                 None => unattended.attend().await,
             })
         }
     };
-    let connection = http1::Builder::new()
+    let serving = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(limits.header_timeout)
         .max_buf_size(BUFFER_BYTES)
         .max_headers(MAX_HEADERS)
         .serve_connection(TokioIo::new(socket), service_fn(answer));
     let outcome = async move {
-        let mut connection = pin!(connection);
+        let mut serving = pin!(serving);
         tokio::select! {
             biased;
-            outcome = &mut connection => return outcome,
-            () = dismissal.wait() => connection.as_mut().graceful_shutdown(),
+            outcome = &mut serving => return outcome,
+            () = dismissal.wait() => serving.as_mut().graceful_shutdown(),
         }
-        connection.await
+        serving.await
     };
     let outcome = outcome.await;
     unattended.finish().await;
@@ -178,6 +178,7 @@ async fn linger(mut stream: TcpStream) -> io::Result<u64> {
 /// A socket whose writes fail once the client has stopped reading.
 struct Socket<'a> {
     stream: &'a mut TcpStream,
+    connection: &'a Connection,
     patience: Duration,
     stalled: Option<Pin<Box<Sleep>>>,
 }
@@ -188,7 +189,9 @@ impl AsyncRead for Socket<'_> {
         cx: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_read(cx, buffer)
+        ready!(Pin::new(&mut self.stream).poll_read(cx, buffer))?;
+        self.connection.note_activity();
+        Poll::Ready(Ok(()))
     }
 }
 
@@ -208,6 +211,7 @@ impl AsyncWrite for Socket<'_> {
     ) -> Poll<io::Result<usize>> {
         if let Poll::Ready(written) = Pin::new(&mut self.stream).poll_write_vectored(cx, slices) {
             self.stalled = None;
+            self.connection.note_activity();
             return Poll::Ready(written);
         }
         let patience = self.patience;

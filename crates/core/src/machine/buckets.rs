@@ -13,8 +13,6 @@ use crate::rows::{self, ByKey, Value};
 
 // Every server keeps a copy of the catalog, and is sent all of it in one message when it changes.
 const MOST_BUCKETS: usize = 10_000;
-const BUCKET_CONFIG_BYTES: usize = 64 << 10;
-const ALL_CONFIG_BYTES: usize = 1 << 20;
 
 impl Machine {
     pub(super) fn create_bucket(
@@ -63,22 +61,12 @@ impl Machine {
         bucket: String,
         setting: BucketSetting,
     ) -> std::result::Result<(), Refusal> {
-        let catalog = &self.head.catalog;
-        catalog.buckets.get(&bucket).ok_or(Refusal::NoSuchBucket)?;
-        let mut config =
-            catalog.configs.get(&bucket).map(|old| (**old).clone()).unwrap_or_default();
-        config.set(setting);
+        let config = self.head.catalog.configured(&bucket, setting)?;
         if config == BucketConfig::default() {
             self.catalog().configs.remove(&bucket);
-            return Ok(());
+        } else {
+            self.catalog().configs.insert(bucket, Arc::new(config));
         }
-        let bytes = rows::encode(&(&bucket, &config)).len();
-        let others = catalog.configs.iter().filter(|(name, _)| **name != bucket);
-        let others_bytes: usize = others.map(|other| rows::encode(&other).len()).sum();
-        if bytes > BUCKET_CONFIG_BYTES || bytes + others_bytes > ALL_CONFIG_BYTES {
-            return Err(Refusal::TooMuchConfig);
-        }
-        self.catalog().configs.insert(bucket, Arc::new(config));
         Ok(())
     }
 

@@ -15,7 +15,8 @@ use crate::harness::*;
 
 const FAR: ServerId = ServerId(999);
 
-const IMPATIENT: Limits = Limits { connections: 100, idle: Duration::from_millis(3) };
+const IMPATIENT: Limits =
+    Limits { connections: 100, idle: Duration::from_millis(3), handshakes: 256 };
 
 #[tokio::test]
 async fn idle_links_go_away_except_within_the_set() {
@@ -109,13 +110,14 @@ async fn idle_closes_that_race_with_frames_lose_nothing() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn closes_for_room_that_race_with_frames_lose_nothing() {
-    chatter(5, Limits { connections: 2, idle: Duration::from_millis(50) }).await;
+    chatter(5, Limits { connections: 2, idle: Duration::from_millis(50), ..Limits::default() })
+        .await;
 }
 
 #[tokio::test]
 async fn the_least_recently_used_connection_outside_the_set_makes_room() {
     let cluster = Cluster::new();
-    let limits = Limits { connections: 2, idle: Duration::MAX };
+    let limits = Limits { connections: 2, idle: Duration::MAX, ..Limits::default() };
     let mut a = Server::start(Options { limits, ..cluster.options(A) }).await;
     let mut callers = vec![cluster.start(B).await];
     for id in (100..103).map(ServerId) {

@@ -109,15 +109,19 @@ impl Incoming {
     async fn spill(&mut self) -> Result<()> {
         // First, since a pack keeps its buffer's spare room for as long as it is recent.
         self.buffer.shrink_to_fit();
-        let packs = self.large.as_ref().map_or(0, Large::packs);
-        let part_bytes = self.gateway.context.settings.pack_bytes as usize / SPILL_PARTS;
-        if self.buffer.len() >= part_bytes * (1 + packs / SPILL_PARTS) {
+        if self.has_enough_to_spill() {
             tracing::debug!("a slow upload spilled a short pack");
             self.send_pack().await?;
         }
         drop(self.memory.split(self.reserved_bytes - self.buffer.len()));
         (self.reserved_bytes, self.step_bytes) = (self.buffer.len(), 0);
         Ok(())
+    }
+
+    fn has_enough_to_spill(&self) -> bool {
+        let packs = self.large.as_ref().map_or(0, Large::packs);
+        let part_bytes = self.gateway.context.settings.pack_bytes as usize / SPILL_PARTS;
+        self.buffer.len() >= part_bytes * (1 + packs / SPILL_PARTS)
     }
 
     async fn send_pack(&mut self) -> Result<()> {
@@ -232,16 +236,20 @@ impl Upload for Incoming {
         Ok(())
     }
 
-    async fn dawdle(&mut self) -> Result<()> {
+    async fn dawdle(&mut self) -> Result<usize> {
         self.check()?;
         let gateway = self.gateway.clone();
+        if gateway.context.host.since(self.filling_since) < SLOW {
+            return Ok(0);
+        }
         let is_scarce = gateway.memory.used_bytes() > gateway.memory.total_bytes() / 2;
-        if is_scarce && gateway.context.host.since(self.filling_since) >= SLOW {
+        if is_scarce {
             self.is_broken = true;
             gateway.in_time(self.spill()).await?;
             self.is_broken = false;
         }
-        Ok(())
+        let kept_bytes = if self.has_enough_to_spill() { 0 } else { self.buffer.len() };
+        Ok(kept_bytes + WRITE_OVERHEAD_BYTES as usize)
     }
 
     async fn finish(self: Box<Self>, command: Command) -> Result<Position> {

@@ -10,11 +10,11 @@ use shardwright_api::{
 };
 use subtle::ConstantTimeEq;
 
+use crate::Options;
 use crate::auth::sigv4::{Claim, Signature, Verifier};
 use crate::body::wire::Wire;
 use crate::reply::error::from_service;
 use crate::request::{Request, credentials};
-use crate::{Limits, Options};
 
 /// How often a request that goes on for long checks that its credential still stands.
 pub const RECHECK: Duration = Duration::from_secs(1);
@@ -50,6 +50,14 @@ impl Caller {
     /// The caller of a request that has been handed to `s3s`.
     pub fn of<T>(request: &S3Request<T>) -> &Caller {
         request.extensions.get().unwrap_or(&Caller::Anyone)
+    }
+
+    /// The id of its key or token.
+    pub fn id(&self) -> Option<&str> {
+        match self {
+            Caller::Anyone => None,
+            Caller::Founder(credential) | Caller::Holder(credential) => Some(&credential.id),
+        }
     }
 
     pub fn may_read(&self, bucket: &str) -> bool {
@@ -97,7 +105,7 @@ pub struct Identifier {
 }
 
 impl Identifier {
-    pub fn new(options: &Options, limits: Limits) -> Identifier {
+    pub fn new(options: &Options) -> Identifier {
         let founder = Arc::new(Credential {
             id: options.access_key.clone(),
             label: "the founding key".into(),
@@ -106,7 +114,7 @@ impl Identifier {
             grant: Grant::everywhere(Right::Admin),
             proof: Proof::Key(Secret(options.secret_key.clone())),
         });
-        Identifier { founder, verifier: Verifier::new(limits) }
+        Identifier { founder, verifier: Verifier::default() }
     }
 
     pub fn founder(&self) -> Arc<Credential> {

@@ -6,7 +6,6 @@
 
 use std::borrow::Cow;
 use std::collections::HashMap;
-use std::sync::Arc;
 
 use hex_simd::AsciiCase;
 use hmac::{Hmac, KeyInit, Mac};
@@ -22,9 +21,7 @@ use time::format_description::BorrowedFormatItem;
 use time::format_description::well_known::Rfc2822;
 use time::macros::format_description;
 use time::{Duration, OffsetDateTime, PrimitiveDateTime};
-use tokio::sync::Semaphore;
 
-use crate::Limits;
 use crate::body::wire::Wire;
 use crate::hosts::as_sent;
 use crate::query::{ESCAPED, ESCAPED_IN_PATH, Query};
@@ -79,9 +76,9 @@ impl Claim {
     }
 }
 
+#[derive(Default)]
 pub struct Verifier {
     derived: RwLock<Derived>,
-    held_budget_bytes: Arc<Semaphore>,
 }
 
 /// Deriving a key costs more than using it, and its scope changes once a day. This is consulted
@@ -94,11 +91,6 @@ struct Derived {
 }
 
 impl Verifier {
-    pub fn new(limits: Limits) -> Verifier {
-        let held_budget_bytes = Arc::new(Semaphore::new(4 * limits.held_body_bytes));
-        Verifier { derived: RwLock::default(), held_budget_bytes }
-    }
-
     pub async fn verify(
         &self,
         signature: &Signature<'_>,
@@ -119,8 +111,7 @@ impl Verifier {
                 signature.claim(declared.unwrap_or(UNSIGNED), key)
             }
             // Generic signers, older curl among them, sign the body's hash without declaring it.
-            (None, None) => match check(&hex(&Box::pin(wire.hold(&self.held_budget_bytes)).await?))
-            {
+            (None, None) => match check(&hex(&Box::pin(wire.hold()).await?)) {
                 true => Ok(Claim::Nothing),
                 false => Err(s3_error!(
                     SignatureDoesNotMatch,

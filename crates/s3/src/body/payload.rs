@@ -4,6 +4,7 @@
 //! payload both read all of it, and give the caller something to act on only if all were right.
 
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -17,6 +18,9 @@ use crate::auth::sigv4::Claim;
 use crate::body::checksum::{Checksums, Verified};
 use crate::body::chunked::Decoder;
 use crate::body::wire::Wire;
+use crate::budget::pool::{Reservation, UNCOUNTED_BYTES};
+use crate::budget::slow_uploads::Arriving;
+use crate::connections::Connection;
 use crate::reply::error::{custom, from_service};
 use crate::request::header;
 
@@ -65,9 +69,15 @@ impl<'a> Payload<'a> {
         })
     }
 
+    pub fn connection(&self) -> &Arc<Connection> {
+        &self.wire.connection
+    }
+
     /// Streams the content to the service as a value. The caller finishes the upload.
     pub async fn upload(&mut self, service: &dyn Service) -> S3Result<(Box<dyn Upload>, Verified)> {
         self.check_size()?;
+        let connection = self.connection().clone();
+        let mut arriving = Arriving::begin(&connection)?;
         let mut upload = service.upload(self.declared_bytes).await.map_err(from_service)?;
         let mut timer = pin!(sleep(DAWDLE));
         loop {
@@ -76,7 +86,7 @@ impl<'a> Payload<'a> {
                 tokio::select! {
                     biased;
                     bytes = &mut next => break bytes?,
-                    () = &mut timer => upload.dawdle().await.map_err(from_service)?,
+                    () = &mut timer => arriving.keeps(upload.dawdle().await.map_err(from_service)?),
                 }
                 timer.as_mut().reset(Instant::now() + DAWDLE);
             };
@@ -86,12 +96,25 @@ impl<'a> Payload<'a> {
         Ok((upload, self.verify()?))
     }
 
-    /// Reads content that is not a value. Usually there is none.
-    pub async fn document(&mut self, limit_bytes: u64) -> S3Result<Bytes> {
+    /// Reads content that is not a value. Usually there is none. Its memory is reserved as it
+    /// arrives, so a client must send what it takes. Without `memory`, the limit must be small.
+    pub async fn document(
+        &mut self,
+        limit_bytes: u64,
+        memory: Option<&Reservation>,
+    ) -> S3Result<Bytes> {
         self.limit_bytes = limit_bytes;
         self.check_size()?;
         let mut document = Vec::new();
+        let mut room_bytes = UNCOUNTED_BYTES;
         while let Some(bytes) = self.next().await? {
+            let needed_bytes = document.len() + bytes.len();
+            if let Some(memory) = memory.filter(|_| needed_bytes > room_bytes) {
+                let doubled_bytes = needed_bytes.next_power_of_two();
+                memory.grow(doubled_bytes - room_bytes).await?;
+                document.reserve_exact(doubled_bytes - document.len());
+                room_bytes = doubled_bytes;
+            }
             document.extend_from_slice(&bytes);
         }
         self.verify()?;

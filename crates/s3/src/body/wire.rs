@@ -11,11 +11,12 @@ use hyper::header::EXPECT;
 use s3s::{S3Result, s3_error};
 use sha2::{Digest, Sha256};
 use shardwright_api::Service;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout};
 
 use crate::Limits;
 use crate::auth::caller::{Caller, RECHECK};
+use crate::budget::pool::Reservation;
+use crate::connections::Connection;
 
 /// Reading this much of a refused body is cheaper for both sides than a new connection.
 const DRAIN_BYTES: u64 = 8 << 20;
@@ -23,6 +24,7 @@ const DRAIN_BYTES: u64 = 8 << 20;
 const BLOCK_BYTES: usize = 64 << 10;
 
 pub struct Wire {
+    pub connection: Arc<Connection>,
     body: Incoming,
     limits: Limits,
     length: Option<u64>,
@@ -31,7 +33,8 @@ pub struct Wire {
     awaits_continue: bool,
     broken: bool,
     was_awaited: bool,
-    held: VecDeque<(Vec<u8>, OwnedSemaphorePermit)>,
+    held: VecDeque<Vec<u8>>,
+    held_memory: Option<Reservation>,
     sender: Option<Sender>,
 }
 
@@ -43,10 +46,16 @@ struct Sender {
 }
 
 impl Wire {
-    pub fn new(headers: &HeaderMap, body: Incoming, limits: Limits) -> Wire {
+    pub fn new(
+        headers: &HeaderMap,
+        body: Incoming,
+        connection: Arc<Connection>,
+        limits: Limits,
+    ) -> Wire {
         let length = body.size_hint().exact();
         let awaits_continue = headers.contains_key(EXPECT);
         Wire {
+            connection,
             body,
             limits,
             length,
@@ -55,6 +64,7 @@ impl Wire {
             broken: false,
             was_awaited: false,
             held: VecDeque::new(),
+            held_memory: None,
             sender: None,
         }
     }
@@ -84,7 +94,8 @@ impl Wire {
 
     /// The next bytes, or `None` at the body's proper end.
     pub async fn next(&mut self) -> S3Result<Option<Bytes>> {
-        if let Some((block, _charge)) = self.held.pop_front() {
+        if let Some(block) = self.held.pop_front() {
+            self.held_memory.iter().for_each(|memory| memory.shrink(self.block_bytes()));
             return Ok(Some(block.into()));
         }
         let bytes = self.receive().await?;
@@ -117,22 +128,28 @@ impl Wire {
     }
 
     /// Reads the whole body into memory, for [`Wire::next`] to yield later, and returns its
-    /// SHA-256. Its sender is not yet authenticated, so the memory comes out of `budget_bytes`,
+    /// SHA-256. Its sender is not yet authenticated, so the memory comes out of a pool of its own,
     /// and the whole body gets no longer than a request's headers do.
-    pub async fn hold(&mut self, budget_bytes: &Arc<Semaphore>) -> S3Result<[u8; 32]> {
-        self.was_awaited = !self.body.is_end_stream();
-        timeout(self.limits.header_timeout, self.hold_all(budget_bytes))
-            .await
-            .map_err(|_| s3_error!(RequestTimeout, "the body took too long to arrive"))?
+    pub async fn hold(&mut self) -> S3Result<[u8; 32]> {
+        if self.body.is_end_stream() {
+            return Ok(Sha256::digest([]).into());
+        }
+        self.was_awaited = true;
+        let memory = self.connection.budgets.held_bodies.open(&self.connection);
+        memory.await_client();
+        let hash = timeout(self.limits.header_timeout, self.hold_all(&memory)).await;
+        memory.await_server();
+        self.held_memory = Some(memory);
+        hash.map_err(|_| s3_error!(RequestTimeout, "the body took too long to arrive"))?
     }
 
-    async fn hold_all(&mut self, budget_bytes: &Arc<Semaphore>) -> S3Result<[u8; 32]> {
+    async fn hold_all(&mut self, memory: &Reservation) -> S3Result<[u8; 32]> {
         let limit = self.limits.held_body_bytes as u64;
         let mut hash = Sha256::new();
         while self.length.unwrap_or(self.received_bytes) <= limit {
             let Some(bytes) = self.receive().await? else { return Ok(hash.finalize().into()) };
             hash.update(&bytes);
-            self.keep(&bytes, budget_bytes)?;
+            self.keep(&bytes, memory).await?;
         }
         Err(s3_error!(
             EntityTooLarge,
@@ -140,26 +157,30 @@ impl Wire {
         ))
     }
 
-    fn keep(&mut self, mut bytes: &[u8], budget_bytes: &Arc<Semaphore>) -> S3Result<()> {
-        let block_bytes = self.length.unwrap_or(u64::MAX).min(BLOCK_BYTES as u64) as usize;
+    async fn keep(&mut self, mut bytes: &[u8], memory: &Reservation) -> S3Result<()> {
+        let block_bytes = self.block_bytes();
         while !bytes.is_empty() {
-            if let Some((block, _)) = self.held.back_mut().filter(|b| b.0.len() < block_bytes) {
+            if let Some(block) = self.held.back_mut().filter(|block| block.len() < block_bytes) {
                 let (fits, rest) = bytes.split_at(bytes.len().min(block_bytes - block.len()));
                 block.extend_from_slice(fits);
                 bytes = rest;
             } else {
-                let charge = budget_bytes.clone().try_acquire_many_owned(block_bytes as u32);
-                let charge = charge.map_err(|_| s3_error!(SlowDown, "the server is overloaded"))?;
-                self.held.push_back((Vec::with_capacity(block_bytes), charge));
+                memory.grow(block_bytes).await?;
+                self.held.push_back(Vec::with_capacity(block_bytes));
             }
         }
         Ok(())
+    }
+
+    fn block_bytes(&self) -> usize {
+        self.length.unwrap_or(u64::MAX).min(BLOCK_BYTES as u64) as usize
     }
 
     /// Discards what is left of the body, within bounds. Says whether the connection can carry
     /// another request.
     pub async fn drain(mut self) -> bool {
         self.held.clear();
+        self.held_memory = None;
         if self.awaits_continue || self.broken {
             return false;
         }

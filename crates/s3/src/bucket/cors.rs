@@ -14,6 +14,10 @@ use crate::reply::{self, Reply};
 use crate::request::header;
 
 const MAX_RULES: usize = 100;
+/// A preflight needs no credential, and compares each header that it names with each pattern. So
+/// both are bounded. S3 takes 64 KB of XML, which has room for about this many entries.
+const MAX_ENTRIES: usize = 2000;
+const MAX_WANTED_HEADERS: usize = 64;
 const METHODS: [&str; 5] = ["GET", "HEAD", "PUT", "POST", "DELETE"];
 const VARY: &str = "Origin, Access-Control-Request-Headers, Access-Control-Request-Method";
 
@@ -27,11 +31,17 @@ pub fn preflight(rules: &[CorsRule], request: &HeaderMap) -> S3Result<Reply> {
     };
     let wanted = header(request, "access-control-request-headers")?.unwrap_or_default();
     let wanted = wanted.to_ascii_lowercase();
-    let names = || wanted.split(',').map(str::trim).filter(|name| !name.is_empty());
-    let allows = |rule: &&CorsRule| {
+    let names = wanted.split(',').map(str::trim).filter(|name| !name.is_empty());
+    let names: Vec<_> = names.take(MAX_WANTED_HEADERS + 1).collect();
+    if names.len() > MAX_WANTED_HEADERS {
+        let message = format!("a preflight may ask for {MAX_WANTED_HEADERS} headers at most");
+        return Err(custom(StatusCode::BAD_REQUEST, "BadRequest", message));
+    }
+    let allows_headers = |rule: &CorsRule| {
         let patterns: Vec<_> = rule.headers.iter().map(|name| name.to_ascii_lowercase()).collect();
-        admits(rule, origin, method) && names().all(|name| matches_any(&patterns, name))
+        names.iter().all(|name| matches_any(&patterns, name))
     };
+    let allows = |rule: &&CorsRule| admits(rule, origin, method) && allows_headers(rule);
     let Some(rule) = rules.iter().find(allows) else {
         let message = "no CORS rule of this bucket allows that origin, method and headers";
         return Err(custom(StatusCode::FORBIDDEN, "AccessForbidden", message));
@@ -90,7 +100,13 @@ pub fn from_xml(rules: Vec<CORSRule>) -> S3Result<Vec<CorsRule>> {
     if !(1..=MAX_RULES).contains(&rules.len()) {
         return Err(s3_error!(MalformedXML, "there must be 1 to {MAX_RULES} rules"));
     }
-    rules.into_iter().map(rule_from_xml).collect()
+    let rules: Vec<_> = rules.into_iter().map(rule_from_xml).collect::<S3Result<_>>()?;
+    let lists = rules.iter().flat_map(|r| [&r.origins, &r.methods, &r.headers, &r.exposed]);
+    if lists.map(Vec::len).sum::<usize>() > MAX_ENTRIES {
+        let message = "origins, methods and headers in all";
+        return Err(s3_error!(InvalidRequest, "the rules may have {MAX_ENTRIES} {message}"));
+    }
+    Ok(rules)
 }
 
 fn rule_from_xml(rule: CORSRule) -> S3Result<CorsRule> {

@@ -10,6 +10,9 @@ use shardwright_api::{Error, Refusal};
 use crate::reply::{self, Reply};
 use crate::request::{self, RESERVED};
 
+/// A message may quote a request, and must not make an answer or a log line as long as that.
+const MAX_QUOTED_BYTES: usize = 1024;
+
 /// An error with a code that S3 does not have.
 pub fn custom(status: StatusCode, code: &'static str, message: impl Into<String>) -> S3Error {
     let mut error = S3Error::with_message(S3ErrorCode::Custom(code.into()), message.into());
@@ -67,7 +70,11 @@ fn refusal(error: &S3Error) -> Option<Refusal> {
 pub fn answer(request: &Parts, mut failure: S3Error) -> Reply {
     let (id, path) = (format!("{:016X}", rand::random::<u64>()), request.uri.path());
     failure.set_request_id(&id);
-    tracing::debug!(id, method = %request.method, path, %failure, "refused");
+    if let Some(message) = failure.message().filter(|message| message.len() > MAX_QUOTED_BYTES) {
+        failure.set_message(format!("{}…", start_of(message)));
+    }
+    let method = start_of(request.method.as_str());
+    tracing::debug!(id, %method, path = start_of(path), %failure, "refused");
 
     let refusal = refusal(&failure);
     let mut reply = match request::split(path) {
@@ -79,6 +86,10 @@ pub fn answer(request: &Parts, mut failure: S3Error) -> Reply {
         reply.headers_mut().insert(CONTENT_RANGE, reply::text(format!("bytes */{size}")));
     }
     reply
+}
+
+fn start_of(text: &str) -> &str {
+    &text[..text.floor_char_boundary(MAX_QUOTED_BYTES)]
 }
 
 fn as_xml(error: S3Error) -> Reply {

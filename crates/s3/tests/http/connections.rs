@@ -1,6 +1,7 @@
 //! Clients that are slow, silent, cut off, or refused halfway through.
 
-use std::io::{ErrorKind, Read};
+use std::io::Write;
+use std::thread::sleep;
 use std::time::Duration;
 
 use shardwright_api::Error;
@@ -41,26 +42,64 @@ fn stalled_headers_time_out() {
 
 #[test]
 fn a_client_that_stops_reading_loses_its_place() {
-    let limits = Limits { connections: 1, stall_timeout: 4 * MOMENT, ..Limits::default() };
-    let server = Server::within(limits);
+    let server = Server::within(Limits { stall_timeout: 4 * MOMENT, ..Limits::default() });
     let value = vec![7; 48 << 20];
     server.send(request("PUT /pail/a").body(&value)).expect(200);
     let mut stalled = server.connect();
     stalled.write(&request("GET /pail/a").bytes());
-    server.send(request("HEAD /pail/a")).expect(200);
+    // Reading would end the stall, so only a write can show that the server has hung up.
+    let has_hung_up = |_| {
+        sleep(MOMENT);
+        stalled.0.get_mut().write_all(b"\r\n").is_err()
+    };
+    assert!((0..40).any(has_hung_up));
     assert!(stalled.rest().len() < value.len());
 }
 
 #[test]
-fn connections_beyond_the_limit_wait() {
+fn a_connection_beyond_the_limit_takes_the_place_of_an_idle_one() {
     let server = Server::within(Limits { connections: 1, ..Limits::default() });
-    let (first, mut second) = (server.connect(), server.connect());
+    let (mut first, mut second) = (server.connect(), server.connect());
     second.write(&request("GET /").bytes());
-    second.0.get_ref().set_read_timeout(Some(MOMENT)).unwrap();
-    assert_eq!(second.0.read(&mut [0]).unwrap_err().kind(), ErrorKind::WouldBlock);
-    second.0.get_ref().set_read_timeout(Some(100 * MOMENT)).unwrap();
-    drop(first);
     second.answer(false).expect(200);
+    assert_eq!(first.rest(), b"");
+}
+
+#[test]
+fn strangers_take_each_others_connections_and_not_those_of_a_key() {
+    let server = Server::within(Limits { connections: 8, ..Limits::default() });
+    let mut honest = server.connect();
+    let mut ask = || {
+        honest.write(&request("GET /").bytes());
+        honest.answer(false).expect(200);
+    };
+    ask();
+    let mut strangers: Vec<_> = (0..100).map(|_| server.connect()).collect();
+    server.send(request("GET /")).expect(200);
+    strangers[..90].iter_mut().for_each(|stranger| assert_eq!(stranger.rest(), b""));
+    ask();
+}
+
+#[test]
+fn requests_that_never_end_do_not_keep_a_new_client_out() {
+    let server = Server::within(Limits { connections: 4, ..Limits::default() });
+    let follow = |_| {
+        let mut follower = server.connect();
+        follower.write(&request("GET /shardwright/log?follow=true").bytes());
+        follower.answer(true).expect(200);
+        follower
+    };
+    let _followers: Vec<_> = (0..8).map(follow).collect();
+    server.send(request("PUT /pail/a").body("value")).expect(200);
+}
+
+#[test]
+fn a_document_of_countless_elements_is_refused_before_it_is_parsed() {
+    let server = Server::start();
+    let parts = "<Part/>".repeat(500_000);
+    let document = format!("<CompleteMultipartUpload>{parts}</CompleteMultipartUpload>");
+    let answer = server.send(request("POST /pail/a?uploadId=0000000000000001").body(document));
+    assert!(answer.expect_error(400, "MalformedXML").text().contains("170000 tags"));
 }
 
 #[test]

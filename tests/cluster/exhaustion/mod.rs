@@ -1,0 +1,249 @@
+//! A client with a narrow credential, or none, can neither exhaust a server nor lock others out.
+//!
+//! Each test attacks server 0. The honest requests are sent once, so one refusal fails the test.
+
+mod raw;
+
+use std::fs;
+use std::process::Command;
+use std::time::Duration;
+
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::{sleep, timeout};
+
+use self::raw::{Signer, assert_status, begin, exchange, head};
+use crate::harness::{BUCKET, Cluster, KIB, MIB, PATIENCE, Value, eventually, files};
+
+/// How far an attack may raise a server's peak memory. Each would take over twice this if nothing
+/// bounded it.
+const MOST_GROWTH_BYTES: usize = 500 * MIB;
+
+/// The attacker needs more sockets than a process is usually allowed.
+fn allow_many_sockets() {
+    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
+}
+
+async fn target() -> (Cluster, Signer) {
+    allow_many_sockets();
+    let cluster = Cluster::new(3).await;
+    let signer = Signer::new(&cluster);
+    (cluster, signer)
+}
+
+fn peak_memory_bytes(cluster: &Cluster) -> usize {
+    let status = fs::read_to_string(format!("/proc/{}/status", cluster.pid(0))).unwrap();
+    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+    peak.trim_end_matches("kB").trim().parse::<usize>().unwrap() * KIB
+}
+
+#[track_caller]
+fn assert_memory_is_bounded(cluster: &Cluster, before_bytes: usize) {
+    let grown_bytes = peak_memory_bytes(cluster) - before_bytes;
+    println!("the server's peak memory grew by {} MiB", grown_bytes / MIB);
+    assert!(grown_bytes < MOST_GROWTH_BYTES, "it grew by {} MiB", grown_bytes / MIB);
+}
+
+#[tokio::test]
+async fn idle_connections_leave_room_for_files_peers_and_new_clients() {
+    allow_many_sockets();
+    let mut cluster = Cluster::formatted(3).await;
+    // Every few writes then need a new file.
+    cluster.tune(&cluster.all(), &[("segment_bytes", 256 * KIB)]);
+    let (node, mut limited) = (cluster.command("node", 0), Command::new("sh"));
+    limited.args(["-c", r#"ulimit -n 512 && exec "$@""#, "sh"]);
+    cluster.start_with(0, limited.arg(node.get_program()).args(node.get_args()));
+    cluster.open().await;
+
+    let peer_port = format!("127.0.0.1:{}", cluster.site.port() + 3);
+    let mut idle = Vec::new();
+    for _ in 0..500 {
+        idle.push(begin(cluster.endpoint(0), &[]).await);
+        idle.push(begin(cluster.endpoint(0), &[b"GET / HTTP/1.1\r\n"]).await);
+        idle.push(begin(&peer_port, &[]).await);
+    }
+    // From here on, a write needs server 0's disk and its new connections to server 1.
+    cluster.kill(&[1, 2]);
+    cluster.start(&[1]);
+    for _ in 0..20 {
+        let (bytes, client) = (Value::fresh(200 * KIB).bytes(), cluster.client_of(&[0]));
+        client.put(BUCKET, "key", bytes.clone()).await.unwrap();
+        assert!(client.get(BUCKET, "key").await.unwrap().unwrap().bytes == bytes);
+    }
+    assert!(!cluster.log(0).contains("Too many open files"));
+}
+
+#[tokio::test]
+async fn unfinished_xml_bodies_take_bounded_memory_and_keep_nobody_out() {
+    let (cluster, signer) = target().await;
+    let (address, before_bytes) = (cluster.endpoint(0), peak_memory_bytes(&cluster));
+    let head = signer.presigned(&format!("POST /{BUCKET}/k?uploadId=0000000000000001"), 4 * MIB);
+    let unfinished = [head.as_bytes(), &vec![b' '; 4 * MIB - 1]];
+    let _open = join_all((0..500).map(|_| begin(address, &unfinished))).await;
+
+    let delete = "<Delete><Object><Key>k</Key></Object></Delete>";
+    assert_status(&signer.send(address, &format!("POST /{BUCKET}?delete="), delete).await, 200);
+    cluster.at(0).list_all(BUCKET, "").await.unwrap();
+    // The kernel may have taken the bodies before the server has.
+    sleep(Duration::from_secs(3)).await;
+    assert_memory_is_bounded(&cluster, before_bytes);
+}
+
+/// Stores a page of keys that are made of `filler`, and asks 300 times for `line` without reading.
+async fn leave_pages_unread(filler: &str, line: &str) {
+    let (cluster, signer) = target().await;
+    let (address, client) = (cluster.endpoint(0), cluster.client());
+    let put = async |at| {
+        client.put(BUCKET, &format!("{at:04}{}", filler.repeat(1000)), "").await.unwrap();
+    };
+    stream::iter(0..1000).for_each_concurrent(64, put).await;
+
+    let (head, before_bytes) = (signer.presigned(line, 0), peak_memory_bytes(&cluster));
+    let mut unread = Vec::new();
+    for _ in 0..300 {
+        unread.push(begin(address, &[head.as_bytes()]).await);
+    }
+    for socket in &unread {
+        timeout(PATIENCE, socket.readable()).await.unwrap().unwrap();
+    }
+    assert_status(&signer.send(address, &format!("GET /{BUCKET}?list-type=2"), "").await, 200);
+    assert_memory_is_bounded(&cluster, before_bytes);
+}
+
+#[tokio::test]
+async fn unread_listings_take_bounded_memory_and_keep_nobody_out() {
+    leave_pages_unread("\"", &format!("GET /{BUCKET}")).await;
+}
+
+#[tokio::test]
+async fn unread_pages_of_the_log_take_bounded_memory_and_keep_nobody_out() {
+    leave_pages_unread("\u{1}", "GET /shardwright/log?follow=true").await;
+}
+
+#[tokio::test]
+async fn configuration_that_is_too_large_never_reaches_the_raft_log() {
+    let (cluster, signer) = target().await;
+    let has_logged = |text: &str| {
+        let files = files::under(&cluster.data_dir(0).join("raft")).into_iter().flat_map(fs::read);
+        files.into_iter().any(|bytes| bytes.windows(text.len()).any(|at| at == text.as_bytes()))
+    };
+    let configure = async |kind: &str, document: String| {
+        signer.send(cluster.endpoint(0), &format!("PUT /{BUCKET}?{kind}="), &document).await
+    };
+    let lifecycle = |prefix: String| {
+        format!(
+            "<LifecycleConfiguration><Rule><Status>Enabled</Status><Prefix>{prefix}</Prefix>\
+             <Expiration><Days>1</Days></Expiration></Rule></LifecycleConfiguration>"
+        )
+    };
+    let cors = |origin: String| {
+        format!(
+            "<CORSConfiguration><CORSRule><AllowedMethod>GET</AllowedMethod>\
+             <AllowedOrigin>{origin}</AllowedOrigin></CORSRule></CORSConfiguration>"
+        )
+    };
+    assert_status(&configure("cors", cors("accepted".repeat(5000))).await, 200);
+    assert!(has_logged("accepted"));
+    // The smaller one would fit if the bucket had no other configuration.
+    for repeats in [5000, 400_000] {
+        assert_status(&configure("lifecycle", lifecycle("refused".repeat(repeats))).await, 400);
+        assert!(!has_logged("refusedrefused"));
+    }
+}
+
+#[tokio::test]
+async fn a_malformed_body_is_not_copied_to_the_log_or_to_the_answer() {
+    let (cluster, signer) = target().await;
+    let (address, before_bytes) = (cluster.endpoint(0), cluster.log(0).len());
+    let garbage = format!("<Delete>{}", "é".repeat(2_000_000));
+    for _ in 0..10 {
+        let answer = signer.send(address, &format!("POST /{BUCKET}?delete="), &garbage).await;
+        assert_status(&answer, 400);
+    }
+    let grown_bytes = cluster.log(0).len() - before_bytes;
+    assert!(grown_bytes < 4 * KIB, "the log grew by {grown_bytes} bytes");
+
+    let key = format!(r#"{{"kind":"{}"}}"#, "k".repeat(8000));
+    let answer = signer.send(address, "POST /shardwright/keys", &key).await;
+    assert_status(&answer, 400);
+    assert!(answer.len() < 2 * KIB, "the answer has {} bytes", answer.len());
+}
+
+/// Sends all but the end of a 60 KB upload, and then a byte now and then so that it never stalls.
+/// Whenever the server answers or hangs up, it starts again.
+async fn upload_slowly(address: &str, head: &str) {
+    loop {
+        let mut socket = begin(address, &[head.as_bytes(), &[0; 59_000]]).await;
+        while timeout(Duration::from_secs(2), socket.read(&mut [0])).await.is_err() {
+            socket.write_all(b"x").await.ok();
+        }
+        sleep(Duration::from_millis(500)).await;
+    }
+}
+
+#[tokio::test]
+async fn two_thousand_slow_uploads_to_one_url_do_not_block_other_writes() {
+    let (cluster, signer) = target().await;
+    let head = signer.presigned(&format!("PUT /{BUCKET}/slow"), 60_000);
+    let attack = join_all((0..2000).map(|_| upload_slowly(cluster.endpoint(0), &head)));
+    let server = cluster.at(0);
+    // The first seconds of the attack look like a burst of real writes, which may be refused. After
+    // that, writes must succeed without a break for longer than the attacker takes to come back.
+    let honest = eventually("15 s in which no write is refused", async || {
+        for _ in 0..60 {
+            server.put(BUCKET, "honest", Value::fresh(500 * KIB).bytes()).await?;
+            sleep(Duration::from_millis(250)).await;
+        }
+        Ok(())
+    });
+    tokio::select! {
+        _ = attack => unreachable!("the attack never ends"),
+        () = honest => {}
+    }
+}
+
+#[tokio::test]
+async fn forged_requests_do_not_keep_the_memory_for_held_bodies() {
+    let (cluster, signer) = target().await;
+    let (address, line) = (cluster.endpoint(0), format!("PUT /{BUCKET}/key"));
+    // Each of these takes a quarter of that memory.
+    let forged = signer.undeclared(&line, b"some other body", 64 * MIB);
+    let unfinished = [forged.as_bytes(), &vec![0; 64 * MIB - 1]];
+    let _open: Vec<TcpStream> = join_all((0..4).map(|_| begin(address, &unfinished))).await;
+
+    let body = "v".repeat(20 * MIB);
+    let honest = signer.undeclared(&line, body.as_bytes(), body.len()) + &body;
+    assert_status(&exchange(address, &honest).await.unwrap(), 200);
+}
+
+#[tokio::test]
+async fn the_work_of_a_preflight_is_bounded() {
+    let (cluster, signer) = target().await;
+    let configure = async |patterns: usize| {
+        let document = format!(
+            "<CORSConfiguration><CORSRule><AllowedMethod>GET</AllowedMethod>\
+             <AllowedOrigin>*</AllowedOrigin>{}<AllowedHeader>a</AllowedHeader>\
+             </CORSRule></CORSConfiguration>",
+            "<AllowedHeader>b</AllowedHeader>".repeat(patterns)
+        );
+        signer.send(cluster.endpoint(0), &format!("PUT /{BUCKET}?cors="), &document).await
+    };
+    let preflight = async |names: usize| {
+        let headers = format!(
+            "origin: o\r\naccess-control-request-method: GET\r\n\
+             access-control-request-headers: {}\r\n",
+            vec!["a"; names].join(",")
+        );
+        let request = head(&format!("OPTIONS /{BUCKET}/key"), 0, &headers);
+        exchange(cluster.endpoint(0), &request).await.unwrap()
+    };
+    // The work is the number of patterns times the number of names.
+    assert_status(&configure(1900).await, 200);
+    assert_status(&preflight(64).await, 200);
+    assert_status(&preflight(15_000).await, 400);
+    assert_status(&configure(15_000).await, 400);
+}
