@@ -25,6 +25,7 @@ The baseline is commit `d21590e`. Later versions are compared with [its figures]
 - [Fewer rounds and fewer syncs](rounds-and-syncs.md)
 - [CPU for each request](cpu-per-request.md) and [memory](memory.md)
 - [Shedding load](overload.md), and [slow clients](slow-clients.md)
+- [Clients that try to exhaust a server](exhaustion.md)
 
 ## Disk and network
 

@@ -234,3 +234,9 @@ keys. Documents are now [read strictly](strict-xml.md). Tests: `a_lifecycle_rule
 proxy on a server's machine could see the status page of a production cluster. Tests:
 `a_304_is_confined_like_the_answer_that_it_stands_for`, `no_answer_lets_a_browser_guess_its_type`,
 `loopback_may_watch_without_a_token_only_under_cluster_up`.
+
+**One client could exhaust a server, or lock the others out.** XML bodies, listings and pages of the log were outside every
+budget. Idle connections used up the descriptors, and the server stopped when it next opened a file. Configuration went
+through Raft before its size was checked, `s3s` logged malformed bodies whole, and the work of a CORS preflight had no bound.
+Slow uploads and forged requests could keep all of the memory that was meant for their kind. Outside testing found these;
+[the entry](exhaustion.md) has the figures. Tests: those in `tests/cluster/exhaustion`.

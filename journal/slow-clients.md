@@ -80,6 +80,7 @@ So the fast path is as it was, and only the tail of an overload is longer.
 ## What is left
 
 - A slow upload holds up to 64 KiB and a second of its bytes, so a server has room for somewhat under a thousand.
+  One client could take all of that, until it was [shared fairly](exhaustion.md).
 - A value that spilled has several extents. Like any such, it is read from its fragments and not cached.
 - Each open batch, and so each upload that has spilled, adds a few bytes to its gateway's records.
 - The shelf knows who was touched last, not who is slow. In a crowd that wants over two thirds of the memory (some twenty

@@ -1,0 +1,64 @@
+# Clients that try to exhaust a server
+
+## The problem
+
+Values had budgets, but nothing else did, and the limits that existed were first come, first served. Outside testing
+showed that a presigned URL, or no credential at all, was enough to take gigabytes of a server's memory, to stop it,
+or to keep everybody else out. We wrote each attack as a test (`tests/cluster/exhaustion`), and all failed.
+
+## The options
+
+We built and measured only the last.
+
+| option | why not |
+|---|---|
+| A fixed limit, with `SlowDown` beyond it | Held bodies had this. It bounds memory, but four forged requests then refuse everybody. |
+| A fixed quota for each credential or address | The usual cluster has one key and perhaps one proxy, so a quota that protects others wastes most of the server. |
+| A least rate for bodies and answers | Live encoders and viewers are slow by nature, and an attacker stays just above the rate. |
+| Evict the oldest, whoever has it | An attacker that reconnects always has the newest, so honest slow clients would go first. |
+| Stream listings as they are read | It would hold an index snapshot for as long as the client likes, and does nothing for bodies. |
+| **A fixed limit, with turns, and eviction from the client that has the most** | |
+
+This is longest-queue drop with round robin, as in a router. It costs nothing until a limit is reached, and needs no
+tuning. One ordering (`s3/src/budget/client.rs`) serves connections and all four pools of memory.
+
+- **A presigned URL is a client of its own.** The application that signed it usually writes with the same key, and
+  must not pay for whoever it gave the URL to.
+- **Only waiting for a client can get a request evicted,** and only from half of a pool. Otherwise a crowd of honest
+  listings would cut each other off.
+- **An operation reserves its worst case before it runs,** which is 8 MiB for a full listing, so 16 of those run at once. The
+  same reservation bounds the bulk deletes and changes of configuration that one gateway has in Raft.
+- **Eviction alone does not stop slow uploads,** by our reckoning: the attacker comes back, and has its memory for
+  another second. So a client that has much is also limited in the uploads that it may begin.
+- **Configuration is checked against a current catalog before it is proposed,** by the function that the state machine
+  uses. A check of the request's size alone would let through what is too large only together with other settings.
+
+A plain GET or PUT gains a hash of its credential's id, a lock that only its connection takes, and a reading of the
+clock for each system call. We have not measured that.
+
+## What we measured
+
+Three servers on a busy 32-core machine, one run each, with the attack on one server. "Before" is `cc99681`.
+
+| attack | before | after |
+|---|---|---|
+| 500 unfinished XML bodies of 4 MiB: growth of peak memory | 3,681 MiB | 241 MiB |
+| 300 unread listings of 1,000 long keys: the same | 2,739 MiB | 196 MiB |
+| 300 followers that do not read: the same | 2,249 MiB | 211 MiB |
+| 64 clients repeat a lifecycle rule of 900 KB: honest PUTs in 8 s, and the slowest | 3, 3.4 s | 31, 0.33 s |
+| the same with 4 MB | none, 503 after 8 s | 17, 0.38 s |
+| ten malformed bodies of 4 MB: growth of the log | 160 MB | under 4 KiB |
+| one preflight of 15,000 names against 30,000 patterns: CPU | 2,690 ms | the rules and the preflight are refused |
+| the largest that is allowed, 64 names against 1,990 patterns | 1.0 ms | 0.7 ms |
+| 2,000 slow uploads of 60 KB that reconnect | never 15 s without a refused PUT, in 120 s | 60 of 60 PUTs |
+| four forged bodies of 64 MiB, and an honest one of 20 MiB | 503 | 200 |
+| 1,500 idle connections to both ports, with 512 open files | the server stopped | 20 of 20 PUTs and GETs |
+
+Peak memory grows by more than the pool's 128 MiB. Each connection's buffers are outside it, as is what the allocator keeps.
+
+## What is left
+
+- There is no rate limit, and admission control for writes does not know who is asking.
+- A reader of the log who may see little of it has the server scan all of it, a page at a time, in one request.
+- The index keeps every table open, so a voter with more than about 5,000 tables needs a limit on open files above 24,576.
+- The kernel's socket buffers are still outside every budget.
