@@ -68,7 +68,12 @@ impl Request {
     pub fn signed(self, key: &Config) -> Request {
         let mut settings = SigningSettings::default();
         settings.payload_checksum_kind = PayloadChecksumKind::XAmzSha256;
-        self.sign(key, settings)
+        self.sign(key, settings, SignableBody::UnsignedPayload)
+    }
+
+    /// Signs the hash of a body without declaring it, as generic signers do.
+    pub fn signed_with_body(self, key: &Config, body: &[u8]) -> Request {
+        self.sign(key, SigningSettings::default(), SignableBody::Bytes(body))
     }
 
     /// A URL with which anybody can make this request for a while.
@@ -76,10 +81,10 @@ impl Request {
         let mut settings = SigningSettings::default();
         settings.signature_location = SignatureLocation::QueryParams;
         settings.expires_in = Some(lifetime);
-        self.sign(key, settings).message.uri().to_string()
+        self.sign(key, settings, SignableBody::UnsignedPayload).message.uri().to_string()
     }
 
-    fn sign(mut self, key: &Config, mut settings: SigningSettings) -> Request {
+    fn sign(mut self, key: &Config, mut settings: SigningSettings, body: SignableBody) -> Request {
         settings.percent_encoding_mode = PercentEncodingMode::Single;
         let identity = Credentials::new(&key.access_key, &key.secret_key, None, None, "").into();
         let params = SigningParams::builder().identity(&identity).region(&key.region).name("s3");
@@ -88,10 +93,21 @@ impl Request {
         let headers =
             message.headers().iter().map(|(name, value)| (name.as_str(), value.to_str().unwrap()));
         let (method, url) = (message.method().as_str(), message.uri().to_string());
-        let signable = SignableRequest::new(method, url, headers, SignableBody::UnsignedPayload);
+        let signable = SignableRequest::new(method, url, headers, body);
         let (additions, _) = sign(signable.unwrap(), &params.into()).unwrap().into_parts();
         additions.apply_to_request_http1x(&mut self.message);
         self
+    }
+
+    /// The head as it would be sent, for a request that is the last on its connection.
+    pub fn head(&self, body_bytes: usize) -> String {
+        let (method, target) =
+            (self.message.method(), self.message.uri().path_and_query().unwrap());
+        let mut head = format!("{method} {target} HTTP/1.1\r\n");
+        for (name, value) in self.message.headers() {
+            head += &format!("{name}: {}\r\n", value.to_str().unwrap());
+        }
+        head + &format!("connection: close\r\ncontent-length: {body_bytes}\r\n\r\n")
     }
 
     fn address(&self) -> String {

@@ -15,7 +15,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
-use self::raw::{Signer, assert_status, begin, exchange, head};
+use self::raw::{assert_status, begin, exchange, presigned, request, send};
 use crate::harness::{BUCKET, Cluster, KIB, MIB, PATIENCE, Value, eventually, files};
 
 /// How far an attack may raise a server's peak memory. Each would take over twice this if nothing
@@ -28,11 +28,9 @@ fn allow_many_sockets() {
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
 }
 
-async fn target() -> (Cluster, Signer) {
+async fn target() -> Cluster {
     allow_many_sockets();
-    let cluster = Cluster::new(3).await;
-    let signer = Signer::new(&cluster);
-    (cluster, signer)
+    Cluster::new(3).await
 }
 
 fn peak_memory_bytes(cluster: &Cluster) -> usize {
@@ -79,14 +77,14 @@ async fn idle_connections_leave_room_for_files_peers_and_new_clients() {
 
 #[tokio::test]
 async fn unfinished_xml_bodies_take_bounded_memory_and_keep_nobody_out() {
-    let (cluster, signer) = target().await;
+    let cluster = target().await;
     let (address, before_bytes) = (cluster.endpoint(0), peak_memory_bytes(&cluster));
-    let head = signer.presigned(&format!("POST /{BUCKET}/k?uploadId=0000000000000001"), 4 * MIB);
+    let head = presigned(&cluster, &format!("POST /{BUCKET}/k?uploadId=0000000000000001"), 4 * MIB);
     let unfinished = [head.as_bytes(), &vec![b' '; 4 * MIB - 1]];
     let _open = join_all((0..500).map(|_| begin(address, &unfinished))).await;
 
     let delete = "<Delete><Object><Key>k</Key></Object></Delete>";
-    assert_status(&signer.send(address, &format!("POST /{BUCKET}?delete="), delete).await, 200);
+    assert_status(&send(&cluster, &format!("POST /{BUCKET}?delete="), delete).await, 200);
     cluster.at(0).list_all(BUCKET, "").await.unwrap();
     // The kernel may have taken the bodies before the server has.
     sleep(Duration::from_secs(3)).await;
@@ -95,14 +93,14 @@ async fn unfinished_xml_bodies_take_bounded_memory_and_keep_nobody_out() {
 
 /// Stores a page of keys that are made of `filler`, and asks 300 times for `line` without reading.
 async fn leave_pages_unread(filler: &str, line: &str) {
-    let (cluster, signer) = target().await;
+    let cluster = target().await;
     let (address, client) = (cluster.endpoint(0), cluster.client());
     let put = async |at| {
         client.put(BUCKET, &format!("{at:04}{}", filler.repeat(1000)), "").await.unwrap();
     };
     stream::iter(0..1000).for_each_concurrent(64, put).await;
 
-    let (head, before_bytes) = (signer.presigned(line, 0), peak_memory_bytes(&cluster));
+    let (head, before_bytes) = (presigned(&cluster, line, 0), peak_memory_bytes(&cluster));
     let mut unread = Vec::new();
     for _ in 0..300 {
         unread.push(begin(address, &[head.as_bytes()]).await);
@@ -110,7 +108,7 @@ async fn leave_pages_unread(filler: &str, line: &str) {
     for socket in &unread {
         timeout(PATIENCE, socket.readable()).await.unwrap().unwrap();
     }
-    assert_status(&signer.send(address, &format!("GET /{BUCKET}?list-type=2"), "").await, 200);
+    assert_status(&send(&cluster, &format!("GET /{BUCKET}?list-type=2"), "").await, 200);
     assert_memory_is_bounded(&cluster, before_bytes);
 }
 
@@ -126,13 +124,13 @@ async fn unread_pages_of_the_log_take_bounded_memory_and_keep_nobody_out() {
 
 #[tokio::test]
 async fn configuration_that_is_too_large_never_reaches_the_raft_log() {
-    let (cluster, signer) = target().await;
+    let cluster = target().await;
     let has_logged = |text: &str| {
         let files = files::under(&cluster.data_dir(0).join("raft")).into_iter().flat_map(fs::read);
         files.into_iter().any(|bytes| bytes.windows(text.len()).any(|at| at == text.as_bytes()))
     };
     let configure = async |kind: &str, document: String| {
-        signer.send(cluster.endpoint(0), &format!("PUT /{BUCKET}?{kind}="), &document).await
+        send(&cluster, &format!("PUT /{BUCKET}?{kind}="), &document).await
     };
     let lifecycle = |prefix: String| {
         format!(
@@ -157,18 +155,18 @@ async fn configuration_that_is_too_large_never_reaches_the_raft_log() {
 
 #[tokio::test]
 async fn a_malformed_body_is_not_copied_to_the_log_or_to_the_answer() {
-    let (cluster, signer) = target().await;
-    let (address, before_bytes) = (cluster.endpoint(0), cluster.log(0).len());
+    let cluster = target().await;
+    let before_bytes = cluster.log(0).len();
     let garbage = format!("<Delete>{}", "é".repeat(2_000_000));
     for _ in 0..10 {
-        let answer = signer.send(address, &format!("POST /{BUCKET}?delete="), &garbage).await;
+        let answer = send(&cluster, &format!("POST /{BUCKET}?delete="), &garbage).await;
         assert_status(&answer, 400);
     }
     let grown_bytes = cluster.log(0).len() - before_bytes;
     assert!(grown_bytes < 4 * KIB, "the log grew by {grown_bytes} bytes");
 
     let key = format!(r#"{{"kind":"{}"}}"#, "k".repeat(8000));
-    let answer = signer.send(address, "POST /shardwright/keys", &key).await;
+    let answer = send(&cluster, "POST /shardwright/keys", &key).await;
     assert_status(&answer, 400);
     assert!(answer.len() < 2 * KIB, "the answer has {} bytes", answer.len());
 }
@@ -187,8 +185,8 @@ async fn upload_slowly(address: &str, head: &str) {
 
 #[tokio::test]
 async fn two_thousand_slow_uploads_to_one_url_do_not_block_other_writes() {
-    let (cluster, signer) = target().await;
-    let head = signer.presigned(&format!("PUT /{BUCKET}/slow"), 60_000);
+    let cluster = target().await;
+    let head = presigned(&cluster, &format!("PUT /{BUCKET}/slow"), 60_000);
     let attack = join_all((0..2000).map(|_| upload_slowly(cluster.endpoint(0), &head)));
     let server = cluster.at(0);
     // The first seconds of the attack look like a burst of real writes, which may be refused. After
@@ -208,21 +206,23 @@ async fn two_thousand_slow_uploads_to_one_url_do_not_block_other_writes() {
 
 #[tokio::test]
 async fn forged_requests_do_not_keep_the_memory_for_held_bodies() {
-    let (cluster, signer) = target().await;
+    let cluster = target().await;
     let (address, line) = (cluster.endpoint(0), format!("PUT /{BUCKET}/key"));
+    let signed =
+        |body: &[u8]| request(&cluster, &line).signed_with_body(&cluster.credentials(), body);
     // Each of these takes a quarter of that memory.
-    let forged = signer.undeclared(&line, b"some other body", 64 * MIB);
+    let forged = signed(b"some other body").head(64 * MIB);
     let unfinished = [forged.as_bytes(), &vec![0; 64 * MIB - 1]];
     let _open: Vec<TcpStream> = join_all((0..4).map(|_| begin(address, &unfinished))).await;
 
     let body = "v".repeat(20 * MIB);
-    let honest = signer.undeclared(&line, body.as_bytes(), body.len()) + &body;
+    let honest = signed(body.as_bytes()).head(body.len()) + &body;
     assert_status(&exchange(address, &honest).await.unwrap(), 200);
 }
 
 #[tokio::test]
 async fn the_work_of_a_preflight_is_bounded() {
-    let (cluster, signer) = target().await;
+    let cluster = target().await;
     let configure = async |patterns: usize| {
         let document = format!(
             "<CORSConfiguration><CORSRule><AllowedMethod>GET</AllowedMethod>\
@@ -230,16 +230,14 @@ async fn the_work_of_a_preflight_is_bounded() {
              </CORSRule></CORSConfiguration>",
             "<AllowedHeader>b</AllowedHeader>".repeat(patterns)
         );
-        signer.send(cluster.endpoint(0), &format!("PUT /{BUCKET}?cors="), &document).await
+        send(&cluster, &format!("PUT /{BUCKET}?cors="), &document).await
     };
     let preflight = async |names: usize| {
-        let headers = format!(
-            "origin: o\r\naccess-control-request-method: GET\r\n\
-             access-control-request-headers: {}\r\n",
-            vec!["a"; names].join(",")
-        );
-        let request = head(&format!("OPTIONS /{BUCKET}/key"), 0, &headers);
-        exchange(cluster.endpoint(0), &request).await.unwrap()
+        let request = request(&cluster, &format!("OPTIONS /{BUCKET}/key"))
+            .header("origin: o")
+            .header("access-control-request-method: GET")
+            .header(&format!("access-control-request-headers: {}", vec!["a"; names].join(",")));
+        exchange(cluster.endpoint(0), &request.head(0)).await.unwrap()
     };
     // The work is the number of patterns times the number of names.
     assert_status(&configure(1900).await, 200);
