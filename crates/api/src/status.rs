@@ -98,6 +98,7 @@ pub struct NodeStatus {
     /// Shares that it has found damaged since it started.
     pub damaged_shares: u64,
     /// Files of shares that it cannot read at present, and keeps in case they are needed.
+    #[serde(default)]
     pub unreadable_files: u64,
 }
 
