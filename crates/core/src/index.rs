@@ -29,6 +29,9 @@ pub enum IndexError {
     /// Another release wrote it. The server stops without giving up its disk.
     #[error("the index is in a format that this program does not know: {0}")]
     Unsupported(String),
+    /// Another server wrote it, perhaps of another cluster. The server stops, and leaves it alone.
+    #[error("{0}")]
+    Foreign(String),
 }
 
 /// The result of using the index.
@@ -62,6 +65,10 @@ pub trait Index: Send + Sync {
     /// Takes one step of compaction, which changes no row, and frees what views have let go of.
     /// Returns `false` if there is nothing to do until the next flush, or no room to do it in.
     fn compact(&self) -> Result<bool>;
+
+    /// Removes the files of the index that this one was created in place of. They are kept until
+    /// the server has caught up, since until then they may hold the last copy of something.
+    fn remove_replaced(&self) -> Result<()>;
 
     /// Starts building a replacement, out of sight. A crash, or dropping it, leaves no trace.
     fn stage(&self) -> Result<Box<dyn Staged>>;

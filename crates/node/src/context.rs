@@ -44,9 +44,10 @@ impl From<IndexError> for Stop {
     fn from(error: IndexError) -> Stop {
         match error {
             IndexError::Damaged(_) => Stop::Restart(error.to_string()),
-            IndexError::Invalid(_) | IndexError::Failed(_) | IndexError::Unsupported(_) => {
-                Stop::Fatal(error.to_string())
-            }
+            IndexError::Invalid(_)
+            | IndexError::Failed(_)
+            | IndexError::Unsupported(_)
+            | IndexError::Foreign(_) => Stop::Fatal(error.to_string()),
         }
     }
 }

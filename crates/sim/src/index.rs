@@ -46,9 +46,16 @@ pub struct ObservedDir {
 }
 
 impl ObservedDir {
-    /// Reads and checks every byte of the index.
+    /// Checks every byte of the index, and that compaction comes to an end and changes no row.
+    /// It is for a copy of a disk.
     pub fn verify(&self) -> Result<()> {
         let index = self.open()?;
+        for step in 0.. {
+            assert!(step < 10_000, "not settled: the index is compacted for ever");
+            if !index.compact()? {
+                break;
+            }
+        }
         index.scrub(u64::MAX)?;
         index.view().scan(b"", b"\xff").try_for_each(|row| row.map(drop))
     }
@@ -109,6 +116,10 @@ impl Index for ObservedIndex {
 
     fn compact(&self) -> Result<bool> {
         self.real.compact()
+    }
+
+    fn remove_replaced(&self) -> Result<()> {
+        self.real.remove_replaced()
     }
 
     fn stage(&self) -> Result<Box<dyn Staged>> {

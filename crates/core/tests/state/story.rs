@@ -65,6 +65,10 @@ impl Index for Map {
         Ok(false)
     }
 
+    fn remove_replaced(&self) -> Result<()> {
+        Ok(())
+    }
+
     fn stage(&self) -> Result<Box<dyn Staged>> {
         unreachable!("the state machine never stages")
     }

@@ -10,7 +10,7 @@ use shardwright_core::head::Head;
 use shardwright_core::ids::{Incarnation, SetId};
 use shardwright_core::index::Staged;
 use shardwright_core::machine::{Machine, Payload};
-use shardwright_core::membership::Membership;
+use shardwright_core::membership::{Membership, raft_id};
 use shardwright_core::query::State;
 use shardwright_core::record::Record;
 use shardwright_host::Moment;
@@ -75,6 +75,7 @@ pub(super) fn start(
     voter.context.spawn_vital(run(Box::new(applier), queue));
     voter.context.spawn_vital(flush(voter.clone(), heads));
     voter.context.spawn_vital(compact(voter.clone()));
+    voter.context.spawn_vital(remove_replaced(voter.clone(), incarnation));
     applies
 }
 
@@ -201,4 +202,13 @@ async fn compact(voter: Arc<Voter>) -> Result<(), Stop> {
             host.timeout(COMPACTION_PAUSE, next_flush).await;
         }
     }
+}
+
+/// Once a checkpoint shows this incarnation as a voter, it holds all that was committed before the
+/// rejoin, and so all that the index of any earlier incarnation held.
+async fn remove_replaced(voter: Arc<Voter>, incarnation: Incarnation) -> Result<(), Stop> {
+    let id = raft_id(voter.context.seat.me, incarnation);
+    voter.checkpoint.wait(|head| head.membership.voters.contains(&id).then_some(())).await;
+    let index = voter.index.clone();
+    Ok(voter.context.host.blocking(move || index.remove_replaced()).await?)
 }

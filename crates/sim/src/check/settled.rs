@@ -52,8 +52,12 @@ fn is_settled(cluster: &Cluster, id: usize, status: &Status, servers: usize) -> 
 }
 
 fn index_is_sound(cluster: &Cluster, id: usize) -> Result<(), String> {
-    let index = cluster.index_on(id, &cluster.disk(id).copy());
-    index.verify().map_err(|error| format!("server {id}: {error}"))
+    let disk = cluster.disk(id).copy();
+    let is_replaced = |path: &String| path.starts_with("index/") && path.ends_with(".manifest");
+    if let Some(path) = disk.files().into_iter().map(|(path, _)| path).find(is_replaced) {
+        return Err(format!("server {id} still keeps {path}"));
+    }
+    cluster.index_on(id, &disk).verify().map_err(|error| format!("server {id}: {error}"))
 }
 
 /// Whether every drain is over and its servers have left, and each gateway has just its resident session.

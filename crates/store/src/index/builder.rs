@@ -8,8 +8,9 @@ use shardwright_core::seal::checksum;
 use shardwright_host::File;
 
 use super::block::BlockBuilder;
+use super::files::table_path;
 use super::filter::{self, KeyHash};
-use super::table::{Chapter, Contents, Label, Pointer, Shelf, Table, file_name};
+use super::table::{Chapter, Contents, Label, Pointer, Shelf, Table};
 use super::tree::Run;
 use super::{Entry, IndexSizes};
 use crate::{Result, StoreError};
@@ -89,8 +90,10 @@ impl RunBuilder {
     pub fn finish(&mut self) -> Result<Run> {
         self.end_table()?;
         if !self.made.is_empty() {
-            self.shelf.sync_names()?;
+            self.shelf.directory.sync_names()?;
         }
+        // The directory may have been another one when some of them were written.
+        self.made.iter().try_for_each(|&id| self.shelf.directory.open_table(id).map(drop))?;
         Ok(Run(mem::take(&mut self.tables)))
     }
 
@@ -129,13 +132,12 @@ struct ChapterBuilder {
 impl TableBuilder {
     fn create(shelf: &Shelf, first_key: &Bytes) -> Result<TableBuilder> {
         let id = shelf.new_id();
-        let name = file_name(id);
         Ok(TableBuilder {
             id,
             sizes: shelf.sizes,
-            file: shelf.disk.create(&name).map_err(|error| StoreError::io(&name, error))?,
+            file: shelf.directory.create_table(id)?,
             written_bytes: 0,
-            pending: Vec::new(),
+            pending: shelf.directory.table_header(id),
             contents: Contents { first_key: first_key.clone(), ..Contents::default() },
             block: BlockBuilder::default(),
             chapter: ChapterBuilder::default(),
@@ -193,7 +195,7 @@ impl TableBuilder {
         let contents = postcard::to_stdvec(&self.contents).expect("contents can be encoded");
         let contents = self.push(&contents);
         self.write_pending()?;
-        self.file.sync().map_err(|error| StoreError::sync(&file_name(self.id), error))?;
+        self.file.sync().map_err(|error| StoreError::sync(&table_path(self.id), error))?;
         Ok(Label { id: self.id, contents })
     }
 
@@ -206,7 +208,7 @@ impl TableBuilder {
 
     fn write_pending(&mut self) -> Result<()> {
         let written = self.file.write_at(self.written_bytes, &[&self.pending]);
-        written.map_err(|error| StoreError::io(&file_name(self.id), error))?;
+        written.map_err(|error| StoreError::io(&table_path(self.id), error))?;
         self.written_bytes += self.pending.len() as u64;
         self.pending.clear();
         Ok(())

@@ -7,11 +7,13 @@
 //! held across a call to the disk.
 //!
 //! Every pointer carries the checksum of what it points to, from the manifest down to each block,
-//! so no stored byte is parsed before it has been verified.
+//! so no stored byte is parsed before it has been verified, and a table from another copy of the
+//! index does not pass for the one whose name it has. The [`files`] say whose they are.
 
 mod block;
 mod builder;
 mod compact;
+mod files;
 mod filter;
 mod memtable;
 mod merge;
@@ -24,6 +26,7 @@ mod tree;
 mod view;
 
 use std::cmp::Reverse;
+use std::mem;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -34,6 +37,7 @@ use shardwright_host::Disk;
 
 use self::builder::RunBuilder;
 use self::compact::Compactor;
+use self::files::{Directory, Numbered};
 use self::merge::Merge;
 use self::shared::{Shared, State};
 use self::table::Shelf;
@@ -92,6 +96,11 @@ impl Default for IndexSizes {
 /// The index, in the directory `index/` of a disk.
 pub struct LsmIndex {
     shared: Arc<Shared>,
+    /// Tables that a crash left unfinished or unremoved. They go at the first step of compaction,
+    /// since by then the server has accepted this manifest.
+    orphans: Mutex<Vec<Numbered>>,
+    /// The files of the indexes that this one has replaced.
+    replaced: Mutex<Vec<Numbered>>,
     flushing: Mutex<()>,
     compactor: Mutex<Compactor>,
     /// The table and chapter to scrub next, unless a round is about to begin.
@@ -99,22 +108,27 @@ pub struct LsmIndex {
 }
 
 impl LsmIndex {
-    /// Makes an empty, durable index, in place of any that is there.
+    /// Makes an empty, durable index, in place of any that is there. The old one's files stay until
+    /// [`Index::remove_replaced`]. If any of them is another server's, nothing is changed.
     pub fn create(disk: Arc<dyn Disk>, owner: Owner, sizes: IndexSizes) -> index::Result<LsmIndex> {
-        let shelf = Shelf::new(disk, owner, sizes);
-        let tree = Tree::create(&shelf)?;
-        Ok(LsmIndex::new(shelf, tree))
+        let shelf = Shelf::new(Directory { disk, owner }, sizes);
+        let (tree, unnamed) = Tree::create(&shelf)?;
+        Ok(LsmIndex::new(shelf, tree, unnamed))
     }
 
-    /// Opens the index at its last flushed checkpoint. A missing one is damaged.
+    /// Opens the index at its last flushed checkpoint. A missing one is damaged. Whatever the
+    /// outcome, no file is changed.
     pub fn open(disk: Arc<dyn Disk>, owner: Owner, sizes: IndexSizes) -> index::Result<LsmIndex> {
-        let shelf = Shelf::new(disk, owner, sizes);
-        let tree = Tree::open(&shelf)?;
-        Ok(LsmIndex::new(shelf, tree))
+        let shelf = Shelf::new(Directory { disk, owner }, sizes);
+        let (tree, unnamed) = Tree::open(&shelf)?;
+        Ok(LsmIndex::new(shelf, tree, unnamed))
     }
 
-    fn new(shelf: Shelf, tree: Tree) -> LsmIndex {
+    fn new(shelf: Shelf, tree: Tree, unnamed: Vec<Numbered>) -> LsmIndex {
+        let (replaced, orphans) = unnamed.into_iter().partition(|file| file.id < tree.first_id);
         LsmIndex {
+            orphans: Mutex::new(orphans),
+            replaced: Mutex::new(replaced),
             shared: Arc::new(Shared::new(shelf, tree)),
             flushing: Mutex::default(),
             compactor: Mutex::default(),
@@ -172,7 +186,7 @@ impl LsmIndex {
                 if checked >= bytes {
                     return Ok(());
                 }
-                checked += table.scrub(chapter)?;
+                checked += table.scrub(&self.shared.shelf, chapter)?;
             }
         }
         *next = None;
@@ -202,7 +216,14 @@ impl Index for LsmIndex {
     }
 
     fn compact(&self) -> index::Result<bool> {
+        let orphans = mem::take(&mut *self.orphans.lock());
+        self.shared.remove_found(&orphans)?;
         Ok(self.compactor.lock().step(&self.shared)?)
+    }
+
+    fn remove_replaced(&self) -> index::Result<()> {
+        let replaced = mem::take(&mut *self.replaced.lock());
+        Ok(self.shared.remove_found(&replaced)?)
     }
 
     fn stage(&self) -> index::Result<Box<dyn Staged>> {
@@ -247,8 +268,7 @@ impl Staged for Replacement {
 
     fn install(self: Box<Self>) -> index::Result<()> {
         self.fault.map_or(Ok(()), Err)?;
-        let replace = |tree: &mut Tree, run| *tree = Tree::of_bottom(run);
-        Ok(self.shared.commit(None, self.builder, replace, State::begin_epoch)?)
+        Ok(self.shared.commit(None, self.builder, Tree::replace, State::begin_epoch)?)
     }
 }
 
@@ -258,6 +278,7 @@ impl From<StoreError> for IndexError {
             StoreError::Damaged(why) => IndexError::Damaged(why),
             StoreError::Failed(why) => IndexError::Failed(why),
             StoreError::Unsupported(why) => IndexError::Unsupported(why),
+            foreign @ StoreError::Foreign { .. } => IndexError::Foreign(foreign.to_string()),
             other => IndexError::Failed(other.to_string()),
         }
     }

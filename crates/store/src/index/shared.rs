@@ -8,6 +8,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 
 use super::builder::RunBuilder;
+use super::files::Numbered;
 use super::memtable::Memtable;
 use super::table::Shelf;
 use super::tree::{Run, Tree};
@@ -103,6 +104,9 @@ impl Shared {
             tracing::debug!("a snapshot overtook a flush or a compaction of the index");
             return Ok(());
         }
+        // A manifest in the wrong directory would be lost when the right one returns, and by then
+        // the Raft log would have forgotten the entries behind it.
+        old.tree.check_manifest(&self.shelf)?;
         let mut tree = Tree::clone(&old.tree);
         place(&mut tree, run);
         tree.fresh.retain(|run| !run.0.is_empty());
@@ -134,6 +138,15 @@ impl Shared {
         let unpinned: Vec<_> = unpinned.collect();
         drop(state);
         drop(unpinned);
+    }
+
+    /// Removes files that were found at the start, unless the directory is another one by now.
+    pub fn remove_found(&self, files: &[Numbered]) -> Result<()> {
+        if !files.is_empty() {
+            self.check_files()?;
+            files.iter().for_each(|file| self.shelf.directory.remove(file));
+        }
+        Ok(())
     }
 
     pub fn check_files(&self) -> Result<()> {

@@ -1,7 +1,7 @@
 //! Tables: immutable files of sorted entries.
 //!
 //! ```text
-//! table   = chapter... | contents
+//! table   = header | chapter... | contents
 //! chapter = block... | directory | filter
 //! ```
 //!
@@ -18,17 +18,14 @@ use quick_cache::Weighter;
 use quick_cache::sync::DefaultLifecycle;
 use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
-use shardwright_core::ids::Owner;
 use shardwright_core::seal::checksum;
-use shardwright_host::{Disk, File};
+use shardwright_host::File;
 
 use super::block::Block;
+use super::files::{Directory, Numbered, table_path};
 use super::filter::{self, KeyHash};
 use super::{Entries, Entry, IndexSizes};
 use crate::{Result, StoreError};
-
-/// The directory that holds the index.
-pub const DIR: &str = "index";
 
 /// Some bytes of a table, and what they must add up to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -97,8 +94,7 @@ impl Weighter<(u64, u64), Arc<[u8]>> for ByMemory {
 /// Where tables are kept: a directory, and the caches in front of it.
 #[derive(Clone)]
 pub struct Shelf {
-    pub disk: Arc<dyn Disk>,
-    pub owner: Owner,
+    pub directory: Directory,
     pub sizes: IndexSizes,
     next_id: Arc<AtomicU64>,
     blocks: Arc<Cache<Block>>,
@@ -107,20 +103,28 @@ pub struct Shelf {
 }
 
 impl Shelf {
-    pub fn new(disk: Arc<dyn Disk>, owner: Owner, sizes: IndexSizes) -> Shelf {
+    pub fn new(directory: Directory, sizes: IndexSizes) -> Shelf {
         let blocks = new_cache(sizes.block_cache_bytes, 4096);
         let filters = new_cache(sizes.filter_cache_bytes, 2048);
-        Shelf { disk, owner, sizes, next_id: Arc::default(), blocks, filters }
+        Shelf { directory, sizes, next_id: Arc::default(), blocks, filters }
     }
 
     pub fn new_id(&self) -> u64 {
         self.next_id.fetch_add(1, Ordering::Relaxed)
     }
 
+    /// The id that the next table will have.
+    pub fn next_id(&self) -> u64 {
+        self.next_id.load(Ordering::Relaxed)
+    }
+
+    /// Gives out no id below `id` from now on.
+    pub fn skip_to(&self, id: u64) {
+        self.next_id.fetch_max(id, Ordering::Relaxed);
+    }
+
     pub fn open(&self, label: Label) -> Result<Arc<Table>> {
-        self.next_id.fetch_max(label.id + 1, Ordering::Relaxed);
-        let name = file_name(label.id);
-        let file = self.disk.open(&name).map_err(|error| StoreError::io(&name, error))?;
+        let file = self.directory.open_table(label.id)?;
         let (blocks, filters) = (self.blocks.clone(), self.filters.clone());
         let mut table = Table { label, file, contents: Contents::default(), blocks, filters };
         let contents = postcard::from_bytes(&table.read(label.contents)?);
@@ -128,27 +132,15 @@ impl Shelf {
         Ok(Arc::new(table))
     }
 
-    pub fn sync_names(&self) -> Result<()> {
-        self.disk.sync_dir(DIR).map_err(|error| StoreError::sync(DIR, error))
-    }
-
     /// Removes tables that no manifest names. Views that have them open can still read them.
     pub fn remove(&self, ids: &[u64]) {
         if ids.is_empty() {
             return;
         }
-        for name in ids.iter().map(|&id| file_name(id)) {
-            if let Err(error) = self.disk.remove(&name) {
-                tracing::warn!(name, %error, "an unused table stays until the next start");
-            }
-        }
+        ids.iter().for_each(|&id| self.directory.remove(&Numbered::table(id)));
         self.blocks.retain(|(id, _), _| !ids.contains(id));
         self.filters.retain(|(id, _), _| !ids.contains(id));
     }
-}
-
-pub fn file_name(id: u64) -> String {
-    format!("{DIR}/{id:010}.table")
 }
 
 /// Whether a read goes through the cache.
@@ -229,8 +221,12 @@ impl Table {
         Box::new(each_from(blocks, from, |block, at| Ok::<Entry, _>(block.entry(at))))
     }
 
-    /// Checks the stored bytes of a chapter, and of the contents with the first. Returns how many.
-    pub fn scrub(&self, chapter: usize) -> Result<u64> {
+    /// Checks the stored bytes of a chapter, and with the first those of the header and the
+    /// contents. Returns about how many there were.
+    pub fn scrub(&self, shelf: &Shelf, chapter: usize) -> Result<u64> {
+        if chapter == 0 {
+            shelf.directory.check_header(&*self.file, self.id())?;
+        }
         let Chapter { directory, filter, .. } = self.contents.chapters[chapter];
         let listing = self.block(directory, Reading::Once)?;
         let blocks = (0..listing.len()).map(|at| self.listed(&listing, at));
@@ -256,12 +252,12 @@ impl Table {
 
     fn read(&self, pointer: Pointer) -> Result<Vec<u8>> {
         let bytes = self.file.read_at(pointer.offset, pointer.len as usize);
-        let bytes = bytes.map_err(|error| StoreError::io(&file_name(self.id()), error))?;
+        let bytes = bytes.map_err(|error| StoreError::io(&table_path(self.id()), error))?;
         if checksum(&bytes) == pointer.sum { Ok(bytes) } else { Err(self.damaged(pointer)) }
     }
 
     fn damaged(&self, pointer: Pointer) -> StoreError {
-        StoreError::Damaged(format!("{}: bad bytes at {}", file_name(self.id()), pointer.offset))
+        StoreError::Damaged(format!("{}: bad bytes at {}", table_path(self.id()), pointer.offset))
     }
 }
 

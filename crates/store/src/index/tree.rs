@@ -7,18 +7,24 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
 use super::Entries;
-use super::table::{DIR, Label, Reading, Shelf, Table, file_name};
+use super::files::{MANIFEST, Numbered, table_path};
+use super::table::{Label, Reading, Shelf, Table};
 use crate::{Result, StoreError, note};
 
 /// Enough for hundreds of gigabytes. The upper ones stay empty until they are needed.
 pub const LEVELS: usize = 5;
 
-const MANIFEST: &str = "index/manifest";
-
-/// The fresh runs, then the levels.
-type Manifest = (Vec<Vec<Label>>, [Vec<Label>; LEVELS]);
+/// A [`Tree`], as it is stored.
+#[derive(PartialEq, Eq, Serialize, Deserialize)]
+struct Manifest {
+    fresh: Vec<Vec<Label>>,
+    levels: [Vec<Label>; LEVELS],
+    first_id: u64,
+    next_id: u64,
+}
 
 /// Tables that do not overlap, in the order of their keys.
 #[derive(Clone, Default)]
@@ -64,53 +70,92 @@ pub struct Tree {
     pub fresh: Vec<Run>,
     /// From the top down.
     pub levels: [Run; LEVELS],
+    /// Files with lower ids belong to the indexes that this one has replaced.
+    pub first_id: u64,
+    /// No file had this id, or a higher one, when the tree was saved.
+    next_id: u64,
 }
 
 impl Tree {
-    pub fn of_bottom(run: Run) -> Tree {
-        let mut tree = Tree::default();
-        tree.levels[LEVELS - 1] = run;
-        tree
+    /// Puts one run in the place of all.
+    pub fn replace(&mut self, run: Run) {
+        self.fresh.clear();
+        self.levels = Default::default();
+        self.levels[LEVELS - 1] = run;
     }
 
-    pub fn create(shelf: &Shelf) -> Result<Tree> {
-        shelf.disk.create_dir(DIR).map_err(|error| StoreError::io(DIR, error))?;
-        shelf.disk.sync_dir("").map_err(|error| StoreError::sync(DIR, error))?;
-        // The old files go first, in case their room is needed, and for good, since their names
-        // will be used again.
-        remove_all_but(shelf, &BTreeSet::new())?;
-        shelf.sync_names()?;
-        let tree = Tree::default();
+    /// Saves an empty tree. Returns it, and the files of the index that it replaces, which all stay.
+    pub fn create(shelf: &Shelf) -> Result<(Tree, Vec<Numbered>)> {
+        let directory = &shelf.directory;
+        directory.create()?;
+        match load(shelf) {
+            Ok(_) | Err(StoreError::Damaged(_)) => {}
+            Err(error) => return Err(error),
+        }
+        let old = directory.list()?;
+        old.iter().try_for_each(|file| directory.refuse_foreign(file))?;
+        if let Some(last) = old.iter().map(|file| file.id).max() {
+            shelf.skip_to(last + 1);
+            directory.set_manifest_aside(shelf.new_id())?;
+        }
+        let mut tree = Tree { first_id: shelf.next_id(), ..Tree::default() };
         tree.save(shelf)?;
-        Ok(tree)
+        Ok((tree, directory.list()?))
     }
 
-    pub fn open(shelf: &Shelf) -> Result<Tree> {
-        let (fresh, levels) = load(shelf)?;
-        let mut tree = Tree::default();
-        for labels in &fresh {
+    /// Loads the tree, and changes nothing. Returns it, and the files that it does not name.
+    pub fn open(shelf: &Shelf) -> Result<(Tree, Vec<Numbered>)> {
+        let directory = &shelf.directory;
+        let mut unnamed = directory.list()?;
+        let tree = load(shelf).and_then(|manifest| Tree::from_manifest(shelf, &manifest));
+        match &tree {
+            Ok(tree) => {
+                let named = tree.ids();
+                unnamed.retain(|file| !named.contains(&file.id));
+            }
+            Err(StoreError::Damaged(_)) => {}
+            Err(error) => return Err(error.clone()),
+        }
+        // Damage is cured by a rejoin, which would be the wrong cure for the wrong volume.
+        unnamed.iter().try_for_each(|file| directory.refuse_foreign(file))?;
+        let tree = tree?;
+        // A killed process may have left this manifest in place but not yet durable.
+        directory.sync_names()?;
+        shelf.skip_to(unnamed.iter().map(|file| file.id + 1).fold(tree.next_id, u64::max));
+        Ok((tree, unnamed))
+    }
+
+    fn from_manifest(shelf: &Shelf, manifest: &Manifest) -> Result<Tree> {
+        let Manifest { first_id, next_id, .. } = *manifest;
+        let mut tree = Tree { first_id, next_id, ..Tree::default() };
+        for labels in &manifest.fresh {
             tree.fresh.push(Run::open(shelf, labels)?);
         }
-        for (level, labels) in tree.levels.iter_mut().zip(&levels) {
+        for (level, labels) in tree.levels.iter_mut().zip(&manifest.levels) {
             *level = Run::open(shelf, labels)?;
         }
-        // A killed process may have left this manifest in place but not yet durable.
-        shelf.sync_names()?;
-        remove_all_but(shelf, &tree.file_names())?;
         Ok(tree)
     }
 
-    pub fn save(&self, shelf: &Shelf) -> Result<()> {
-        note::save(&*shelf.disk, shelf.owner, MANIFEST, &self.manifest())
+    pub fn save(&mut self, shelf: &Shelf) -> Result<()> {
+        self.next_id = shelf.next_id();
+        note::save(&*shelf.directory.disk, shelf.directory.owner, MANIFEST, &self.manifest())
     }
 
-    /// Checks that the directory still holds this tree's manifest, and every file that it names.
-    pub fn check_files(&self, shelf: &Shelf) -> Result<()> {
+    /// Checks that the directory still holds this tree's manifest.
+    pub fn check_manifest(&self, shelf: &Shelf) -> Result<()> {
         if load(shelf)? != self.manifest() {
-            return Err(StoreError::Damaged("the manifest is not the last one written".into()));
+            return Err(StoreError::Damaged(format!("{MANIFEST} is not the last one written")));
         }
-        match self.file_names().difference(&list(shelf)?).next() {
-            Some(name) => Err(StoreError::Damaged(format!("{name} is missing"))),
+        Ok(())
+    }
+
+    /// Checks that it holds every table too.
+    pub fn check_files(&self, shelf: &Shelf) -> Result<()> {
+        self.check_manifest(shelf)?;
+        let found = shelf.directory.list()?.iter().map(|file| file.id).collect();
+        match self.ids().difference(&found).next() {
+            Some(&id) => Err(StoreError::Damaged(format!("{} is missing", table_path(id)))),
             None => Ok(()),
         }
     }
@@ -128,26 +173,17 @@ impl Tree {
         self.tables().map(|table| table.id()).collect()
     }
 
-    fn file_names(&self) -> BTreeSet<String> {
-        self.ids().into_iter().map(file_name).chain([MANIFEST.into()]).collect()
-    }
-
     fn manifest(&self) -> Manifest {
-        (self.fresh.iter().map(Run::labels).collect(), self.levels.each_ref().map(Run::labels))
+        Manifest {
+            fresh: self.fresh.iter().map(Run::labels).collect(),
+            levels: self.levels.each_ref().map(Run::labels),
+            first_id: self.first_id,
+            next_id: self.next_id,
+        }
     }
 }
 
 fn load(shelf: &Shelf) -> Result<Manifest> {
-    let manifest = note::load(&*shelf.disk, shelf.owner, MANIFEST)?;
-    manifest.ok_or_else(|| StoreError::Damaged("the manifest is missing".into()))
-}
-
-fn list(shelf: &Shelf) -> Result<BTreeSet<String>> {
-    let names = shelf.disk.list(DIR).map_err(|error| StoreError::io(DIR, error))?;
-    Ok(names.iter().map(|name| format!("{DIR}/{name}")).collect())
-}
-
-fn remove_all_but(shelf: &Shelf, kept: &BTreeSet<String>) -> Result<()> {
-    let remove = |name: &String| shelf.disk.remove(name).map_err(|e| StoreError::io(name, e));
-    list(shelf)?.difference(kept).try_for_each(remove)
+    let manifest = note::load(&*shelf.directory.disk, shelf.directory.owner, MANIFEST)?;
+    manifest.ok_or_else(|| StoreError::Damaged(format!("{MANIFEST} is missing")))
 }

@@ -1,5 +1,7 @@
 //! The index against a plain map, and through crashes and rot.
 
+mod doubt;
+
 use std::collections::BTreeMap;
 use std::thread;
 
@@ -24,6 +26,9 @@ const TINY: IndexSizes = IndexSizes {
     block_cache_bytes: 64 << 10,
     filter_cache_bytes: 64 << 10,
 };
+
+/// An offset in a table.
+const IN_FIRST_BLOCK: u64 = crate::frame::HEADER_BYTES as u64 + 10;
 
 type Model = BTreeMap<Bytes, Bytes>;
 
@@ -342,7 +347,7 @@ fn the_scrub_returns_to_old_tables_though_new_ones_come_faster_than_it_reads() {
     (0..50).try_for_each(&mut overwrite_and_scrub).unwrap();
     // No write falls in the oldest table, so no compaction will read it.
     let oldest = index.shared.basis().unwrap().tree.ids().pop_first().unwrap();
-    disk.flip_bit(&table::file_name(oldest), 10, 0);
+    disk.flip_bit(&files::table_path(oldest), IN_FIRST_BLOCK, 0);
     assert!(is_damaged((0..200).try_for_each(overwrite_and_scrub)));
 }
 
@@ -363,7 +368,7 @@ fn a_missing_or_shortened_file_is_damage() {
 #[test]
 fn compaction_reports_rot_rather_than_dropping_rows() {
     let (disk, index, mut model) = sample();
-    disk.flip_bit(&table::file_name(0), 10, 0);
+    disk.flip_bit(&files::table_path(0), IN_FIRST_BLOCK, 0);
     let fault = loop {
         write(&index, &mut model, (0..100).map(|n| (key(n), Some(vec![1]))));
         checkpoint(&index);
@@ -385,11 +390,11 @@ fn the_format_is_pinned() {
     assert_eq!(
         files,
         [
-            "index/0000000000.table 933 5d483612",
-            "index/0000000001.table 948 c8144498",
-            "index/0000000002.table 235 1999f588",
-            "index/0000000003.table 107 181892e0",
-            "index/manifest 66 61336f6c"
+            "index/0000000000.table 958 04d47b21",
+            "index/0000000001.table 972 6177af6f",
+            "index/0000000002.table 259 509d6f2c",
+            "index/0000000003.table 131 b2473d05",
+            "index/manifest 68 2552eb63"
         ]
     );
 }
