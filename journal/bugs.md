@@ -240,3 +240,18 @@ budget. Idle connections used up the descriptors, and the server stopped when it
 through Raft before its size was checked, `s3s` logged malformed bodies whole, and the work of a CORS preflight had no bound.
 Slow uploads and forged requests could keep all of the memory that was meant for their kind. Outside testing found these;
 [the entry](exhaustion.md) has the figures. Tests: those in `tests/cluster/exhaustion`.
+
+**One old disk lost acknowledged writes with every server up** (outside testing). Its peers had forgotten its last second in their own
+crash, and it made a majority with the twelve that had been away. A flipped bit at the end of the Raft log did the same.
+See [restarts](restarts.md). Tests: `an_old_disk_cannot_elect_a_leader_that_lacks_committed_entries`,
+`a_lost_end_is_damage_where_the_log_can_tell_it_from_a_torn_write`.
+
+**The true history was then overwritten, or left failing `health`, while `status` said `settled`** (outside testing).
+See [histories that diverge](divergence.md). Test: `summaries_compare_as_the_whole_logs_do`.
+
+**One start without `index/` deleted every voter's identity** (outside testing). Nothing is now removed before a successor has been
+committed. Test: `a_directory_is_kept_until_its_successor_is_committed`.
+
+**A found disk was still deposed by its own earlier request to rejoin** (outside testing), although this list had that as fixed. The
+first fix delayed the record until there was a majority, and the found disk was what made one. A former incarnation now votes for as
+long as it is needed. Test: `a_directory_is_kept_until_its_successor_is_committed`.

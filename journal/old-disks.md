@@ -1,5 +1,7 @@
 # Lost disks and old disks
 
+*The witnesses described here were not enough, and the identity is no longer removed: see [restarts](restarts.md).*
+
 ## The problem
 
 Raft assumes that a server remembers its votes and its log. Pruning assumes that it holds what it

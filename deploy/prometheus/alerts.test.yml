@@ -61,6 +61,21 @@ tests:
               summary: "Most of the servers of set 2 are down or recovering."
               runbook: docs/operations.md#a-set-has-lost-its-majority
 
+  - name: one voter meets another history
+    interval: 1m
+    input_series:
+      - {series: 'shardwright_history_diverged{job="shardwright", server="0"}', values: 0x9}
+      - {series: 'shardwright_history_diverged{job="shardwright", server="1"}', values: 0x4 1x4}
+    alert_rule_test:
+      - {alertname: ShardwrightHistoryDiverged, eval_time: 4m}
+      - alertname: ShardwrightHistoryDiverged
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {job: shardwright, severity: page}
+            exp_annotations:
+              summary: "Two committed histories have met. The cluster has stopped, and an operator must choose one."
+              runbook: docs/operations.md#the-history-has-diverged
+
   - name: leaders
     interval: 1m
     input_series:

@@ -35,6 +35,13 @@ groups:
           summary: "Most of the servers of set {{ $labels.set }} are down or recovering."
           runbook: docs/operations.md#a-set-has-lost-its-majority
 
+      - alert: ShardwrightHistoryDiverged
+        expr: max by (job) (shardwright_history_diverged) == 1
+        labels: {severity: page}
+        annotations:
+          summary: "Two committed histories have met. The cluster has stopped, and an operator must choose one."
+          runbook: docs/operations.md#the-history-has-diverged
+
       - alert: ShardwrightNoLeader
         expr: max by (job) (shardwright_has_leader) == 0
         for: 30s

@@ -16,13 +16,23 @@ pub struct Args {
     /// The server's configuration, as `cluster init` wrote it.
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
+    /// After the cluster's history has diverged, gives this voter an empty Raft log and index in
+    /// place of its own, which must have been moved away. It keeps its vote and its shares.
+    #[arg(long)]
+    abandon_history: bool,
 }
 
 /// Runs `format`.
 pub fn run(args: Args) -> Result<()> {
     let config = Config::load(&args.config)?;
     super::process::keep_files_private();
-    format(&config)?;
+    if args.abandon_history {
+        let DataDir { disk, index } = DataDir::lock(&config)?;
+        shardwright_node::abandon_history(config.seat()?, &disk, &*index)
+            .map_err(|stop| refusal(&config, stop))?;
+    } else {
+        format(&config)?;
+    }
     println!("Formatted {} for server {}. Start it with:", config.data_dir.display(), config.id);
     println!("  shardwright node --config {}", args.config.display());
     Ok(())
@@ -31,10 +41,12 @@ pub fn run(args: Args) -> Result<()> {
 /// Makes a server a founding member of its cluster.
 pub(super) fn format(config: &Config) -> Result<()> {
     let DataDir { disk, index } = DataDir::lock(config)?;
-    shardwright_node::format(config.seat()?, &disk, &*index).map_err(|stop| {
-        let why = if let Stop::Restart(why) = stop { why } else { stop.to_string() };
-        anyhow!("cannot format {}: {why}", config.data_dir.display())
-    })
+    shardwright_node::format(config.seat()?, &disk, &*index).map_err(|stop| refusal(config, stop))
+}
+
+fn refusal(config: &Config, stop: Stop) -> anyhow::Error {
+    let why = if let Stop::Restart(why) = stop { why } else { stop.to_string() };
+    anyhow!("cannot format {}: {why}", config.data_dir.display())
 }
 
 /// A data directory that no other process is using.

@@ -73,12 +73,12 @@ pub fn run(args: Args) -> Result<()> {
             warn!("{stop}");
             Ok(())
         }
-        Some(Stop::Fatal(why)) => {
+        Some(stop @ (Stop::Fatal(_) | Stop::Full)) => {
             // What `main` prints is lost on a collector that reads only JSON.
             if config.log_format == logging::LogFormat::Json {
-                tracing::error!(event = "fatal", "{why}");
+                tracing::error!(event = "fatal", "{stop}");
             }
-            bail!(why)
+            bail!(stop)
         }
         Some(Stop::Restart(why)) => {
             warn!("restarting: {why}");

@@ -51,6 +51,16 @@ pub enum Flaw {
     FreeUnreadable,
     /// A restart believes the cached bytes of a file of shares, though their sync may have failed.
     TrustCache,
+    /// A restarted server takes part in Raft at once, and its votes count like any other.
+    SkipStartupCheck,
+    /// A restarted voter's vote counts like any other, once its peers have found nothing against it.
+    TrustRestartedVoters,
+    /// A server removes its identity as soon as it finds a file missing or damaged.
+    DiscardIdentity,
+    /// A request to rejoin outlives its asker, and then shuts out the disk that has been found.
+    DeposeFoundDisk,
+    /// Servers do not compare their committed histories.
+    IgnoreDivergence,
 }
 
 #[cfg(feature = "flaws")]
@@ -81,7 +91,7 @@ pub(crate) fn sweeps_all() -> bool {
 
 impl Flaw {
     /// Every flaw.
-    pub const ALL: [Flaw; 18] = [
+    pub const ALL: [Flaw; 23] = [
         Flaw::CommitOnMajority,
         Flaw::AnnounceBeforeSync,
         Flaw::CountLostDisk,
@@ -100,6 +110,11 @@ impl Flaw {
         Flaw::KeepIdleGuests,
         Flaw::FreeUnreadable,
         Flaw::TrustCache,
+        Flaw::SkipStartupCheck,
+        Flaw::TrustRestartedVoters,
+        Flaw::DiscardIdentity,
+        Flaw::DeposeFoundDisk,
+        Flaw::IgnoreDivergence,
     ];
 
     /// Whether to make this mistake.

@@ -14,6 +14,7 @@ use crate::catalog::Catalog;
 use crate::ids::{Incarnation, ServerId, SetId};
 use crate::membership::{Membership, RaftId, raft_id};
 use crate::record::Caps;
+use crate::recovery::lineage::Lineage;
 use crate::set::{Excerpt, Member, Set, Size};
 
 /// Everything replicated that does not grow with the data.
@@ -25,6 +26,8 @@ pub struct Head {
     pub applied: u64,
     /// That entry's term.
     pub term: u64,
+    /// A summary of all the entries up to it.
+    pub lineage: Lineage,
     /// Raft's configuration at that entry.
     pub membership: Arc<Membership>,
     /// The last position given out.
@@ -94,6 +97,7 @@ impl Head {
             shape,
             applied: 0,
             term: 0,
+            lineage: Lineage::default(),
             membership: Arc::new(Membership { voters: voters.collect(), ..Membership::default() }),
             position: 0,
             last_expiry: 0,
@@ -121,6 +125,7 @@ impl Head {
         Some(Excerpt {
             shape,
             applied,
+            epoch: self.lineage.current(),
             position,
             retained,
             set: self.sets.get(&set)?.clone(),

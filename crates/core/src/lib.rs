@@ -14,7 +14,7 @@
 //! - [`expiry`]: which objects to look at for having outlived a lifecycle rule, and when;
 //! - [`audit`]: what voters log about each administrative change;
 //! - [`strain`]: when a slow server is spared some of its work;
-//! - [`membership`], [`witness`]: lost disks and old disks.
+//! - [`recovery`], [`membership`]: restarts, lost disks and old disks.
 
 pub mod audit;
 pub mod catalog;
@@ -37,10 +37,10 @@ pub mod placement;
 pub mod query;
 pub mod question;
 pub mod record;
+pub mod recovery;
 pub mod rows;
 pub mod seal;
 pub mod session;
 pub mod set;
 pub mod snapshot;
 pub mod strain;
-pub mod witness;

@@ -68,6 +68,13 @@ impl Membership {
         (!swaps.is_empty()).then_some(Step::Swap(swaps))
     }
 
+    /// Whether the voters that pass a test are a majority, of both configurations if there are two.
+    pub fn is_majority(&self, passes: impl Fn(RaftId) -> bool) -> bool {
+        let has_majority =
+            |voters: &[RaftId]| voters.iter().filter(|&&id| passes(id)).count() > voters.len() / 2;
+        has_majority(&self.voters) && (self.outgoing.is_empty() || has_majority(&self.outgoing))
+    }
+
     /// Whether an incarnation votes, with no change under way.
     pub fn is_settled_voter(&self, id: RaftId) -> bool {
         self.outgoing.is_empty() && self.voters.contains(&id)

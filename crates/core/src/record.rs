@@ -47,6 +47,9 @@ pub enum Record {
     Locate(ServerId, Incarnation, String, u64),
     /// Removes objects or uploads that have outlived a lifecycle rule.
     Expire(Expiry),
+    /// A leader's first record: a random number, which tells its entries from those of any other
+    /// leader in a [`Lineage`](crate::recovery::lineage::Lineage).
+    Lead(u64),
 }
 
 /// The writes that reached one gateway together.
@@ -190,6 +193,15 @@ impl Record {
     /// The bytes of its Raft entry.
     pub fn encode(&self) -> Vec<u8> {
         postcard::to_extend(self, vec![VERSION]).expect("a record serializes")
+    }
+
+    /// The number in a Raft entry that holds a [`Record::Lead`]. Longer entries are not decoded.
+    pub fn leader_nonce(bytes: &[u8]) -> Option<u64> {
+        const LONGEST_BYTES: usize = 12;
+        match (bytes.len() <= LONGEST_BYTES).then(|| Record::decode(bytes))?? {
+            Record::Lead(nonce) => Some(nonce),
+            _ => None,
+        }
     }
 
     /// The record in a Raft entry, unless a newer version wrote it.

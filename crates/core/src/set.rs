@@ -16,6 +16,7 @@ use crate::head::Retained;
 use crate::ids::{BatchId, Incarnation, Serial, ServerId, SessionId};
 use crate::marks::{Covers, Marks};
 use crate::record::Cover;
+use crate::recovery::lineage::{Epoch, Lineage};
 use crate::session::Session;
 
 /// One set of servers.
@@ -92,6 +93,8 @@ pub struct Excerpt {
     pub shape: Shape,
     /// The last Raft entry applied.
     pub applied: u64,
+    /// That entry's epoch.
+    pub epoch: Epoch,
     /// The last position given out.
     pub position: Position,
     /// How much of the log is remembered.
@@ -104,6 +107,11 @@ pub struct Excerpt {
 }
 
 impl Excerpt {
+    /// The end of the history that this was taken from.
+    pub fn lineage(&self) -> Lineage {
+        Lineage::ending(self.applied, self.epoch)
+    }
+
     /// The holder of one of this set's seats.
     pub fn member(&self, server: ServerId) -> &Member {
         &self.set.members[server.place(self.shape)]

@@ -13,6 +13,7 @@ use shardwright_core::ids::{ServerId, SetId};
 use shardwright_core::record::Record;
 use shardwright_store::{StoreError, note};
 
+use crate::boot;
 use crate::context::{Context, Stop};
 use crate::server::Server;
 
@@ -24,10 +25,7 @@ pub(crate) type Moves = BTreeMap<ServerId, Address>;
 
 /// Tells the network what earlier runs have learned. It waits for the disk.
 pub(crate) fn recall(context: &Context) -> Result<Moves, Stop> {
-    let moves: Moves = match note::load(&*context.disk, context.seat.owner(), MOVES) {
-        Err(StoreError::Damaged(_)) => Moves::new(),
-        moves => moves?.unwrap_or_default(),
-    };
+    let moves: Moves = boot::recall(context, MOVES)?.unwrap_or_default();
     moves.iter().for_each(|(&peer, address)| direct(context, peer, address));
     Ok(moves)
 }

@@ -2,27 +2,33 @@
 
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use shardwright_api::Meter;
 use shardwright_code::Code;
 use shardwright_core::index::IndexError;
+use shardwright_core::recovery::lineage::Lineage;
 use shardwright_host::{Disk, Host, Network};
 use shardwright_store::StoreError;
 
+use crate::boot::{self, Booting};
 use crate::monitor::Counters;
 use crate::peers::Peers;
 use crate::watch::Watch;
-use crate::{IndexDir, Seat, Settings, Surroundings, boot};
+use crate::{IndexDir, Seat, Settings, Surroundings};
 
 /// Why a server's process must end.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Stop {
-    /// Its Raft log or index is damaged or out of date. Started again, it rejoins by itself as a
-    /// new incarnation.
-    #[error("{0}; this server will rejoin as a new incarnation")]
+    /// Its Raft log or index is damaged or out of date. Started again, it asks to rejoin as a new
+    /// incarnation, and carries on as before if its files turn out to be sound.
+    #[error("{0}; this server will restart, and ask to rejoin as a new incarnation")]
     Restart(String),
     /// It needs an operator: the disk fails, or the directory is not its own.
     #[error("{0}")]
     Fatal(String),
+    /// Its disk has no room for something that cannot wait.
+    #[error("the disk is full")]
+    Full,
     /// Its set has been drained and removed, so it has nothing more to do, ever.
     #[error("this server's set has been removed from the cluster")]
     Removed,
@@ -35,6 +41,7 @@ impl From<StoreError> for Stop {
     fn from(error: StoreError) -> Stop {
         match error {
             StoreError::Damaged(_) => Stop::Restart(error.to_string()),
+            StoreError::Full => Stop::Full,
             _ => Stop::Fatal(error.to_string()),
         }
     }
@@ -70,6 +77,9 @@ pub(crate) struct Context {
     pub(crate) peers: Arc<Peers>,
     pub(crate) counters: Counters,
     pub(crate) meter: Meter,
+    pub(crate) booting: Booting,
+    /// On a subscriber, the end of the history that it has followed, in this run or earlier ones.
+    pub(crate) followed: Mutex<Lineage>,
     stop: Watch<Option<Stop>>,
 }
 
@@ -90,6 +100,8 @@ impl Context {
             peers,
             counters: Counters::new(seat.shape),
             meter: Meter::default(),
+            booting: Booting::new(),
+            followed: Mutex::default(),
             stop: Watch::new(None),
         }
     }
@@ -114,10 +126,9 @@ impl Context {
         }
     }
 
-    pub(crate) async fn stopped(&self) -> Stop {
+    pub(crate) async fn stopped(self: &Arc<Self>) -> Stop {
         let stop = self.stop.wait(Clone::clone).await;
         let Stop::Restart(_) = stop else { return stop };
-        let disk = self.disk.clone();
-        self.host.blocking(move || boot::disown(&*disk)).await.err().unwrap_or(stop)
+        boot::on_disk(self, boot::mark_as_doubtful).await.err().unwrap_or(stop)
     }
 }

@@ -17,6 +17,7 @@ mod budget;
 mod chores;
 mod compactor;
 mod context;
+mod divergence;
 mod download;
 mod expirer;
 #[cfg(test)]
@@ -51,7 +52,7 @@ use shardwright_core::index::{self, Index};
 use shardwright_host::{Disk, Host, Inbox, Lane, Network};
 use shardwright_store::{IndexSizes, LsmIndex};
 
-pub use crate::boot::format;
+pub use crate::boot::{abandon_history, format};
 use crate::context::Context;
 pub use crate::context::Stop;
 use crate::keyring::Keeper;
@@ -168,7 +169,12 @@ impl Node {
         let booting = node.clone();
         context.spawn_vital(async move {
             let context = &booting.context;
-            let server = Server::start(context, boot::boot(context).await?).await?;
+            let start = async { Server::start(context, boot::boot(context).await?).await };
+            let server = tokio::select! {
+                biased;
+                server = start => server?,
+                never = boot::announce(context) => match never {},
+            };
             booting.keeper.start(&server.order);
             booting.server.set(Some(server));
             Ok(())

@@ -9,9 +9,11 @@ use shardwright_core::ids::{Incarnation, PackId};
 use shardwright_core::index::Row;
 use shardwright_core::placement::Fitness;
 use shardwright_core::record::{Cover, Record, Rejoin};
+use shardwright_core::recovery::attendance::Stage;
+use shardwright_core::recovery::lineage::Lineage;
+use shardwright_core::recovery::witness::Stamp;
 use shardwright_core::rows::{Extent, Pack};
 use shardwright_core::seal::Sealed;
-use shardwright_core::witness::Stamp;
 use shardwright_host::Frame;
 
 use crate::gateway::Loans;
@@ -32,6 +34,9 @@ pub(crate) enum Body {
     Ping {
         /// The receiver's run that the sender has admitted.
         cleared: Option<u64>,
+        stage: Stage,
+        /// The sender's Raft term, as it is now.
+        term: u64,
         clock: Clock,
         report: Report,
     },
@@ -39,6 +44,8 @@ pub(crate) enum Body {
     Behind {
         run: u64,
     },
+    /// The sender has halted, because these two histories have diverged. Only voters are sent them.
+    Halted(Vec<Lineage>),
     Notice(Notice),
     Request(u64, Request),
     Reply(u64, Reply),
@@ -60,6 +67,8 @@ pub(crate) struct Report {
     pub(crate) status: NodeStatus,
     /// It has loaded its disk, and takes shares.
     pub(crate) serving: bool,
+    /// It is a voter with no change of its seat under way.
+    pub(crate) is_seated: bool,
     /// It is about to stop, and should be given no work that another can do.
     pub(crate) leaving: bool,
     pub(crate) room: Room,
@@ -107,6 +116,12 @@ pub(crate) enum Notice {
     Propose(Record),
     /// From the leader, to those who are waiting for it. Others learn with the next entries.
     Committed(Commit),
+    /// A committed history for the receiver to compare with its own.
+    History {
+        history: Lineage,
+        /// It is the sender's, who was shown too little of the receiver's to compare the two.
+        is_own: bool,
+    },
     /// From a subscriber to its relay: pass this on to the leader, once.
     Suggest(Record),
 }

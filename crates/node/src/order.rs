@@ -132,20 +132,22 @@ impl Order {
     }
 }
 
-/// Fails if the seat is no longer this machine's, or no longer this incarnation's.
-pub(crate) fn check_seat(
+/// Whether the seat has passed to a later incarnation. It fails if another machine has the seat.
+pub(crate) fn is_superseded(
     excerpt: &Excerpt,
     me: ServerId,
     incarnation: Incarnation,
     tenure: u64,
-) -> Result<(), Stop> {
+) -> Result<bool, Stop> {
     if excerpt.catalog.addresses.get(&me).is_some_and(|known| known.tenure > tenure) {
         return Err(Stop::Replaced);
     }
-    if excerpt.member(me).incarnation > incarnation {
-        return Err(Stop::Restart("a later incarnation has taken this server's seat".into()));
-    }
-    Ok(())
+    Ok(excerpt.member(me).incarnation > incarnation)
+}
+
+/// Why a server stops once [`is_superseded`] says so.
+pub(crate) fn superseded() -> Stop {
+    Stop::Restart("a later incarnation has taken this server's seat".into())
 }
 
 #[cfg(test)]
@@ -163,10 +165,13 @@ mod tests {
         Arc::make_mut(&mut excerpt.catalog).addresses.insert(ServerId(1), address);
         Arc::make_mut(&mut Arc::make_mut(&mut excerpt.set).members)[1].incarnation = Incarnation(2);
         let check = |me, incarnation, tenure| {
-            check_seat(&excerpt, ServerId(me), Incarnation(incarnation), tenure)
+            is_superseded(&excerpt, ServerId(me), Incarnation(incarnation), tenure)
         };
         assert_eq!(check(1, 1, 0), Err(Stop::Replaced));
-        assert!(matches!(check(1, 1, 7), Err(Stop::Restart(_))));
-        assert_eq!([check(1, 2, 7), check(1, 2, 8), check(0, 1, 0)], [Ok(()), Ok(()), Ok(())]);
+        assert_eq!(check(1, 1, 7), Ok(true));
+        assert_eq!(
+            [check(1, 2, 7), check(1, 2, 8), check(0, 1, 0)],
+            [Ok(false), Ok(false), Ok(false)]
+        );
     }
 }

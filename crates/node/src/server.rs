@@ -4,12 +4,14 @@ use std::sync::{Arc, Weak};
 
 use shardwright_api::Phase;
 use shardwright_core::effect::Effect;
+use shardwright_core::flaws::Flaw;
 use shardwright_core::ids::{Incarnation, ServerId};
 use shardwright_core::record::{Record, Rejoin};
+use shardwright_core::recovery::attendance::Stage;
 use shardwright_host::Lane;
 use shardwright_store::Delivery;
 
-use crate::boot::Loaded;
+use crate::boot::{Contents, Loaded};
 use crate::context::{Context, Stop};
 use crate::gateway::Gateway;
 use crate::holder::Holder;
@@ -35,12 +37,14 @@ pub(crate) struct Server {
 
 impl Server {
     pub(crate) async fn start(context: &Arc<Context>, loaded: Loaded) -> Result<Arc<Server>, Stop> {
-        let Loaded { incarnation, durable, shares, moves } = loaded;
+        let Loaded { contents, moves, term, attendance } = loaded;
+        let Contents { incarnation, durable, shares } = contents;
         let (order, holder) = match durable {
-            Some(durable) => {
+            Some(mut durable) => {
+                durable.enter_term(term);
                 let (excerpt, table) = durable.packs();
                 let holder = Holder::open(context, incarnation, shares, excerpt, table).await?;
-                let voter = Voter::start(context, incarnation, durable, holder.clone());
+                let voter = Voter::start(context, incarnation, durable, attendance, holder.clone());
                 context.host.spawn(chores::tidy(context.clone(), voter.clone()));
                 context.host.spawn(expirer::run(context.clone(), voter.clone()));
                 (Order::Voter(voter), holder)
@@ -76,11 +80,13 @@ impl Server {
     fn sponsor(&self, rejoin: Rejoin, responder: Responder) {
         let (context, order) = (self.context.clone(), self.order.clone());
         self.context.host.spawn(async move {
-            // Without a majority the record would lie in a log until a lost disk is found, and
-            // then depose the very server whose disk had brought the majority back.
+            // Without a majority the record would lie in a log until a lost disk is found. That
+            // may be the asker's own, and then it no longer wants a new incarnation.
             let outcome = async {
                 let excerpt = order.current().await;
+                let has_disk = context.peers.stage_of(rejoin.server).is_some_and(Stage::has_disk);
                 match excerpt.catalog.phases.get(&rejoin.server.set(excerpt.shape)) {
+                    _ if has_disk && !Flaw::DeposeFoundDisk.is_planted() => Reply::Refused,
                     None => Reply::Refused,
                     Some(Phase::Removed) => Reply::Rejoin(Effect::Overtaken),
                     Some(_) => Reply::Rejoin(order.propose(Record::Rejoin(rejoin)).await),
@@ -99,6 +105,7 @@ impl Handler for Server {
             Notice::Raft(message) => voter.step(from, message),
             Notice::Propose(record) => voter.order(from, record),
             Notice::Committed(commit) => voter.learn(commit),
+            Notice::History { history, is_own } => voter.compare_history(from, history, is_own),
             Notice::Suggest(record) => voter.suggest(record),
         }
     }

@@ -26,6 +26,9 @@ impl Node {
     where
         F: Future<Output = Result<T>>,
     {
+        if self.context.peers.is_halted() {
+            return Err(self.timed_out());
+        }
         let work = async { work(self.server.wait(Clone::clone).await).await };
         let done = self.context.host.timeout(self.context.settings.request_timeout(), work).await;
         done.unwrap_or_else(|| Err(self.timed_out()))

@@ -25,6 +25,9 @@ pub struct Settings {
     /// How often a server tells its set how it is doing. It is taken to be down after four times as
     /// long, and says what it holds after twice as long.
     pub ping_ms: u64,
+    /// After a restart, how long a voter must be silent before the others go ahead without it. From
+    /// then on it counts as one of the F failures, should one of their disks be an old copy.
+    pub silence_limit_ms: u64,
     /// How long a server that is told to stop goes on taking requests, while it fails health checks.
     pub stop_notice_ms: u64,
     /// How long it then waits for the requests that it has taken.
@@ -116,6 +119,7 @@ impl Default for Settings {
             request_timeout_ms: 8000,
             election_timeout_ms: 600,
             ping_ms: 250,
+            silence_limit_ms: 5000,
             stop_notice_ms: 500,
             stop_timeout_ms: 10_000,
             dispersal: Disperser::Any,
@@ -159,6 +163,7 @@ impl Settings {
             ("stop_notice_ms", self.stop_notice_ms, 0, 3_600_000),
             ("stop_timeout_ms", self.stop_timeout_ms, 0, 3_600_000),
             ("ping_ms", self.ping_ms, 10, 5000),
+            ("silence_limit_ms", self.silence_limit_ms, 1000, 3_600_000),
             ("pack_bytes", self.pack_bytes, 64, 8 * MIB),
             ("pack_wait_ms", self.pack_wait_ms, 0, 60_000),
             ("dispersal_bytes", self.dispersal_bytes, 1, 1024 * MIB),
@@ -192,6 +197,11 @@ impl Settings {
 
     pub(crate) fn ping_interval(&self) -> Duration {
         Duration::from_millis(self.ping_ms)
+    }
+
+    /// It is never shorter than a few pings, or a peer could be given up between two of them.
+    pub(crate) fn silence_limit(&self) -> Duration {
+        Duration::from_millis(self.silence_limit_ms.max(4 * self.ping_ms))
     }
 
     /// The free space to keep on a file system of this size.

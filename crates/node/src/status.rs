@@ -6,10 +6,13 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use shardwright_api::{Error, NodeState, NodeStatus, Status, Tally};
 use shardwright_code::Shape;
+use shardwright_core::ids::ServerId;
 use shardwright_core::membership::raft_id;
+use shardwright_core::recovery::attendance::Stage;
 use shardwright_core::strain::Strain;
 
 use crate::context::Context;
+use crate::divergence;
 use crate::monitor::{Events, WINDOW, Window};
 use crate::order::Order;
 use crate::server::Server;
@@ -21,7 +24,8 @@ pub(crate) async fn report(server: Arc<Server>) {
         let mut report = server.holder.report();
         if let Some(voter) = server.order.voter() {
             report.status.disk_bytes += voter.disk_bytes();
-            if !voter.is_seated(raft_id(context.seat.me, server.incarnation)) {
+            report.is_seated = voter.is_seated(raft_id(context.seat.me, server.incarnation));
+            if !report.is_seated || context.peers.is_halted() {
                 (report.status.state, report.settled_at) = (NodeState::Recovering, None);
             }
         }
@@ -50,6 +54,8 @@ pub(crate) struct Roll {
     pub(crate) nodes: Vec<NodeStatus>,
     /// For each that is alive, the Raft index at which it has nothing left to do, if there is one.
     pub(crate) settled_at: Vec<Option<u64>>,
+    /// How many are asking to rejoin, because they have no usable disk.
+    pub(crate) diskless: usize,
     /// What those have answered lately.
     pub(crate) tally: Box<Tally>,
 }
@@ -66,7 +72,9 @@ pub(crate) fn roll(context: &Context) -> Roll {
         let state = if alive { report.status.state } else { NodeState::Down };
         NodeStatus { id: id.0, set: set.0, state, ..report.status }
     });
-    Roll { nodes: nodes.collect(), settled_at, tally }
+    let is_diskless = |&id: &ServerId| context.peers.stage_of(id) == Some(Stage::Diskless);
+    let diskless = set.servers(context.seat.shape).filter(is_diskless).count();
+    Roll { nodes: nodes.collect(), settled_at, diskless, tally }
 }
 
 impl Roll {
@@ -86,8 +94,8 @@ impl Roll {
     /// Why the set is short of a majority, if it is.
     pub(crate) fn problem(&self, shape: Shape) -> Option<String> {
         let alive = self.nodes.iter().filter(|node| node.state != NodeState::Down);
-        let diskless = alive.clone().filter(|node| node.incarnation == 0).count();
-        let (servers, with_disks) = (shape.servers(), alive.count() - diskless);
+        let with_disks = alive.filter(|node| node.incarnation > 0).count();
+        let (servers, diskless) = (shape.servers(), self.diskless);
         if diskless > shape.faults().into() {
             return Some(format!(
                 "{diskless} of {servers} servers have lost their disks, and at most {} may; the cluster \
@@ -137,10 +145,15 @@ pub(crate) fn timed_out(context: &Context, order: Option<&Order>) -> Error {
 fn problem(context: &Context, order: Option<&Order>) -> Option<String> {
     let of_set = || roll(context).problem(context.seat.shape);
     match order {
+        _ if let Some(problem) = divergence::problem(context) => Some(problem),
         Some(order) if order.leader().is_some() => None,
         Some(Order::Voter(_)) => of_set().or_else(|| Some("no leader has been elected".into())),
         Some(Order::Subscriber(_)) => Some("no voter that knows of a leader can be reached".into()),
-        None => of_set().or_else(|| Some("this server is starting or rejoining".into())),
+        None => Some(match (of_set(), context.booting.obstacle()) {
+            (Some(of_set), Some(own)) => format!("{of_set}; here, {own}"),
+            (Some(problem), None) | (None, Some(problem)) => problem,
+            (None, None) => "this server is starting".into(),
+        }),
     }
 }
 

@@ -87,6 +87,6 @@ impl Roll {
     fn silent(server: &Server, set: SetId) -> Roll {
         let servers = set.servers(server.context.seat.shape);
         let nodes = servers.map(|id| NodeStatus { id: id.0, set: set.0, ..NodeStatus::default() });
-        Roll { nodes: nodes.collect(), settled_at: Vec::new(), tally: Box::default() }
+        Roll { nodes: nodes.collect(), settled_at: Vec::new(), diskless: 0, tally: Box::default() }
     }
 }

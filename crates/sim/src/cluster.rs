@@ -248,7 +248,7 @@ impl Cluster {
         let seems_old = self.set_of(id) > 0 && self.server(id).missed_shares;
         let (justified, what, max_delay_ms) = match stop {
             Stop::Restart(_) => (self.is_harmed(id) || seems_old, "stop: to rejoin", 20),
-            Stop::Fatal(_) => (self.server(id).may_stop, "stop: fatal", 1000),
+            Stop::Fatal(_) | Stop::Full => (self.server(id).may_stop, "stop: fatal", 1000),
             Stop::Removed => return self.retire(id),
             Stop::Replaced => panic!("stopped: server {id} gave way, but has the latest tenure"),
         };

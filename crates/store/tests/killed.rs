@@ -6,6 +6,7 @@ use std::process::{Command, Stdio};
 use std::sync::Arc;
 use std::time::Duration;
 
+use shardwright_core::ids::Incarnation;
 use shardwright_core::ids::{Owner, ServerId};
 use shardwright_core::index::{Change, Index};
 use shardwright_host::Disk;
@@ -74,7 +75,7 @@ fn a_killed_process_keeps_what_it_made_durable() {
         return work_until_killed(dir.as_ref());
     }
     let dir = tempfile::tempdir().unwrap();
-    RaftLog::create(lock(dir.path()), OWNER, Base::default()).unwrap();
+    RaftLog::create(lock(dir.path()), OWNER, Incarnation::FIRST, Base::default()).unwrap();
     LsmIndex::create(lock(dir.path()), OWNER, IndexSizes::default()).unwrap();
     for kill in 0..40 {
         let mut command = Command::new(std::env::current_exe().unwrap());

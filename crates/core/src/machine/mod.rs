@@ -72,6 +72,9 @@ impl Machine {
     pub fn apply(&mut self, index: u64, term: u64, payload: Payload) -> Result<()> {
         assert_eq!(index, self.head.applied + 1, "entries are applied in order");
         (self.head.applied, self.head.term) = (index, term);
+        let nonce =
+            if let Payload::Record(Record::Lead(nonce)) = payload { Some(nonce) } else { None };
+        self.head.lineage.extend(term, nonce);
         self.freed_extents = 0;
         match payload {
             Payload::Empty => {}
@@ -116,6 +119,7 @@ impl Machine {
                 self.locate(server, incarnation, at, tenure)
             }
             Record::Expire(expiry) => self.expire(expiry)?,
+            Record::Lead(_) => {}
         }
         Ok(())
     }

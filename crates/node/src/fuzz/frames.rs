@@ -18,6 +18,7 @@ use shardwright_core::ids::{Incarnation, ServerId};
 use shardwright_core::membership::server_of;
 use shardwright_core::question::ExtentsIn;
 use shardwright_core::record::Rejoin;
+use shardwright_core::recovery::lineage::Lineage;
 use shardwright_core::rows::Pack;
 use shardwright_host::{Frame, Host, Inbox, Lane, MemoryDisk, Network, TokioRuntime};
 use tokio::sync::mpsc;
@@ -131,6 +132,15 @@ impl Meddler {
                     }
                     STRANGER
                 }
+                // A server that shows a made-up history is lying, and rightly halts a voter.
+                Some(Envelope {
+                    body: Body::Request(_, Request::Relay(Errand::Follow(follow))),
+                    ..
+                }) if follow.followed != Lineage::default() => continue,
+                Some(Envelope {
+                    body: Body::Halted(_) | Body::Notice(Notice::History { .. }),
+                    ..
+                }) => STRANGER,
                 Some(Envelope { body: Body::Request(_, Request::Rejoin(_)), .. }) => STRANGER,
                 Some(mutant) if mutant.stamp != stamp => STRANGER,
                 _ => sent.from,
@@ -163,6 +173,7 @@ fn rare_requests(body: &Body) -> impl Iterator<Item = Body> + use<> {
             ])),
             Request::Relay(Errand::Follow(Follow {
                 since: 1,
+                followed: Lineage::default(),
                 is_urgent: true,
                 loaded: Loaded::Through(*id),
             })),

@@ -106,7 +106,12 @@ impl Sessions {
         let (server, nonce) = (self.context.seat.me, self.context.host.random());
         let seen = self.order.current().await.applied;
         match self.order.propose(Record::OpenSession { set, server, nonce, seen }).await {
-            Effect::Opened(id) => Some(Arc::new(Session { set, id, batches: Mutex::default() })),
+            Effect::Opened(id) => {
+                // A session's id is a Raft index, which a diverged history may give out too. With a
+                // random first number, the packs of the two are still never taken for each other.
+                let batches = Batches { next: nonce >> 32, ..Batches::default() };
+                Some(Arc::new(Session { set, id, batches: Mutex::new(batches) }))
+            }
             _ => None,
         }
     }

@@ -10,7 +10,7 @@ use super::counters::{VALID, named};
 use crate::context::Context;
 use crate::order::Order;
 use crate::server::Server;
-use crate::{Node, status};
+use crate::{Node, divergence, status};
 
 impl Node {
     /// This server's metrics. It asks nobody, and waits for nothing.
@@ -22,6 +22,8 @@ impl Node {
         let leader = server.as_ref().and_then(|server| server.order.leader());
         snapshot.flag("has_leader", "Whether this server knows of a leader.", leader.is_some());
         snapshot.flag("is_leader", "Whether it leads.", leader == Some(self.context.seat.me));
+        let help = "Whether it, or a voter that it hears, has stopped for a diverged history.";
+        snapshot.flag("history_diverged", help, divergence::problem(&self.context).is_some());
         if let Some(server) = server {
             snapshot.of_order(&server);
             snapshot.of_work(&server);

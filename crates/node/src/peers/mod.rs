@@ -2,24 +2,29 @@
 
 mod calls;
 mod contacts;
+mod halt;
 mod pings;
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use shardwright_core::flaws::Flaw;
 use shardwright_core::ids::ServerId;
-use shardwright_core::witness::{Stamp, Witness};
-use shardwright_host::{Host, Lane, Network};
+use shardwright_core::recovery::attendance::Stage;
+use shardwright_core::recovery::startup::Ping;
+use shardwright_core::recovery::witness::{Stamp, Witness};
+use shardwright_host::{Host, Lane, Moment, Network};
 
 use self::calls::Calls;
 pub(crate) use self::calls::Responder;
 use self::contacts::Contacts;
 use self::pings::Heard;
 pub(crate) use self::pings::Presence;
+use crate::divergence::Divergence;
 use crate::message::{Body, Envelope, Notice, Reply, Report, Request};
 use crate::watch::Watch;
 use crate::{Seat, Settings};
@@ -38,6 +43,8 @@ pub(crate) struct Peers {
     /// Nothing is heard until this has been loaded, or an old disk might go unnoticed.
     witness: OnceLock<Mutex<Witness>>,
     stamp: Mutex<Option<Stamp>>,
+    stage: Mutex<Stage>,
+    term: AtomicU64,
     report: Mutex<Report>,
     presence: Mutex<Presence>,
     heard: Mutex<BTreeMap<ServerId, Heard>>,
@@ -49,6 +56,10 @@ pub(crate) struct Peers {
     handler: OnceLock<Weak<dyn Handler>>,
     /// The peer that has seen this server's disk get further than it is.
     accuser: Watch<Option<ServerId>>,
+    /// Why this server has halted, if it has.
+    divergence: Watch<Option<Arc<Divergence>>>,
+    /// The last voter to say that it has halted, and when.
+    halted_peer: Mutex<Option<(ServerId, Moment)>>,
     silenced: AtomicBool,
 }
 
@@ -64,6 +75,8 @@ impl Peers {
             network,
             witness: OnceLock::new(),
             stamp: Mutex::new(None),
+            stage: Mutex::default(),
+            term: AtomicU64::new(0),
             report: Mutex::default(),
             presence: Mutex::new(Presence::Staying),
             heard: Mutex::default(),
@@ -73,6 +86,8 @@ impl Peers {
             calls: Calls::new(host.random()),
             handler: OnceLock::new(),
             accuser: Watch::new(None),
+            divergence: Watch::new(None),
+            halted_peer: Mutex::new(None),
             silenced: AtomicBool::new(false),
             host,
         }
@@ -93,12 +108,30 @@ impl Peers {
         !self.silenced.swap(true, Ordering::SeqCst)
     }
 
+    /// All that has been witnessed, this server's own progress included.
     pub(crate) fn witnessed(&self) -> Witness {
-        self.witness.get().map(|witness| witness.lock().clone()).unwrap_or_default()
+        let mut witness = self.witness().lock().clone();
+        if let Some(stamp) = *self.stamp.lock() {
+            witness.admit(self.seat.me, stamp);
+        }
+        witness
     }
 
-    pub(crate) fn set_stamp(&self, stamp: Stamp) {
-        *self.stamp.lock() = Some(stamp);
+    /// Stamps every message from now on, unless an earlier run of this server got further.
+    pub(crate) fn speak_as(&self, mut stamp: Stamp) -> bool {
+        if Flaw::TrustOldShares.is_planted() && !self.seat.is_voter() {
+            stamp.origin = u64::MAX;
+        }
+        let is_admitted = self.witness().lock().admit(self.seat.me, stamp);
+        if is_admitted {
+            let earlier = self.stamp.lock().replace(stamp);
+            assert!(earlier.is_none(), "a run of a server speaks as one incarnation");
+        }
+        is_admitted
+    }
+
+    fn witness(&self) -> &Mutex<Witness> {
+        self.witness.get().expect("a server listens before it loads its disk")
     }
 
     /// Call this after a write is durable, and before anything that relies on it is sent. A voter
@@ -109,6 +142,15 @@ impl Peers {
 
     pub(crate) async fn accuser(&self) -> ServerId {
         self.accuser.wait(|accuser| *accuser).await
+    }
+
+    /// Notes that a peer knows of writes that this server's disk lacks.
+    pub(crate) fn accused_by(&self, peer: ServerId) {
+        self.accuser.set(Some(peer));
+    }
+
+    pub(crate) fn is_accused(&self) -> bool {
+        self.accuser.get().is_some()
     }
 
     /// Sends a notice, perhaps to this server itself. Returns `false` if it is surely lost.
@@ -122,6 +164,12 @@ impl Peers {
             tracing::warn!(%from, "dropped a malformed frame");
             return;
         };
+        match body {
+            Body::Halted(histories) => return self.heard_of_halt(from, histories),
+            _ if body.is_harmless() || !self.is_halted() => {}
+            Body::Request(id, _) => return self.refuse_as_halted(from, lane, id),
+            _ => return,
+        }
         if self.seat.is_foreign(from) {
             return self.receive_foreign(from, lane, body);
         }
@@ -138,11 +186,12 @@ impl Peers {
             (None, _) => return,
         }
         match body {
-            Body::Ping { cleared, clock, report } => {
-                self.pinged(from, stamp, cleared, clock, report)
+            Body::Ping { cleared, stage, term, clock, report } => {
+                let is_answer = cleared.is_some() && cleared == self.run();
+                self.pinged(from, stamp, Ping { stage, term, is_answer }, clock, report)
             }
-            Body::Behind { run } if self.run() == Some(run) => self.accuser.set(Some(from)),
-            Body::Behind { .. } => {}
+            Body::Behind { run } if self.run() == Some(run) => self.accused_by(from),
+            Body::Behind { .. } | Body::Halted(_) => {}
             Body::Request(id, request) => self.request(from, lane, id, request),
             Body::Notice(_) | Body::Reply(..) => self.deliver(from, body),
         }
@@ -170,7 +219,7 @@ impl Peers {
     }
 
     fn send(&self, to: ServerId, lane: Lane, body: Body) -> bool {
-        if self.silenced.load(Ordering::SeqCst) {
+        if self.silenced.load(Ordering::SeqCst) || self.is_halted() && !body.is_harmless() {
             return false;
         }
         if to == self.seat.me {

@@ -1,10 +1,15 @@
-//! Who seems to be alive. It is only ever a guess, used to save time and bytes.
+//! Who seems to be alive. Mostly that is a guess, used to save time and bytes. After a restart it
+//! also decides whom to wait for, by the rules in `shardwright_core::recovery::attendance`.
 
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use shardwright_api::NodeState;
 use shardwright_core::ids::ServerId;
-use shardwright_core::witness::Stamp;
+use shardwright_core::recovery::attendance::Stage;
+use shardwright_core::recovery::startup::Ping;
+use shardwright_core::recovery::witness::Stamp;
 use shardwright_host::{Lane, Moment};
 
 use super::Peers;
@@ -35,7 +40,7 @@ pub(super) struct Heard {
     at: Option<Moment>,
     /// When this changes, the peer is pinged back at once.
     phase: Phase,
-    cleared_us: bool,
+    ping: Ping,
     sent_us: u64,
     round_trip: Option<Duration>,
     report: Report,
@@ -128,29 +133,54 @@ impl Peers {
             .collect()
     }
 
-    /// How many peers have compared this run with what they remember, and found nothing wrong.
-    pub(crate) fn clearances(&self) -> usize {
-        self.heard.lock().values().filter(|heard| heard.cleared_us).count()
+    pub(crate) fn set_stage(&self, stage: Stage) {
+        *self.stage.lock() = stage;
+    }
+
+    /// Call this before anything is sent in a new term, so that no ping understates it.
+    pub(crate) fn raise_term(&self, term: u64) {
+        self.term.fetch_max(term, Ordering::SeqCst);
+    }
+
+    /// How far a server of this set has got with starting, if it seems to be alive.
+    pub(crate) fn stage_of(&self, server: ServerId) -> Option<Stage> {
+        if server == self.seat.me {
+            return Some(*self.stage.lock());
+        }
+        let all = self.heard.lock();
+        all.get(&server).filter(|heard| self.is_alive(heard)).map(|heard| heard.ping.stage)
+    }
+
+    /// The last ping of each peer that seems to be alive.
+    pub(crate) fn pings(&self) -> BTreeMap<ServerId, Ping> {
+        let all = self.heard.lock();
+        let alive = all.iter().filter(|(_, heard)| self.is_alive(heard));
+        alive.map(|(&peer, heard)| (peer, heard.ping)).collect()
+    }
+
+    /// How many other voters are alive, and have no change of their seats under way.
+    pub(crate) fn seated_peers(&self) -> usize {
+        let is_seated = |report: &Report, alive| alive && report.is_seated;
+        self.seat.peers().filter(|&peer| self.look(peer, is_seated) == Some(true)).count()
     }
 
     pub(super) fn pinged(
         &self,
         from: ServerId,
         stamp: Option<Stamp>,
-        cleared: Option<u64>,
+        ping: Ping,
         clock: Clock,
         report: Report,
     ) {
         let (run, hears_us) = (stamp.map(|stamp| stamp.run), clock.echo_us.is_some());
         let phase = Phase { run, serving: report.serving, hears_us };
-        let cleared_us = stamp.is_some() && cleared.is_some() && cleared == self.run();
         let now = self.host.now();
         let round_trip = clock
             .echo_us
-            .filter(|_| cleared_us)
+            .filter(|_| ping.is_answer)
             .map(|echo| now.saturating_sub(Duration::from_micros(echo)));
         let heard =
-            Heard { at: Some(now), phase, cleared_us, sent_us: clock.sent_us, round_trip, report };
+            Heard { at: Some(now), phase, ping, sent_us: clock.sent_us, round_trip, report };
         let before = self.heard.lock().insert(from, heard);
         if before.is_none_or(|before| before.phase != phase) {
             self.ping(from);
@@ -164,7 +194,7 @@ impl Peers {
     }
 
     fn ping(&self, peer: ServerId) {
-        let seen = self.witness.get().and_then(|witness| witness.lock().seen(peer));
+        let cleared = self.heard.lock().get(&peer).and_then(|heard| heard.phase.run);
         let report = self.report.lock().clone();
         let echo = |heard: &Heard| {
             let held = Some(self.host.since(heard.at?)).filter(|&held| held < self.silence)?;
@@ -172,11 +202,14 @@ impl Peers {
         };
         let echo_us = self.heard.lock().get(&peer).and_then(echo);
         let clock = Clock { sent_us: self.host.now().as_micros() as u64, echo_us };
-        self.send(
-            peer,
-            Lane::Order,
-            Body::Ping { cleared: seen.map(|stamp| stamp.run), clock, report },
-        );
+        // In this order, so that the term is at least what it was when the stage was reached.
+        let stage = *self.stage.lock();
+        let term = self.term.load(Ordering::SeqCst);
+        self.send(peer, Lane::Order, Body::Ping { cleared, stage, term, clock, report });
+    }
+
+    fn is_alive(&self, heard: &Heard) -> bool {
+        heard.phase.hears_us && heard.at.is_some_and(|at| self.host.since(at) < self.silence)
     }
 
     fn look<T>(&self, server: ServerId, at: impl FnOnce(&Report, bool) -> T) -> Option<T> {
@@ -185,7 +218,6 @@ impl Peers {
         }
         let all = self.heard.lock();
         let heard = all.get(&server)?;
-        let is_recent = heard.at.is_some_and(|at| self.host.since(at) < self.silence);
-        Some(at(&heard.report, is_recent && heard.phase.hears_us))
+        Some(at(&heard.report, self.is_alive(heard)))
     }
 }

@@ -10,6 +10,7 @@ use shardwright_core::effect::Effect;
 use shardwright_core::ids::{PackId, ServerId, SetId};
 use shardwright_core::question::AnyQuestion;
 use shardwright_core::record::Record;
+use shardwright_core::recovery::lineage::Lineage;
 use shardwright_core::set::{Excerpt, Size};
 
 use crate::order::Changes;
@@ -29,10 +30,12 @@ pub(crate) enum Errand {
     IsRemoved,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Follow {
     /// The Raft index that the asker has reached. The answer is never from an earlier one.
     pub(crate) since: u64,
+    /// The history that it has followed, in this run or an earlier one. The answer continues that.
+    pub(crate) followed: Lineage,
     /// The answer must be from a state that is current.
     pub(crate) is_urgent: bool,
     pub(crate) loaded: Loaded,

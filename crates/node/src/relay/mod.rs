@@ -12,15 +12,17 @@ use std::time::Duration;
 use bytes::Bytes;
 use shardwright_api::Phase;
 use shardwright_core::flaws::Flaw;
-use shardwright_core::ids::SetId;
+use shardwright_core::ids::{ServerId, SetId};
 use shardwright_core::index;
 use shardwright_core::query::State;
 use shardwright_core::question::{AnyQuestion, Reach};
+use shardwright_core::recovery::lineage::Relation;
 use tokio::sync::Semaphore;
 
 pub(crate) use self::backlist::Backlist;
 pub(crate) use self::message::{Errand, Follow, Loaded, News, Relayed, Standing, Update};
 use crate::context::Context;
+use crate::divergence;
 use crate::message::Reply;
 use crate::peers::Responder;
 use crate::voter::Voter;
@@ -65,19 +67,20 @@ impl Relay {
             return responder.reply(Reply::Refused);
         };
         self.context.counters.errands.inc();
-        let (relay, set) = (self.clone(), responder.asker.set(self.context.seat.shape));
+        let (relay, asker) = (self.clone(), responder.asker);
         let limit = match &errand {
             Errand::Ask(questions) if reach(questions) == Reach::Whole => WHOLE_TIMEOUT,
             _ => self.context.settings.request_timeout(),
         };
         self.context.host.spawn(async move {
-            let done = relay.context.host.timeout(limit, relay.perform(set, errand)).await;
+            let done = relay.context.host.timeout(limit, relay.perform(asker, errand)).await;
             responder.reply(done.flatten().map_or(Reply::Refused, Reply::Relay));
             drop(permit);
         });
     }
 
-    async fn perform(&self, set: SetId, errand: Errand) -> Option<Relayed> {
+    async fn perform(&self, asker: ServerId, errand: Errand) -> Option<Relayed> {
+        let set = asker.set(self.context.seat.shape);
         Some(match errand {
             Errand::Probe { since } => {
                 self.catch_up(since).await?;
@@ -88,7 +91,7 @@ impl Relay {
             }
             Errand::Ask(questions) => Relayed::Ask(self.answer(questions).await?),
             Errand::Follow(follow) => {
-                let news = self.news(set, follow).await?;
+                let news = self.news(asker, follow).await?;
                 Relayed::Follow(self.standing(), news)
             }
             Errand::IsRemoved => {
@@ -133,13 +136,20 @@ impl Relay {
         self.voter.read(reach, answer).await.ok()
     }
 
-    async fn news(&self, set: SetId, follow: Follow) -> Option<News> {
+    async fn news(&self, asker: ServerId, follow: Follow) -> Option<News> {
+        let set = asker.set(self.context.seat.shape);
         let voter = &self.voter;
         if follow.is_urgent {
             voter.current().await;
         }
-        self.catch_up(follow.since).await?;
+        self.catch_up(follow.since.max(follow.followed.last_index())).await?;
         let state = voter.state();
+        // Following another history, the asker would take its shares for orphans, and drop them.
+        let relation =
+            divergence::compare(&self.context, &state.head.lineage, asker, &follow.followed);
+        if relation != Relation::Consistent {
+            return None;
+        }
         let Some(excerpt) = state.head.excerpt(set) else {
             let is_removed = state.head.catalog.is(set, Phase::Removed);
             return Some(if is_removed { News::Removed } else { News::Unknown });

@@ -76,7 +76,8 @@ impl Feed {
     async fn step(&mut self, is_urgent: bool) -> Result<Step, Stop> {
         let (host, since) =
             (&self.context.host, self.excerpt.as_ref().map_or(0, |last| last.applied));
-        let errand = Errand::Follow(Follow { since, is_urgent, loaded: self.loaded });
+        let followed = self.context.followed.lock().clone();
+        let errand = Errand::Follow(Follow { since, followed, is_urgent, loaded: self.loaded });
         let asked_at = host.now();
         let answer = self.uplink.try_once(Lane::Background, errand, &mut self.patience).await;
         let Some(Relayed::Follow(_, news)) = answer else { return Ok(Step::Incomplete) };
@@ -96,6 +97,7 @@ impl Feed {
 
     fn take(&mut self, update: Update) -> Step {
         let Update { mut excerpt, catalog, sizes, is_afresh, changes, loaded } = update;
+        *self.context.followed.lock() = excerpt.lineage();
         let known = self.excerpt.take().map(|last| last.catalog);
         excerpt.catalog = catalog.or(known).unwrap_or_default();
         (self.excerpt, self.sizes) = (Some(excerpt.clone()), sizes);
@@ -148,7 +150,10 @@ pub(super) async fn run(
             }
         };
         if let Some(excerpt) = excerpt {
-            order::check_seat(&excerpt, context.seat.me, incarnation, context.network.tenure())?;
+            let tenure = context.network.tenure();
+            if order::is_superseded(&excerpt, context.seat.me, incarnation, tenure)? {
+                return Err(order::superseded());
+            }
             *subscriber.sizes.lock() = feed.sizes.clone();
             subscriber.excerpt.set(excerpt);
         }

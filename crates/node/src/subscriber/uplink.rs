@@ -95,7 +95,8 @@ impl Uplink {
             (&self.context.host, self.relay.get(), self.context.host.now());
         let mut needs_leader = lane == Lane::Order;
         if let Errand::Follow(follow) = &errand {
-            (self.known.lock().applied, needs_leader) = (follow.since, follow.is_urgent);
+            self.known.lock().applied = follow.since.max(follow.followed.last_index());
+            needs_leader = follow.is_urgent;
         }
         if needs_leader {
             self.known.lock().waiting_since.get_or_insert(sent_at);

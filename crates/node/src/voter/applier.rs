@@ -2,6 +2,7 @@
 //! compacts the index.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -153,7 +154,10 @@ impl Applier {
 
     fn publish(&self, state: State) -> Result<(), Stop> {
         let (context, excerpt) = (&self.voter.context, state.head.voters_excerpt());
-        order::check_seat(&excerpt, context.seat.me, self.incarnation, context.network.tenure())?;
+        let tenure = context.network.tenure();
+        if order::is_superseded(&excerpt, context.seat.me, self.incarnation, tenure)? {
+            self.voter.is_superseded.store(true, Ordering::Relaxed);
+        }
         self.voter.state.set(state);
         Ok(())
     }

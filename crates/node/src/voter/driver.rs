@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,18 +11,25 @@ use raft::eraftpb::{self, ConfChangeV2, EntryType, Message, MessageType};
 use raft::{RawNode, Ready, StateRole};
 use shardwright_core::ids::ServerId;
 use shardwright_core::membership::{RaftId, server_of};
+use shardwright_core::recovery::attendance::{Attendance, Stage};
+use shardwright_core::recovery::lineage::Lineage;
+use shardwright_core::recovery::startup::should_retire;
 use shardwright_store::{Ballot, Base, Entry, LogWrite, Recovered};
 use tokio::sync::{mpsc, oneshot};
 
 use super::applier::{Apply, Committed};
 use super::election::{self, Election, TICK};
+use super::history::History;
 use super::leading::Leading;
 use super::log::Log;
 use super::snapshot::{self, Fetched};
+use super::votes::Votes;
+use super::wire::Received;
 use super::writer::Job;
 use super::{Leadership, RaftMessage, Voter, wire};
 use crate::context::Stop;
 use crate::message::{Commit, Notice};
+use crate::order;
 use crate::peers::Responder;
 
 /// The most events taken in before their effects go out.
@@ -30,12 +38,20 @@ const EVENTS_PER_ROUND: usize = 1024;
 const HOUSEKEEPING_TICKS: u64 = 10;
 /// The log may grow to this many times its limit for a snapshot's sake, or a slow applier's.
 const LOG_OVERDRAFT: u64 = 4;
+/// A commit index gets a write of its own when the log has had none for this many ticks.
+const IDLE_TICKS: u64 = 3;
 /// A leader resigns when its disk has held it up for this many ticks on end: ten seconds.
 const STALL_TICKS: u64 = 500;
 
 pub(super) enum Event {
     Tick,
-    Message(Box<Message>),
+    Message(Box<Received>),
+    /// A history that a peer has sent, and whether it is that peer's own.
+    History {
+        from: ServerId,
+        history: Lineage,
+        is_own: bool,
+    },
     /// A record, and the server that is waiting for it.
     Propose(Bytes, Option<ServerId>),
     Committed(Commit),
@@ -59,6 +75,8 @@ pub(super) struct Driver {
     voter: Arc<Voter>,
     raft: RawNode<Log>,
     election: Election,
+    votes: Votes,
+    history: History,
     leading: Leading,
     writes: mpsc::UnboundedSender<Job>,
     applies: mpsc::UnboundedSender<Apply>,
@@ -72,6 +90,8 @@ pub(super) struct Driver {
     /// The last tick at which the log was not overdrawn.
     fitted_at: u64,
     is_fetching: bool,
+    /// The last commit index given to the writer, and the tick at which it was.
+    saved_commit: (u64, u64),
 }
 
 impl Driver {
@@ -79,6 +99,7 @@ impl Driver {
         voter: Arc<Voter>,
         id: RaftId,
         recovered: Recovered,
+        attendance: Attendance,
         writes: mpsc::UnboundedSender<Job>,
         applies: mpsc::UnboundedSender<Apply>,
     ) -> Driver {
@@ -91,11 +112,14 @@ impl Driver {
             skip_bcast_commit: true,
             ..election::config(&context.settings)
         };
+        let saved_commit = (recovered.ballot.commit, 0);
         let log = Log::new(recovered, &head.membership, context.host.now());
         let quiet = slog::Logger::root(slog::Discard, slog::o!());
         Driver {
             raft: RawNode::new(&config, log, &quiet).expect("Raft's configuration is valid"),
             election: Election::new(context.clone()),
+            votes: Votes::new(context.clone(), attendance),
+            history: History::new(context.clone(), head.lineage.clone()),
             leading: Leading::default(),
             writes,
             applies,
@@ -106,6 +130,7 @@ impl Driver {
             wrote_at: 0,
             fitted_at: 0,
             is_fetching: false,
+            saved_commit,
             voter,
         }
     }
@@ -132,13 +157,18 @@ impl Driver {
                 self.handle(event)?;
             }
             self.advance(None)?;
+            self.save_commit_if_idle();
         }
     }
 
     fn handle(&mut self, event: Event) -> Result<(), Stop> {
         match event {
-            Event::Tick => self.tick(),
-            Event::Message(message) => self.step(*message)?,
+            Event::Tick => self.tick()?,
+            Event::Message(received) => self.receive(*received),
+            Event::History { from, history, is_own } => {
+                self.history.follow(&self.raft.raft.raft_log);
+                self.history.shown(from, &history, is_own);
+            }
             Event::Propose(record, waiter) => self.leading.propose(record, waiter),
             Event::Committed(Commit { index, term }) => {
                 if self.raft.raft.state == StateRole::Follower && term > 0 {
@@ -158,25 +188,74 @@ impl Driver {
             Event::Fetched(fetched) => {
                 self.is_fetching = false;
                 if let Some(fetched) = fetched {
-                    // Raft decides whether the snapshot is still of use. If so it shows up in the
-                    // very next `Ready`.
-                    let _ = self.raft.step(fetched.message.clone());
-                    self.advance(Some(*fetched))?;
+                    self.install(*fetched)?;
                 }
             }
         }
         Ok(())
     }
 
-    fn tick(&mut self) {
+    /// Raft decides whether a snapshot is still of use. If so it shows up in the very next `Ready`.
+    fn install(&mut self, fetched: Fetched) -> Result<(), Stop> {
+        self.history.follow(&self.raft.raft.raft_log);
+        if !self.history.admits(server_of(fetched.message.from), &fetched.history) {
+            return Ok(());
+        }
+        let _ = self.raft.step(fetched.message.clone());
+        if self.raft.raft.snap().is_some() {
+            self.history.jump_to(fetched.history.clone());
+        }
+        self.advance(Some(fetched))
+    }
+
+    fn tick(&mut self) -> Result<(), Stop> {
         self.ticks += 1;
         self.election.tick(&mut self.raft);
+        self.votes.tick(&self.raft.raft);
+        self.release_votes();
         self.leading.tick();
         self.resign_if_stalled();
         if self.ticks.is_multiple_of(HOUSEKEEPING_TICKS) {
             self.leading.keep_house(&mut self.raft, &self.voter.state().head);
             self.compact_log();
             self.election.hand_over_if_unfit(&mut self.raft);
+        }
+        let (context, raft) = (&self.voter.context, &self.raft.raft);
+        let is_stuck =
+            TICK * (self.ticks - self.wrote_at) as u32 >= context.settings.silence_limit();
+        let answers_candidates = raft.promotable() && !is_stuck;
+        context.peers.set_stage(if answers_candidates { Stage::Voting } else { Stage::Following });
+        let is_superseded = self.voter.is_superseded.load(Ordering::Relaxed);
+        if is_superseded && should_retire(context.seat.shape, context.peers.seated_peers()) {
+            return Err(order::superseded());
+        }
+        Ok(())
+    }
+
+    /// The commit index is saved with the next entries, if they come soon. Otherwise it gets a write
+    /// of its own: after a crash it is what tells a committed history from one that may be replaced.
+    fn save_commit_if_idle(&mut self) {
+        let (saved, saved_at) = self.saved_commit;
+        if self.raft.raft.raft_log.committed > saved
+            && self.ticks >= saved_at + IDLE_TICKS
+            && self.unpersisted.is_empty()
+        {
+            let job = Job { after: None, writes: vec![self.ballot()] };
+            self.after_persisting(Some(job), Unpersisted { ready: 0, messages: Vec::new() });
+        }
+    }
+
+    fn ballot(&mut self) -> LogWrite {
+        let eraftpb::HardState { term, vote, commit, .. } = self.raft.raft.hard_state();
+        self.saved_commit = (commit, self.ticks);
+        LogWrite::Ballot(Ballot { term, vote, commit })
+    }
+
+    /// Gives Raft the votes that it has been granted, if they may elect this server.
+    fn release_votes(&mut self) {
+        let has_caught_up = self.voter.has_caught_up.load(Ordering::SeqCst);
+        for grant in self.votes.release(&self.raft.raft, has_caught_up) {
+            let _ = self.raft.step(grant);
         }
     }
 
@@ -199,19 +278,35 @@ impl Driver {
         }
     }
 
-    fn step(&mut self, message: Message) -> Result<(), Stop> {
+    fn receive(&mut self, Received { mut message, history, has_caught_up }: Received) {
         let raft = &self.raft.raft;
+        let sender = server_of(message.from);
+        self.history.follow(&raft.raft_log);
+        if !self.history.admits(sender, &history) {
+            return;
+        }
         if message.to != raft.id {
             // It is for an incarnation whose votes and log this one does not have.
-            return Ok(());
+            self.voter.is_superseded.fetch_or(message.to > raft.id, Ordering::Relaxed);
+            // A candidate that has missed this one's seating must hear from it all the same.
+            let asks_for_vote = [MessageType::MsgRequestPreVote, MessageType::MsgRequestVote];
+            if !asks_for_vote.contains(&message.msg_type) || !raft.promotable() {
+                return;
+            }
+            message.to = raft.id;
         }
         match message.msg_type {
             MessageType::MsgHeartbeat
                 if message.term >= raft.term && message.commit > raft.raft_log.last_index() =>
             {
-                return Err(Stop::Restart(
-                    "the Raft log lacks entries that it acknowledged".into(),
-                ));
+                // The leader commits only what this voter has acknowledged.
+                self.voter.context.peers.accused_by(sender);
+            }
+            MessageType::MsgRequestPreVoteResponse | MessageType::MsgRequestVoteResponse => {
+                if let Some(refusal) = self.votes.count(raft, message, has_caught_up) {
+                    let _ = self.raft.step(refusal);
+                }
+                self.release_votes();
             }
             _ if self.leading.is_excess(raft, &message) => {}
             MessageType::MsgTimeoutNow if !election::is_able(raft) => {}
@@ -224,7 +319,6 @@ impl Driver {
             // An offer that is not needed has no membership, so Raft only says how far it has got.
             _ => drop(self.raft.step(message)),
         }
-        Ok(())
     }
 
     /// Carries out everything that Raft wants done.
@@ -234,6 +328,8 @@ impl Driver {
             if !self.raft.has_ready() {
                 break;
             }
+            self.history.follow(&self.raft.raft.raft_log);
+            self.voter.context.peers.raise_term(self.raft.raft.term);
             let mut ready = self.raft.ready();
             self.leading.confirmed(ready.take_read_states());
             self.send(ready.take_messages());
@@ -287,8 +383,7 @@ impl Driver {
             self.raft.mut_store().append(&entries, self.voter.context.host.now());
             job.writes.push(LogWrite::Entries(entries));
         }
-        let eraftpb::HardState { term, vote, commit, .. } = self.raft.raft.hard_state();
-        job.writes.push(LogWrite::Ballot(Ballot { term, vote, commit }));
+        job.writes.push(self.ballot());
         Some(job)
     }
 
@@ -356,13 +451,12 @@ impl Driver {
                 continue;
             }
             self.election.sending(&self.raft.raft, &message);
+            self.votes.sending(&self.raft.raft, &message);
             let to = message.to;
-            if !self
-                .voter
-                .context
-                .peers
-                .notify(server_of(to), Notice::Raft(RaftMessage::new(message)))
-            {
+            let history = self.history.summary_for(&message);
+            let has_caught_up = self.voter.has_caught_up.load(Ordering::SeqCst);
+            let notice = Notice::Raft(RaftMessage::new(message, history, has_caught_up));
+            if !self.voter.context.peers.notify(server_of(to), notice) {
                 self.raft.report_unreachable(to);
             }
         }

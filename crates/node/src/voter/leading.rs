@@ -13,7 +13,8 @@ use raft::eraftpb::{
 use raft::{ProgressState, Raft, RawNode, ReadState, SnapshotStatus, StateRole};
 use shardwright_core::head::Head;
 use shardwright_core::ids::ServerId;
-use shardwright_core::membership::{RaftId, Step};
+use shardwright_core::membership::{RaftId, Step, server_of};
+use shardwright_core::record::Record;
 use shardwright_host::Moment;
 
 use super::log::Log;
@@ -35,6 +36,8 @@ const MAX_READS: usize = 4096;
 pub(super) struct Leading {
     /// The term that all this belongs to.
     term: u64,
+    /// The last term in which this server has proposed a [`Record::Lead`].
+    led_in: u64,
     proposals: Vec<Entry>,
     /// The servers that wait for `proposals`.
     waiters: BTreeSet<ServerId>,
@@ -88,6 +91,11 @@ impl Leading {
 
     /// Starts the rounds that are due.
     pub(super) fn flush(&mut self, node: &mut RawNode<Log>, context: &Context) {
+        if node.raft.state == StateRole::Leader && self.led_in < node.raft.term {
+            self.led_in = node.raft.term;
+            let first = Record::Lead(context.host.random()).encode();
+            node.propose(Vec::new(), first).expect("a new leader takes proposals");
+        }
         let raft = &node.raft;
         if raft.state != StateRole::Leader || raft.term != self.term {
             self.term = raft.term;
@@ -191,11 +199,14 @@ impl Leading {
             node.report_snapshot(id, SnapshotStatus::Failure);
         }
         let (newest, progress) = (head.newest_voters(), node.raft.prs());
-        if node.raft.has_pending_conf() || !newest.contains(&node.raft.id) {
+        if node.raft.has_pending_conf() {
             return;
         }
-        let caught_up =
-            |id| progress.get(id).is_some_and(|peer| peer.matched >= recent_commit.max(1));
+        // A leader whose own seat has passed on seats the others, but never removes itself.
+        let caught_up = |id| {
+            server_of(id) != server_of(node.raft.id)
+                && progress.get(id).is_some_and(|peer| peer.matched >= recent_commit.max(1))
+        };
         let membership = wire::membership(progress.conf().to_conf_state());
         if let Some(step) = membership.next_step(&newest, caught_up) {
             tracing::info!(?step, "changing Raft's membership");

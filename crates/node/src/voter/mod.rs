@@ -8,16 +8,18 @@
 mod applier;
 mod driver;
 mod election;
+mod history;
 mod leading;
 mod log;
 mod reads;
 mod rest;
 mod snapshot;
+mod votes;
 mod wire;
 mod writer;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -33,9 +35,11 @@ use shardwright_core::membership::{RaftId, raft_id};
 use shardwright_core::query::State;
 use shardwright_core::question::{Located, Question, Reach};
 use shardwright_core::record::Record;
+use shardwright_core::recovery::attendance::Attendance;
+use shardwright_core::recovery::lineage::Lineage;
 use shardwright_core::rows::Pack;
 use shardwright_core::set::Excerpt;
-use shardwright_store::{Base, LogWrite, RaftLog, Recovered};
+use shardwright_store::{Ballot, Base, LogWrite, RaftLog, Recovered};
 use tokio::sync::mpsc;
 
 use self::driver::{Driver, Event};
@@ -71,8 +75,11 @@ pub(crate) struct Durable {
 }
 
 impl Durable {
-    pub(crate) fn load(context: &Context) -> Result<Durable, Stop> {
+    pub(crate) fn load(context: &Context, incarnation: Incarnation) -> Result<Durable, Stop> {
         let (mut log, mut recovered) = RaftLog::open(context.disk.clone(), context.seat.owner())?;
+        if log.incarnation() != incarnation {
+            return Err(Stop::Restart("the Raft log is that of another incarnation".into()));
+        }
         log.limit_segment_bytes(context.settings.log_keep_bytes / 4);
         let index = context.index_dir.open()?;
         let mut machine = Machine::open(index.clone(), context.seat.shape)?;
@@ -102,6 +109,24 @@ impl Durable {
 
     pub(crate) fn progress(&self) -> u64 {
         self.log.progress()
+    }
+
+    pub(crate) fn term(&self) -> u64 {
+        self.recovered.ballot.term
+    }
+
+    /// Moves on to a term that a peer has reached, unless this voter has reached it too. It need not
+    /// be saved at once, since the next start would ask the peers again.
+    pub(crate) fn enter_term(&mut self, term: u64) {
+        if term > self.term() {
+            self.recovered.ballot =
+                Ballot { term, vote: raft::INVALID_ID, ..self.recovered.ballot };
+        }
+    }
+
+    /// Reads the whole index. Loading has read the whole Raft log already.
+    pub(crate) fn verify(&self) -> Result<(), Stop> {
+        Ok(self.index.scrub(u64::MAX)?)
     }
 
     /// The first set's excerpt, and its pack table, which is read as it is used.
@@ -141,6 +166,11 @@ pub(crate) struct Voter {
     pub(crate) backlist: Mutex<Backlist>,
     transfers: Transfers,
     log_disk_bytes: AtomicU64,
+    /// It has completed a linearizable read since it started, so its log lacks nothing that it may
+    /// have acknowledged before, even if its disk was an old copy.
+    has_caught_up: AtomicBool,
+    /// Its seat has passed to a later incarnation.
+    is_superseded: AtomicBool,
 }
 
 impl Voter {
@@ -148,6 +178,7 @@ impl Voter {
         context: &Arc<Context>,
         incarnation: Incarnation,
         durable: Durable,
+        attendance: Attendance,
         follower: Arc<dyn Follower>,
     ) -> Arc<Voter> {
         let Durable { log, recovered, owed, index, machine, state } = durable;
@@ -166,12 +197,20 @@ impl Voter {
             reads: Reads::default(),
             transfers: Transfers::default(),
             log_disk_bytes: AtomicU64::new(log.disk_bytes()),
+            has_caught_up: AtomicBool::new(false),
+            is_superseded: AtomicBool::new(false),
         });
         let writes = writer::start(&voter, log, owed);
         let applies = applier::start(&voter, incarnation, machine, follower);
         let id = raft_id(context.seat.me, incarnation);
-        context.spawn_vital(Driver::new(voter.clone(), id, recovered, writes, applies).run(inbox));
+        let driver = Driver::new(voter.clone(), id, recovered, attendance, writes, applies);
+        context.spawn_vital(driver.run(inbox));
         context.host.spawn(reads::run(voter.clone()));
+        let reader = voter.clone();
+        context.host.spawn(async move {
+            reader.current().await;
+            reader.has_caught_up.store(true, Ordering::SeqCst);
+        });
         voter
     }
 
@@ -284,7 +323,8 @@ impl Voter {
     /// Whether an incarnation votes, and would know so after a restart. Until then the voters could
     /// all forget that its swap is over, and go on needing the vote of the disk that it replaced.
     pub(crate) fn is_seated(&self, id: RaftId) -> bool {
-        self.checkpoint.get().membership.is_settled_voter(id)
+        !self.is_superseded.load(Ordering::Relaxed)
+            && self.checkpoint.get().membership.is_settled_voter(id)
     }
 
     pub(crate) fn disk_bytes(&self) -> u64 {
@@ -308,9 +348,14 @@ impl Voter {
     }
 
     pub(crate) fn step(&self, from: ServerId, message: RaftMessage) {
-        if let Some(message) = message.into_raft(from) {
-            self.offer(Event::Message(Box::new(message)));
+        if let Some(received) = message.receive(from) {
+            self.offer(Event::Message(Box::new(received)));
         }
+    }
+
+    /// Compares a history that a peer has sent with this voter's.
+    pub(crate) fn compare_history(&self, from: ServerId, history: Lineage, is_own: bool) {
+        self.offer(Event::History { from, history, is_own });
     }
 
     /// The connection to a peer has broken.

@@ -16,6 +16,7 @@ use shardwright_core::ids::ServerId;
 use shardwright_core::index::{Row, Staged};
 use shardwright_core::membership::server_of;
 use shardwright_core::query::State;
+use shardwright_core::recovery::lineage::Lineage;
 use shardwright_core::snapshot::Incoming;
 use shardwright_host::{Lane, Moment};
 use shardwright_store::Base;
@@ -52,6 +53,7 @@ impl Transfers {
 /// A snapshot that has arrived, and the message with which to show it to Raft.
 pub(super) struct Fetched {
     pub(super) message: Message,
+    pub(super) history: Lineage,
     pub(super) staged: Box<dyn Staged>,
 }
 
@@ -110,7 +112,7 @@ async fn pull(voter: &Voter, mut offer: Message) -> Option<Fetched> {
     (head.term <= offer.term).then(|| {
         let base = Base { index: head.applied, term: head.term };
         offer.set_snapshot(wire::snapshot(base, &head.membership));
-        Fetched { message: offer, staged }
+        Fetched { message: offer, history: head.lineage, staged }
     })
 }
 

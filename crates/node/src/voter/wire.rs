@@ -7,6 +7,7 @@ use raft::eraftpb::{self, ConfState, EntryType, Message, MessageType};
 use serde::{Deserialize, Serialize};
 use shardwright_core::ids::ServerId;
 use shardwright_core::membership::{Membership, RaftId, server_of};
+use shardwright_core::recovery::lineage::Lineage;
 use shardwright_store::{Base, Entry};
 
 /// One of Raft's messages.
@@ -25,10 +26,21 @@ pub(crate) struct RaftMessage {
     context: Bytes,
     /// The term, kind and data of the entries after `index`.
     entries: Vec<(u64, u8, Bytes)>,
+    history: Lineage,
+    has_caught_up: bool,
+}
+
+/// One of Raft's messages, and what it says of its sender.
+pub(super) struct Received {
+    pub(super) message: Message,
+    /// The end of what the sender knows to be committed.
+    pub(super) history: Lineage,
+    /// The sender has caught up since it last started, so its vote can be relied on.
+    pub(super) has_caught_up: bool,
 }
 
 impl RaftMessage {
-    pub(super) fn new(mut message: Message) -> RaftMessage {
+    pub(super) fn new(mut message: Message, history: Lineage, has_caught_up: bool) -> RaftMessage {
         if message.msg_type == MessageType::MsgSnapshot {
             let offered = message.get_snapshot().get_metadata();
             (message.index, message.log_term) = (offered.index, offered.term);
@@ -48,6 +60,8 @@ impl RaftMessage {
             entries: entries
                 .map(|entry| (entry.term, entry.entry_type as u8, entry.data))
                 .collect(),
+            history,
+            has_caught_up,
         }
     }
 
@@ -57,7 +71,7 @@ impl RaftMessage {
     }
 
     /// The library's message, unless this is nothing that `sender` could have sent.
-    pub(super) fn into_raft(self, sender: ServerId) -> Option<Message> {
+    pub(super) fn receive(self, sender: ServerId) -> Option<Received> {
         let kind = MessageType::from_i32(self.kind.into())?;
         let between_servers = matches!(
             kind,
@@ -79,7 +93,7 @@ impl RaftMessage {
         let entries = self.entries.into_iter().zip(self.index + 1..);
         let entries = entries
             .map(|((term, kind, data), index)| raft_entry(Entry { index, term, kind, data }));
-        Some(Message {
+        let message = Message {
             msg_type: kind,
             from: self.from,
             to: self.to,
@@ -93,7 +107,8 @@ impl RaftMessage {
             context: self.context,
             entries: entries.collect(),
             ..Message::default()
-        })
+        };
+        Some(Received { message, history: self.history, has_caught_up: self.has_caught_up })
     }
 }
 

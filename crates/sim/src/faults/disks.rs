@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use shardwright_core::ids::{Incarnation, ServerId};
-use shardwright_core::witness::Witness;
+use shardwright_core::recovery::witness::Witness;
 use shardwright_host::{DiskImage, MemoryDisk};
 use shardwright_store::{RaftLog, note};
 

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use shardwright_core::ids::Incarnation;
 
 use super::segment::Segment;
 use super::{Ballot, Base, Entry, LogWrite};
@@ -11,12 +12,15 @@ use super::{Ballot, Base, Entry, LogWrite};
 /// Everything about the log but its entries.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct State {
+    pub incarnation: Incarnation,
     pub progress: u64,
     pub ballot: Ballot,
     pub base: Base,
     pub last_index: u64,
     /// Older segments are dead. A crash may bring back any of those that were removed.
     pub first_segment: u64,
+    /// How long the segment's file was before this commit. It never gets shorter.
+    pub file_bytes: u64,
 }
 
 #[derive(Serialize, Deserialize)]

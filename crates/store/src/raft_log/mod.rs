@@ -4,9 +4,11 @@
 //! can be torn, and a bad frame with a good one after it is damage. Each commit repeats the little
 //! state that there is beside the entries, so old segments are removed without copying anything.
 //!
-//! Rot that leaves no good frame after it looks like a torn write, and is cut like one, though a bad
-//! sector may hold many commits. [`RaftLog::progress`] then goes backwards, which the other servers
-//! notice.
+//! Three things keep a lost end from passing for a torn write. After each sync the log writes an empty
+//! frame, so a bad last commit has a good frame after it; that frame is not synced, and a power cut
+//! may lose it. Each commit also records how long its file already was, which shows a file that has
+//! been cut short. And [`RaftLog::progress`] goes backwards, which this server and the others notice
+//! once they have saved it. What is left is an old disk, which `shardwright_core::recovery` allows for.
 
 mod commit;
 mod recover;
@@ -19,7 +21,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use shardwright_core::ids::Owner;
+use shardwright_core::ids::{Incarnation, Owner};
 use shardwright_host::Disk;
 
 use self::commit::{Commit, State};
@@ -106,7 +108,12 @@ pub struct RaftLog {
 
 impl RaftLog {
     /// Makes a durable log with no entries, in place of any that is there.
-    pub fn create(disk: Arc<dyn Disk>, owner: Owner, base: Base) -> Result<RaftLog> {
+    pub fn create(
+        disk: Arc<dyn Disk>,
+        owner: Owner,
+        incarnation: Incarnation,
+        base: Base,
+    ) -> Result<RaftLog> {
         disk.create_dir(DIR).map_err(|error| StoreError::io(DIR, error))?;
         segment::sync_dir(&*disk, "")?;
         for number in segment::list(&*disk)? {
@@ -114,7 +121,7 @@ impl RaftLog {
         }
         // This makes the removals durable too, before there is a commit for old files to confuse.
         let mut tip = Tip::create(&*disk, owner, 0)?;
-        let state = State { base, last_index: base.index, ..State::default() };
+        let state = State { incarnation, base, last_index: base.index, ..State::default() };
         tip.append(COMMIT, &Commit::after(state).encode(), 0)?;
         Ok(RaftLog::new(disk, state, VecDeque::new(), tip))
     }
@@ -165,8 +172,10 @@ impl RaftLog {
         }
 
         commit.state.first_segment = first_live.unwrap_or(self.tip.segment.number);
+        commit.state.file_bytes = self.tip.segment.file_bytes;
         let zeros_end = limit_bytes.min(self.tip.segment.end + self.segment_bytes / 2);
         self.tip.append(COMMIT, &commit.encode(), zeros_end)?;
+        self.tip.mark_synced()?;
         commit.update_tops(self.linked.iter_mut(), &mut self.tip.segment);
         self.state = commit.state;
 
@@ -191,6 +200,11 @@ impl RaftLog {
 
     fn segments(&self) -> impl Iterator<Item = &Segment> {
         self.linked.iter().chain([&self.tip.segment])
+    }
+
+    /// The incarnation whose votes and entries these are.
+    pub fn incarnation(&self) -> Incarnation {
+        self.state.incarnation
     }
 
     /// The number of durable commits since the log was created.

@@ -9,7 +9,7 @@ use shardwright_core::ids::Owner;
 use shardwright_host::Disk;
 
 use super::commit::{Commit, State};
-use super::segment::{self, COMMIT, LINK, Segment, Tip, damaged};
+use super::segment::{self, COMMIT, LINK, SYNCED, Segment, Tip, damaged};
 use super::{RaftLog, Recovered};
 use crate::frame::{self, HEADER_BYTES};
 use crate::{Result, StoreError};
@@ -19,6 +19,8 @@ struct Scanned {
     segment: Segment,
     commits: Vec<Commit>,
     linked: bool,
+    /// How far the remains of a torn write reach beyond the last frame.
+    torn_bytes: u64,
 }
 
 pub fn open(disk: Arc<dyn Disk>, owner: Owner) -> Result<(RaftLog, Recovered)> {
@@ -28,6 +30,7 @@ pub fn open(disk: Arc<dyn Disk>, owner: Owner) -> Result<(RaftLog, Recovered)> {
 
     let mut entries = VecDeque::new();
     let mut linked = VecDeque::new();
+    let mut torn_bytes = 0;
     for number in state.first_segment..=tip_number {
         let mut scanned = scan(&*disk, owner, number)?;
         if scanned.linked != (number < tip_number) {
@@ -39,6 +42,7 @@ pub fn open(disk: Arc<dyn Disk>, owner: Owner) -> Result<(RaftLog, Recovered)> {
             commit.update_tops(linked.iter_mut(), &mut scanned.segment);
             commit.replay(&mut entries);
         }
+        torn_bytes = scanned.torn_bytes;
         linked.push_back(scanned.segment);
     }
     let expected = (state.base.index..state.last_index).map(|before| before + 1);
@@ -50,7 +54,7 @@ pub fn open(disk: Arc<dyn Disk>, owner: Owner) -> Result<(RaftLog, Recovered)> {
     if let Some(previous) = linked.back() {
         segment::sync(&*segment::open(&*disk, previous.number)?, previous.number)?;
     }
-    let tip = Tip::reopen(&*disk, tip)?;
+    let tip = Tip::reopen(&*disk, tip, torn_bytes)?;
     for &number in present.iter().filter(|n| !(state.first_segment..=tip_number).contains(n)) {
         segment::remove(&*disk, number)?;
     }
@@ -80,13 +84,19 @@ fn scan(disk: &dyn Disk, owner: Owner, number: u64) -> Result<Scanned> {
     loop {
         let (rest, place) = (&bytes[segment.end as usize..], segment.place(segment.end));
         let bad = || damaged(number, &format!("a bad frame at {}", place.offset));
-        let Some(frame) = frame::parse(rest, &segment::path(number), place)? else {
-            let torn_at_most = frame::find(rest, place).is_none();
-            return if torn_at_most {
-                Ok(Scanned { segment, commits, linked })
-            } else {
-                Err(bad())
-            };
+        let frame = frame::parse(rest, &segment::path(number), place)?;
+        let Some(frame) = frame.filter(|frame| frame.kind != SYNCED) else {
+            let marked_bytes = if frame.is_some() { HEADER_BYTES } else { 0 };
+            let after = segment.place(segment.end + marked_bytes as u64);
+            if frame::find(&rest[marked_bytes..], after).is_some() {
+                return Err(bad());
+            }
+            if commits.last().is_some_and(|last: &Commit| file_bytes < last.state.file_bytes) {
+                return Err(damaged(number, "it is cut short"));
+            }
+            let used_bytes = rest.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1);
+            let torn_bytes = if used_bytes > marked_bytes { used_bytes as u64 } else { 0 };
+            return Ok(Scanned { segment, commits, linked, torn_bytes });
         };
         match (frame.kind, linked) {
             (COMMIT, false) => commits.push(Commit::decode(frame.body).ok_or_else(bad)?),

@@ -17,6 +17,8 @@ pub const DIR: &str = "raft";
 /// The kinds of frame.
 pub const COMMIT: u8 = b'C';
 pub const LINK: u8 = b'L';
+/// Follows the last commit once that is durable. The next frame overwrites it.
+pub const SYNCED: u8 = b'S';
 
 pub fn path(number: u64) -> String {
     format!("{DIR}/{number:010}.log")
@@ -111,25 +113,28 @@ impl Tip {
         Ok(Tip { segment: Segment::empty(owner, number), file })
     }
 
-    /// Makes a segment's frames durable, and drops whatever follows them.
-    pub fn reopen(disk: &dyn Disk, segment: Segment) -> Result<Tip> {
-        let mut tip = Tip { segment, file: open(disk, segment.number)? };
-        tip.cut()?;
+    /// Makes a segment's frames durable, and zeroes the `torn_bytes` that follow them.
+    pub fn reopen(disk: &dyn Disk, segment: Segment, torn_bytes: u64) -> Result<Tip> {
+        let tip = Tip { segment, file: open(disk, segment.number)? };
+        tip.erase(torn_bytes)?;
         sync(&*tip.file, segment.number)?;
         Ok(tip)
     }
 
-    /// Adds a frame, durably. If that lengthens the file, zeros follow it up to `zeros_end`.
+    /// Adds a frame, durably. If that lengthens the file, zeros follow it up to `zeros_end`, unless
+    /// that is 0, and leave room for [`Tip::mark_synced`] in any case.
     pub fn append(&mut self, kind: u8, body: &[u8], zeros_end: u64) -> Result<()> {
         let Segment { number, end: start, file_bytes, .. } = self.segment;
         let header = frame::header(self.segment.place(start), kind, &[body]);
         let end = start + (header.len() + body.len()) as u64;
-        let zeros =
-            vec![0; if end > file_bytes { zeros_end.saturating_sub(end) } else { 0 } as usize];
+        let marked_end = end + HEADER_BYTES as u64;
+        let is_padded = marked_end > file_bytes && zeros_end > 0;
+        let zeros = vec![0; if is_padded { zeros_end.max(marked_end) - end } else { 0 } as usize];
         match self.file.write_at(start, &[&header, body, &zeros]).map_err(failed(number)) {
             Ok(()) => {}
             Err(StoreError::Full) => {
-                self.cut()?;
+                self.file.truncate(file_bytes).map_err(failed(number))?;
+                self.erase(end.min(file_bytes) - start)?;
                 return if zeros.is_empty() {
                     Err(StoreError::Full)
                 } else {
@@ -144,8 +149,25 @@ impl Tip {
         Ok(())
     }
 
-    fn cut(&mut self) -> Result<()> {
-        self.segment.file_bytes = self.segment.end;
-        self.file.truncate(self.segment.end).map_err(failed(self.segment.number))
+    /// Says that the last commit is durable, unless that would make the file longer.
+    pub fn mark_synced(&self) -> Result<()> {
+        let Segment { number, end, file_bytes, .. } = self.segment;
+        if end + HEADER_BYTES as u64 > file_bytes {
+            return Ok(());
+        }
+        let header = frame::header(self.segment.place(end), SYNCED, &[]);
+        match self.file.write_at(end, &[&header]).map_err(failed(number)) {
+            Err(StoreError::Full) => Ok(()),
+            outcome => outcome,
+        }
+    }
+
+    /// Zeroes this many bytes after the last frame.
+    fn erase(&self, bytes: u64) -> Result<()> {
+        if bytes == 0 {
+            return Ok(());
+        }
+        let Segment { number, end, .. } = self.segment;
+        self.file.write_at(end, &[&vec![0; bytes as usize]]).map_err(failed(number))
     }
 }

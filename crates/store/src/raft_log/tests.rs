@@ -95,7 +95,7 @@ fn work(log: &mut RaftLog, disk: &MemoryDisk, mut model: Model, rng: &mut SmallR
 fn crashes_kills_failed_syncs_and_full_disks_leave_a_whole_commit() {
     for seed in 0..600 {
         let (disk, rng) = (MemoryDisk::new(seed), &mut SmallRng::seed_from_u64(seed));
-        RaftLog::create(disk.shared(), OWNER, Base::default()).unwrap();
+        RaftLog::create(disk.shared(), OWNER, Incarnation::FIRST, Base::default()).unwrap();
         let mut allowed = vec![Model::default()];
         for _ in 0..20 {
             if rng.random_ratio(1, 3) {
@@ -126,7 +126,8 @@ fn crashes_kills_failed_syncs_and_full_disks_leave_a_whole_commit() {
 /// A log of several segments.
 fn sample() -> (MemoryDisk, RaftLog) {
     let disk = MemoryDisk::new(0);
-    let mut log = RaftLog::create(disk.shared(), OWNER, Base::default()).unwrap();
+    let mut log =
+        RaftLog::create(disk.shared(), OWNER, Incarnation::FIRST, Base::default()).unwrap();
     log.limit_segment_bytes(200);
     (1..=22).for_each(|index| log.commit(&append(index, 20)).unwrap());
     assert!(disk.files().len() >= 4);
@@ -162,6 +163,29 @@ fn a_flipped_bit_before_the_last_commit_is_damage() {
 }
 
 #[test]
+fn a_lost_end_is_damage_where_the_log_can_tell_it_from_a_torn_write() {
+    let (disk, mut log) = sample();
+    log.limit_segment_bytes(1000);
+    log.commit(&append(23, 20)).unwrap();
+    log.commit(&append(24, 20)).unwrap();
+    let last_start = log.tip.segment.end;
+    log.commit(&append(25, 20)).unwrap();
+    let Segment { number, end, file_bytes, .. } = log.tip.segment;
+    let path = segment::path(number);
+    for offset in last_start..end {
+        let copy = disk.copy();
+        copy.flip_bit(&path, offset, 0);
+        assert!(is_damaged(Model::of(&copy)), "a flipped bit in byte {offset}");
+    }
+    for len in last_start..file_bytes {
+        let copy = disk.copy();
+        copy.open(&path).unwrap().truncate(len).unwrap();
+        assert!(is_damaged(Model::of(&copy)), "a file cut to {len} bytes");
+    }
+    assert!(Model::of(&disk.copy()).is_ok());
+}
+
+#[test]
 fn any_missing_segments_are_damage() {
     let files = sample().0.files();
     for lost in 1..1u32 << files.len() {
@@ -181,7 +205,7 @@ fn an_interrupted_create_leaves_the_old_log_the_new_one_or_none() {
         let disk = MemoryDisk::new(seed);
         disk.restore(&sample().0.image());
         disk.die_after(seed % 20);
-        let created = RaftLog::create(disk.shared(), OWNER, base).is_ok();
+        let created = RaftLog::create(disk.shared(), OWNER, Incarnation::FIRST, base).is_ok();
         disk.crash();
         let found = Model::of(&disk);
         assert!(found == new || !created && (found == old || is_damaged(found)), "seed {seed}");
@@ -189,14 +213,15 @@ fn an_interrupted_create_leaves_the_old_log_the_new_one_or_none() {
 }
 
 #[test]
-fn most_commits_are_one_write_and_one_sync_and_compaction_frees_the_rest() {
+fn most_commits_are_two_writes_and_one_sync_and_compaction_frees_the_rest() {
     let disk = MemoryDisk::new(0);
-    let mut log = RaftLog::create(disk.shared(), OWNER, Base::default()).unwrap();
+    let mut log =
+        RaftLog::create(disk.shared(), OWNER, Incarnation::FIRST, Base::default()).unwrap();
     let ballot = Ballot { term: 4, vote: 2, commit: 0 };
     log.commit(&[LogWrite::Ballot(ballot)]).unwrap();
     let before = disk.operations();
     (1..=2000).for_each(|index| log.commit(&append(index, 10_000)).unwrap());
-    assert!(disk.operations() - before < 2000 * 2 + 150);
+    assert!(disk.operations() - before < 2000 * 3 + 150);
 
     log.commit(&compact(1000)).unwrap();
     assert!(log.disk_bytes() < 12_000_000);
@@ -249,7 +274,9 @@ fn a_newer_format_is_refused_and_left_alone() {
 #[test]
 fn the_format_is_pinned() {
     let disk = MemoryDisk::new(0);
-    let mut log = RaftLog::create(disk.shared(), OWNER, Base { index: 5, term: 1 }).unwrap();
+    let mut log =
+        RaftLog::create(disk.shared(), OWNER, Incarnation::FIRST, Base { index: 5, term: 1 })
+            .unwrap();
     log.limit_segment_bytes(40);
     let ballot = LogWrite::Ballot(Ballot { term: 2, vote: 3, commit: 4 });
     log.commit(&[ballot, LogWrite::Entries(vec![entry(6, 2)])]).unwrap();
@@ -264,7 +291,8 @@ fn the_format_is_pinned() {
         let file = disk.open(&format!("raft/000000000{number}.log")).unwrap();
         assert_eq!(file.read_at(0, file.size().unwrap() as usize).unwrap(), bytes);
     };
-    let created: &[u8] = &[0, 0, 0, 0, 5, 1, 5, 0, 0];
-    frames(0, &[(b'C', created), (b'C', &[1, 2, 3, 4, 5, 1, 6, 0, 1, 1, 0, 2, 7, 7]), (b'L', &[])]);
-    frames(1, &[(b'C', &[2, 2, 3, 4, 5, 1, 7, 0, 1, 1, 0, 1, 7])]);
+    let created: &[u8] = &[1, 0, 0, 0, 0, 5, 1, 5, 0, 0, 0];
+    let second: &[u8] = &[1, 1, 2, 3, 4, 5, 1, 6, 0, 35, 1, 1, 0, 2, 7, 7];
+    frames(0, &[(b'C', created), (b'C', second), (b'L', &[])]);
+    frames(1, &[(b'C', &[1, 2, 2, 3, 4, 5, 1, 7, 0, 0, 1, 1, 0, 1, 7]), (b'S', &[])]);
 }

@@ -4,6 +4,10 @@
 //! is stamped with how far the sender's Raft log has durably got, so whoever relies on a vote or an
 //! acknowledgement has also witnessed the write behind it. A new run of a server that began from
 //! less than was witnessed is not listened to, and is told so.
+//!
+//! Witnesses save what they know only once a second, so they can miss a short rollback. Safety does
+//! not rest on them, but on [`startup`](super::startup) and [`election`](super::election). They make
+//! sure that an old disk is replaced, and they stop it in many cases beyond the fault bound.
 
 use std::collections::BTreeMap;
 
@@ -11,6 +15,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::flaws::Flaw;
 use crate::ids::{Incarnation, ServerId};
+
+/// How many of each server's incarnations are remembered.
+const INCARNATIONS_KEPT: usize = 4;
 
 /// Who is speaking, and how far its disk has got.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,30 +33,37 @@ pub struct Stamp {
     pub progress: u64,
 }
 
-/// The furthest that each peer has been seen to get.
+/// The furthest that each server has been seen to get, in each of its latest incarnations.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Witness {
-    seen: BTreeMap<ServerId, Stamp>,
+    seen: BTreeMap<ServerId, BTreeMap<Incarnation, Stamp>>,
 }
 
 impl Witness {
     /// Takes note of a stamp, unless it contradicts what was seen before. Then it is either a late
     /// message from a run that has ended, or from a disk that has gone back.
+    ///
+    /// A former incarnation is admitted, since its vote may still be needed. Raft's membership says
+    /// whether that vote counts.
     pub fn admit(&mut self, server: ServerId, stamp: Stamp) -> bool {
-        let seen = self.seen.entry(server).or_insert(stamp);
-        if (stamp.incarnation, stamp.run) == (seen.incarnation, seen.run) {
+        let lives = self.seen.entry(server).or_default();
+        let seen = lives.entry(stamp.incarnation).or_insert(stamp);
+        if stamp.run == seen.run {
             seen.progress = seen.progress.max(stamp.progress);
-        } else if (stamp.incarnation, stamp.origin) >= (seen.incarnation, seen.progress) {
+        } else if stamp.origin >= seen.progress {
             *seen = stamp;
         } else {
             return Flaw::VoteAsFormerSelf.is_planted();
         }
+        if lives.len() > INCARNATIONS_KEPT {
+            lives.pop_first();
+        }
         true
     }
 
-    /// The latest stamp admitted from a server.
+    /// The last stamp admitted from a server's latest incarnation.
     pub fn seen(&self, server: ServerId) -> Option<Stamp> {
-        self.seen.get(&server).copied()
+        self.seen.get(&server)?.values().next_back().copied()
     }
 }
 
@@ -70,6 +84,7 @@ mod tests {
         assert!(!admit(1, 11, 6, 99), "and later writes do not bring it back");
         assert!(admit(1, 12, 7, 7));
         assert!(admit(2, 13, 0, 0), "a new incarnation starts afresh");
-        assert!(!admit(1, 14, 50, 50), "and the old one is finished");
+        assert!(admit(1, 14, 7, 7), "the disk of the former one may be found again");
+        assert!(!admit(1, 15, 6, 6), "but not an old copy of that disk");
     }
 }

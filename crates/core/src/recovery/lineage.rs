@@ -1,0 +1,177 @@
+//! Telling whether two servers have committed the same history.
+//!
+//! Beyond the fault bound, two majorities can each commit entries that the other never sees. Raft
+//! would let one overwrite the other, or even splice them, since both may have used the same terms.
+//! So a history is cut into *epochs*. One begins with each term, and another with the random number
+//! that each leader commits first. An epoch's id is a hash that covers the id before it, and all the
+//! entries of an epoch come from one leader. Two histories are therefore equal up to an index exactly
+//! when they have the same epoch there.
+
+use std::sync::Arc;
+
+use crc_fast::{CrcAlgorithm, checksum};
+use serde::{Deserialize, Serialize};
+
+/// How many epochs are remembered. A server that has missed over half as many elections cannot be
+/// compared any more, and is taken to have the same history.
+const EPOCHS_KEPT: usize = 1024;
+
+/// A run of committed entries.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Epoch {
+    start: u64,
+    term: u64,
+    #[serde(with = "postcard::fixint::le")]
+    id: u64,
+}
+
+impl std::fmt::Display for Epoch {
+    /// Servers that show the same text have the same history, as far as the shorter one goes.
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{:016x}", self.id)
+    }
+}
+
+/// A summary of a committed history, or of its latest part.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lineage {
+    last_index: u64,
+    /// The epochs before `current`, oldest first.
+    earlier: Arc<Vec<Epoch>>,
+    current: Epoch,
+}
+
+/// How two histories are related.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Relation {
+    /// One is a prefix of the other.
+    Consistent,
+    /// Each has committed an entry that the other has not, at or before this index.
+    Diverged(u64),
+    /// The other summary does not reach back far enough to tell, though a longer one would.
+    Unknown,
+}
+
+impl Default for Lineage {
+    /// The history that has no entries.
+    fn default() -> Lineage {
+        Lineage::ending(0, Epoch::default())
+    }
+}
+
+impl Lineage {
+    /// The history whose last entry has this index and is in this epoch.
+    pub fn ending(last_index: u64, current: Epoch) -> Lineage {
+        Lineage { last_index, earlier: Arc::default(), current }
+    }
+
+    /// The index of the last entry.
+    pub fn last_index(&self) -> u64 {
+        self.last_index
+    }
+
+    /// The epoch of the last entry.
+    pub fn current(&self) -> Epoch {
+        self.current
+    }
+
+    /// Adds the next committed entry. `nonce` is the leader's random number, if the entry holds one.
+    pub fn extend(&mut self, term: u64, nonce: Option<u64>) {
+        self.last_index += 1;
+        if term == self.current.term && nonce.is_none() {
+            return;
+        }
+        let parts = [self.current.id, self.last_index, term, nonce.unwrap_or(0)];
+        let id = checksum(CrcAlgorithm::Crc64Nvme, parts.map(u64::to_le_bytes).as_flattened());
+        let earlier = Arc::make_mut(&mut self.earlier);
+        earlier.push(self.current);
+        earlier.drain(..earlier.len().saturating_sub(EPOCHS_KEPT));
+        self.current = Epoch { start: self.last_index, term, id };
+    }
+
+    /// As much of this as a server needs for a comparison, if it has committed up to `index`.
+    pub fn since(&self, index: u64) -> Lineage {
+        if index >= self.current.start {
+            return Lineage::ending(self.last_index, self.current);
+        }
+        let first = self.earlier.partition_point(|epoch| epoch.start <= index).saturating_sub(1);
+        Lineage { earlier: Arc::new(self.earlier[first..].to_vec()), ..*self }
+    }
+
+    /// Compares this history, which is summarised in full, with another.
+    pub fn compare(&self, other: &Lineage) -> Relation {
+        let index = self.last_index.min(other.last_index);
+        match (self.epoch_at(index), other.epoch_at(index)) {
+            (Some(ours), Some(theirs)) if ours != theirs => Relation::Diverged(index),
+            (_, None) if other.earlier.len() < EPOCHS_KEPT => Relation::Unknown,
+            _ => Relation::Consistent,
+        }
+    }
+
+    fn epoch_at(&self, index: u64) -> Option<Epoch> {
+        let mut newest_first = std::iter::once(&self.current).chain(self.earlier.iter().rev());
+        newest_first.find(|epoch| epoch.start <= index).copied()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    /// An entry's term, and the leader that made it.
+    type Entry = (u64, Option<u64>);
+
+    /// Adds the entries of some leaders. Each commits an empty entry, then its nonce, then others.
+    fn grow(random: &mut StdRng, log: &mut Vec<Entry>, lineage: &mut Lineage) {
+        for _ in 0..random.random_range(0..3) {
+            let term = lineage.current.term + 1;
+            let leader = random.random();
+            for count in 0..random.random_range(1..5) {
+                log.push((term, (count > 0).then_some(leader)));
+                lineage.extend(term, (count == 1).then_some(leader));
+            }
+        }
+    }
+
+    #[test]
+    fn summaries_compare_as_the_whole_logs_do() {
+        let mut random = StdRng::seed_from_u64(1);
+        let mut forks = 0;
+        for _ in 0..2000 {
+            let (mut log, mut ours) = (Vec::new(), Lineage::default());
+            grow(&mut random, &mut log, &mut ours);
+            let (mut other_log, mut theirs) = (log.clone(), ours.clone());
+            // The last common leader may have got further on one side.
+            if let Some(&last @ (term, Some(_))) = log.last().filter(|_| random.random()) {
+                log.push(last);
+                ours.extend(term, None);
+            }
+            grow(&mut random, &mut log, &mut ours);
+            grow(&mut random, &mut other_log, &mut theirs);
+            let is_prefix = log.starts_with(&other_log) || other_log.starts_with(&log);
+            let expected = match is_prefix {
+                true => Relation::Consistent,
+                false => Relation::Diverged(log.len().min(other_log.len()) as u64),
+            };
+            assert_eq!(ours.compare(&theirs.since(ours.last_index)), expected);
+            assert_eq!(theirs.compare(&ours.since(theirs.last_index)), expected);
+            forks += usize::from(!is_prefix);
+        }
+        assert!(forks > 500);
+    }
+
+    #[test]
+    fn a_summary_that_is_too_short_says_nothing_unless_no_longer_one_exists() {
+        let behind = Lineage::default();
+        let mut ahead = Lineage::default();
+        (1..=3).for_each(|term| ahead.extend(term, None));
+        assert_eq!(behind.compare(&ahead.since(3)), Relation::Unknown);
+        (4..2000).for_each(|term| ahead.extend(term, None));
+        assert_eq!(ahead.earlier.len(), EPOCHS_KEPT);
+        assert_eq!(behind.compare(&ahead.since(0)), Relation::Consistent);
+        assert_eq!(ahead.compare(&behind), Relation::Consistent);
+    }
+}

@@ -1,0 +1,211 @@
+//! The data directory as a whole: making one, loading one, and marking one as doubtful.
+//!
+//! The *identity* file says that what lies beside it belongs to one incarnation. Only [`format`] and
+//! a committed rejoin record ever replace it. Everything here waits for the disk.
+
+use std::sync::Arc;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use shardwright_core::flaws::Flaw;
+use shardwright_core::ids::Incarnation;
+use shardwright_host::Disk;
+use shardwright_store::{Base, RaftLog, ShareStore, StoreError, note};
+
+use super::memory::MEMORY;
+use crate::context::{Context, Stop};
+use crate::divergence::DIVERGED;
+use crate::voter::Durable;
+use crate::{IndexDir, Seat};
+
+const IDENTITY: &str = "identity";
+/// What a directory's contents mean. It is raised whenever any stored format or rule changes.
+const VERSION: u8 = 5;
+/// Holds [`VERSION`] by itself, since shares outlive an identity.
+const VERSION_NOTE: &str = "version";
+/// This empty file says that the last run stopped because it met damage.
+const SUSPECT: &str = "suspect";
+/// This empty file says that the Raft log beside it is an old copy. It lies in the log's directory,
+/// so that it goes away if the real log is put back.
+const OUTDATED: &str = "raft/outdated";
+
+#[derive(Serialize, Deserialize)]
+struct Identity {
+    /// First, so that it can be read whatever follows.
+    version: u8,
+    seat: Seat,
+    incarnation: Incarnation,
+}
+
+/// What a sound data directory holds.
+pub(crate) struct Contents {
+    pub(crate) incarnation: Incarnation,
+    /// Only a voter has this.
+    pub(crate) durable: Option<Durable>,
+    pub(crate) shares: ShareStore,
+}
+
+impl Contents {
+    /// The count of durable writes that tells this directory from an older copy of it.
+    pub(super) fn progress(&self) -> u64 {
+        self.durable.as_ref().map_or_else(|| self.shares.progress(), Durable::progress)
+    }
+}
+
+/// Prepares the directory of one of a cluster's founding servers. It may wait for the disk.
+pub fn format(seat: Seat, disk: &Arc<dyn Disk>, index: &dyn IndexDir) -> Result<(), Stop> {
+    if let Some(name) = disk.list("")?.iter().find(|name| *name != "lost+found") {
+        let advice = "only an empty directory can be formatted";
+        return Err(Stop::Fatal(format!("the data directory already holds `{name}`; {advice}")));
+    }
+    create(seat, Incarnation::FIRST, disk, index)
+}
+
+/// Gives a voter whose history has diverged an empty Raft log and index, and leaves it its vote. It
+/// then helps the other history's voters to a majority. It may wait for the disk.
+pub fn abandon_history(seat: Seat, disk: &Arc<dyn Disk>, index: &dyn IndexDir) -> Result<(), Stop> {
+    let names = disk.list("")?;
+    if !names.iter().any(|name| name == DIVERGED) {
+        return Err(Stop::Fatal("this server has not stopped for a diverged history".into()));
+    }
+    if let Some(name) = names.iter().find(|name| ["raft", "index"].contains(&name.as_str())) {
+        return Err(Stop::Fatal(format!("move `{name}` out of the data directory first")));
+    }
+    let incarnation = load_identity(seat, &**disk)?;
+    create_voter_files(seat, incarnation, disk, index)?;
+    [SUSPECT, MEMORY, DIVERGED].into_iter().try_for_each(|name| remove(&**disk, name))
+}
+
+/// Replaces everything but the shares. A crash leaves the old directory whole, or no identity.
+pub(super) fn create(
+    seat: Seat,
+    incarnation: Incarnation,
+    disk: &Arc<dyn Disk>,
+    index: &dyn IndexDir,
+) -> Result<(), Stop> {
+    remove(&**disk, IDENTITY)?;
+    if seat.is_voter() {
+        create_voter_files(seat, incarnation, disk, index)?;
+    }
+    remove(&**disk, SUSPECT)?;
+    note::save(&**disk, seat.owner(), VERSION_NOTE, &VERSION)?;
+    let identity = Identity { version: VERSION, seat, incarnation };
+    Ok(note::save(&**disk, seat.owner(), IDENTITY, &identity)?)
+}
+
+fn create_voter_files(
+    seat: Seat,
+    incarnation: Incarnation,
+    disk: &Arc<dyn Disk>,
+    index: &dyn IndexDir,
+) -> Result<(), Stop> {
+    RaftLog::create(disk.clone(), seat.owner(), incarnation, Base::default())?;
+    remove(&**disk, OUTDATED)?;
+    index.create()?;
+    Ok(())
+}
+
+/// Refuses a directory that another version or another server wrote. That would look like damage,
+/// and damage is cured by overwriting it, so this comes before all else.
+pub(super) fn check_origin(context: &Context) -> Result<(), Stop> {
+    // Either note will do, if the other is lost.
+    for name in [VERSION_NOTE, IDENTITY] {
+        if let Some(found) = recall::<u8>(context, name)?.filter(|&found| found != VERSION) {
+            return Err(Stop::Fatal(format!(
+                "the data directory is in format version {found}, and this program knows only \
+                 version {VERSION}; nothing was changed, so run the release that wrote it"
+            )));
+        }
+    }
+    Ok(ShareStore::check_owner(&*context.disk, context.seat.owner())?)
+}
+
+/// Reads a note that the server can do without, if it is there and undamaged.
+pub(crate) fn recall<T: DeserializeOwned>(
+    context: &Context,
+    name: &str,
+) -> Result<Option<T>, Stop> {
+    match note::load(&*context.disk, context.seat.owner(), name) {
+        Err(StoreError::Damaged(_)) => Ok(None),
+        value => Ok(value?),
+    }
+}
+
+/// Opens everything. [`Stop::Restart`] says why the directory cannot be used as it is.
+pub(super) fn load(context: &Context) -> Result<Contents, Stop> {
+    let (seat, disk) = (context.seat, &*context.disk);
+    let incarnation = load_identity(seat, disk)?;
+    let mut durable = None;
+    if seat.is_voter() {
+        if exists(disk, OUTDATED)? {
+            return Err(Stop::Restart("this disk is known to be an old copy".into()));
+        }
+        let loaded = Durable::load(context, incarnation)?;
+        if is_suspect(context)? {
+            loaded.verify()?;
+        }
+        durable = Some(loaded);
+    }
+    let options = context.settings.share_options(disk.space()?.total_bytes);
+    let shares =
+        ShareStore::open(context.disk.clone(), seat.owner(), context.host.random(), options)?;
+    remove(disk, SUSPECT)?;
+    Ok(Contents { incarnation, durable, shares })
+}
+
+pub(super) fn load_identity(expected: Seat, disk: &dyn Disk) -> Result<Incarnation, Stop> {
+    let Some(Identity { seat, incarnation, .. }) = note::load(disk, expected.owner(), IDENTITY)?
+    else {
+        return Err(Stop::Restart("the data directory has no identity".into()));
+    };
+    if seat != expected {
+        let Seat { cluster, me, shape } = seat;
+        return Err(Stop::Fatal(format!(
+            "the data directory belongs to server {me} of the {} in cluster {cluster:x}",
+            shape.servers()
+        )));
+    }
+    Ok(incarnation)
+}
+
+pub(super) fn is_suspect(context: &Context) -> Result<bool, Stop> {
+    exists(&*context.disk, SUSPECT)
+}
+
+/// Tells the next run why this one gave up. The marks are empty files, so a full disk can nearly
+/// always take them. Without them the next run finds the same trouble again.
+pub(crate) fn mark_as_doubtful(context: &Context) -> Result<(), Stop> {
+    let is_outdated = context.seat.is_voter() && context.peers.is_accused();
+    let path = if is_outdated { OUTDATED } else { SUSPECT };
+    plant_discarded_identity(context)?;
+    match context.disk.create(path).map_err(|error| StoreError::io(path, error)) {
+        Ok(_) => Ok(context.disk.sync_dir(parent(path))?),
+        Err(StoreError::Full | StoreError::Damaged(_)) => Ok(()),
+        Err(error) => Err(error.into()),
+    }
+}
+
+/// The simulator's hook for [`Flaw::DiscardIdentity`].
+pub(super) fn plant_discarded_identity(context: &Context) -> Result<(), Stop> {
+    if Flaw::DiscardIdentity.is_planted() { remove(&*context.disk, IDENTITY) } else { Ok(()) }
+}
+
+fn exists(disk: &dyn Disk, path: &str) -> Result<bool, Stop> {
+    match disk.open(path) {
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(false),
+        opened => Ok(opened.map(|_| true)?),
+    }
+}
+
+/// Removes a file durably, if it is there.
+fn remove(disk: &dyn Disk, path: &str) -> Result<(), Stop> {
+    if exists(disk, path)? {
+        disk.remove(path)?;
+        disk.sync_dir(parent(path))?;
+    }
+    Ok(())
+}
+
+fn parent(path: &str) -> &str {
+    path.rsplit_once('/').map_or("", |(dir, _)| dir)
+}

@@ -1,0 +1,263 @@
+//! Starting a server. The core's [`Startup`] makes the decisions, and this carries them out.
+
+mod directory;
+mod memory;
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use shardwright_api::{NodeState, NodeStatus};
+use shardwright_core::effect::Effect;
+use shardwright_core::ids::{Incarnation, ServerId, SetId};
+use shardwright_core::record::Rejoin;
+use shardwright_core::recovery::attendance::{Attendance, Stage};
+use shardwright_core::recovery::startup::{Action, Event, Startup};
+use shardwright_core::recovery::witness::Stamp;
+use shardwright_host::Lane;
+
+pub(crate) use self::directory::{Contents, mark_as_doubtful, recall};
+pub use self::directory::{abandon_history, format};
+use self::memory::{MEMORY, Memory};
+use crate::addresses::{self, Moves};
+use crate::context::{Context, Stop};
+use crate::divergence;
+use crate::message::{Reply, Report, Request};
+use crate::peers::Peers;
+use crate::relay::{Errand, Relayed};
+use crate::watch::Watch;
+
+const LISTEN_INTERVAL: Duration = Duration::from_millis(20);
+const PING_INTERVAL: Duration = Duration::from_millis(100);
+const REJOIN_WAIT: Duration = Duration::from_secs(1);
+const REMOVAL_INTERVAL: Duration = Duration::from_secs(1);
+const FULL_RETRY: Duration = Duration::from_millis(500);
+const SCRUB_INTERVAL: Duration = Duration::from_secs(5);
+/// A subscriber has no vote that it could have forgotten. It waits for its peers only to learn
+/// whether its disk is an old one, which they can also tell it later.
+const SUBSCRIBER_SILENCE_LIMIT: Duration = Duration::from_secs(1);
+
+/// A server that has passed its start-up check.
+pub(crate) struct Loaded {
+    pub(crate) contents: Contents,
+    pub(crate) moves: Moves,
+    /// The latest Raft term of any peer.
+    pub(crate) term: u64,
+    pub(crate) attendance: Attendance,
+}
+
+/// What a server that is not running yet has to say for itself.
+pub(crate) struct Booting {
+    /// It is 0 until a data directory has been loaded.
+    incarnation: Watch<Incarnation>,
+    obstacle: Watch<Option<String>>,
+}
+
+impl Booting {
+    pub(crate) fn new() -> Booting {
+        Booting { incarnation: Watch::new(Incarnation::default()), obstacle: Watch::new(None) }
+    }
+
+    /// What keeps the server from starting, if it knows.
+    pub(crate) fn obstacle(&self) -> Option<String> {
+        self.obstacle.get()
+    }
+
+    fn explain(&self, obstacle: String) {
+        if self.obstacle().as_ref() != Some(&obstacle) {
+            tracing::warn!(event = "cannot_start", "{obstacle}");
+            self.obstacle.set(Some(obstacle));
+        }
+    }
+}
+
+/// Loads the data directory, or rejoins without one, and passes the start-up check.
+pub(crate) async fn boot(context: &Arc<Context>) -> Result<Loaded, Stop> {
+    tokio::select! {
+        biased;
+        loaded = start(context) => loaded,
+        () = await_removal(context), if !context.seat.is_voter() => Err(Stop::Removed),
+    }
+}
+
+/// Pings the peers until the running server takes that over, so that they wait for this one.
+pub(crate) async fn announce(context: &Context) -> Infallible {
+    loop {
+        let status = NodeStatus {
+            state: NodeState::Recovering,
+            incarnation: context.booting.incarnation.get().0,
+            ..NodeStatus::default()
+        };
+        context.peers.ping_all(Report { status, ..Report::default() });
+        context.host.sleep(PING_INTERVAL).await;
+    }
+}
+
+async fn start(context: &Arc<Context>) -> Result<Loaded, Stop> {
+    let (seat, host, peers) = (context.seat, &context.host, &context.peers);
+    on_disk(context, directory::check_origin).await?;
+    // Before anything is heard, or a machine that has been replaced might be.
+    let moves = on_disk(context, addresses::recall).await?;
+    let memory: Option<Memory> = on_disk(context, |context| recall(context, MEMORY)).await?;
+    let Memory { witness, followed } = memory.unwrap_or_default();
+    *context.followed.lock() = followed;
+    let has_diverged = on_disk(context, divergence::recall).await?;
+    peers.listen(witness);
+    context.spawn_vital(divergence::publish(context.clone()));
+    if has_diverged {
+        peers.set_stage(Stage::Following);
+        return std::future::pending().await;
+    }
+
+    let is_suspect = on_disk(context, directory::is_suspect).await?;
+    let silence_limit =
+        if seat.is_voter() { context.settings.silence_limit() } else { SUBSCRIBER_SILENCE_LIMIT };
+    let (mut startup, mut action) =
+        Startup::new(seat.shape, seat.me, silence_limit, host.random(), is_suspect);
+    let mut contents = None;
+    loop {
+        let began = host.now();
+        let event = match action {
+            Action::Load => {
+                contents = load(context).await?;
+                if contents.is_some() { Event::Loaded } else { Event::Unusable }
+            }
+            Action::AskToRejoin(rejoin) => Event::Sponsored(ask_to_rejoin(context, rejoin).await),
+            Action::Create(incarnation) => {
+                let create = move |context: &Context| {
+                    directory::create(seat, incarnation, &context.disk, &*context.index_dir)
+                };
+                when_there_is_room(context, create).await?;
+                tracing::info!(%incarnation, "rejoined as a new incarnation");
+                Event::Created
+            }
+            Action::Listen => {
+                host.sleep(LISTEN_INTERVAL).await;
+                Event::Heard(peers.pings())
+            }
+            Action::Serve { term } => {
+                let contents = contents.expect("a server starts only after loading its directory");
+                tracing::info!(incarnation = %contents.incarnation, "passed the start-up check");
+                peers.raise_term(term);
+                if !seat.is_voter() {
+                    peers.set_stage(Stage::Following);
+                }
+                return Ok(Loaded { contents, moves, term, attendance: startup.into_attendance() });
+            }
+            Action::Leave => return Err(Stop::Removed),
+        };
+        // A pause of this process must not count as the silence of its peers.
+        let elapsed = if action == Action::Listen { LISTEN_INTERVAL } else { host.since(began) };
+        action = startup.step(elapsed, event);
+    }
+}
+
+/// Loads the data directory and starts to speak as its incarnation, unless it cannot be used.
+async fn load(context: &Arc<Context>) -> Result<Option<Contents>, Stop> {
+    let why = match when_there_is_room(context, directory::load).await {
+        Ok(contents) => {
+            let (incarnation, progress) = (contents.incarnation, contents.progress());
+            let stamp =
+                Stamp { incarnation, run: context.host.random(), origin: progress, progress };
+            if context.peers.speak_as(stamp) {
+                adopt(context, &contents);
+                return Ok(Some(contents));
+            }
+            "the data directory lacks writes that this server remembers making".into()
+        }
+        Err(Stop::Restart(why)) => why,
+        Err(stop) => return Err(stop),
+    };
+    on_disk(context, directory::plant_discarded_identity).await?;
+    context.booting.explain(format!(
+        "{why}; this server asks to rejoin as a new incarnation, and meanwhile keeps its files"
+    ));
+    Ok(None)
+}
+
+fn adopt(context: &Arc<Context>, contents: &Contents) {
+    context.booting.incarnation.set(contents.incarnation);
+    context.booting.obstacle.set(None);
+    context.peers.raise_term(contents.durable.as_ref().map_or(0, |durable| durable.term()));
+    context.peers.set_stage(Stage::Checking);
+    context.spawn_vital(memory::keep(context.clone()));
+    context.spawn_vital(await_accusation(context.clone()));
+    if context.settings.scrub_bytes_per_s > 0 {
+        context.spawn_vital(scrub_identity(context.clone()));
+    }
+}
+
+/// Asks one voter to propose a rejoin record. Returns what came of it, if the voter says in time.
+async fn ask_to_rejoin(context: &Context, rejoin: Rejoin) -> Option<Effect> {
+    let (host, peers) = (&context.host, &context.peers);
+    peers.set_stage(Stage::Diskless);
+    host.sleep(PING_INTERVAL).await;
+    let voter = match context.seat.is_voter() {
+        true => peers.any(Peers::is_serving)?,
+        false => any_voter(context),
+    };
+    let reply = peers.call(voter, Lane::Order, Request::Rejoin(rejoin));
+    match host.timeout(REJOIN_WAIT, reply).await? {
+        Reply::Rejoin(effect) => Some(effect),
+        _ => None,
+    }
+}
+
+/// A server that was away when its set was removed has no peers to ask, and no seat to rejoin.
+async fn await_removal(context: &Context) {
+    loop {
+        context.host.sleep(REMOVAL_INTERVAL).await;
+        let reply =
+            context.peers.call(any_voter(context), Lane::Order, Request::Relay(Errand::IsRemoved));
+        if let Some(Reply::Relay(Relayed::IsRemoved(true))) =
+            context.host.timeout(REMOVAL_INTERVAL, reply).await
+        {
+            return;
+        }
+    }
+}
+
+fn any_voter(context: &Context) -> ServerId {
+    let shape = context.seat.shape;
+    SetId::FIRST.server(shape, context.host.random() as usize % shape.servers())
+}
+
+async fn await_accusation(context: Arc<Context>) -> Result<(), Stop> {
+    let peer = context.peers.accuser().await;
+    Err(Stop::Restart(format!("this disk is an old one: server {peer} has seen it get further")))
+}
+
+/// Damage would otherwise lie unseen until a restart, perhaps of many servers at once.
+async fn scrub_identity(context: Arc<Context>) -> Result<(), Stop> {
+    loop {
+        context.host.sleep(SCRUB_INTERVAL).await;
+        on_disk(&context, |context| directory::load_identity(context.seat, &*context.disk)).await?;
+    }
+}
+
+/// Repeats work on the disk for as long as it fails for lack of room.
+async fn when_there_is_room<T: Send + 'static>(
+    context: &Arc<Context>,
+    work: impl Fn(&Context) -> Result<T, Stop> + Copy + Send + 'static,
+) -> Result<T, Stop> {
+    loop {
+        match on_disk(context, work).await {
+            Err(Stop::Full) => {
+                context
+                    .booting
+                    .explain("this server's disk is full, and it waits for room to start".into());
+                context.host.sleep(FULL_RETRY).await;
+            }
+            outcome => return outcome,
+        }
+    }
+}
+
+/// Runs work that waits for the disk.
+pub(crate) async fn on_disk<T: Send + 'static>(
+    context: &Arc<Context>,
+    work: impl FnOnce(&Context) -> T + Send + 'static,
+) -> T {
+    let shared = context.clone();
+    context.host.blocking(move || work(&shared)).await
+}

@@ -1,0 +1,104 @@
+//! What a voter does when it meets a committed history that is not its own.
+//!
+//! That can happen only beyond the fault bound, and no rule can say which history should survive.
+//! So the voter exchanges nothing but pings from then on, which leaves its files as they are. It
+//! keeps the evidence in a note, so that a restart changes nothing, and shows it to the other voters,
+//! so that both sides stop. `docs/operations.md` says how an operator chooses between them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use shardwright_core::flaws::Flaw;
+use shardwright_core::ids::ServerId;
+use shardwright_core::recovery::lineage::{Lineage, Relation};
+use shardwright_store::{StoreError, note};
+
+use crate::boot::{self, on_disk};
+use crate::context::{Context, Stop};
+
+pub(crate) const DIVERGED: &str = "diverged";
+const INTERVAL: Duration = Duration::from_millis(250);
+
+/// The evidence that two histories differ.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Divergence {
+    /// This server's history, and the other.
+    pub(crate) histories: [Lineage; 2],
+    /// The server that showed it the other.
+    peer: ServerId,
+    /// They differ at or before this Raft index.
+    index: u64,
+}
+
+/// Compares this voter's history with one that `peer` has shown it, and stops serving if they differ.
+pub(crate) fn compare(
+    context: &Context,
+    ours: &Lineage,
+    peer: ServerId,
+    theirs: &Lineage,
+) -> Relation {
+    if Flaw::IgnoreDivergence.is_planted() {
+        return Relation::Consistent;
+    }
+    let relation = ours.compare(theirs);
+    if let Relation::Diverged(index) = relation {
+        context.peers.halt(Divergence { histories: [ours.clone(), theirs.clone()], peer, index });
+    }
+    relation
+}
+
+/// Halts again if an earlier run did, and tells whether it did. It waits for the disk.
+pub(crate) fn recall(context: &Context) -> Result<bool, Stop> {
+    let divergence: Option<Divergence> = boot::recall(context, DIVERGED)?;
+    Ok(divergence.map(|divergence| context.peers.halt(divergence)).is_some())
+}
+
+/// Once the server has halted, saves the evidence and keeps showing it to the other voters.
+pub(crate) async fn publish(context: Arc<Context>) -> Result<(), Stop> {
+    let divergence = context.peers.halted().await;
+    tracing::error!(event = "history_diverged", "{}", divergence.explain());
+    let mut is_saved = false;
+    loop {
+        context.peers.show_divergence(&divergence);
+        if !is_saved {
+            let copy = divergence.clone();
+            let save = move |context: &Context| {
+                note::save(&*context.disk, context.seat.owner(), DIVERGED, &copy)
+            };
+            match on_disk(&context, save).await {
+                Ok(()) => is_saved = true,
+                Err(StoreError::Full) => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        context.host.sleep(INTERVAL).await;
+    }
+}
+
+/// Says so if this server has halted, or has lately heard from a voter that has.
+pub(crate) fn problem(context: &Context) -> Option<String> {
+    if let Some(divergence) = context.peers.divergence() {
+        return Some(divergence.explain());
+    }
+    let voter = context.peers.halted_peer()?;
+    Some(format!(
+        "server {voter} has stopped, because the cluster's history has diverged; {ADVICE}"
+    ))
+}
+
+const ADVICE: &str = "both histories are kept, and an operator must choose one (see \"The history \
+    has diverged\" in docs/operations.md)";
+
+impl Divergence {
+    fn explain(&self) -> String {
+        let (peer, index, ours) = (self.peer, self.index, &self.histories[0]);
+        format!(
+            "the cluster's history has diverged: this server has committed history {} up to Raft \
+             index {}, and server {peer} knows of another that differs at or before index {index}; \
+             {ADVICE}",
+            ours.current(),
+            ours.last_index(),
+        )
+    }
+}
