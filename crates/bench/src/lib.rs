@@ -44,6 +44,8 @@ pub fn run(target: &Target, workload: &Workload) -> Result<Report> {
         Workload::Get(options) => workload::keyed::get(target, options),
         Workload::Overwrite(options) => workload::keyed::overwrite(target, options),
         Workload::Live(options) => workload::live::run(target, options),
-        Workload::LiveSearch(options) => workload::search::run(target, options),
+        Workload::LiveSearch(options) => workload::search::live(target, options),
+        Workload::Mix(options) => workload::mix::run(target, options),
+        Workload::MixSearch(options) => workload::search::mix(target, options),
     }
 }

@@ -21,6 +21,10 @@ pub enum Workload {
     Live(Live),
     /// Find the highest `live` rate that meets the latency limits.
     LiveSearch(Search),
+    /// Write 64 KiB values at a given rate, read each 3.3 times while it is new, and delete it.
+    Mix(Mix),
+    /// Find the highest `mix` rate that meets the latency limits.
+    MixSearch(Search),
 }
 
 #[derive(Clone, Debug, Args)]
@@ -87,10 +91,20 @@ pub struct Live {
 
 #[derive(Clone, Debug, Args)]
 #[command(args_override_self = true)]
+pub struct Mix {
+    /// Writes offered each second.
+    #[arg(long, value_name = "WRITES/S", default_value = "3000", value_parser = positive)]
+    pub rate: f64,
+    #[command(flatten)]
+    pub common: Common,
+}
+
+#[derive(Clone, Debug, Args)]
+#[command(args_override_self = true)]
 pub struct Search {
-    /// The first rate to try.
-    #[arg(long, value_name = "MB/S", default_value = "100", value_parser = positive)]
-    pub from: f64,
+    /// The first rate to try [default: 100 MB/s for live, 3000 writes/s for mix].
+    #[arg(long, value_name = "RATE", value_parser = positive)]
+    pub from: Option<f64>,
     /// Stop when the best rate is known to within this fraction.
     #[arg(long, value_name = "FRACTION", default_value = "0.05", value_parser = positive)]
     pub precision: f64,
@@ -127,10 +141,10 @@ pub struct Load {
 #[derive(Clone, Debug, Args)]
 #[command(next_help_heading = "Options of every workload")]
 pub struct Common {
-    /// Seconds to measure for [default: 20; 10 for each trial of live-search].
+    /// Seconds to measure for [default: 20; 10 for each trial of a search].
     #[arg(long, value_name = "SECONDS", value_parser = positive_seconds)]
     pub duration: Option<Duration>,
-    /// Seconds to run before measuring [default: 3; 6 for live, by when deletes have begun].
+    /// Seconds to run before measuring [default: 3; 6 for live and mix, by when deletes have begun].
     #[arg(long, value_name = "SECONDS", value_parser = seconds)]
     pub warmup: Option<Duration>,
     /// The bucket, which is created if need be. Each run writes under a prefix of its own.

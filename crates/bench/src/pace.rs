@@ -7,7 +7,9 @@ use std::time::Duration;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 
+use crate::ledger::Object;
 use crate::options::Load;
+use crate::tally::Class;
 use crate::worker::Worker;
 
 /// Tokio's timers fire up to this late.
@@ -20,6 +22,26 @@ pub async fn wait_for(due: Instant) -> Instant {
         sleep_until(due - TIMER_SLACK).await;
     }
     due.min(Instant::now())
+}
+
+/// Reads `object` when it is `due`, beside the caller.
+pub fn read_at(
+    worker: &Rc<Worker>,
+    class: Class,
+    object: &Rc<Object>,
+    due: Instant,
+    avoid: Option<usize>,
+) {
+    let object = object.clone();
+    worker.spawn(async move |worker| {
+        let due = wait_for(due).await;
+        worker.get(class, &object, due, avoid).await;
+    });
+}
+
+/// A random time that is less than `limit`.
+pub fn up_to(limit: Duration) -> Duration {
+    limit.mul_f64(rand::random())
 }
 
 /// The part of `total` that goes with this thread's part of `load`.

@@ -29,11 +29,11 @@ pub struct Report {
     pub read_back: u64,
     /// How many should have been, but got no answer.
     pub unreadable: u64,
-    /// For live video, the segment MB/s that all shards together were to offer.
+    /// For a workload that is held to the limits, the MB/s that all shards together were to write.
     pub offered_mb_per_s: Option<f64>,
     /// For `overwrite`, the bytes of the values that it left behind.
     pub live_bytes: Option<u64>,
-    /// For `live-search`, each rate tried and whether it met the limits.
+    /// For a search, each rate tried and whether it met the limits.
     pub trials: Vec<(f64, bool)>,
     /// The run was stopped early, having already missed the limits.
     pub abandoned: bool,

@@ -22,18 +22,50 @@ pub enum Class {
     Playlist,
     /// A GET of a playlist, or of a segment that is not due yet or has expired.
     Poll,
+    /// A PUT of one of the largest segments. It counts as a `Put` too, but these are so few that
+    /// their latency could hide beyond the p99 of all.
+    #[serde(rename = "put_4m")]
+    LargestPut,
+    /// A GET of one of the largest segments. It counts as a `Get` too.
+    #[serde(rename = "get_4m")]
+    LargestGet,
 }
 
 impl Class {
-    pub(crate) const ALL: [Class; 5] =
-        [Class::Put, Class::Get, Class::Delete, Class::Playlist, Class::Poll];
+    pub(crate) const ALL: [Class; 7] = [
+        Class::Put,
+        Class::Get,
+        Class::Delete,
+        Class::Playlist,
+        Class::Poll,
+        Class::LargestPut,
+        Class::LargestGet,
+    ];
 
-    pub(crate) fn is_write(self) -> bool {
-        matches!(self, Class::Put | Class::Delete | Class::Playlist)
+    /// The classes in which a request of this one is counted.
+    pub(crate) fn counted_in(self) -> impl Iterator<Item = Class> {
+        let wider = match self {
+            Class::LargestPut => Some(Class::Put),
+            Class::LargestGet => Some(Class::Get),
+            _ => None,
+        };
+        wider.into_iter().chain([self])
     }
 
-    pub(crate) fn name(self) -> String {
-        format!("{self:?}").to_lowercase()
+    pub(crate) fn is_write(self) -> bool {
+        matches!(self, Class::Put | Class::Delete | Class::Playlist | Class::LargestPut)
+    }
+
+    pub(crate) fn name(self) -> &'static str {
+        match self {
+            Class::Put => "put",
+            Class::Get => "get",
+            Class::Delete => "delete",
+            Class::Playlist => "playlist",
+            Class::Poll => "poll",
+            Class::LargestPut => "put_4m",
+            Class::LargestGet => "get_4m",
+        }
     }
 }
 
@@ -73,7 +105,21 @@ impl Tally {
         self.classes.get(&class).map_or(0, |served| served.requests)
     }
 
-    pub(crate) fn class(&mut self, class: Class) -> &mut Served {
+    pub(crate) fn note_latency(&mut self, class: Class, latency: Duration) {
+        for class in class.counted_in() {
+            self.class(class).latency.record(latency);
+        }
+    }
+
+    pub(crate) fn note_served(&mut self, class: Class, bytes: usize) {
+        for class in class.counted_in() {
+            let served = self.class(class);
+            served.requests += 1;
+            served.bytes += bytes as u64;
+        }
+    }
+
+    fn class(&mut self, class: Class) -> &mut Served {
         self.classes.entry(class).or_default()
     }
 

@@ -212,20 +212,14 @@ impl Worker {
         let now = Instant::now();
         match outcome {
             Ok(bytes) => {
-                self.enter(self.plan.measures(due), |tally| {
-                    tally.class(class).latency.record(now - due)
-                });
-                self.enter(self.plan.measures(now), |tally| {
-                    let served = tally.class(class);
-                    served.requests += 1;
-                    served.bytes += bytes as u64;
-                });
+                self.enter(self.plan.measures(due), |tally| tally.note_latency(class, now - due));
+                self.enter(self.plan.measures(now), |tally| tally.note_served(class, bytes));
             }
             Err(Loss::Shed) => self.enter(self.plan.measures(due), |tally| tally.shed += 1),
             Err(Loss::Failed(reason)) => {
                 let measured = self.plan.measures(due);
                 self.enter(measured, |tally| {
-                    tally.class(class).latency.record(self.plan.patience.max(now - due));
+                    tally.note_latency(class, self.plan.patience.max(now - due));
                     tally.note_failed(&format!("{} {}: {reason}", class.name(), object.key));
                 });
                 self.books.lock().measured.failed_unmeasured += u64::from(!measured);

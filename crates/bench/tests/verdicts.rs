@@ -60,6 +60,8 @@ fn every_workload_checks_what_it_reads() {
     assert_caught(Corrupt, "get --keys 9 --rate 100 --warmup 0 --duration 0.5", "corrupt");
     assert_caught(Corrupt, "live --rate 2 --warmup 0 --duration 2", "corrupt");
     assert_caught(Corrupt, "live-search --from 2 --warmup 0 --duration 2", "corrupt");
+    assert_caught(Corrupt, "mix --rate 100 --warmup 0 --duration 1", "corrupt");
+    assert_caught(Corrupt, "mix-search --from 100 --warmup 0 --duration 1", "corrupt");
 }
 
 #[test]
@@ -109,6 +111,43 @@ fn live_video_makes_every_kind_of_request_and_cleans_up() {
         assert!(report.tally.requests(class) > 0, "{report}");
     }
     assert_eq!(store.live_bytes(), 0);
+}
+
+/// The only server that lies is the one that took the write, so no read may go to it.
+#[test]
+fn the_mix_reads_each_value_3_3_times_through_other_servers_and_deletes_it() {
+    let store = Store::start(&[ForgetsItsOwn, ForgetsItsOwn]);
+    let report = run(&store, "mix --rate 200 --duration 4 --attempt-timeout 30 --keep");
+    assert!(report.is_correct() && report.tally.failed == 0, "{report}");
+    let per_write = |class| report.tally.requests(class) as f64 / 800.0;
+    assert!((3.1..3.5).contains(&per_write(Class::Get)), "{report}");
+    assert!((0.8..1.1).contains(&per_write(Class::Delete)), "{report}");
+    assert!(store.live_bytes() < 1400 * (64 << 10), "2,000 were written, and 1,200 should be left");
+}
+
+/// At this rate one rendition has 4 MiB segments, and a period holds one segment of each.
+#[test]
+fn the_largest_segments_are_timed_apart_and_still_count_among_all() {
+    let arguments = "live --rate 12 --warmup 0 --duration 2 --attempt-timeout 30";
+    let report = run(&Store::start(&[SlowWhenLarge]), arguments);
+    let classes = &report.to_json()["classes"];
+    for (all, largest) in [("put", "put_4m"), ("get", "get_4m")] {
+        assert!(classes[largest]["p50_ms"].as_f64().unwrap() >= 300.0, "{report}");
+        assert!(classes[all]["max_ms"].as_f64() >= classes[largest]["max_ms"].as_f64(), "{report}");
+    }
+}
+
+#[test]
+fn slow_largest_segments_miss_the_limits_even_if_they_are_beyond_the_p99_of_all() {
+    for name in ["put_4m", "get_4m"] {
+        let mut json = serde_json::to_value(Report::default()).unwrap();
+        json["tally"]["classes"] = json!({
+            "put": {"requests": 1000, "bytes": 1, "latency": [(1000, 995), (300_000, 5)]},
+            name: {"requests": 5, "bytes": 1, "latency": [(300_000, 5)]},
+        });
+        let missed = serde_json::from_value::<Report>(json).unwrap().missed_limits();
+        assert!(missed.len() == 1 && missed[0].starts_with(&format!("{name} p99")), "{missed:?}");
+    }
 }
 
 #[test]

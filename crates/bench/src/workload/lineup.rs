@@ -42,9 +42,14 @@ impl Rendition {
         spread.mul_f64(fraction(PHASE_SEED, self.channel as u64))
     }
 
+    /// Whether it is at the top of the ladder, where every segment has 4 MiB.
+    pub fn is_largest(&self) -> bool {
+        self.rung == LADDER_BYTES.len() - 1
+    }
+
     pub fn segment_bytes(&self, number: u64) -> usize {
         let mean = LADDER_BYTES[self.rung];
-        if self.rung == 0 || self.rung == LADDER_BYTES.len() - 1 {
+        if self.rung == 0 || self.is_largest() {
             return mean;
         }
         let seed = mix(mix(SIZE_SEED, self.channel as u64), self.rung as u64);

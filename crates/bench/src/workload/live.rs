@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep_until};
 use super::lineup::{Rendition, SEGMENT_PERIOD, lineup};
 use crate::ledger::Object;
 use crate::options::{Common, Live};
-use crate::pace::wait_for;
+use crate::pace::{read_at, up_to, wait_for};
 use crate::stage::{Bench, Plan};
 use crate::tally::{Class, Tally};
 use crate::worker::Worker;
@@ -86,7 +86,7 @@ async fn encode(worker: Rc<Worker>, rendition: Rendition) {
         let playlist = playlist.clone();
         worker.spawn(async move |worker| {
             let due = wait_for(due).await;
-            publish(&worker, &segment, &playlist, due).await;
+            publish(&worker, rendition, &segment, &playlist, due).await;
             if let Some(expired) = expired {
                 expire(&worker, &expired).await;
             }
@@ -95,11 +95,19 @@ async fn encode(worker: Rc<Worker>, rendition: Rendition) {
     }
 }
 
-async fn publish(worker: &Rc<Worker>, segment: &Rc<Object>, playlist: &Rc<Object>, due: Instant) {
-    let Some(writer) = worker.put(Class::Put, segment, due).await else { return };
+async fn publish(
+    worker: &Rc<Worker>,
+    rendition: Rendition,
+    segment: &Rc<Object>,
+    playlist: &Rc<Object>,
+    due: Instant,
+) {
+    let put = if rendition.is_largest() { Class::LargestPut } else { Class::Put };
+    let get = if rendition.is_largest() { Class::LargestGet } else { Class::Get };
+    let Some(writer) = worker.put(put, segment, due).await else { return };
     let published = Instant::now();
     for lag in READER_LAGS {
-        read_at(worker, Class::Get, segment, published + up_to(lag), Some(writer));
+        read_at(worker, get, segment, published + up_to(lag), Some(writer));
     }
     let writer = worker.put(Class::Playlist, playlist, published).await;
     read_at(worker, Class::Poll, playlist, Instant::now(), writer);
@@ -110,22 +118,4 @@ async fn expire(worker: &Rc<Worker>, segment: &Rc<Object>) {
     if rand::random_bool(UNTIMELY_READS) {
         read_at(worker, Class::Poll, segment, Instant::now(), None);
     }
-}
-
-fn read_at(
-    worker: &Rc<Worker>,
-    class: Class,
-    object: &Rc<Object>,
-    due: Instant,
-    avoid: Option<usize>,
-) {
-    let object = object.clone();
-    worker.spawn(async move |worker| {
-        let due = wait_for(due).await;
-        worker.get(class, &object, due, avoid).await;
-    });
-}
-
-fn up_to(limit: Duration) -> Duration {
-    limit.mul_f64(rand::random())
 }

@@ -3,5 +3,6 @@
 pub mod keyed;
 mod lineup;
 pub mod live;
+pub mod mix;
 pub mod put;
 pub mod search;

@@ -1,34 +1,49 @@
-//! `live-search`: double or halve the rate until the limits are bracketed, then bisect.
+//! The searches: double or halve the rate until the limits are bracketed, then bisect.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 
-use super::live;
+use super::{live, mix};
 use crate::options::{Common, Search};
 use crate::report::WRITE_LIMIT_MS;
+use crate::stage::Bench;
 use crate::tally::Tally;
 use crate::{Report, Target, chores};
 
 const TRIAL_DURATION: Duration = Duration::from_secs(10);
-const LEAST_MB_PER_S: f64 = 1.0;
+const LEAST_RATE: f64 = 1.0;
+const FIRST_LIVE_MB_PER_S: f64 = 100.0;
+const FIRST_MIX_WRITES_PER_S: f64 = 3000.0;
 
-pub fn run(target: &Target, options: &Search) -> Result<Report> {
+/// Runs a workload at one rate, and gives up if a second's tally is hopeless.
+type Trial = fn(&Target, &Common, f64, fn(&Tally) -> bool) -> Result<(Report, Arc<Bench>)>;
+
+pub fn live(target: &Target, options: &Search) -> Result<Report> {
+    run(target, options, live::trial, options.from.unwrap_or(FIRST_LIVE_MB_PER_S), "MB/s")
+}
+
+pub fn mix(target: &Target, options: &Search) -> Result<Report> {
+    run(target, options, mix::trial, options.from.unwrap_or(FIRST_MIX_WRITES_PER_S), "writes/s")
+}
+
+fn run(target: &Target, options: &Search, trial: Trial, from: f64, unit: &str) -> Result<Report> {
     let common = &options.common;
     ensure!(
         common.shard.is_none() && common.start_at.is_none(),
-        "a search cannot be sharded: run `live` with --shard at each rate instead"
+        "a search cannot be sharded: run the workload with --shard at each rate instead"
     );
     let common = Common { duration: common.duration.or(Some(TRIAL_DURATION)), ..common.clone() };
-    let (mut trials, mut best, mut rate) = (Vec::new(), None, options.from);
+    let (mut trials, mut best, mut rate) = (Vec::new(), None, from);
     loop {
-        let (report, bench) = live::trial(target, &common, rate, is_hopeless)?;
+        let (report, bench) = trial(target, &common, rate, is_hopeless)?;
         let missed = report.missed_limits();
         trials.push((rate, missed.is_empty()));
         if !common.quiet {
             let verdict =
                 if missed.is_empty() { "met the limits".into() } else { missed.join(", ") };
-            eprintln!("{rate:.1} MB/s: {verdict}");
+            eprintln!("{rate:.1} {unit}: {verdict}");
         }
         // No rate makes up for a wrong answer.
         let next = next_rate(&trials, options.precision).filter(|_| report.is_correct());
@@ -36,7 +51,8 @@ pub fn run(target: &Target, options: &Search) -> Result<Report> {
             best = Some(report.clone());
         }
         let Some(next) = next else {
-            return Ok(Report { workload: "live-search".into(), trials, ..best.unwrap_or(report) });
+            let workload = format!("{}-search", report.workload);
+            return Ok(Report { workload, trials, ..best.unwrap_or(report) });
         };
         rate = next;
         chores::let_settle(&bench)?;
@@ -52,7 +68,7 @@ fn next_rate(trials: &[(f64, bool)], precision: f64) -> Option<f64> {
     match (rates(true).reduce(f64::max), rates(false).reduce(f64::min)) {
         (Some(good), Some(bad)) => (bad / good > 1.0 + precision).then(|| (good * bad).sqrt()),
         (Some(good), None) => Some(good * 2.0),
-        (None, bad) => bad.map(|bad| bad / 2.0).filter(|&rate| rate >= LEAST_MB_PER_S),
+        (None, bad) => bad.map(|bad| bad / 2.0).filter(|&rate| rate >= LEAST_RATE),
     }
 }
 

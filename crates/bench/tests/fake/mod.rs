@@ -1,6 +1,6 @@
 //! Just enough of S3, in memory, with servers that can be told to misbehave.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
@@ -28,12 +28,16 @@ pub enum Manner {
     Short,
     /// Answers 404 to every read.
     Forgetful,
+    /// Answers 404 to a read of a key that was written through it.
+    ForgetsItsOwn,
     /// Acknowledges deletes without doing them.
     Hoarding,
     /// Refuses every read.
     Secretive,
     /// Takes 50 ms over every answer.
     Slow,
+    /// Takes 300 ms over writing or reading a value of 4 MiB or more.
+    SlowWhenLarge,
     /// Never answers.
     Paused,
     /// Answers 500 to a write, and carries it out a little later.
@@ -44,6 +48,9 @@ pub enum Manner {
 
 /// Every value that each key has had since it was last deleted.
 type Values = Arc<Mutex<BTreeMap<String, Vec<Bytes>>>>;
+
+/// The keys that were written through one server.
+type OwnKeys = Arc<Mutex<BTreeSet<String>>>;
 
 pub struct Store {
     pub endpoints: Vec<String>,
@@ -74,10 +81,13 @@ impl Store {
 }
 
 async fn serve(listener: TcpListener, manner: Manner, values: Values) {
+    let own_keys = OwnKeys::default();
     while let Ok((stream, _)) = listener.accept().await {
         stream.set_nodelay(true).unwrap();
         let values = values.clone();
-        let service = service_fn(move |request| answer(request, manner, values.clone()));
+        let own_keys = own_keys.clone();
+        let service =
+            service_fn(move |request| answer(request, manner, values.clone(), own_keys.clone()));
         tokio::spawn(http1::Builder::new().serve_connection(TokioIo::new(stream), service));
     }
 }
@@ -86,6 +96,7 @@ async fn answer(
     request: Request<Incoming>,
     manner: Manner,
     values: Values,
+    own_keys: OwnKeys,
 ) -> hyper::Result<Response<Full<Bytes>>> {
     let (head, body) = request.into_parts();
     let body = body.collect().await?.to_bytes();
@@ -93,6 +104,12 @@ async fn answer(
         tokio::time::sleep(Duration::from_millis(50)).await;
     }
     let key = head.uri.path().strip_prefix("/bench/").map(str::to_owned);
+    let request_bytes = body.len();
+    if let (Some(key), &Method::PUT) = (&key, &head.method) {
+        own_keys.lock().insert(key.clone());
+    }
+    let is_own = key.as_ref().is_some_and(|key| own_keys.lock().contains(key));
+    let manner = if manner == Manner::ForgetsItsOwn && is_own { Manner::Forgetful } else { manner };
     let (status, body) = match (key, head.method, manner) {
         (None, ..) if head.uri.path() != "/bench" => (404, Bytes::new()),
         (None, ..) => (200, listing(&values)),
@@ -116,6 +133,9 @@ async fn answer(
             (200, Bytes::new())
         }
     };
+    if manner == Manner::SlowWhenLarge && request_bytes.max(body.len()) >= 4 << 20 {
+        tokio::time::sleep(Duration::from_millis(300)).await;
+    }
     Ok(Response::builder().status(status).body(Full::new(body)).unwrap())
 }
 

@@ -1,0 +1,85 @@
+// Preloaded by scripts/bench into the servers and the load generator, so that every version of the
+// binary is measured in the same way. Five times a second, each process appends its running totals
+// to the file that BENCH_SAMPLES names:
+//
+//     unix-time pid user-seconds system-seconds switches sends syncs peak-kB
+//
+// The totals come from inside the process because /proc forgets the context switches of a thread
+// that has exited, and does not count sends or syncs at all.
+
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <fcntl.h>
+#include <pthread.h>
+#include <signal.h>
+#include <stdatomic.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <sys/resource.h>
+#include <sys/socket.h>
+#include <sys/time.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+enum { SAMPLE_INTERVAL_US = 200000 };
+
+static atomic_long sends, syncs;
+// The sampling thread's own context switches, which are left out of the totals.
+static atomic_long own_switches;
+static int samples = -1;
+
+// Defines a function that calls the C library's one of the same name, and counts its successes.
+#define COUNTED(counter, type, name, parameters, arguments)                           \
+    type name parameters {                                                            \
+        static type(*_Atomic real) parameters;                                        \
+        if (!real) real = dlsym(RTLD_NEXT, #name);                                    \
+        type result = real arguments;                                                 \
+        if (result >= 0) atomic_fetch_add_explicit(&counter, 1, memory_order_relaxed); \
+        return result;                                                                \
+    }
+
+COUNTED(sends, ssize_t, send, (int fd, const void *data, size_t size, int flags), (fd, data, size, flags))
+COUNTED(sends, ssize_t, sendmsg, (int fd, const struct msghdr *message, int flags), (fd, message, flags))
+// The store writes its files with the positional calls, so only sockets get this one.
+COUNTED(sends, ssize_t, writev, (int fd, const struct iovec *parts, int count), (fd, parts, count))
+COUNTED(syncs, int, fsync, (int fd), (fd))
+COUNTED(syncs, int, fdatasync, (int fd), (fd))
+
+static double seconds(struct timeval time) { return time.tv_sec + time.tv_usec / 1e6; }
+
+static long switches(const struct rusage *usage) { return usage->ru_nvcsw + usage->ru_nivcsw; }
+
+// Also runs at exit, since the generator may end just after the measured window does.
+__attribute__((destructor)) static void sample(void) {
+    if (samples < 0) return;
+    struct timeval now;
+    struct rusage usage;
+    gettimeofday(&now, NULL);
+    getrusage(RUSAGE_SELF, &usage);
+    dprintf(samples, "%.4f %d %.4f %.4f %ld %ld %ld %ld\n", seconds(now), getpid(), seconds(usage.ru_utime),
+            seconds(usage.ru_stime), switches(&usage) - own_switches, (long)sends, (long)syncs, usage.ru_maxrss);
+}
+
+static void *keep_sampling(void *unused) {
+    for (;;) {
+        struct rusage usage;
+        getrusage(RUSAGE_THREAD, &usage);
+        own_switches = switches(&usage);
+        sample();
+        usleep(SAMPLE_INTERVAL_US);
+    }
+    return unused;
+}
+
+__attribute__((constructor)) static void start(void) {
+    const char *path = getenv("BENCH_SAMPLES");
+    if (!path) return;
+    samples = open(path, O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600);
+    // The thread inherits a mask that blocks everything, so that signals reach the program's own.
+    sigset_t all, before;
+    sigfillset(&all);
+    pthread_sigmask(SIG_SETMASK, &all, &before);
+    pthread_t thread;
+    pthread_create(&thread, NULL, keep_sampling, NULL);
+    pthread_sigmask(SIG_SETMASK, &before, NULL);
+}
