@@ -255,3 +255,6 @@ committed. Test: `a_directory_is_kept_until_its_successor_is_committed`.
 **A found disk was still deposed by its own earlier request to rejoin** (outside testing), although this list had that as fixed. The
 first fix delayed the record until there was a majority, and the found disk was what made one. A former incarnation now votes for as
 long as it is needed. Test: `a_directory_is_kept_until_its_successor_is_committed`.
+**Uploads that declared 4 MiB and sent one byte kept an idle server overloaded,** since memory and a place in the backlog
+were given on the client's word ([more](exhaustion.md#uploads-that-are-declared-and-never-sent)). Test:
+`uploads_that_are_declared_and_never_sent_do_not_block_other_writes`.

@@ -56,8 +56,27 @@ Three servers on a busy 32-core machine, one run each, with the attack on one se
 
 Peak memory grows by more than the pool's 128 MiB. Each connection's buffers are outside it, as is what the allocator keeps.
 
+## Uploads that are declared and never sent
+
+All of that left a cheaper attack. A client declares 4 MiB, sends one byte, and hangs up before it counts as slow. Each such
+upload had 256 KiB of the memory for writes, and counted as 4 MiB of backlog for 250 ms. Now an upload that has not sent
+256 KiB after 25 ms gives back what it reserved ahead, if memory is scarce. Declared sizes count as backlog only while the
+server has had real work in the last half second. We have not benchmarked overload since these changes.
+
+Our first version admitted more of these uploads, and peak memory grew by 2,021 MiB. Each had a buffer of its declared
+size, and we had assumed that untouched memory costs nothing; we put the cost down to huge pages. Shrinking buffers only when memory
+was scarce still failed the test, at 526 MiB. They are now shrunk in any case.
+
+| each connection is renewed every 0.9 s | before | after |
+|---|---|---|
+| 450 connections, evenly spread | never 15 s without a refused PUT, in 120 s | 60 of 60 PUTs; peak memory grew by 101 MiB |
+| 1,000 connections, all at once | 18 of 23 PUTs refused | 7 of 80 refused; peak memory grew by 593 MiB |
+
+In the first row, "before" is the code with the limits above.
+
 ## What is left
 
+- A burst of hundreds of new uploads still gets others refused for a moment, as the last row shows.
 - There is no rate limit, and admission control for writes does not know who is asking.
 - A reader of the log who may see little of it has the server scan all of it, a page at a time, in one request.
 - The index keeps every table open, so a voter with more than about 5,000 tables needs a limit on open files above 24,576.

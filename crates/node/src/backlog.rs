@@ -50,6 +50,8 @@ struct Gauge {
     sample_bytes: u64,
     /// The first and the latest time that a request found no room.
     crowded: Option<(Moment, Moment)>,
+    /// The latest time that the work which had really arrived came to half of `LEAST_BYTES`.
+    busy_at: Moment,
     stages: [Queue; 3],
 }
 
@@ -171,8 +173,14 @@ impl Gauge {
         // A server that is short of work clears it slowly for that reason alone. So the rate is
         // not believed until something has really waited long.
         let is_easy = self.crowded.is_none() && self.late(Stage::Entered, now).is_none();
-        let bytes = self.at(Stage::Expected).bytes + self.at(Stage::Entered).bytes;
-        is_easy || bytes <= self.clearable_bytes()
+        let entered_bytes = self.at(Stage::Entered).bytes;
+        if entered_bytes >= LEAST_BYTES / 2 {
+            self.busy_at = now;
+        }
+        // Declaring a size costs a client nothing, so that alone must not keep an idle server full.
+        let is_idle = now > self.busy_at + CALM;
+        let bytes = self.at(Stage::Expected).bytes + entered_bytes;
+        is_easy || is_idle || bytes <= self.clearable_bytes()
     }
 
     /// The oldest piece at a stage, if it has been there for longer than the limit.

@@ -183,14 +183,10 @@ async fn upload_slowly(address: &str, head: &str) {
     }
 }
 
-#[tokio::test]
-async fn two_thousand_slow_uploads_to_one_url_do_not_block_other_writes() {
-    let cluster = target().await;
-    let head = presigned(&cluster, &format!("PUT /{BUCKET}/slow"), 60_000);
-    let attack = join_all((0..2000).map(|_| upload_slowly(cluster.endpoint(0), &head)));
+/// The first seconds of an attack look like a burst of real writes, which may be refused. After
+/// that, writes must succeed without a break for longer than the attacker takes to come back.
+async fn writes_go_on_during<T>(cluster: &Cluster, attack: impl Future<Output = T>) {
     let server = cluster.at(0);
-    // The first seconds of the attack look like a burst of real writes, which may be refused. After
-    // that, writes must succeed without a break for longer than the attacker takes to come back.
     let honest = eventually("15 s in which no write is refused", async || {
         for _ in 0..60 {
             server.put(BUCKET, "honest", Value::fresh(500 * KIB).bytes()).await?;
@@ -202,6 +198,31 @@ async fn two_thousand_slow_uploads_to_one_url_do_not_block_other_writes() {
         _ = attack => unreachable!("the attack never ends"),
         () = honest => {}
     }
+}
+
+#[tokio::test]
+async fn two_thousand_slow_uploads_to_one_url_do_not_block_other_writes() {
+    let cluster = target().await;
+    let head = presigned(&cluster, &format!("PUT /{BUCKET}/slow"), 60_000);
+    let attack = join_all((0..2000).map(|_| upload_slowly(cluster.endpoint(0), &head)));
+    writes_go_on_during(&cluster, attack).await;
+}
+
+#[tokio::test]
+async fn uploads_that_are_declared_and_never_sent_do_not_block_other_writes() {
+    let cluster = target().await;
+    let head = presigned(&cluster, &format!("PUT /{BUCKET}/never"), 4 * MIB);
+    // Each hangs up before it would count as slow.
+    let attacker = async |delay_ms| {
+        sleep(Duration::from_millis(delay_ms)).await;
+        loop {
+            let _open = begin(cluster.endpoint(0), &[head.as_bytes(), b"x"]).await;
+            sleep(Duration::from_millis(900)).await;
+        }
+    };
+    let before_bytes = peak_memory_bytes(&cluster);
+    writes_go_on_during(&cluster, join_all((0..900).step_by(2).map(attacker))).await;
+    assert_memory_is_bounded(&cluster, before_bytes);
 }
 
 #[tokio::test]

@@ -99,6 +99,11 @@ impl Incoming {
                     .merge(gateway.memory.reserve((reserved - self.reserved_bytes) as u64).await?);
                 self.reserved_bytes = reserved;
             }
+            if needed > self.buffer.capacity() {
+                // It doubles, but not beyond what is expected: a recent pack keeps its spare room.
+                let capacity = (2 * self.buffer.len()).min(self.expected_bytes).max(needed);
+                self.buffer.reserve_exact(capacity - self.buffer.len());
+            }
             self.buffer.extend_from_slice(piece);
         }
         Ok(())
@@ -113,9 +118,14 @@ impl Incoming {
             tracing::debug!("a slow upload spilled a short pack");
             self.send_pack().await?;
         }
-        drop(self.memory.split(self.reserved_bytes - self.buffer.len()));
-        (self.reserved_bytes, self.step_bytes) = (self.buffer.len(), 0);
+        self.stop_reserving_ahead();
         Ok(())
+    }
+
+    fn stop_reserving_ahead(&mut self) {
+        drop(self.memory.split(self.reserved_bytes - self.buffer.len()));
+        self.reserved_bytes = self.buffer.len();
+        self.step_bytes = 0;
     }
 
     fn has_enough_to_spill(&self) -> bool {
@@ -239,10 +249,18 @@ impl Upload for Incoming {
     async fn dawdle(&mut self) -> Result<usize> {
         self.check()?;
         let gateway = self.gateway.clone();
+        let is_scarce = gateway.memory.used_bytes() > gateway.memory.total_bytes() / 2;
         if gateway.context.host.since(self.filling_since) < SLOW {
+            // The first step was reserved on the client's word, before it had sent anything.
+            if self.large.is_none() && self.buffer.len() < STEP_BYTES {
+                // Room that was never written to can still be resident, as part of a huge page.
+                self.buffer.shrink_to_fit();
+                if is_scarce {
+                    self.stop_reserving_ahead();
+                }
+            }
             return Ok(0);
         }
-        let is_scarce = gateway.memory.used_bytes() > gateway.memory.total_bytes() / 2;
         if is_scarce {
             self.is_broken = true;
             gateway.in_time(self.spill()).await?;

@@ -26,6 +26,8 @@ use crate::request::header;
 
 /// How often an upload is told that it is still waiting for its client.
 const DAWDLE: Duration = Duration::from_millis(250);
+/// The first time comes sooner, since until then a client has memory without having sent anything.
+const FIRST_DAWDLE: Duration = Duration::from_millis(25);
 
 pub struct Payload<'a> {
     wire: &'a mut Wire,
@@ -79,7 +81,7 @@ impl<'a> Payload<'a> {
         let connection = self.connection().clone();
         let mut arriving = Arriving::begin(&connection)?;
         let mut upload = service.upload(self.declared_bytes).await.map_err(from_service)?;
-        let mut timer = pin!(sleep(DAWDLE));
+        let mut timer = pin!(sleep(FIRST_DAWDLE));
         loop {
             let mut next = pin!(self.next());
             let bytes = loop {
