@@ -185,6 +185,16 @@ What was wrong, how it was found, and the test that now guards against it.
 - **A kill just after a failed sync left lost bytes believed durable** (outside testing). Tests:
   `a_share_whose_sync_failed_is_not_believed_after_a_kill`, `a_commit_whose_sync_failed_is_not_built_on_after_a_kill`.
 
+**Snapshot rows out of order made the follower panic** (outside testing). Rows that could not be decoded, or a head with an
+impossible membership, were not checked either. Each page is now checked before it is stored, and a bad one ends the transfer.
+Test: `a_senseless_snapshot_is_refused_and_a_sound_one_is_fetched`.
+
+**The index trusted whatever directory it found** (review). It committed checkpoints into an empty mount point, removed files
+as it opened, and emptied another cluster's directory in a rejoin. [The entry](index.md#files-that-are-missing-old-or-foreign)
+lists the changes. Tests: `no_checkpoint_is_made_in_a_directory_that_has_been_swapped`,
+`tables_that_the_manifest_does_not_name_stay_until_the_index_is_in_use`, `another_servers_files_are_refused_and_left_untouched`,
+`a_replaced_index_is_kept_through_any_crash_until_it_is_given_up`.
+
 ## In the load generator
 
 All four were found by review.

@@ -67,10 +67,51 @@ The slowest batch in those runs, at a load average near 28, took 117 ms; we did 
 - Sinking tables of deletes first, and sixteen at a time, did nothing for the listing below (337 ms
   against 314), and was taken out.
 
+## Inside the simulator
+
+The simulator used to keep a map in place of this index, because the index had a thread and a directory handle of its
+own. It now takes the server's `Disk`, and a task of the voter calls `compact` on the blocking pool.
+
+- **A compaction is two calls,** the merge and the commit. The simulator never interrupts a call, so with one call no
+  flush or snapshot could have fallen between them, as they do on a real server.
+- **A flush that is 24 runs ahead compacts by itself.** It used to wait on a condition variable, which would hang a
+  simulation with one thread. Returning "try again" was the other option, but the caller would then have to poll.
+- **The caches hash without a random seed.** What is cached decides which reads meet a fault, so replay depends on it.
+- **The map stays, as the oracle.** Every row that a server reads is compared with it.
+
+300 seeds took 6.1 s with the map and 8.8 s with the real index and the map (six threads, one run each, on a busy machine).
+They made 118,445 compactions, of which 83,002 left three levels or more in use. The change was not timed on a real server.
+
+The first runs found two things. The server weighed its Raft log against the index's *allocated* bytes to decide whether a
+snapshot is cheaper, so padding counted as rows. And the simulator ran a killed process's destructors on the disk of its
+successor, where an abandoned snapshot removed a new table of the same name. A process's handle on its disk now dies with it.
+
+## Files that are missing, old or foreign
+
+`index/` may be a volume of its own, so it can be absent for a while, or be the wrong one. Tests written for that found
+five ways in which the index acted on too little evidence.
+
+| before | now |
+|---|---|
+| Opening removed every file that the manifest did not name, before the server had checked that manifest against its log. | Opening changes nothing. Orphans go at the first compaction, and only if they have our names. |
+| A flush wrote its manifest into whatever directory was there, such as an empty mount point. The log then forgot entries that only that manifest covered. | Each commit first reads the last manifest back, and opens its own new tables by name. |
+| A rejoin began by emptying the directory. | The old files stay until a checkpoint shows the new incarnation as a voter. |
+| Only the manifest named its owner, and a rejoin did not look. | Every table does. A foreign file stops the server, and is never overwritten or removed. |
+| A restart could give out a table's name again. | The manifest records the next name. |
+
+Another voter's index would usually be harmless, since it is a prefix of the same history. We refuse it all the same: its
+real owner is missing it. An older copy of the server's own is used if the Raft log still reaches back to it, and otherwise the
+server rejoins. A stale table needed no new defence, since the manifest holds the checksum of each table's contents.
+
+Keeping the replaced index costs room for two, as any snapshot does. Removing it when the disk fills would heal more cases
+without an operator, but would destroy what may be the last copy on the evidence of a full disk.
+
 ## What is left
 
 - A listing must step over the tombstones of the last three or four checkpoints. With one prefix being
   deleted at 190,000 keys a second, listing from its head took up to 314 ms; spread over 1,000 prefixes,
   8 ms. Range tombstones would mend it.
+- The manifest names every table, and each commit reads and writes all of it.
+- A table that can never be read, as with a bad sector, stops the server at each attempt. An operator must empty `index/`.
 - Each table keeps its file open, one for about 16 MB of rows.
 - A full disk while a snapshot is staged is reported as a failure, as the interface has no other word.

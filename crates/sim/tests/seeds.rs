@@ -45,6 +45,7 @@ fn hundreds_of_seeds_pass_and_reach_every_fault_and_recovery() {
         "fault: lost file",
         "fault: more than F disks lost",
         "fault: more than F disks lost, of subscribers",
+        "fault: older copy of an index",
         "fault: partition, outward",
         "fault: partition, partial",
         "fault: pause",

@@ -6,6 +6,7 @@
 
 mod disks;
 mod files;
+mod index;
 mod lasting;
 mod stops;
 
@@ -17,6 +18,8 @@ use shardwright_host::DiskImage;
 
 pub use self::disks::replace_disk;
 pub use self::files::put_files_back;
+#[cfg(test)]
+pub use self::index::IndexFiles;
 pub use self::lasting::{Disabled, lose_too_many_disks};
 use crate::cluster::{Cluster, End};
 use crate::dice::Dice;
@@ -40,6 +43,7 @@ enum Fault {
     FailingReads,
     MissingShares,
     ForeignShares,
+    OldIndex,
     Wipe,
     Rollback,
     Rot,
@@ -70,6 +74,7 @@ impl Menace {
             (FailingReads, 2),
             (MissingShares, 2),
             (ForeignShares, 1),
+            (OldIndex, 1),
             (Wipe, 5),
             (Rollback, 3),
             (Rot, 2),
@@ -159,6 +164,7 @@ impl Saboteur {
             Fault::FailingReads => self.fail_reads(victims).await,
             Fault::MissingShares => self.hide_shares(victims).await,
             Fault::ForeignShares => self.swap_shares(&victims).await,
+            Fault::OldIndex => self.restore_index(victims[0]).await,
             Fault::Wipe => {
                 self.keep_to_budget(&mut victims);
                 let is_new_machine = self.dice.chance(0.3);

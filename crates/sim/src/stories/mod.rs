@@ -4,6 +4,7 @@
 mod downloads;
 mod expiry;
 mod homes;
+mod index;
 mod keys;
 mod lasting;
 mod sets;
