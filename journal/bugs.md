@@ -195,6 +195,9 @@ lists the changes. Tests: `no_checkpoint_is_made_in_a_directory_that_has_been_sw
 `tables_that_the_manifest_does_not_name_stay_until_the_index_is_in_use`, `another_servers_files_are_refused_and_left_untouched`,
 `a_replaced_index_is_kept_through_any_crash_until_it_is_given_up`.
 
+**An empty server with another's `index/` used up 25 incarnations in ten seconds** (simulator). Each rejoin was admitted, and
+then refused to replace the index. It now looks first. Test: `a_voter_that_has_only_anothers_index_does_not_ask_to_rejoin`.
+
 ## In the load generator
 
 All four were found by review.

@@ -90,6 +90,7 @@ fn is_possible(head: &Head, shape: Shape) -> bool {
     let counters = 1..u64::MAX / 2;
     counters.contains(&head.applied)
         && counters.contains(&head.term)
+        && head.lineage.last_index() == head.applied
         && head.shape == shape
         && head.sets.contains_key(&SetId::FIRST)
         && head.sets.values().all(|set| set.members.len() == shape.servers())
@@ -109,6 +110,7 @@ fn is_configuration(Membership { voters, outgoing, learners }: &Membership) -> b
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::recovery::lineage::{Epoch, Lineage};
     use crate::rows::ByPosition;
 
     fn shape() -> Shape {
@@ -128,7 +130,8 @@ mod tests {
 
     #[test]
     fn a_page_must_continue_the_one_before_it() {
-        let head = Head { applied: 7, term: 1, ..Head::genesis(shape()) };
+        let lineage = Lineage::ending(7, Epoch::default());
+        let head = Head { applied: 7, term: 1, lineage, ..Head::genesis(shape()) };
         let last = [row(3), (rows::HEAD.into(), rows::encode_head(&head).into())];
         assert_eq!(after_one_page(7, &last), Ok(Some(head)));
         assert_eq!(after_one_page(8, &last), Err(Refusal::MixedStates));

@@ -9,6 +9,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shardwright_core::flaws::Flaw;
 use shardwright_core::ids::Incarnation;
+use shardwright_core::index::IndexError;
 use shardwright_host::Disk;
 use shardwright_store::{Base, RaftLog, ShareStore, StoreError, note};
 
@@ -118,6 +119,16 @@ pub(super) fn check_origin(context: &Context) -> Result<(), Stop> {
         }
     }
     Ok(ShareStore::check_owner(&*context.disk, context.seat.owner())?)
+}
+
+/// A rejoin could not replace such an index, so the server must not ask for one.
+pub(super) fn refuse_foreign_index(context: &Context) -> Result<(), Stop> {
+    match context.seat.is_voter().then(|| context.index_dir.open()) {
+        Some(Err(error @ (IndexError::Foreign(_) | IndexError::Unsupported(_)))) => {
+            Err(error.into())
+        }
+        _ => Ok(()),
+    }
 }
 
 /// Reads a note that the server can do without, if it is there and undamaged.

@@ -168,6 +168,7 @@ async fn load(context: &Arc<Context>) -> Result<Option<Contents>, Stop> {
         Err(Stop::Restart(why)) => why,
         Err(stop) => return Err(stop),
     };
+    on_disk(context, directory::refuse_foreign_index).await?;
     on_disk(context, directory::plant_discarded_identity).await?;
     context.booting.explain(format!(
         "{why}; this server asks to rejoin as a new incarnation, and meanwhile keeps its files"

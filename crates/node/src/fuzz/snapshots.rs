@@ -20,7 +20,7 @@ use crate::message::{Body, Envelope, Reply, Request};
 use crate::{Node, Settings};
 
 /// Each spoils a snapshot that fits in one page.
-const LIES: [fn(&mut Vec<Row>); 16] = [
+const LIES: [fn(&mut Vec<Row>); 17] = [
     |rows| rows.swap(0, 1),
     |rows| rows.insert(0, rows[0].clone()),
     |rows| rows.push(rows[0].clone()),
@@ -33,6 +33,7 @@ const LIES: [fn(&mut Vec<Row>); 16] = [
     |rows| rows.last_mut().unwrap().1.truncate(5),
     |rows| change_head(rows, |head| head.applied += 1000),
     |rows| change_head(rows, |head| head.term = 0),
+    |rows| change_head(rows, |head| head.lineage = Default::default()),
     |rows| change_head(rows, |head| head.shape = Shape::new(25).unwrap()),
     |rows| change_head(rows, |head| head.sets.clear()),
     |rows| change_head(rows, |head| Arc::make_mut(&mut head.membership).voters.clear()),

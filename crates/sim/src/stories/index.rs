@@ -2,11 +2,14 @@
 
 use std::time::Duration;
 
+use shardwright_core::ids::ServerId;
+use shardwright_host::{Disk, DiskImage};
+
 use super::tell;
 use crate::check;
 use crate::client::Client;
 use crate::cluster::End;
-use crate::faults::IndexFiles;
+use crate::faults::{IndexFiles, replace_disk};
 use crate::trace::counted;
 
 #[test]
@@ -34,5 +37,22 @@ fn voters_that_get_each_others_index_stop_and_lose_nothing() {
         assert!(
             cluster.ids().all(|id| cluster.own_status(id).is_some_and(|it| it.incarnation == 1))
         );
+    });
+}
+
+/// It could not finish a rejoin, and would use up an incarnation at each attempt.
+#[test]
+fn a_voter_that_has_only_anothers_index_does_not_ask_to_rejoin() {
+    tell(async |cluster| {
+        cluster.stop(2, End::PowerCut);
+        replace_disk(&cluster, 2, &DiskImage::default());
+        cluster.disk(2).create_dir("index").unwrap();
+        let wrong = IndexFiles::of(&cluster.disk(1));
+        wrong.mount_on(&cluster.disk(2));
+        cluster.server(2).may_stop = true;
+        cluster.start(2);
+        cluster.sleep(Duration::from_secs(10)).await;
+        assert!(counted("stop: fatal") > 0 && IndexFiles::of(&cluster.disk(2)) == wrong);
+        assert_eq!(cluster.head().unwrap().member(ServerId(2)).unwrap().incarnation.0, 1);
     });
 }
