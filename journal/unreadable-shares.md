@@ -32,7 +32,7 @@ doubt, and the second only on proof. Rot takes the same path as an I/O error, so
 - **Sixteen failing files at once stop the server.** The count is of files that are still pinned, so it needs no clock, and
   falls as repair goes on. The number is a judgement, and was not measured.
 - **A segment's name has a random part,** drawn at each start. A counter cannot do, since it vanishes with the directory.
-- **The directory is listed about once a second,** for files that have come back. Each fruitless step is followed by a pause
+- **The directory is listed about once a second,** for files that have come back or gone. Each fruitless step is followed by a pause
   twenty times as long, up to 20 s, which bounds the cost for a directory of a million files.
 
 One guess was wrong. At first a pinned segment was left entirely alone, to save copying. The test that mangles files failed

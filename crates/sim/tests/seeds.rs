@@ -42,6 +42,7 @@ fn hundreds_of_seeds_pass_and_reach_every_fault_and_recovery() {
         "fault: full disk, of a subscriber",
         "fault: graceful stop",
         "fault: graceful stop, of a subscriber",
+        "fault: kill as a sync fails",
         "fault: lost file",
         "fault: more than F disks lost",
         "fault: more than F disks lost, of subscribers",

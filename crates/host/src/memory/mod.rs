@@ -51,7 +51,8 @@ struct State {
     dies_at: Option<u64>,
     dead: bool,
     syncs_before_failure: Option<u64>,
-    dies_at_failed_sync: bool,
+    /// It dies in the next sync of a file whose path starts with this.
+    fatal_sync: Option<&'static str>,
     capacity_bytes: u64,
     read_fault: Option<ReadFault>,
     /// The bytes that can never be read.
@@ -73,7 +74,6 @@ impl State {
     fn try_sync(&mut self) -> io::Result<()> {
         let left = self.syncs_before_failure;
         self.syncs_before_failure = left.and_then(|left| left.checked_sub(1));
-        self.dead |= left == Some(0) && self.dies_at_failed_sync;
         if left == Some(0) { Err(io::Error::other("fsync failed")) } else { Ok(()) }
     }
 
@@ -97,7 +97,7 @@ impl State {
     fn restart(&mut self) {
         self.life += 1;
         self.open_handles.clear();
-        self.dies_at_failed_sync = false;
+        self.fatal_sync = None;
         (self.dies_at, self.dead, self.syncs_before_failure) = (None, false, None);
     }
 
@@ -120,7 +120,7 @@ impl MemoryDisk {
                 dies_at: None,
                 dead: false,
                 syncs_before_failure: None,
-                dies_at_failed_sync: false,
+                fatal_sync: None,
                 capacity_bytes: UNLIMITED_BYTES,
                 read_fault: None,
                 bad_sectors: Vec::new(),
@@ -176,9 +176,10 @@ impl MemoryDisk {
         self.0.lock().syncs_before_failure = Some(syncs);
     }
 
-    /// Has it die as that sync fails, so that the process can do nothing about the error.
-    pub fn die_at_failed_sync(&self) {
-        self.0.lock().dies_at_failed_sync = true;
+    /// Fails the next sync of a file whose path starts with `under`, and dies there, so that the
+    /// process can do nothing about the error. `None` calls that off.
+    pub fn die_in_failed_sync(&self, under: Option<&'static str>) {
+        self.0.lock().fatal_sync = under;
     }
 
     /// Limits the total length of its files. Writes beyond it fail with `StorageFull`.
@@ -451,7 +452,8 @@ impl File for MemoryFile {
     fn sync(&self) -> io::Result<()> {
         let state = &mut *self.state()?;
         state.operate()?;
-        let result = state.try_sync();
+        state.dead = state.fatal_sync.is_some_and(|under| self.path.starts_with(under));
+        let result = state.alive().and_then(|()| state.try_sync());
         let content = state.tree.contents.get_mut(&self.inode).expect("an open file has contents");
         match result {
             Ok(()) => content.sync(),

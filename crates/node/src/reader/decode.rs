@@ -39,8 +39,8 @@ impl Reader {
     /// An extent, from any shares that give bytes with its checksum. Which of them are wrong is not
     /// known, so it gathers all that it can, and tries them in many orders.
     pub(super) async fn search_shares(&self, extent: &Extent, lane: Lane) -> Option<Bytes> {
-        let host = &self.context.host;
-        let _memory = self.decodes.reserve(u64::from(extent.pack_len) * 4).await.ok()?;
+        let (host, servers) = (&self.context.host, self.context.seat.shape.servers() as u64);
+        let _memory = self.decodes.reserve(u64::from(extent.pack_len) * servers).await.ok()?;
         let arrivals = self.ask_for_shares(extent, lane).take_until(host.sleep(self.patience()));
         let mut shares: Vec<Share> = arrivals.collect().await;
         let (context, extent) = (self.context.clone(), *extent);

@@ -40,6 +40,7 @@ enum Fault {
     SlowDisk,
     FullDisk,
     FailedSync,
+    KillInFailedSync,
     FailingReads,
     MissingShares,
     ForeignShares,
@@ -70,7 +71,8 @@ impl Menace {
             (ClockJump, 1),
             (SlowDisk, 2),
             (FullDisk, 2),
-            (FailedSync, 2),
+            (FailedSync, 1),
+            (KillInFailedSync, 2),
             (FailingReads, 2),
             (MissingShares, 2),
             (ForeignShares, 1),
@@ -103,6 +105,7 @@ impl Menace {
         for disk in cluster.ids().map(|id| cluster.disk(id)) {
             disk.die_after(u32::MAX.into());
             disk.fail_sync_after(u32::MAX.into());
+            disk.die_in_failed_sync(None);
         }
     }
 }
@@ -157,9 +160,13 @@ impl Saboteur {
                 let mut server = self.cluster.server(victims[0]);
                 server.may_stop = true;
                 server.disk.fail_sync_after(self.dice.spread(0..=10));
-                if self.dice.chance(0.5) {
-                    server.disk.die_at_failed_sync();
-                }
+            }
+            Fault::KillInFailedSync => {
+                self.tally("kill as a sync fails", &victims);
+                let under = self.dice.pick(&["shares/", "shares/", "raft/", "index/", ""]);
+                victims
+                    .iter()
+                    .for_each(|&id| self.cluster.disk(id).die_in_failed_sync(Some(under)));
             }
             Fault::FailingReads => self.fail_reads(victims).await,
             Fault::MissingShares => self.hide_shares(victims).await,

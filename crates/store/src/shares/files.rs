@@ -64,6 +64,11 @@ impl Files {
         self.names.lock().all.contains(&name)
     }
 
+    /// Every segment and its name.
+    pub fn known(&self) -> Vec<(SegmentId, Name)> {
+        self.names.lock().by_id.iter().map(|(&id, &name)| (id, name)).collect()
+    }
+
     /// The path of a segment or of its marker, unless the segment has been removed.
     pub fn path(&self, id: SegmentId, kind: Kind) -> Option<String> {
         Some(self.name(id)?.path(self.owner, kind))

@@ -196,6 +196,10 @@ impl Ledger {
         self.update(id, |account| account.pins -= 1);
     }
 
+    pub fn holds_any(&self, id: SegmentId) -> bool {
+        self.accounts.get(&id).is_some_and(|account| account.held_extents > 0)
+    }
+
     pub fn is_pinned(&self, id: SegmentId) -> bool {
         self.accounts.get(&id).is_some_and(|account| account.pins > 0)
     }

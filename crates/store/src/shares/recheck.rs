@@ -4,7 +4,7 @@
 //! and then reads each layer that is set aside. A layer is held again only once it has been verified
 //! and synced, since whoever copied its file back may not have done that.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use shardwright_core::ids::PackId;
 
@@ -101,16 +101,23 @@ impl ShareStore {
         }
     }
 
-    /// Enters the segments that were missing at the start, or when they were to be removed.
+    /// Enters the segments that have appeared, and sets aside what is in those that have vanished.
+    /// The scrub would notice the latter too, but on a large disk only after days.
     fn discover(&self) -> Result<()> {
         let names = match names::list(&*self.files.disk, self.files.owner) {
             // The next round tries again, and meanwhile the scrub sets aside what is out of reach.
             Err(StoreError::Damaged(_) | StoreError::Failed(_)) => return Ok(()),
             names => names?,
         };
-        for (kind, name) in names {
-            if kind == Kind::Segment && !self.files.is_known(name) {
-                self.catalog.lock().enter_segment(&self.files, name);
+        let is_segment = |(kind, name)| (kind == Kind::Segment).then_some(name);
+        let present: BTreeSet<_> = names.into_iter().filter_map(is_segment).collect();
+        for &name in present.iter().filter(|&&name| !self.files.is_known(name)) {
+            self.catalog.lock().enter_segment(&self.files, name);
+        }
+        for (id, name) in self.files.known() {
+            // One that was begun after the listing opens without trouble.
+            if !present.contains(&name) && self.catalog.lock().ledger.holds_any(id) {
+                self.visit(id)?;
             }
         }
         Ok(())

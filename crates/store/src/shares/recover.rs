@@ -41,6 +41,10 @@ pub fn recover(files: &Files, options: ShareOptions) -> Result<(Catalog, Mark)> 
     for name in named(Kind::Segment) {
         let id = catalog.enter_segment(files, name);
         let examined = examine(files, id)?;
+        if examined.doubt == Some(Doubt::Unreadable) {
+            let path = name.path(files.owner, Kind::Segment);
+            tracing::warn!(path, "a file of shares cannot be read, and is kept as it is");
+        }
         let found = catalog.enter_listing(id, &examined);
         check_failing(&mut catalog)?;
         if suspects.remove(&name) {

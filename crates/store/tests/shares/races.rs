@@ -45,7 +45,8 @@ fn reclaiming_disturbs_no_read_append_or_prune() {
     let (store, appended) = (&open(&disk), &AtomicU64::new(0));
     // Every fourth pack keeps layers 0 and 1 throughout. All else comes and goes.
     let recent = |rng: &mut SmallRng| appended.load(SeqCst).checked_sub(rng.random_range(1..30));
-    let chores: [Chore; 5] = [
+    let chores: [Chore; 6] = [
+        &|_| assert!(store.recheck().unwrap().packs.is_empty()),
         &|_| assert!(store.reclaim(true).is_ok()),
         &|_| store.scrub(20_000).unwrap(),
         &|rng| recent(rng).into_iter().for_each(|it| assert_holds(store, it / 4 * 4, 1)),
@@ -91,7 +92,8 @@ fn writing_over_dead_files_disturbs_no_read_or_scrub() {
             None => assert!(number + LIVE_PACKS < appended.load(SeqCst), "{number} was lost"),
         }
     };
-    let chores: [Chore; 3] = [&read, &read, &|_| store.scrub(20_000).unwrap()];
+    let recheck = |_: &mut SmallRng| assert!(store.recheck().unwrap().packs.is_empty());
+    let chores: [Chore; 4] = [&read, &read, &recheck, &|_| store.scrub(20_000).unwrap()];
     beside(&chores, || {
         for number in 0..10 * PACKS {
             store.append(&[delivery(number, 0, &LENS)]).unwrap();

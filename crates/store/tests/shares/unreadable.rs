@@ -114,6 +114,16 @@ fn many_unreadable_files_stop_the_store_and_change_nothing() {
 }
 
 #[test]
+fn a_file_that_vanishes_is_missed_without_a_read_or_a_scrub() {
+    let disk = MemoryDisk::new(0);
+    let store = open(&disk);
+    store.append(&[delivery(1, 0, &[100])]).unwrap();
+    disk.lose_file(&segments(&disk)[0].0);
+    recheck_all(&store);
+    assert_eq!((store.packs(), store.take_damaged()), (vec![], vec![pack(1)]));
+}
+
+#[test]
 fn files_that_were_missing_at_the_start_are_taken_back_beside_the_new_ones() {
     let disk = MemoryDisk::new(0);
     filled(&disk, PACKS);
@@ -155,8 +165,7 @@ fn a_kill_just_after_a_failed_sync_leaves_nothing_believed_that_is_not_durable()
     for seed in 0..50 {
         let disk = MemoryDisk::new(seed);
         let store = filled(&disk, 1);
-        disk.fail_sync_after(0);
-        disk.die_at_failed_sync();
+        disk.die_in_failed_sync(Some("shares/"));
         store.append(&[delivery(1, 0, &[100])]).unwrap_err();
         disk.kill();
         let believed = open(&disk).read(pack(1), 0, ALL);
