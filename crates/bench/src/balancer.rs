@@ -51,6 +51,11 @@ impl Balancer {
         chosen
     }
 
+    /// Makes the turn continue from a random server.
+    pub fn restart_turn(&self) {
+        self.cursor.set(rand::random_range(0..self.servers.len()));
+    }
+
     pub fn client(&self, server: usize) -> &SingleClient {
         &self.servers[server].0
     }

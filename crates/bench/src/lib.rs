@@ -22,7 +22,7 @@ use anyhow::Result;
 use shardwright_client::Config;
 
 pub use options::Workload;
-pub use report::Report;
+pub use report::{Imported, Report};
 pub use tally::{Class, Tally};
 
 /// The store under test.
@@ -45,6 +45,7 @@ pub fn run(target: &Target, workload: &Workload) -> Result<Report> {
         Workload::Overwrite(options) => workload::keyed::overwrite(target, options),
         Workload::Live(options) => workload::live::run(target, options),
         Workload::LiveSearch(options) => workload::search::live(target, options),
+        Workload::LiveImport(options) => workload::import::run(target, options),
         Workload::Mix(options) => workload::mix::run(target, options),
         Workload::MixSearch(options) => workload::search::mix(target, options),
     }

@@ -21,6 +21,8 @@ pub enum Workload {
     Live(Live),
     /// Find the highest `live` rate that meets the latency limits.
     LiveSearch(Search),
+    /// Live video beside a bulk import of large objects that goes as fast as it may.
+    LiveImport(LiveImport),
     /// Write 64 KiB values at a given rate, read each 3.3 times while it is new, and delete it.
     Mix(Mix),
     /// Find the highest `mix` rate that meets the latency limits.
@@ -87,6 +89,22 @@ pub struct Live {
     pub rate: f64,
     #[command(flatten)]
     pub common: Common,
+}
+
+#[derive(Clone, Debug, Args)]
+#[command(args_override_self = true)]
+pub struct LiveImport {
+    /// How many imports are in flight. The generator holds each one's value in memory.
+    #[arg(long, value_name = "WRITERS", default_value = "64", value_parser = count)]
+    pub import_writers: usize,
+    /// The size of an imported object, or a range such as 16M-64M.
+    #[arg(long, value_name = "SIZE", default_value = "32M")]
+    pub import_size: Sizes,
+    /// Delete the oldest imported objects so as to keep only this many bytes.
+    #[arg(long, value_name = "BYTES", default_value = "2G", value_parser = bytes)]
+    pub import_retain: usize,
+    #[command(flatten)]
+    pub live: Live,
 }
 
 #[derive(Clone, Debug, Args)]

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
@@ -33,12 +33,23 @@ pub struct Report {
     pub offered_mb_per_s: Option<f64>,
     /// For `overwrite`, the bytes of the values that it left behind.
     pub live_bytes: Option<u64>,
+    /// For `live-import`, how the import fared. The rest of the report is about the live traffic.
+    pub import: Option<Imported>,
     /// For a search, each rate tried and whether it met the limits.
     pub trials: Vec<(f64, bool)>,
     /// The run was stopped early, having already missed the limits.
     pub abandoned: bool,
     /// For one shard of a run, its index and the number of shards.
     pub shard: Option<(usize, usize)>,
+}
+
+/// What a bulk import achieved beside another workload. It is not held to the limits.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Imported {
+    /// Its requests in the measured window.
+    pub tally: Tally,
+    /// The longest that any one writer went without a success.
+    pub longest_wait: Duration,
 }
 
 impl Report {
@@ -81,6 +92,11 @@ impl Report {
             ensure!(apart < 1.0, "the shards began {apart:.0} s apart: give them one --start-at");
             total.seconds = total.seconds.max(report.seconds);
             total.tally.add(&report.tally);
+            if let Some(import) = &report.import {
+                let sum = total.import.get_or_insert_default();
+                sum.tally.add(&import.tally);
+                sum.longest_wait = sum.longest_wait.max(import.longest_wait);
+            }
             total.read_back += report.read_back;
             total.unreadable += report.unreadable;
             total.live_bytes = report.live_bytes.map(|bytes| bytes + total.live_bytes.unwrap_or(0));
@@ -138,6 +154,10 @@ impl Report {
         served.map_or((0.0, 0.0), |served| self.rates(served))
     }
 
+    fn import_mb_per_s(&self, import: &Imported) -> f64 {
+        import.tally.classes.get(&Class::Put).map_or(0.0, |served| self.rates(served).1)
+    }
+
     /// The report as one line of JSON. A shard's includes the histograms that merging needs.
     pub fn to_json(&self) -> Value {
         let describe = |(class, served): (&Class, &Served)| {
@@ -148,6 +168,15 @@ impl Report {
             (*class, figures)
         };
         let (per_s, mb_per_s) = self.main_rates();
+        let import = self.import.as_ref().map(|import| {
+            json!({
+                "mb_per_s": self.import_mb_per_s(import),
+                "slow_downs": import.tally.slow_downs,
+                "retries": import.tally.retries,
+                "failed": import.tally.failed + import.tally.failed_unmeasured,
+                "longest_wait_s": import.longest_wait.as_secs_f64(),
+            })
+        });
         let tally = &self.tally;
         json!({
             "workload": self.workload,
@@ -168,6 +197,7 @@ impl Report {
             "unreadable": self.unreadable,
             "offered_mb_per_s": self.offered_mb_per_s,
             "live_bytes": self.live_bytes,
+            "import": import,
             "trials": self.trials,
             "raw": self.shard.map(|_| self),
         })
@@ -188,6 +218,20 @@ impl Report {
             )?;
         }
         Ok(())
+    }
+
+    fn write_import(&self, f: &mut fmt::Formatter<'_>, import: &Imported) -> fmt::Result {
+        let Tally { slow_downs, retries, failed, failed_unmeasured, .. } = import.tally;
+        writeln!(
+            f,
+            "the import: {:.1} MB/s, {slow_downs} SlowDown, {retries} retries, {} failed; \
+             a writer went {:.1} s without a success",
+            self.import_mb_per_s(import),
+            failed + failed_unmeasured,
+            import.longest_wait.as_secs_f64(),
+        )?;
+        let examples = &import.tally.failed_examples;
+        examples.iter().try_for_each(|example| writeln!(f, "  failed: {example}"))
     }
 
     fn write_troubles(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -219,6 +263,9 @@ impl fmt::Display for Report {
         self.write_table(f)?;
         writeln!(f)?;
         self.write_troubles(f)?;
+        if let Some(import) = &self.import {
+            self.write_import(f, import)?;
+        }
         if let Some(bytes) = self.live_bytes {
             writeln!(f, "{bytes} live bytes left in place")?;
         }

@@ -81,6 +81,13 @@ impl Worker {
         self.write(class, object, Change::Put, due).await
     }
 
+    /// Like `put`, but through a random server. Reads skip the server that took their value, so
+    /// where they outnumber writes, taking turns among few servers can send every write to one.
+    pub async fn put_at_random(&self, object: &Object, due: Instant) -> Option<usize> {
+        self.balancer.restart_turn();
+        self.put(Class::Put, object, due).await
+    }
+
     pub async fn delete(&self, object: &Object, due: Instant) {
         self.write(Class::Delete, object, Change::Delete, due).await;
     }

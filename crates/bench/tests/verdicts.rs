@@ -113,16 +113,17 @@ fn live_video_makes_every_kind_of_request_and_cleans_up() {
     assert_eq!(store.live_bytes(), 0);
 }
 
-/// The only server that lies is the one that took the write, so no read may go to it.
+/// A server lies about the keys that it took, so no read may go to the writer's server. Only values
+/// that have been deleted are counted, because the end of the run cuts off the others' reads.
 #[test]
 fn the_mix_reads_each_value_3_3_times_through_other_servers_and_deletes_it() {
     let store = Store::start(&[ForgetsItsOwn, ForgetsItsOwn]);
     let report = run(&store, "mix --rate 200 --duration 4 --attempt-timeout 30 --keep");
     assert!(report.is_correct() && report.tally.failed == 0, "{report}");
-    let per_write = |class| report.tally.requests(class) as f64 / 800.0;
-    assert!((3.1..3.5).contains(&per_write(Class::Get)), "{report}");
-    assert!((0.8..1.1).contains(&per_write(Class::Delete)), "{report}");
-    assert!(store.live_bytes() < 1400 * (64 << 10), "2,000 were written, and 1,200 should be left");
+    let reads = store.reads_of_deleted_keys();
+    assert!(!reads.is_empty() && reads.iter().all(|count| (3..=4).contains(count)), "{reads:?}");
+    let mean = reads.iter().sum::<usize>() as f64 / reads.len() as f64;
+    assert!((3.2..3.4).contains(&mean), "{mean}");
 }
 
 /// At this rate one rendition has 4 MiB segments, and a period holds one segment of each.
@@ -148,6 +149,38 @@ fn slow_largest_segments_miss_the_limits_even_if_they_are_beyond_the_p99_of_all(
         let missed = serde_json::from_value::<Report>(json).unwrap().missed_limits();
         assert!(missed.len() == 1 && missed[0].starts_with(&format!("{name} p99")), "{missed:?}");
     }
+}
+
+/// Live video at this rate has no segment as large as an imported object.
+const LIVE_IMPORT: &str = "live-import --rate 2 --warmup 0 --duration 2 --attempt-timeout 30 \
+                           --import-writers 2 --import-size 4M --import-retain 16M";
+
+#[test]
+fn an_import_is_reported_apart_from_live_video_and_read_back() {
+    let store = Store::start(&[SlowWhenLarge]);
+    let report = run(&store, LIVE_IMPORT);
+    assert!(report.is_correct() && report.read_back == 4, "{report}");
+    let json = report.to_json();
+    assert!(json["figure"]["mb_per_s"].as_f64().unwrap() <= 2.5, "{report}");
+    assert!(json["import"]["mb_per_s"].as_f64().unwrap() >= 8.0, "{report}");
+    assert!(json["import"]["longest_wait_s"].as_f64().unwrap() >= 0.3, "{report}");
+    assert_eq!(store.live_bytes(), 0);
+}
+
+#[test]
+fn a_corrupt_import_is_caught() {
+    let report = run(&Store::start(&[CorruptWhenLarge]), LIVE_IMPORT);
+    assert!(!report.is_correct() && report.tally.wrong_examples[0].contains("corrupt"), "{report}");
+}
+
+/// Each refusal ends a request at once, so no latency shows that the writers never got through.
+#[test]
+fn an_importer_that_never_succeeds_has_waited_for_the_whole_run() {
+    let report = run(&Store::start(&[RefusesLarge]), LIVE_IMPORT);
+    let import = report.import.as_ref().unwrap();
+    assert!(import.longest_wait >= Duration::from_millis(1900), "{report}");
+    assert!(import.tally.slow_downs > 0 && import.tally.failed > 0, "{report}");
+    assert_eq!((report.tally.slow_downs, report.tally.failed), (0, 0), "{report}");
 }
 
 #[test]

@@ -38,12 +38,25 @@ pub fn trial(
     mb_per_s: f64,
     hopeless: fn(&Tally) -> bool,
 ) -> Result<(Report, Arc<Bench>)> {
-    let mut renditions = lineup(mb_per_s);
-    ensure!(!renditions.is_empty(), "{mb_per_s} MB/s is too little for even one channel");
+    let (bench, mut plan) = prepare(target, common, mb_per_s)?;
+    plan.hopeless = hopeless;
+    let report = offer(&bench, plan, mb_per_s)?;
+    chores::clean_up(&bench);
+    Ok((report, bench))
+}
+
+/// Begins a run, and fixes its times.
+pub fn prepare(target: &Target, common: &Common, mb_per_s: f64) -> Result<(Arc<Bench>, Plan)> {
+    ensure!(!lineup(mb_per_s).is_empty(), "{mb_per_s} MB/s is too little for even one channel");
     let warmup = common.warmup.or(Some(SEGMENT_PERIOD * RETAINED_SEGMENTS as u32));
     let bench = Bench::new(target, &Common { warmup, ..common.clone() })?;
-    let mut plan = Plan::timed(&format!("live {mb_per_s:.0}"), &bench.common, true)?;
-    plan.hopeless = hopeless;
+    let plan = Plan::timed(&format!("live {mb_per_s:.0}"), &bench.common, true)?;
+    Ok((bench, plan))
+}
+
+/// Offers `mb_per_s` for as long as `plan` says.
+pub fn offer(bench: &Arc<Bench>, plan: Plan, mb_per_s: f64) -> Result<Report> {
+    let mut renditions = lineup(mb_per_s);
     // Dealing out rung by rung gives every shard and thread the same mix of sizes.
     renditions.sort_by_key(|rendition| rendition.rung);
     let outcome = bench.stage(plan, async |worker| {
@@ -51,10 +64,7 @@ pub fn trial(
             worker.spawn(async move |worker| encode(worker, rendition).await);
         }
     })?;
-    chores::clean_up(&bench);
-    let report =
-        Report { offered_mb_per_s: Some(mb_per_s), ..Report::new("live", &bench, &outcome) };
-    Ok((report, bench))
+    Ok(Report { offered_mb_per_s: Some(mb_per_s), ..Report::new("live", bench, &outcome) })
 }
 
 /// Schedules one rendition's segments and polls, never waiting for an answer.

@@ -59,7 +59,7 @@ pub fn trial(
 
 /// Writes a value, and schedules those of its reads and its delete that fall within the run.
 async fn publish(worker: &Rc<Worker>, object: Rc<Object>, due: Instant) {
-    let Some(writer) = worker.put(Class::Put, &object, due).await else { return };
+    let Some(writer) = worker.put_at_random(&object, due).await else { return };
     let published = Instant::now();
     let late = rand::random_bool(LATE_READS).then(|| LATE_AGE + up_to(LATE_SPREAD));
     for lag in READER_LAGS.map(up_to).into_iter().chain(late) {

@@ -6,33 +6,41 @@ use std::rc::Rc;
 
 use anyhow::Result;
 use rand::seq::IndexedRandom;
+use tokio::time::Instant;
 
 use crate::ledger::Object;
-use crate::options::Put;
+use crate::options::{Put, Sizes};
 use crate::stage::{Bench, Plan};
 use crate::tally::Class;
+use crate::worker::Worker;
 use crate::{Report, Target, chores, pace};
 
 /// The objects that one thread remembers, to delete them or to read them back.
 #[derive(Default)]
-struct Shelf {
-    objects: VecDeque<Object>,
+pub struct Shelf {
+    pub objects: VecDeque<Object>,
     bytes: usize,
     begun: usize,
     ended: usize,
 }
 
 impl Shelf {
-    /// Keeps the newest `limit_bytes`, and returns the objects that this pushes out.
-    fn retain(&mut self, object: Object, limit_bytes: usize) -> Vec<Object> {
+    /// A key that no thread has used yet.
+    pub fn next_object(&mut self, worker: &Worker, sizes: Sizes) -> Object {
+        let index = self.begun * worker.thread.count + worker.thread.index;
+        self.begun += 1;
+        worker.bench.object(format_args!("{index:010}"), sizes.of(index))
+    }
+
+    /// Keeps the newest `limit_bytes`, and begins to delete the objects that this pushes out.
+    pub fn retain(&mut self, worker: &Rc<Worker>, object: Object, limit_bytes: usize) {
         self.bytes += object.size;
         self.objects.push_back(object);
-        let mut expired = Vec::new();
         while let Some(oldest) = self.objects.pop_front_if(|_| self.bytes > limit_bytes) {
             self.bytes -= oldest.size;
-            expired.push(oldest);
+            let due = Instant::now();
+            worker.spawn(async move |worker| worker.delete(&oldest, due).await);
         }
-        expired
     }
 
     /// Keeps a fair sample of `count` among all the objects that it is given.
@@ -55,18 +63,13 @@ pub fn run(target: &Target, options: &Put) -> Result<Report> {
         let retain_bytes = retain.map(|bytes| pace::portion(&worker, &options.load, bytes));
         let shared = shelf.clone();
         pace::drive(&worker, &options.load, None, async move |worker, due| {
-            let index = shared.borrow().begun * worker.thread.count + worker.thread.index;
-            shared.borrow_mut().begun += 1;
-            let object = worker.bench.object(format_args!("{index:010}"), size.of(index));
+            let object = shared.borrow_mut().next_object(&worker, size);
             if worker.put(Class::Put, &object, due).await.is_none() {
                 return;
             }
-            let Some(limit_bytes) = retain_bytes else {
-                return shared.borrow_mut().sample(object, sample);
-            };
-            for expired in shared.borrow_mut().retain(object, limit_bytes) {
-                let due = tokio::time::Instant::now();
-                worker.spawn(async move |worker| worker.delete(&expired, due).await);
+            match retain_bytes {
+                Some(limit_bytes) => shared.borrow_mut().retain(&worker, object, limit_bytes),
+                None => shared.borrow_mut().sample(object, sample),
             }
         })
         .await;

@@ -16,6 +16,8 @@ use parking_lot::Mutex;
 use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
 
+const LARGE_BYTES: usize = 4 << 20;
+
 /// What a server does with requests for objects.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Manner {
@@ -38,6 +40,10 @@ pub enum Manner {
     Slow,
     /// Takes 300 ms over writing or reading a value of 4 MiB or more.
     SlowWhenLarge,
+    /// Flips the last bit of each value of 4 MiB or more.
+    CorruptWhenLarge,
+    /// Answers a write of 4 MiB or more with 503 SlowDown or with 403, at random.
+    RefusesLarge,
     /// Never answers.
     Paused,
     /// Answers 500 to a write, and carries it out a little later.
@@ -52,9 +58,13 @@ type Values = Arc<Mutex<BTreeMap<String, Vec<Bytes>>>>;
 /// The keys that were written through one server.
 type OwnKeys = Arc<Mutex<BTreeSet<String>>>;
 
+/// How often each key has been read, through any server.
+type Reads = Arc<Mutex<BTreeMap<String, usize>>>;
+
 pub struct Store {
     pub endpoints: Vec<String>,
     values: Values,
+    reads: Reads,
     _runtime: Runtime,
 }
 
@@ -66,13 +76,25 @@ impl Store {
             .build()
             .unwrap();
         let values = Values::default();
+        let reads = Reads::default();
         let listen = |&manner: &Manner| {
             let listener = runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
             let address = listener.local_addr().unwrap().to_string();
-            runtime.spawn(serve(listener, manner, values.clone()));
+            runtime.spawn(serve(listener, manner, values.clone(), reads.clone()));
             address
         };
-        Store { endpoints: manners.iter().map(listen).collect(), values, _runtime: runtime }
+        Store { endpoints: manners.iter().map(listen).collect(), values, reads, _runtime: runtime }
+    }
+
+    /// The number of reads of each key that was read and no longer has a value.
+    pub fn reads_of_deleted_keys(&self) -> Vec<usize> {
+        let values = self.values.lock();
+        let reads = self.reads.lock();
+        reads
+            .iter()
+            .filter(|(key, _)| !values.contains_key(*key))
+            .map(|(_, &count)| count)
+            .collect()
     }
 
     pub fn live_bytes(&self) -> u64 {
@@ -80,14 +102,16 @@ impl Store {
     }
 }
 
-async fn serve(listener: TcpListener, manner: Manner, values: Values) {
+async fn serve(listener: TcpListener, manner: Manner, values: Values, reads: Reads) {
     let own_keys = OwnKeys::default();
     while let Ok((stream, _)) = listener.accept().await {
         stream.set_nodelay(true).unwrap();
         let values = values.clone();
+        let reads = reads.clone();
         let own_keys = own_keys.clone();
-        let service =
-            service_fn(move |request| answer(request, manner, values.clone(), own_keys.clone()));
+        let service = service_fn(move |request| {
+            answer(request, manner, values.clone(), reads.clone(), own_keys.clone())
+        });
         tokio::spawn(http1::Builder::new().serve_connection(TokioIo::new(stream), service));
     }
 }
@@ -96,6 +120,7 @@ async fn answer(
     request: Request<Incoming>,
     manner: Manner,
     values: Values,
+    reads: Reads,
     own_keys: OwnKeys,
 ) -> hyper::Result<Response<Full<Bytes>>> {
     let (head, body) = request.into_parts();
@@ -105,16 +130,24 @@ async fn answer(
     }
     let key = head.uri.path().strip_prefix("/bench/").map(str::to_owned);
     let request_bytes = body.len();
-    if let (Some(key), &Method::PUT) = (&key, &head.method) {
-        own_keys.lock().insert(key.clone());
+    match (key.clone(), &head.method) {
+        (Some(key), &Method::PUT) => own_keys.lock().extend([key]),
+        (Some(key), &Method::GET) => *reads.lock().entry(key).or_default() += 1,
+        _ => {}
     }
     let is_own = key.as_ref().is_some_and(|key| own_keys.lock().contains(key));
-    let manner = if manner == Manner::ForgetsItsOwn && is_own { Manner::Forgetful } else { manner };
+    let is_large = request_bytes >= LARGE_BYTES;
+    let manner = match manner {
+        Manner::ForgetsItsOwn if is_own => Manner::Forgetful,
+        Manner::RefusesLarge if is_large && rand::random() => Manner::Overloaded,
+        _ => manner,
+    };
     let (status, body) = match (key, head.method, manner) {
         (None, ..) if head.uri.path() != "/bench" => (404, Bytes::new()),
         (None, ..) => (200, listing(&values)),
         (_, _, Manner::Paused) => pending().await,
         (_, _, Manner::Overloaded) => (503, "<Error><Code>SlowDown</Code></Error>".into()),
+        (_, _, Manner::RefusesLarge) if is_large => (403, Bytes::new()),
         (_, Method::GET, Manner::Secretive) => (403, Bytes::new()),
         (Some(key), Method::GET, _) => match read(&values, &key, manner) {
             Some(value) => (200, value),
@@ -133,7 +166,7 @@ async fn answer(
             (200, Bytes::new())
         }
     };
-    if manner == Manner::SlowWhenLarge && request_bytes.max(body.len()) >= 4 << 20 {
+    if manner == Manner::SlowWhenLarge && request_bytes.max(body.len()) >= LARGE_BYTES {
         tokio::time::sleep(Duration::from_millis(300)).await;
     }
     Ok(Response::builder().status(status).body(Full::new(body)).unwrap())
@@ -143,9 +176,11 @@ fn read(values: &Values, key: &str, manner: Manner) -> Option<Bytes> {
     let values = values.lock();
     let (latest, earlier) = values.get(key)?.split_last()?;
     let (last_byte, rest) = latest.split_last()?;
+    let flipped = || [rest, &[last_byte ^ 1]].concat().into();
     match manner {
         Manner::Stale => Some(earlier.last().unwrap_or(latest).clone()),
-        Manner::Corrupt => Some([rest, &[last_byte ^ 1]].concat().into()),
+        Manner::Corrupt => Some(flipped()),
+        Manner::CorruptWhenLarge if latest.len() >= LARGE_BYTES => Some(flipped()),
         Manner::Short => Some(rest.to_vec().into()),
         Manner::Forgetful => None,
         _ => Some(latest.clone()),
