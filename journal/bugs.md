@@ -271,3 +271,11 @@ long as it is needed. Test: `a_directory_is_kept_until_its_successor_is_committe
 **Uploads that declared 4 MiB and sent one byte kept an idle server overloaded,** since memory and a place in the backlog
 were given on the client's word ([more](exhaustion.md#uploads-that-are-declared-and-never-sent)). Test:
 `uploads_that_are_declared_and_never_sent_do_not_block_other_writes`.
+
+**A vote that an old disk had forgotten still elected a leader** (review, then the simulator). The voter restarted while the election
+was open, and helped the last leader to commit. Votes now name the runs that their senders know; see [restarts](restarts.md). Test:
+`a_vote_that_an_old_disk_has_forgotten_does_not_elect_a_leader`.
+
+**A rejoin overwrote a volume of another cluster or version that was mounted late** (review, then the simulator). A directory's origin
+was checked once, on the empty mount point. It is now checked at every load, and again before anything is replaced. Tests:
+`a_late_volume_of_another_cluster_is_not_overwritten_by_a_rejoin`, `a_late_volume_of_another_version_is_not_overwritten_by_a_rejoin`.

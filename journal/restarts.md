@@ -39,6 +39,19 @@ Two gaps were left, and each has a rule of its own.
   the old leader to commit. So a candidacy lapses after the silence limit. This is the one use of a clock's reading. A second round
   of requests would do without it, at the price of a round trip in every failover.
 
+A review found a third gap. The lapse protects only against a voter that waits out the silence limit, and one that hears F+1 running
+peers does not wait. Those peers intersect every quorum that is complete, but the candidate's may not be complete yet: its last request
+can still be on its way. The simulator showed a forked history with one old disk, and nobody out of reach for 5 s.
+
+| option | what is wrong with it |
+|---|---|
+| Every start waits for all peers, or for the silence limit. | Each step of a rolling restart takes 5 s longer while any server is down. |
+| The candidate confirms its votes in a second round. | Every failover takes another round trip. |
+| **A vote names the run in which its voter knows each server. A vote on whose run the others disagree counts as a restarted voter's.** | A granted vote grows by about 11 bytes for each server. |
+
+These are the crash vectors of the first table, without their two faults. Runs need no order, since any disagreement is enough. And a
+disagreement blocks nothing, since the candidate can still win by hearing everyone who can be reached.
+
 ## How long to wait
 
 Our first draft counted silence from the server's own start. A server that starts a minute before the rest would then have given up

@@ -55,6 +55,8 @@ struct State {
     weather: Weather,
     /// For each link, the number of partitions that cut it.
     cuts: Vec<u32>,
+    /// The links whose frames are kept waiting, as on a connection that stalls and then recovers.
+    stalled: Vec<Link>,
     /// The bytes that have been sent on any link.
     sent_bytes: usize,
     listeners: Vec<Option<(Pid, Arc<dyn Inbox>)>>,
@@ -96,6 +98,7 @@ impl Wires {
             dice,
             weather: Weather::FAIR,
             cuts,
+            stalled: Vec::new(),
             sent_bytes: 0,
             listeners: vec![None; servers],
             located: vec![BTreeSet::new(); servers],
@@ -147,6 +150,12 @@ impl Wires {
         links.iter().for_each(|&link| *state.cuts(link) -= 1);
     }
 
+    /// Keeps frames waiting on these links, and lets go of those on any others.
+    #[cfg(test)]
+    pub fn stall(&self, links: &[Link]) {
+        self.state.lock().stalled = links.to_vec();
+    }
+
     /// Tells a link's sender that its connection broke.
     fn hint(&self, state: &mut State, link: Link) {
         if let Some((pid, inbox)) = state.listeners[link.from].clone() {
@@ -187,6 +196,9 @@ impl Wires {
     fn launch(self: &Arc<Self>, link: Link, frame: Bytes, delay: Duration) {
         let wires = self.clone();
         self.world.after(Pid::HARNESS, delay, move || {
+            if wires.state.lock().stalled.contains(&link) {
+                return wires.launch(link, frame, Duration::from_millis(1));
+            }
             let Some((pid, inbox)) = wires.state.lock().listeners[link.to].clone() else { return };
             wires.state.lock().located[link.to].insert(link.from);
             let from = ServerId(link.from as u16);

@@ -11,6 +11,11 @@
 //! In the second case the voters that have not granted theirs all count as failed. Together with the
 //! old disks they are at most F, so they cannot have committed an entry or elected a rival alone.
 //! And whoever has answered has entered the candidate's term, and will help no earlier leader.
+//!
+//! A voter may also restart on an old disk *after* it has voted, and then help an earlier leader. It
+//! asks F+1 peers for their terms first, and one of those is in the candidate's majority. Either that
+//! peer tells it the term, or it has heard the new run by the time that it votes. So a vote names the
+//! run in which its voter knows each server, and the first case counts a vote only if all agree on it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -24,11 +29,14 @@ use crate::membership::{Membership, RaftId, server_of};
 /// its way is not outrun. It is half of the shortest election timeout.
 const LAST_CALL: Duration = Duration::from_millis(100);
 
+/// The run of each server that one voter has last heard from, its own included.
+pub type Runs = BTreeMap<ServerId, u64>;
+
 /// One voter's answer to a candidate.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Vote {
     /// Yes, from a voter that has caught up since it started.
-    Granted,
+    Granted(Runs),
     /// Yes, from a voter that may have an old disk.
     GrantedAfterRestart,
     /// No: the voter has a more complete log, or has voted for another.
@@ -64,21 +72,20 @@ impl Tally {
 
     /// Judges a round that began `age` ago.
     pub fn verdict(&self, voters: &Membership, peers: &Attendance, age: Duration) -> Verdict {
-        let has_voted = |id, vote| self.votes.get(&id) == Some(&vote);
-        let granted = |id| has_voted(id, Vote::Granted) || has_voted(id, Vote::GrantedAfterRestart);
+        let granted = |id| self.votes.get(&id).is_some_and(|vote| *vote != Vote::Refused);
         if !voters.is_majority(granted) {
             return Verdict::NoMajority;
         }
         if age >= peers.silence_limit() {
             return Verdict::Expired;
         }
-        if voters.is_majority(|id| has_voted(id, Vote::Granted))
+        if voters.is_majority(|id| self.is_reliable(id))
             || Flaw::TrustRestartedVoters.is_planted()
             || Flaw::SkipStartupCheck.is_planted()
         {
             return Verdict::Won;
         }
-        if let Some((&id, _)) = self.votes.iter().find(|&(_, &vote)| vote == Vote::Refused) {
+        if let Some((&id, _)) = self.votes.iter().find(|&(_, vote)| *vote == Vote::Refused) {
             return Verdict::RefusedBy(server_of(id));
         }
         let is_awaited = |&(peer, stage): &(ServerId, Option<Stage>)| {
@@ -87,5 +94,16 @@ impl Tally {
             !has_answered && stage != Some(Stage::Following) && !is_given_up
         };
         peers.expected().find(is_awaited).map_or(Verdict::Won, |(peer, _)| Verdict::WaitsFor(peer))
+    }
+
+    /// Whether a voter had caught up when it granted its vote, and has not restarted since as far as
+    /// the other such voters know.
+    fn is_reliable(&self, voter: RaftId) -> bool {
+        let Some(Vote::Granted(own)) = self.votes.get(&voter) else { return false };
+        let server = server_of(voter);
+        self.votes.values().all(|vote| match vote {
+            Vote::Granted(runs) => runs.get(&server) == own.get(&server),
+            Vote::GrantedAfterRestart | Vote::Refused => true,
+        })
     }
 }

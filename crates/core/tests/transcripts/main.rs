@@ -61,11 +61,13 @@ enum Command {
         #[arg(key)]
         caught_up: bool,
     },
-    /// A voter grants its vote.
+    /// A voter grants its vote. It may have heard from a new run of the server `restarted`.
     Grant {
         voter: u16,
         #[arg(key)]
         caught_up: bool,
+        #[arg(key)]
+        restarted: Option<u16>,
     },
     Refuse(u16),
     /// This server's process is paused for so many milliseconds, and so does not tick.
@@ -148,8 +150,9 @@ fn describe(action: Action) -> String {
     }
 }
 
-fn granted(has_caught_up: bool) -> Vote {
-    if has_caught_up { Vote::Granted } else { Vote::GrantedAfterRestart }
+fn granted(has_caught_up: bool, restarted: Option<u16>) -> Vote {
+    let runs = (0..5).map(|server| (ServerId(server), u64::from(restarted == Some(server))));
+    if has_caught_up { Vote::Granted(runs.collect()) } else { Vote::GrantedAfterRestart }
 }
 
 impl goldenscript::Runner for Server {
@@ -198,9 +201,11 @@ impl goldenscript::Runner for Server {
             Command::Wait(ms) => self.wait(ms),
             Command::Stand { caught_up } => {
                 self.round = Some(Default::default());
-                self.vote(ME.0, granted(caught_up))
+                self.vote(ME.0, granted(caught_up, None))
             }
-            Command::Grant { voter, caught_up } => self.vote(voter, granted(caught_up)),
+            Command::Grant { voter, caught_up, restarted } => {
+                self.vote(voter, granted(caught_up, restarted))
+            }
             Command::Refuse(voter) => self.vote(voter, Vote::Refused),
             Command::Pause(ms) => {
                 self.round.iter_mut().for_each(|(_, age)| *age += Duration::from_millis(ms));

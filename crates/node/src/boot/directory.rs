@@ -77,8 +77,14 @@ pub fn abandon_history(seat: Seat, disk: &Arc<dyn Disk>, index: &dyn IndexDir) -
     [SUSPECT, MEMORY, DIVERGED].into_iter().try_for_each(|name| remove(&**disk, name))
 }
 
+/// Makes the directory that of a new incarnation. It may have been mounted since it was last loaded.
+pub(super) fn recreate(context: &Context, incarnation: Incarnation) -> Result<(), Stop> {
+    check_origin(context)?;
+    create(context.seat, incarnation, &context.disk, &*context.index_dir)
+}
+
 /// Replaces everything but the shares. A crash leaves the old directory whole, or no identity.
-pub(super) fn create(
+fn create(
     seat: Seat,
     incarnation: Incarnation,
     disk: &Arc<dyn Disk>,
@@ -144,6 +150,7 @@ pub(crate) fn recall<T: DeserializeOwned>(
 
 /// Opens everything. [`Stop::Restart`] says why the directory cannot be used as it is.
 pub(super) fn load(context: &Context) -> Result<Contents, Stop> {
+    check_origin(context)?;
     let (seat, disk) = (context.seat, &*context.disk);
     let incarnation = load_identity(seat, disk)?;
     let mut durable = None;

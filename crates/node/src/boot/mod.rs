@@ -124,9 +124,7 @@ async fn start(context: &Arc<Context>) -> Result<Loaded, Stop> {
             }
             Action::AskToRejoin(rejoin) => Event::Sponsored(ask_to_rejoin(context, rejoin).await),
             Action::Create(incarnation) => {
-                let create = move |context: &Context| {
-                    directory::create(seat, incarnation, &context.disk, &*context.index_dir)
-                };
+                let create = move |context: &Context| directory::recreate(context, incarnation);
                 when_there_is_room(context, create).await?;
                 tracing::info!(%incarnation, "rejoined as a new incarnation");
                 Event::Created

@@ -8,6 +8,7 @@ use std::time::Duration;
 use shardwright_api::NodeState;
 use shardwright_core::ids::ServerId;
 use shardwright_core::recovery::attendance::Stage;
+use shardwright_core::recovery::election::Runs;
 use shardwright_core::recovery::startup::Ping;
 use shardwright_core::recovery::witness::Stamp;
 use shardwright_host::{Lane, Moment};
@@ -156,6 +157,13 @@ impl Peers {
         let all = self.heard.lock();
         let alive = all.iter().filter(|(_, heard)| self.is_alive(heard));
         alive.map(|(&peer, heard)| (peer, heard.ping)).collect()
+    }
+
+    /// This server's run, and the run that sent each peer's last ping, however long ago.
+    pub(crate) fn runs(&self) -> Runs {
+        let own = self.run().map(|run| (self.seat.me, run));
+        let all = self.heard.lock();
+        all.iter().filter_map(|(&peer, heard)| Some((peer, heard.phase.run?))).chain(own).collect()
     }
 
     /// How many other voters are alive, and have no change of their seats under way.

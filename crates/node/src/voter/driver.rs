@@ -278,7 +278,7 @@ impl Driver {
         }
     }
 
-    fn receive(&mut self, Received { mut message, history, has_caught_up }: Received) {
+    fn receive(&mut self, Received { mut message, history, runs }: Received) {
         let raft = &self.raft.raft;
         let sender = server_of(message.from);
         self.history.follow(&raft.raft_log);
@@ -303,7 +303,7 @@ impl Driver {
                 self.voter.context.peers.accused_by(sender);
             }
             MessageType::MsgRequestPreVoteResponse | MessageType::MsgRequestVoteResponse => {
-                if let Some(refusal) = self.votes.count(raft, message, has_caught_up) {
+                if let Some(refusal) = self.votes.count(raft, message, runs) {
                     let _ = self.raft.step(refusal);
                 }
                 self.release_votes();
@@ -455,7 +455,8 @@ impl Driver {
             let to = message.to;
             let history = self.history.summary_for(&message);
             let has_caught_up = self.voter.has_caught_up.load(Ordering::SeqCst);
-            let notice = Notice::Raft(RaftMessage::new(message, history, has_caught_up));
+            let runs = self.votes.runs_for(&message, has_caught_up);
+            let notice = Notice::Raft(RaftMessage::new(message, history, runs));
             if !self.voter.context.peers.notify(server_of(to), notice) {
                 self.raft.report_unreachable(to);
             }

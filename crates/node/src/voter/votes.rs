@@ -5,7 +5,7 @@ use std::sync::Arc;
 use raft::eraftpb::{Message, MessageType};
 use raft::{Raft, StateRole};
 use shardwright_core::recovery::attendance::Attendance;
-use shardwright_core::recovery::election::{Tally, Verdict, Vote};
+use shardwright_core::recovery::election::{Runs, Tally, Verdict, Vote};
 use shardwright_host::Moment;
 
 use super::election::TICK;
@@ -66,12 +66,21 @@ impl Votes {
         }
     }
 
+    /// What must go with a message, if it grants a vote.
+    pub(super) fn runs_for(&self, message: &Message, has_caught_up: bool) -> Option<Runs> {
+        let is_answer = matches!(
+            message.msg_type,
+            MessageType::MsgRequestPreVoteResponse | MessageType::MsgRequestVoteResponse
+        );
+        (is_answer && !message.reject && has_caught_up).then(|| self.context.peers.runs())
+    }
+
     /// Counts a voter's answer. Returns it if Raft should have it now, as it should any refusal.
     pub(super) fn count(
         &mut self,
         raft: &Raft<Log>,
         answer: Message,
-        has_caught_up: bool,
+        runs: Option<Runs>,
     ) -> Option<Message> {
         let is_of_this_round = match (raft.state, answer.msg_type) {
             // A pre-vote is granted in the term that was asked for, and refused in the voter's own.
@@ -87,7 +96,7 @@ impl Votes {
             return Some(answer);
         }
         let round = round?;
-        round.tally.record(answer.from, granted(has_caught_up));
+        round.tally.record(answer.from, granted(runs));
         round.grants.retain(|earlier| earlier.from != answer.from);
         round.grants.push(answer);
         None
@@ -97,7 +106,7 @@ impl Votes {
     pub(super) fn release(&mut self, raft: &Raft<Log>, has_caught_up: bool) -> Vec<Message> {
         self.round(raft);
         let Some(round) = &mut self.round else { return Vec::new() };
-        round.tally.record(raft.id, granted(has_caught_up));
+        round.tally.record(raft.id, granted(has_caught_up.then(|| self.context.peers.runs())));
         let voters = wire::membership(raft.prs().conf().to_conf_state());
         let age = self.context.host.since(round.began);
         match round.tally.verdict(&voters, &self.attendance, age) {
@@ -125,6 +134,6 @@ impl Votes {
     }
 }
 
-fn granted(has_caught_up: bool) -> Vote {
-    if has_caught_up { Vote::Granted } else { Vote::GrantedAfterRestart }
+fn granted(runs: Option<Runs>) -> Vote {
+    runs.map_or(Vote::GrantedAfterRestart, Vote::Granted)
 }

@@ -7,6 +7,7 @@ use raft::eraftpb::{self, ConfState, EntryType, Message, MessageType};
 use serde::{Deserialize, Serialize};
 use shardwright_core::ids::ServerId;
 use shardwright_core::membership::{Membership, RaftId, server_of};
+use shardwright_core::recovery::election::Runs;
 use shardwright_core::recovery::lineage::Lineage;
 use shardwright_store::{Base, Entry};
 
@@ -27,7 +28,7 @@ pub(crate) struct RaftMessage {
     /// The term, kind and data of the entries after `index`.
     entries: Vec<(u64, u8, Bytes)>,
     history: Lineage,
-    has_caught_up: bool,
+    runs: Option<Runs>,
 }
 
 /// One of Raft's messages, and what it says of its sender.
@@ -35,12 +36,12 @@ pub(super) struct Received {
     pub(super) message: Message,
     /// The end of what the sender knows to be committed.
     pub(super) history: Lineage,
-    /// The sender has caught up since it last started, so its vote can be relied on.
-    pub(super) has_caught_up: bool,
+    /// Comes with a vote, if the sender has caught up since it last started.
+    pub(super) runs: Option<Runs>,
 }
 
 impl RaftMessage {
-    pub(super) fn new(mut message: Message, history: Lineage, has_caught_up: bool) -> RaftMessage {
+    pub(super) fn new(mut message: Message, history: Lineage, runs: Option<Runs>) -> RaftMessage {
         if message.msg_type == MessageType::MsgSnapshot {
             let offered = message.get_snapshot().get_metadata();
             (message.index, message.log_term) = (offered.index, offered.term);
@@ -61,7 +62,7 @@ impl RaftMessage {
                 .map(|entry| (entry.term, entry.entry_type as u8, entry.data))
                 .collect(),
             history,
-            has_caught_up,
+            runs,
         }
     }
 
@@ -108,7 +109,7 @@ impl RaftMessage {
             entries: entries.collect(),
             ..Message::default()
         };
-        Some(Received { message, history: self.history, has_caught_up: self.has_caught_up })
+        Some(Received { message, history: self.history, runs: self.runs })
     }
 }
 

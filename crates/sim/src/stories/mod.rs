@@ -7,6 +7,7 @@ mod homes;
 mod index;
 mod keys;
 mod lasting;
+mod restarts;
 mod sets;
 mod strain;
 mod uploads;

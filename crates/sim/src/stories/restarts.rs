@@ -1,0 +1,116 @@
+//! Stories of disks that change behind their servers' backs, at the worst moment.
+
+use std::time::Duration;
+
+use shardwright_api::{Command, Name, Service};
+use shardwright_core::ids::Owner;
+use shardwright_node::{Node, Settings};
+use shardwright_store::note;
+
+use super::lasting::{follower, tell};
+use super::wipe;
+use crate::check;
+use crate::client::Client;
+use crate::cluster::{End, owner};
+use crate::faults::replace_disk;
+use crate::history::{Answer, Request};
+use crate::network::{LANES, Link};
+
+/// Every lane between two groups of servers, in both directions.
+fn links_between(some: &[usize], others: &[usize]) -> Vec<Link> {
+    let pairs = some.iter().flat_map(|&a| others.iter().flat_map(move |&b| [(a, b), (b, a)]));
+    pairs.flat_map(|(from, to)| LANES.map(|lane| Link { from, to, lane })).collect()
+}
+
+fn term_of(node: &Node) -> u64 {
+    let term = node.metrics().into_iter().find(|family| family.name() == "shardwright_term");
+    term.expect("a voter reports its term").get_metric()[0].get_gauge().get_value() as u64
+}
+
+/// One disk is old, and nobody is out of reach for as long as the silence limit. The candidate's
+/// quorum is not complete when the old disk asks for its peers' terms, so none of them tells it.
+#[test]
+fn a_vote_that_an_old_disk_has_forgotten_does_not_elect_a_leader() {
+    tell(5, Settings::default(), |cluster| async move {
+        cluster.sleep(Duration::from_secs(3)).await;
+        let leader = cluster.leader().expect("a leader");
+        let [loyal, candidate, forgetful, late] = [1, 2, 3, 4].map(|step| (leader + step) % 5);
+        let process = |id| cluster.process(id).expect("it runs");
+        let term = |id| term_of(&process(id).1);
+        let old_term = term(leader);
+
+        // The leader is paused and cut off, and only the candidate can reach a majority.
+        cluster.world.pause(process(leader).0);
+        let from_rest = links_between(&[leader, loyal], &[candidate, forgetful, late]);
+        cluster.wires.cut(&from_rest);
+        let from_witness = links_between(&[forgetful], &[late]);
+        cluster.wires.cut(&from_witness);
+        let deadline = cluster.world.now() + Duration::from_secs(60);
+        while term(candidate) == old_term {
+            assert!(cluster.world.now() < deadline, "the story does not go as told");
+            // No frame arrives as soon as this.
+            cluster.sleep(Duration::from_micros(100)).await;
+        }
+        let image = cluster.disk(forgetful).image();
+        assert_eq!(term(forgetful), old_term, "the story does not go as told");
+
+        // It gets one vote. Its request for the other is held up, and it is paused in its turn.
+        cluster.wires.stall(&links_between(&[candidate], &[late]));
+        cluster.sleep(Duration::from_millis(100)).await;
+        cluster.world.pause(process(candidate).0);
+        let from_candidate = links_between(&[forgetful], &[candidate]);
+        cluster.wires.cut(&from_candidate);
+
+        // The voter comes back without its vote, and helps the old leader to commit a write.
+        cluster.stop(forgetful, End::Kill);
+        replace_disk(&cluster, forgetful, &image);
+        let from_holders = links_between(&[leader, loyal], &[candidate, late]);
+        cluster.wires.cut(&from_holders);
+        cluster.wires.mend(&[from_rest, from_witness].concat());
+        cluster.start(forgetful);
+        cluster.world.resume(process(leader).0);
+        let put = check::put(&cluster);
+        let Request::Write(Command::Put { key, .. }) = put.clone() else { unreachable!() };
+        let answer = Client::new(&cluster).ask(leader, put, Duration::from_secs(3)).await;
+        assert!(matches!(answer, Answer::Written(_)), "the write got {answer:?}");
+
+        // The request arrives, and the candidate has three votes from logs that lack the write.
+        cluster.wires.stall(&[]);
+        cluster.world.resume(process(candidate).0);
+        cluster.sleep(Duration::from_millis(100)).await;
+        assert_ne!(process(candidate).1.status().leader, Some(candidate as u16), "it was elected");
+
+        cluster.wires.mend(&[from_holders, from_candidate].concat());
+        Client::new(&cluster).insist(late, || Request::Get(Name::Key(key.clone()), None)).await;
+        check::linearizable(&cluster);
+        check::recovers(&cluster).await;
+    });
+}
+
+/// The server starts on an empty mount point. Then a volume is mounted there that it must not touch.
+fn a_late_volume_is_left_alone(cluster_id: u64, version: u8) {
+    super::tell(move |cluster| async move {
+        let late = follower(&cluster);
+        let from_peers = links_between(&[late], &[(late + 1) % 3, (late + 2) % 3]);
+        cluster.wires.cut(&from_peers);
+        wipe(&cluster, late);
+        cluster.sleep(Duration::from_millis(300)).await;
+
+        let (disk, writer) = (cluster.disk(late), Owner { cluster: cluster_id, ..owner(late) });
+        note::save(&disk, writer, "identity", &version).expect("a sound disk");
+        cluster.server(late).may_stop = true;
+        cluster.wires.mend(&from_peers);
+        cluster.sleep(Duration::from_secs(5)).await;
+        assert_eq!(note::load(&disk, writer, "identity").ok(), Some(Some(version)));
+    });
+}
+
+#[test]
+fn a_late_volume_of_another_cluster_is_not_overwritten_by_a_rejoin() {
+    a_late_volume_is_left_alone(2, 1);
+}
+
+#[test]
+fn a_late_volume_of_another_version_is_not_overwritten_by_a_rejoin() {
+    a_late_volume_is_left_alone(1, u8::MAX);
+}
