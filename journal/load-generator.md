@@ -33,3 +33,23 @@ version, which is excused only until some read sees it.
 an eighth of the store's bandwidth, whatever its tail was like. Each channel's ladder bursts together
 instead, and a quarter of the channels crowd into a quarter of the period. That is a judgement, not
 a measurement of real encoders; a test pins it so that versions stay comparable.
+
+## Measuring what a write costs
+
+Tail latency on a shared machine is too noisy to compare designs by, so `scripts/bench` also counts CPU, messages,
+syncs and context switches. The counts had to work on binaries that were already built. The options were:
+
+- **The servers' metrics.** They count no messages, and only the syncs of shares.
+- **`/proc`.** It has no count of sends or syncs, and it forgets the context switches of a thread that exits.
+  Its count of TCP segments is printed as a cross-check, but it covers the whole machine.
+- **A preloaded library**, which we chose. It counts calls, and `getrusage` remembers threads that have exited. Its sampling
+  thread used 0.43 ms of CPU in 2 s in one server, which would be 0.05 cores in 250. It cannot see inside TLS, so
+  a "message" is a call that sends, however many frames it carries.
+
+Against a stand-in store that keeps nothing, the generator used 3.1 cores over 8 threads when offering the mix at 9,000
+writes a second. Half of that was in the kernel, and its largest function, at 9%, was the check of the bytes read. The
+machine was oversubscribed, so that run says nothing about the generator's own latency.
+
+The mix first took the servers in turn, as the other workloads do. A test then failed to catch a corrupt server among two:
+each read skipped the writer's server, which left the turn just before that server, so it got every write and no read.
+The mix now writes through a random server. Test: `every_workload_checks_what_it_reads`.
