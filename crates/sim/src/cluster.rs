@@ -8,7 +8,7 @@ use shardwright_api::{NodeState, NodeStatus, Service};
 use shardwright_code::Shape;
 use shardwright_core::ids::{Owner, ServerId};
 use shardwright_host::{Host, MemoryDisk};
-use shardwright_node::{LsmDir, Node, Seat, Settings, Stop, Surroundings};
+use shardwright_node::{IndexDir, LsmDir, Node, Seat, Settings, Stop, Surroundings};
 use shardwright_store::IndexSizes;
 
 use crate::check::Oracle;
@@ -225,11 +225,23 @@ impl Cluster {
         // The disk comes first, since dropping the tasks runs destructors that would tidy it.
         match end {
             End::Kill => self.disk(id).kill(),
-            End::PowerCut => self.disk(id).crash(),
+            End::PowerCut => self.cut_power(id),
         }
         if let Some((pid, _)) = process {
             self.wires.hang_up(id, end == End::Kill);
             self.world.kill(pid);
+        }
+    }
+
+    /// A power cut must not damage a sound index. The server would rejoin, and so hide the fault.
+    fn cut_power(&self, id: usize) {
+        let disk = self.disk(id);
+        let open = || self.index_on(id, &disk.copy()).real.open().map(drop);
+        let has_index = disk.durable_copy().contents("index/manifest").is_some();
+        let was_sound = has_index && !self.server(id).rotten && open().is_ok();
+        disk.crash();
+        if was_sound && let Err(error) = open() {
+            panic!("not durable: after a power cut of server {id}, {error}");
         }
     }
 
