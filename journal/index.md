@@ -86,6 +86,18 @@ The first runs found two things. The server weighed its Raft log against the ind
 snapshot is cheaper, so padding counted as rows. And the simulator ran a killed process's destructors on the disk of its
 successor, where an abandoned snapshot removed a new table of the same name. A process's handle on its disk now dies with it.
 
+To see that the simulator can fail the index, we made four mistakes in it by hand.
+
+| mistake | caught as | how soon |
+|---|---|---|
+| A tombstone is dropped though a lower level has its key | `wrong row` | 7 of the first 7 seeds |
+| A table is not synced | `no progress`, `not settled` | 4 of the first 7 |
+| A compaction commits after a snapshot has overtaken it | `wrong row` | 2 of 565 |
+| The directory is not synced before the manifest names new tables | `not durable` | not in a minute of seeds from 0; the 94th seed from 10,000 |
+
+The last one went unnoticed in a first run of 45 s. A server that finds its index damaged rejoins, which could hide the damage, so the
+simulator now also opens the index straight after each power cut. Without mistakes, 15,000 seeds passed, over several builds.
+
 ## Files that are missing, old or foreign
 
 `index/` may be a volume of its own, so it can be absent for a while, or be the wrong one. Tests written for that found
