@@ -33,6 +33,7 @@ The baseline is commit `d21590e`. Later versions are compared with [its figures]
 - [Shares that cannot be read, and files that say whose they are](unreadable-shares.md)
 - [The Raft log](raft-log.md)
 - [The index](index.md)
+- [Voters that fill](full-voters.md)
 - [The network](network.md)
 
 ## Clients

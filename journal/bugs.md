@@ -279,3 +279,17 @@ was open, and helped the last leader to commit. Votes now name the runs that the
 **A rejoin overwrote a volume of another cluster or version that was mounted late** (review, then the simulator). A directory's origin
 was checked once, on the empty mount point. It is now checked at every load, and again before anything is replaced. Tests:
 `a_late_volume_of_another_cluster_is_not_overwritten_by_a_rejoin`, `a_late_volume_of_another_version_is_not_overwritten_by_a_rejoin`.
+## Found on full disks
+
+[Voters that fill](full-voters.md) has the whole story.
+
+- **Keys filled the voters' disks, and then reads and deletes stopped too.** Tests:
+  `empty_objects_are_refused_in_time_and_deleting_them_makes_room`, `keys_whose_values_go_to_another_set_are_refused_in_time`,
+  `deletes_of_keys_that_do_not_exist_cannot_fill_the_reserve`.
+- **Compaction needed room for a whole level, so deleting from a full index freed nothing.** Test:
+  `scattered_deletes_empty_an_index_that_nearly_fills_its_disk`.
+- **An idle voter kept the tables that compaction had replaced open,** and so kept their room. Test:
+  `voters_that_fill_serve_reads_and_deletes_and_recover`.
+- **A disk that filled during a snapshot** stopped the server, or had it pull the snapshot again and again without saying why. Tests:
+  `a_server_that_fills_during_a_snapshot_waits_and_says_why`, `an_install_that_found_no_room_can_be_repeated`.
+- **The leader's uncommitted log had no bound.** Test: `the_leaders_log_stays_bounded_while_a_majority_cannot_write`.

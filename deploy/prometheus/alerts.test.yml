@@ -115,6 +115,30 @@ tests:
               runbook: docs/operations.md#a-disk-is-lost
       - {alertname: ShardwrightDiskLost, eval_time: 90m}
 
+  - name: the voters fill, and one waits for room
+    interval: 1m
+    input_series:
+      - {series: 'shardwright_voters_refusing{job="shardwright", set="1", server="30", writes="puts"}', values: 0x9 1x10}
+      - {series: 'shardwright_voters_refusing{job="shardwright", set="1", server="30", writes="deletes"}', values: 0x20}
+      - {series: 'shardwright_waiting_for_room{job="shardwright", set="0", server="3"}', values: 0x9 1x10}
+    alert_rule_test:
+      - {alertname: ShardwrightVotersFull, eval_time: 9m}
+      - alertname: ShardwrightVotersFull
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {job: shardwright, writes: puts, severity: page}
+            exp_annotations:
+              summary: "The voters lack room, so every set refuses puts."
+              runbook: docs/operations.md#the-voters-are-full
+      - {alertname: ShardwrightWaitingForRoom, eval_time: 10m}
+      - alertname: ShardwrightWaitingForRoom
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {job: shardwright, set: 0, server: 3, severity: page}
+            exp_annotations:
+              summary: "Server 3 cannot go on until its disk has room."
+              runbook: docs/operations.md#a-server-waits-for-room
+
   - name: a disk fills, and rots
     interval: 1m
     input_series:

@@ -84,6 +84,22 @@ groups:
           summary: "Set {{ $labels.set }} has servers that refuse new shares: {{ $value }}."
           runbook: docs/operations.md#a-disk-is-full
 
+      - alert: ShardwrightVotersFull
+        # Compaction makes a little room now and then, so the refusals come and go at first.
+        expr: max by (job, writes) (avg_over_time(shardwright_voters_refusing[5m])) > 0.2
+        labels: {severity: page}
+        annotations:
+          summary: "The voters lack room, so every set refuses {{ $labels.writes }}."
+          runbook: docs/operations.md#the-voters-are-full
+
+      - alert: ShardwrightWaitingForRoom
+        expr: shardwright_waiting_for_room > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Server {{ $labels.server }} cannot go on until its disk has room."
+          runbook: docs/operations.md#a-server-waits-for-room
+
       - alert: ShardwrightDamagedShares
         expr: increase(shardwright_damaged_shares_total[1h]) > 0
         labels: {severity: ticket}

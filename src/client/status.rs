@@ -125,7 +125,7 @@ impl Overview<'_> {
         let others = self.sets().filter(|set| set.problem != self.status.problem);
         let others =
             others.filter_map(|set| Some(format!("set {}: {}", set.id, set.problem.as_ref()?)));
-        self.status.problem.clone().into_iter().chain(others)
+        self.status.problem.iter().chain(&self.status.refusing).cloned().chain(others)
     }
 
     fn flow(&self, flow: &Flow) -> String {
@@ -144,6 +144,11 @@ impl Overview<'_> {
         let notes = [
             (self.status.leader == Some(node.id), "leader".to_owned()),
             (node.full, "disk full".to_owned()),
+            (node.index_full, "no room for keys".to_owned()),
+            (
+                node.waits_for_room.is_some(),
+                node.waits_for_room.map(|what| what.to_string()).unwrap_or_default(),
+            ),
             (node.strained, "strained".to_owned()),
             (node.incarnation > 1, format!("incarnation {}", node.incarnation)),
             (node.damaged_shares > 0, format!("{} damaged shares found", node.damaged_shares)),
@@ -210,6 +215,8 @@ impl Overview<'_> {
 fn is_unwell(node: &NodeStatus) -> bool {
     node.state != NodeState::Up
         || node.full
+        || node.index_full
+        || node.waits_for_room.is_some()
         || node.strained
         || node.damaged_shares > 0
         || node.unreadable_files > 0

@@ -4,7 +4,7 @@ use anyhow::ensure;
 use futures::{StreamExt, stream};
 use shardwright_client::LogQuery;
 
-use crate::harness::{BUCKET, Cluster, KIB, MIB, Value, eventually, files, refusal};
+use crate::harness::{BUCKET, Cluster, KIB, MIB, Value, eventually, files, long_key, refusal};
 
 const IDEMPOTENCY_KEYS: usize = 200;
 const CAPS: [(&str, usize); 4] = [
@@ -13,11 +13,6 @@ const CAPS: [(&str, usize); 4] = [
     ("history_bytes", 64 * KIB),
     ("idempotency_keys", IDEMPOTENCY_KEYS),
 ];
-
-/// The keys are long and do not compress, so that whatever is left of them shows.
-fn long_key(bytes: usize) -> String {
-    (0..bytes).map(|_| char::from(rand::random_range(b'a'..=b'z'))).collect()
-}
 
 #[tokio::test]
 async fn the_raft_log_and_history_stay_bounded_even_with_a_server_down() {

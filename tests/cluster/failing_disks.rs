@@ -123,7 +123,7 @@ async fn a_minority_with_no_space_at_all_holds_nobody_up_and_catches_up_later() 
 
 #[tokio::test]
 async fn disks_that_fill_up_recover_though_no_file_of_shares_dies_whole() {
-    let mut cluster = Shim::small_disks(3, 64 * MIB).await;
+    let (mut cluster, _) = Shim::small_disks(3, 64 * MIB).await;
     let (client, mut values) = (cluster.client(), Values::default());
     let mut written = 0;
     let error = loop {

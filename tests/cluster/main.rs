@@ -20,6 +20,8 @@ mod failing_disks;
 #[cfg(target_os = "linux")]
 mod faults;
 mod foreign_shares;
+#[cfg(target_os = "linux")]
+mod full_voters;
 mod large_sets;
 mod log;
 mod lost_disks;

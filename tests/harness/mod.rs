@@ -31,7 +31,7 @@ pub use process::{Process, fails, shardwright, succeeds};
 pub use shim::Shim;
 pub use site::Site;
 pub use up::Up;
-pub use values::{BUCKET, Value, Values};
+pub use values::{BUCKET, Value, Values, long_key};
 
 pub const KIB: usize = 1 << 10;
 pub const MIB: usize = 1 << 20;

@@ -13,7 +13,8 @@
 //
 // Permissions bind the server even if the tests run as root.
 //
-// And from the start, $SHIM_DISK, a directory, can be made a file system of $SHIM_DISK_BYTES.
+// And from the start, $SHIM_DISK, a directory, can be made a file system of $SHIM_DISK_BYTES. The
+// length of the file $SHIM_OTHER_FILES, if there is one, stands for what other programs keep there.
 
 #define _GNU_SOURCE
 #include <errno.h>
@@ -36,7 +37,7 @@
 #include <ucontext.h>
 #include <unistd.h>
 
-static const char *fail_sync, *no_space, *fail_reads, *lose_write, *lost, *disk;
+static const char *fail_sync, *no_space, *fail_reads, *lose_write, *lost, *disk, *other_files;
 static off_t disk_bytes;
 static _Thread_local off_t used_bytes;
 
@@ -55,6 +56,8 @@ static off_t free_bytes(void) {
     // The walk fails if a file goes while it is under way.
     do used_bytes = 0;
     while (ftw(disk, count_file, 4) != 0 && errno == ENOENT);
+    struct stat other;
+    if (stat(other_files, &other) == 0) used_bytes += other.st_size;
     return used_bytes < disk_bytes ? disk_bytes - used_bytes : 0;
 }
 
@@ -176,6 +179,7 @@ __attribute__((constructor)) static void install(void) {
     lose_write = getenv("SHIM_LOSE_WRITE");
     lost = getenv("SHIM_LOST");
     disk = getenv("SHIM_DISK");
+    other_files = getenv("SHIM_OTHER_FILES");
     if (disk) disk_bytes = atoll(getenv("SHIM_DISK_BYTES"));
     struct sigaction action = {.sa_sigaction = on_call, .sa_flags = SA_SIGINFO};
     struct sock_filter rules[] = {

@@ -17,30 +17,45 @@ pub struct Shim {
 impl Shim {
     /// Like [`Cluster::tuned`], with the shim in every server.
     pub async fn cluster(servers: usize, tuning: &[(&str, usize)]) -> (Cluster, Shim) {
-        Shim::start(servers, tuning, None).await
+        Shim::open(Cluster::formatted(servers).await, tuning, None).await
     }
 
     /// A cluster whose servers each have a file system of this size to themselves.
-    pub async fn small_disks(servers: usize, bytes: usize) -> Cluster {
-        Shim::start(servers, &[], Some(bytes)).await.0
+    pub async fn small_disks(servers: usize, bytes: usize) -> (Cluster, Shim) {
+        Shim::open(Cluster::formatted(servers).await, &[], Some(bytes)).await
     }
 
-    async fn start(
-        servers: usize,
+    /// Opens a formatted cluster. Only its voters get small disks.
+    pub async fn open(
+        mut cluster: Cluster,
         tuning: &[(&str, usize)],
         disk_bytes: Option<usize>,
     ) -> (Cluster, Shim) {
-        let mut cluster = Cluster::formatted(servers).await;
         cluster.tune(&cluster.all(), &[tuning, &UNCACHED].concat());
         let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/harness/shim.c");
         let library = cluster.site.path("shim.so");
         succeeds(Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library)).await;
 
-        let data_dirs = (0..servers).map(|id| cluster.data_dir(id).into()).collect();
+        let data_dirs = cluster.all().into_iter().map(|id| cluster.data_dir(id).into()).collect();
         let shim = Shim { library, data_dirs, disk_bytes };
         cluster.all().into_iter().for_each(|id| shim.start_server(&mut cluster, id));
         cluster.open().await;
         (cluster, shim)
+    }
+
+    /// Has other programs take all but this much of what is free on a small disk.
+    pub fn leave_free(&self, id: usize, free_bytes: usize) {
+        let len = |file: &PathBuf| fs::metadata(file).map_or(0, |file| file.len());
+        let used_bytes: u64 = files::under(&self.data_dirs[id]).iter().map(len).sum();
+        let allowed_bytes = (self.disk_bytes.unwrap() - free_bytes) as u64;
+        self.set_other_files(id, allowed_bytes.saturating_sub(used_bytes));
+    }
+
+    /// Has other programs take this much of a small disk.
+    pub fn set_other_files(&self, id: usize, bytes: u64) {
+        let mut options = fs::File::options();
+        let file = options.create(true).write(true).open(self.link(id, "other-files"));
+        file.unwrap().set_len(bytes).unwrap();
     }
 
     /// Starts a dead server with the shim in it.
@@ -56,7 +71,8 @@ impl Shim {
         ] {
             command.env(variable, self.link(id, fault));
         }
-        if let Some(bytes) = self.disk_bytes {
+        if let Some(bytes) = self.disk_bytes.filter(|_| cluster.set_of(id) == 0) {
+            command.env("SHIM_OTHER_FILES", self.link(id, "other-files"));
             command.env("SHIM_DISK", cluster.data_dir(id));
             command.env("SHIM_DISK_BYTES", bytes.to_string());
         }

@@ -12,6 +12,11 @@ use shardwright_client::{Client, Route};
 pub const BUCKET: &str = "test";
 const IN_FLIGHT: usize = 32;
 
+/// A key that does not compress, so that whatever is kept of it shows on the disks.
+pub fn long_key(bytes: usize) -> String {
+    (0..bytes).map(|_| char::from(rand::random_range(b'a'..=b'z'))).collect()
+}
+
 /// Incompressible bytes that need not be kept, because they can be made again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Value {

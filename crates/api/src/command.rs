@@ -112,6 +112,21 @@ pub enum Command {
     Multipart { key: Key, step: Box<Step> },
 }
 
+impl Command {
+    /// Whether it may add rows to the index for good, and so is refused when the voters lack room.
+    /// Completing an upload only turns the upload's row into an object's.
+    pub fn adds_rows(&self) -> bool {
+        match self {
+            Command::CreateBucket { .. } | Command::Put { .. } | Command::Append { .. } => true,
+            Command::DeleteBucket { .. } | Command::Delete { .. } | Command::Trim { .. } => false,
+            Command::Multipart { step, .. } => match **step {
+                Step::Begin { .. } | Step::Part { .. } => true,
+                Step::Complete { .. } | Step::Abort { .. } => false,
+            },
+        }
+    }
+}
+
 /// A change to how the cluster is run. It is ordered like a write, but takes no position.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the fields are named for what they are")]

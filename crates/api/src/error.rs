@@ -12,16 +12,33 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 pub enum Error {
     /// A definite answer, given at a place in the order. A refused write did not happen.
     #[error(transparent)]
-    Refused(#[from] Refusal),
+    Refused(Refusal),
     /// This server has too much to do. Nothing happened; try again soon.
     #[error("the server is overloaded")]
     Overloaded,
     /// Too many disks are full. Nothing happened; delete something.
     #[error("the cluster is full: delete objects or add space")]
     Full,
+    /// Too many voters have only their reserve left, whatever room the other sets have. Nothing
+    /// happened; delete something.
+    #[error("the voters' disks have no room for more keys: delete objects or add space to set 0")]
+    IndexFull,
+    /// Too many voters have no room even to record a delete. Nothing happened; reads go on.
+    #[error("the voters' disks have no room even to record a delete: add space to set 0")]
+    LogFull,
     /// No answer could be had, for the reason given. A write may have happened, at most once.
     #[error("{0}")]
     Unavailable(String),
+}
+
+impl From<Refusal> for Error {
+    /// Lack of room says nothing about the store's state, wherever it was noticed.
+    fn from(refusal: Refusal) -> Error {
+        match refusal {
+            Refusal::IndexFull => Error::IndexFull,
+            refusal => Error::Refused(refusal),
+        }
+    }
 }
 
 /// A definite "no". Outcomes are replicated, so this is a stored format: add variants at the end.
@@ -70,4 +87,6 @@ pub enum Refusal {
     BucketHasOtherAcl,
     #[error("the key that signed the request has been revoked")]
     Revoked,
+    #[error("the voters' disks have no room for more keys")]
+    IndexFull,
 }

@@ -1,5 +1,7 @@
 //! The cluster as one server sees it. These serialize to the JSON of `GET /shardwright/status`.
 
+use std::fmt;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Position, Traffic};
@@ -17,6 +19,8 @@ pub struct Status {
     pub settled: bool,
     /// Why this server cannot serve, if it knows that it cannot.
     pub problem: Option<String>,
+    /// Which writes it refuses because the voters lack room, if any.
+    pub refusing: Option<String>,
     /// The fewest [`SetStatus::spare_failures`] of any set.
     pub spare_failures: i16,
     /// What the servers that are running have answered lately.
@@ -79,6 +83,11 @@ pub struct NodeStatus {
     pub free_bytes: u64,
     /// It is refusing new shares for lack of space.
     pub full: bool,
+    /// It is a voter, and has no room for more keys.
+    #[serde(default)]
+    pub index_full: bool,
+    /// What it cannot do until its disk has more room, if anything.
+    pub waits_for_room: Option<RoomFor>,
     /// It is much slower than the others, and is being spared work that they can do instead.
     pub strained: bool,
     /// Packs of which it holds too little.
@@ -113,4 +122,29 @@ pub enum NodeState {
     Down,
     /// It runs, but still counts as one of the tolerated failures.
     Recovering,
+}
+
+/// What a server with a full disk is waiting to do, the gravest first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum RoomFor {
+    /// To start, or to rejoin.
+    Start,
+    /// To store the snapshot that would bring it up to date.
+    Snapshot,
+    /// To write its Raft log.
+    Log,
+    /// To write a checkpoint of its index. Until it can, its Raft log cannot shrink.
+    Checkpoint,
+}
+
+impl fmt::Display for RoomFor {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            RoomFor::Start => "waits for room to start",
+            RoomFor::Snapshot => "waits for room for a snapshot",
+            RoomFor::Log => "waits for room for its Raft log",
+            RoomFor::Checkpoint => "waits for room for a checkpoint",
+        })
+    }
 }

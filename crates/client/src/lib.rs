@@ -43,7 +43,7 @@ mod trust;
 
 pub use shardwright_api::{
     CredentialKind, Flow, Grant, IssuedCredential, ListedCredential, NewCredential, NodeState,
-    NodeStatus, Phase, Position, Right, SetStatus, Span, Status, Traffic,
+    NodeStatus, Phase, Position, Right, RoomFor, SetStatus, Span, Status, Traffic,
 };
 
 pub use buckets::Expiry;

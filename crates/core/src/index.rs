@@ -26,6 +26,9 @@ pub enum IndexError {
     /// The disk failed a request. The server stops.
     #[error("the index's disk failed: {0}")]
     Failed(String),
+    /// There is no room. Nothing that was in the index is lost, and the server waits.
+    #[error("the disk is full")]
+    Full,
     /// Another release wrote it. The server stops without giving up its disk.
     #[error("the index is in a format that this program does not know: {0}")]
     Unsupported(String),
@@ -62,6 +65,10 @@ pub trait Index: Send + Sync {
     /// `false`, and may be tried again.
     fn flush(&self) -> Result<bool>;
 
+    /// Whether a flush should wait for the compaction that is under way, lest it take the room that
+    /// compaction needs. Deletes add to the index, and free nothing until they are compacted.
+    fn must_compact_first(&self) -> Result<bool>;
+
     /// Takes one step of compaction, which changes no row, and frees what views have let go of.
     /// Returns `false` if there is nothing to do until the next flush, or no room to do it in.
     fn compact(&self) -> Result<bool>;
@@ -88,7 +95,11 @@ pub trait Staged: Send {
     /// Adds rows. Keys ascend, within a call and from one call to the next.
     fn extend(&mut self, rows: Vec<Row>) -> Result<()>;
 
+    /// Writes out the last rows. If this or [`Staged::extend`] fails, the replacement is of no use.
+    fn finish(&mut self) -> Result<()>;
+
     /// Replaces the index, atomically and durably. Views taken earlier stay readable, and
-    /// checkpoints marked earlier are forgotten.
-    fn install(self: Box<Self>) -> Result<()>;
+    /// checkpoints marked earlier are forgotten. If a replacement that was finished gets
+    /// [`IndexError::Full`], nothing has changed, and this may be tried again.
+    fn install(&mut self) -> Result<()>;
 }

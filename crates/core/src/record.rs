@@ -119,6 +119,20 @@ pub enum Action {
     Change(Author, Change),
     /// A command that only an administrator may give, on the same terms.
     Administer(Author, Box<Command>),
+    /// Nothing. The leader has put this in place of a write that the voters have no room for.
+    NoRoom,
+}
+
+impl Action {
+    /// Whether it may add rows to the index for good. A change does not: the catalog is bounded, and
+    /// a lifecycle rule is a way to delete.
+    pub fn adds_rows(&self) -> bool {
+        match self {
+            Action::Client(command) => command.adds_rows(),
+            Action::Administer(_, command) => command.adds_rows(),
+            Action::Move { .. } | Action::Change(..) | Action::NoRoom => false,
+        }
+    }
 }
 
 /// A run of bytes in one of a batch's packs.
@@ -190,6 +204,17 @@ pub struct Caps {
 }
 
 impl Record {
+    /// Turns the writes that would add rows to the index into refusals. Whichever copy of a batch
+    /// is applied first decides its outcome, so it does no harm if another leader lets them stand.
+    pub fn refuse_new_rows(&mut self) {
+        let Record::Batch(batch) = self else { return };
+        for write in &mut batch.writes {
+            if write.action.adds_rows() {
+                write.action = Action::NoRoom;
+            }
+        }
+    }
+
     /// The bytes of its Raft entry.
     pub fn encode(&self) -> Vec<u8> {
         postcard::to_extend(self, vec![VERSION]).expect("a record serializes")

@@ -7,13 +7,16 @@ use std::time::Duration;
 use shardwright_api::Phase;
 use shardwright_core::flaws::Flaw;
 use shardwright_core::head::Head;
-use shardwright_core::record::Record;
+use shardwright_core::record::{Caps, Record};
 
 use crate::context::Context;
+use crate::message::Room;
 use crate::order::Order;
-use crate::voter::Voter;
+use crate::voter::{Limits, Voter};
 
 const INTERVAL: Duration = Duration::from_millis(500);
+/// How often history is trimmed while there is no room for it to grow.
+const HOLD_INTERVAL: Duration = Duration::from_millis(20);
 
 /// A gateway that has been away for this many intervals is fenced. If it was only paused, its
 /// writes in flight get a 503, and it opens a new session.
@@ -53,7 +56,7 @@ pub(crate) async fn fence(context: Arc<Context>, order: Order) {
 
 /// Has the leader remove the sets that are drained, and what the log need not remember.
 pub(crate) async fn tidy(context: Arc<Context>, voter: Arc<Voter>) {
-    let (host, caps, mut empty) = (&context.host, context.settings.caps(), BTreeMap::new());
+    let (host, mut empty) = (&context.host, BTreeMap::new());
     loop {
         host.sleep(INTERVAL).await;
         if !voter.is_leader() {
@@ -68,14 +71,36 @@ pub(crate) async fn tidy(context: Arc<Context>, voter: Arc<Voter>) {
         for set in lasting(&mut empty, drained, REMOVE_AFTER) {
             voter.suggest(Record::Remove(set));
         }
-        let tidy = async {
-            let mut retained = head.retained;
-            while retained.is_untidy(caps) {
-                let changed = |head: &Head| Some(head.retained).filter(|now| *now != retained);
-                retained = voter.propose(&Record::Tidy(caps), changed).await;
+        host.timeout(INTERVAL, tidy_to(&context, &voter, voter.limits().caps)).await;
+    }
+}
+
+/// Keeps history from growing while the voters are down to their reserve. Each delete adds its key
+/// to history, so deleting would otherwise free next to nothing, and could fill the reserve.
+pub(crate) async fn hold_history(context: Arc<Context>, voter: Arc<Voter>) {
+    let host = &context.host;
+    loop {
+        voter.room_down_to(Room::Reserve).await;
+        let held_bytes = voter.state().head.retained.history_bytes;
+        while voter.room() >= Room::Reserve {
+            if voter.is_leader() {
+                let Limits { mut caps, least_history_bytes, .. } = voter.limits();
+                caps.history_bytes = caps.history_bytes.min(held_bytes.max(least_history_bytes));
+                host.timeout(INTERVAL, tidy_to(&context, &voter, caps)).await;
             }
-        };
-        host.timeout(INTERVAL, tidy).await;
+            host.sleep(HOLD_INTERVAL).await;
+        }
+    }
+}
+
+async fn tidy_to(context: &Context, voter: &Voter, caps: Caps) {
+    let mut retained = voter.state().head.retained;
+    while retained.is_untidy(caps) {
+        if caps.history_bytes < retained.history_bytes.min(context.settings.history_bytes) {
+            tracing::debug!("trimming history for lack of room");
+        }
+        let changed = |head: &Head| Some(head.retained).filter(|now| *now != retained);
+        retained = voter.propose(&Record::Tidy(caps), changed).await;
     }
 }
 

@@ -13,6 +13,7 @@ use shardwright_store::StoreError;
 use crate::boot::{self, Booting};
 use crate::monitor::Counters;
 use crate::peers::Peers;
+use crate::space::RoomWaits;
 use crate::watch::Watch;
 use crate::{IndexDir, Seat, Settings, Surroundings};
 
@@ -51,6 +52,7 @@ impl From<IndexError> for Stop {
     fn from(error: IndexError) -> Stop {
         match error {
             IndexError::Damaged(_) => Stop::Restart(error.to_string()),
+            IndexError::Full => Stop::Full,
             IndexError::Invalid(_)
             | IndexError::Failed(_)
             | IndexError::Unsupported(_)
@@ -80,6 +82,7 @@ pub(crate) struct Context {
     pub(crate) booting: Booting,
     /// On a subscriber, the end of the history that it has followed, in this run or earlier ones.
     pub(crate) followed: Mutex<Lineage>,
+    pub(crate) room_waits: RoomWaits,
     stop: Watch<Option<Stop>>,
 }
 
@@ -102,6 +105,7 @@ impl Context {
             meter: Meter::default(),
             booting: Booting::new(),
             followed: Mutex::default(),
+            room_waits: RoomWaits::default(),
             stop: Watch::new(None),
         }
     }

@@ -35,6 +35,7 @@ mod relay;
 mod server;
 mod service;
 mod settings;
+mod space;
 mod status;
 mod subscriber;
 mod survey;

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use shardwright_api::{NodeStatus, Tally};
+use shardwright_api::{Error, NodeStatus, Tally};
 use shardwright_code::Level;
 use shardwright_core::effect::Effect;
 use shardwright_core::ids::{Incarnation, PackId};
@@ -71,13 +71,25 @@ pub(crate) struct Report {
     pub(crate) is_seated: bool,
     /// It is about to stop, and should be given no work that another can do.
     pub(crate) leaving: bool,
+    /// Its room for shares.
     pub(crate) room: Room,
+    pub(crate) index: IndexRoom,
     /// How long it makes others wait: its typical round trip, or its disk's delay if that is more.
     pub(crate) lag_us: u32,
     /// The Raft index at which it has nothing to repair, prune or reclaim, if there is one.
     pub(crate) settled_at: Option<u64>,
     /// What it has answered lately. Boxed, since every message is as large as the largest.
     pub(crate) tally: Box<Tally>,
+}
+
+/// A voter's room for its Raft log and its index.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct IndexRoom {
+    pub(crate) room: Room,
+    /// Enough of its reserve is left to apply deletes in.
+    pub(crate) has_reserve: bool,
+    /// It must compact its index before it has room for another checkpoint.
+    pub(crate) wants_pause: bool,
 }
 
 /// How much space a server has left, from most to least.
@@ -87,7 +99,7 @@ pub(crate) enum Room {
     Plenty,
     /// It takes everything, but dead bytes should go before it comes to refusing.
     Tight,
-    /// It takes repairs and moves, which is how a full cluster gets room again.
+    /// It takes repairs, moves and deletes, which is how a full cluster gets room again.
     Reserve,
     None,
 }
@@ -98,6 +110,15 @@ impl Room {
             (self, purpose),
             (Room::Plenty | Room::Tight, _) | (Room::Reserve, Purpose::Upkeep)
         )
+    }
+
+    /// Fails if voters with this much room cannot take a write.
+    pub(crate) fn check_write(self, adds_rows: bool) -> Result<(), Error> {
+        match self {
+            Room::None => Err(Error::LogFull),
+            Room::Reserve if adds_rows => Err(Error::IndexFull),
+            _ => Ok(()),
+        }
     }
 }
 
@@ -205,6 +226,8 @@ pub(crate) enum Reply {
     /// Each page names its state, so that a late repeat of a first request cannot mix two.
     Snapshot {
         applied: u64,
+        /// About how much room the whole snapshot needs.
+        bytes: u64,
         rows: Vec<Row>,
     },
     Rejoin(Effect),

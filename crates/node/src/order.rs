@@ -17,6 +17,7 @@ use shardwright_core::set::{Excerpt, Size};
 use shardwright_core::strain;
 
 use crate::context::{Context, Stop};
+use crate::message::Room;
 use crate::subscriber::Subscriber;
 use crate::voter::Voter;
 
@@ -104,6 +105,14 @@ impl Order {
         match self {
             Order::Voter(voter) => voter.leader(),
             Order::Subscriber(subscriber) => subscriber.leader(),
+        }
+    }
+
+    /// The room that a majority of the voters has for the Raft log and the index.
+    pub(crate) fn room(&self) -> Room {
+        match self {
+            Order::Voter(voter) => voter.room(),
+            Order::Subscriber(subscriber) => subscriber.room(),
         }
     }
 

@@ -46,6 +46,7 @@ impl Server {
                 let holder = Holder::open(context, incarnation, shares, excerpt, table).await?;
                 let voter = Voter::start(context, incarnation, durable, attendance, holder.clone());
                 context.host.spawn(chores::tidy(context.clone(), voter.clone()));
+                context.host.spawn(chores::hold_history(context.clone(), voter.clone()));
                 context.host.spawn(expirer::run(context.clone(), voter.clone()));
                 (Order::Voter(voter), holder)
             }

@@ -73,9 +73,12 @@ pub struct Settings {
 
     /// The most that this server's shares may take. 0 means the whole file system.
     pub capacity_bytes: u64,
-    /// The free space at which new values are refused. Repair and compaction may use half of it,
-    /// and the rest is for Raft. It is never taken to be more than an eighth of the whole.
+    /// The free space at which new values are refused. New keys may use a quarter of it, and repair
+    /// and compaction half. The rest is for deletes. It is never taken to be more than an eighth of the whole.
     pub reserve_bytes: u64,
+    /// The size of a file that a voter gives up to its Raft log when something else has filled its
+    /// disk. Half is for deletes, and half for the elections without which there are no reads.
+    pub ballast_bytes: u64,
     /// The size of a file of shares. Several must fit in the reserve, so it is never taken to be
     /// more than a thirty-second of the file system.
     pub segment_bytes: u64,
@@ -93,11 +96,13 @@ pub struct Settings {
     pub checkpoint_bytes: u64,
     /// How long a Raft entry is kept at least, so that a server that was away needs no snapshot.
     pub log_keep_ms: u64,
-    /// How much of the Raft log is kept at most. It is all in memory too.
+    /// How much of the Raft log is kept at most. It is all in memory too. It is never taken to be
+    /// more than a sixty-fourth of the file system.
     pub log_keep_bytes: u64,
     /// The size of one page of a snapshot.
     pub snapshot_page_bytes: u64,
-    /// The cap on history: the log's lines other than appends. The leader's setting counts.
+    /// The cap on history: the log's lines other than appends. The leader's setting counts. It is
+    /// never taken to be more than an eighth of the leader's file system.
     pub history_bytes: u64,
     /// How many idempotency keys are remembered. The leader's setting counts.
     pub idempotency_keys: u64,
@@ -139,6 +144,7 @@ impl Default for Settings {
             feed_rows: 32_768,
             capacity_bytes: 0,
             reserve_bytes: 1024 * MIB,
+            ballast_bytes: MIB / 2,
             segment_bytes: 64 * MIB,
             scrub_bytes_per_s: 4 * MIB,
             repair_window_bytes: 32 * MIB,
@@ -171,6 +177,7 @@ impl Settings {
             ("hedge_ms", self.hedge_ms, 1, 60_000),
             ("write_memory_bytes", self.write_memory_bytes, self.pack_bytes, u32::MAX.into()),
             ("read_memory_bytes", self.read_memory_bytes, self.pack_bytes, u32::MAX.into()),
+            ("ballast_bytes", self.ballast_bytes, 0, 128 * MIB),
             ("segment_bytes", self.segment_bytes, 1024, 1024 * MIB),
             ("repair_window_bytes", self.repair_window_bytes, 1, 1024 * MIB),
             ("compaction_calm_ms", self.compaction_calm_ms, 0, 3_600_000),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shardwright_api::{Error, NodeState, NodeStatus, Status, Tally};
+use shardwright_api::{Error, NodeState, NodeStatus, RoomFor, Status, Tally};
 use shardwright_code::Shape;
 use shardwright_core::ids::ServerId;
 use shardwright_core::membership::raft_id;
@@ -13,9 +13,11 @@ use shardwright_core::strain::Strain;
 
 use crate::context::Context;
 use crate::divergence;
+use crate::message::Room;
 use crate::monitor::{Events, WINDOW, Window};
 use crate::order::Order;
 use crate::server::Server;
+use crate::space;
 
 pub(crate) async fn report(server: Arc<Server>) {
     let (context, mut strain) = (&server.context, Strain::default());
@@ -24,19 +26,30 @@ pub(crate) async fn report(server: Arc<Server>) {
         let mut report = server.holder.report();
         if let Some(voter) = server.order.voter() {
             report.status.disk_bytes += voter.disk_bytes();
+            report.index = voter.index_room();
+            report.status.index_full = report.index.room >= Room::Reserve;
             report.is_seated = voter.is_seated(raft_id(context.seat.me, server.incarnation));
             if !report.is_seated || context.peers.is_halted() {
                 (report.status.state, report.settled_at) = (NodeState::Recovering, None);
             }
         }
+        report.status.waits_for_room = context.room_waits.gravest();
         let lag = context.peers.round_trip().max(server.holder.disk_lag());
         report.lag_us = lag.as_micros().try_into().unwrap_or(u32::MAX);
         report.status.strained =
             strain.judge(context.seat.shape, context.host.now(), lag, &peers_lags(context));
         *report.tally = window.advance(context.host.now(), context.meter.read());
+        let index_room = report.index;
         context.peers.ping_all(report);
         events.look(&server);
-        context.host.sleep(context.settings.ping_interval()).await;
+        // Keys go on arriving until the others know that there is no room for them.
+        let interval = context.settings.ping_interval();
+        match server.order.voter() {
+            Some(voter) => {
+                _ = context.host.timeout(interval, voter.index_room_changed(index_room)).await
+            }
+            None => context.host.sleep(interval).await,
+        }
     }
 }
 
@@ -120,6 +133,7 @@ pub(crate) fn status(context: &Context, server: Option<&Server>) -> Status {
     if let Some(order) = order {
         let excerpt = order.excerpt();
         status.leader = order.leader().map(|leader| leader.0);
+        status.refusing = order.room().check_write(true).err().map(|error| error.to_string());
         status.position = excerpt.position;
         status.live_bytes = order.sizes().values().map(|size| size.live_bytes).sum();
         status.settled = status.problem.is_none()
@@ -137,15 +151,22 @@ pub(crate) fn stopping() -> Error {
 
 /// The error for a request that ran out of time.
 pub(crate) fn timed_out(context: &Context, order: Option<&Order>) -> Error {
-    let fallback = || "too few servers answered in time".into();
+    let fallback = || match order.map(Order::room) {
+        Some(Room::None) => Error::LogFull.to_string(),
+        _ => "too few servers answered in time".into(),
+    };
     Error::Unavailable(problem(context, order).unwrap_or_else(fallback))
 }
 
 /// Why this server cannot serve, as far as it can tell without asking anyone.
 fn problem(context: &Context, order: Option<&Order>) -> Option<String> {
     let of_set = || roll(context).problem(context.seat.shape);
+    // A voter goes on without checkpoints for a while.
+    let is_stuck = order.and_then(Order::voter).is_some_and(|voter| voter.own_room() == Room::None);
+    let wait = context.room_waits.gravest().filter(|&what| what != RoomFor::Checkpoint || is_stuck);
     match order {
         _ if let Some(problem) = divergence::problem(context) => Some(problem),
+        _ if let Some(what) = wait => Some(space::explain(what)),
         Some(order) if order.leader().is_some() => None,
         Some(Order::Voter(_)) => of_set().or_else(|| Some("no leader has been elected".into())),
         Some(Order::Subscriber(_)) => Some("no voter that knows of a leader can be reached".into()),

@@ -28,6 +28,20 @@ impl<T: Clone> Watch<T> {
         self.changed.notify_waiters();
     }
 
+    /// Changes the value in place, and wakes nobody if it stays the same.
+    pub(crate) fn update(&self, change: impl FnOnce(&mut T))
+    where
+        T: PartialEq,
+    {
+        let mut value = self.value.write();
+        let before = value.clone();
+        change(&mut value);
+        if *value != before {
+            drop(value);
+            self.changed.notify_waiters();
+        }
+    }
+
     /// Waits until `find` finds something in the value.
     pub(crate) async fn wait<R>(&self, mut find: impl FnMut(&T) -> Option<R>) -> R {
         loop {

@@ -114,6 +114,10 @@ impl Index for ObservedIndex {
         self.real.flush()
     }
 
+    fn must_compact_first(&self) -> Result<bool> {
+        self.real.must_compact_first()
+    }
+
     fn compact(&self) -> Result<bool> {
         self.real.compact()
     }
@@ -152,9 +156,13 @@ impl Staged for ObservedReplacement {
         self.real.extend(rows)
     }
 
-    fn install(self: Box<Self>) -> Result<()> {
-        let ObservedReplacement { real, rows, index } = *self;
-        let rows = Arc::new(rows);
+    fn finish(&mut self) -> Result<()> {
+        self.real.finish()
+    }
+
+    fn install(&mut self) -> Result<()> {
+        let ObservedReplacement { real, rows, index } = self;
+        let rows = Arc::new(rows.clone());
         // The oracle comes first, since an install that fails may have reached the disk.
         index.oracle.lock().observe_snapshot(&rows);
         real.install()?;

@@ -13,7 +13,7 @@ use crate::check::{self, Auditor};
 use crate::client::{Client, STEADY_BUCKET, Workload};
 use crate::cluster::Cluster;
 use crate::dice::Dice;
-use crate::faults::{Disabled, Menace, lose_too_many_disks};
+use crate::faults::{Disabled, Menace, fill_voters, lose_too_many_disks};
 use crate::history::Request;
 use crate::operator::Operator;
 use crate::trace::{count, say};
@@ -41,6 +41,8 @@ enum Ending {
     Maimed,
     /// The same, but a set other than the first loses its majority.
     Stranded,
+    /// All is well, and then the voters fill.
+    Filled,
     /// More than F disks of one set are lost.
     Doomed,
 }
@@ -63,6 +65,7 @@ impl Scenario {
                 (Ending::Healed, 12),
                 (Ending::Maimed, 20),
                 (Ending::Stranded, if sets > 1 { 10 } else { 0 }),
+                (Ending::Filled, 1),
                 (Ending::Doomed, sets.min(2) * 2 - 1),
             ]),
         }
@@ -89,7 +92,7 @@ impl Scenario {
             say(format_args!("the faults are over"));
             founded.await;
             match self.ending {
-                Ending::Healed => {}
+                Ending::Healed | Ending::Filled => {}
                 Ending::Maimed => outlast(&cluster, None).await,
                 Ending::Stranded => {
                     // A server that has yet to start needs F of its peers for that.
@@ -106,6 +109,10 @@ impl Scenario {
             doom(&cluster).await;
         }
         join_all(clients).await;
+        // Rot that has yet to be found could cost a voter its index at any moment.
+        if self.ending == Ending::Filled && !cluster.members(0).any(|id| cluster.is_harmed(id)) {
+            fill_voters(&cluster).await;
+        }
         check::linearizable(&cluster);
     }
 }
@@ -169,6 +176,7 @@ fn settings(dice: &mut Dice) -> Settings {
         feed_rows: dice.pick(&[1, 3, 10, 32_768]),
         stop_notice_ms: dice.pick(&[0, 500]),
         lending_bytes: dice.pick(&[0, 0, 100, u64::MAX]),
+        ballast_bytes: 4000,
         ..Settings::default()
     }
 }

@@ -14,6 +14,7 @@ fn hundreds_of_seeds_pass_and_reach_every_fault_and_recovery() {
         "answer: read",
         "answer: unknown",
         "answer: written",
+        "check: full voters recovered by deletes",
         "check: parts of large values moved to another set",
         "check: values in a lost set",
         "check: values moved to another set",

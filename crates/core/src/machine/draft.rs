@@ -45,8 +45,9 @@ impl Draft {
             // Sorting once costs less than keeping them sorted, and leaves nothing to chance.
             changes.sort_unstable_by(|(one, _), (other, _)| one.cmp(other));
             index.write(changes);
-            self.view = index.view();
         }
+        // Even with no changes, since an old view pins tables that compaction has replaced.
+        self.view = index.view();
         self.view.clone()
     }
 }

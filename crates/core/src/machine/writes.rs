@@ -51,6 +51,7 @@ impl Machine {
                 Action::Move { name, pack, offset } => {
                     self.relocate(&name, (pack, offset), &mut incoming)?
                 }
+                Action::NoRoom => Verdict::Refused(Refusal::IndexFull),
                 Action::Change(author, change) => self.apply_change(author, change)?,
                 Action::Administer(author, command) => {
                     self.administer(author, *command, &mut incoming)?

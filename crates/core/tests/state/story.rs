@@ -61,6 +61,10 @@ impl Index for Map {
         Ok(true)
     }
 
+    fn must_compact_first(&self) -> Result<bool> {
+        Ok(false)
+    }
+
     fn compact(&self) -> Result<bool> {
         Ok(false)
     }

@@ -6,7 +6,7 @@
 
 mod tree;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
@@ -57,6 +57,8 @@ struct State {
     read_fault: Option<ReadFault>,
     /// The bytes that can never be read.
     bad_sectors: Vec<(Inode, u64)>,
+    /// What other programs keep on the file system.
+    other_bytes: u64,
 }
 
 impl State {
@@ -91,7 +93,20 @@ impl State {
     }
 
     fn free_bytes(&self) -> u64 {
-        self.capacity_bytes.saturating_sub(self.tree.used_bytes())
+        let taken_bytes = self.tree.used_bytes() + self.unnamed_bytes() + self.other_bytes;
+        self.capacity_bytes.saturating_sub(taken_bytes)
+    }
+
+    /// A file that has been removed keeps its room for as long as it is open. Only a disk with a
+    /// limit takes the trouble to count that.
+    fn unnamed_bytes(&self) -> u64 {
+        if self.capacity_bytes == UNLIMITED_BYTES {
+            return 0;
+        }
+        let named: BTreeSet<Inode> = self.tree.files().map(|(_, _, inode)| inode).collect();
+        let unnamed = self.open_handles.keys().filter(|inode| !named.contains(inode));
+        let contents = unnamed.filter_map(|inode| self.tree.contents.get(inode));
+        contents.map(|content| content.bytes().len() as u64).sum()
     }
 
     fn restart(&mut self) {
@@ -124,6 +139,7 @@ impl MemoryDisk {
                 capacity_bytes: UNLIMITED_BYTES,
                 read_fault: None,
                 bad_sectors: Vec::new(),
+                other_bytes: 0,
             })),
             None,
         )
@@ -185,6 +201,16 @@ impl MemoryDisk {
     /// Limits the total length of its files. Writes beyond it fail with `StorageFull`.
     pub fn set_capacity(&self, bytes: Option<u64>) {
         self.0.lock().capacity_bytes = bytes.unwrap_or(UNLIMITED_BYTES);
+    }
+
+    /// Has other programs take this much of its capacity.
+    pub fn set_other_bytes(&self, bytes: u64) {
+        self.0.lock().other_bytes = bytes;
+    }
+
+    /// How much that is.
+    pub fn other_bytes(&self) -> u64 {
+        self.0.lock().other_bytes
     }
 
     /// The total length of its files.

@@ -7,7 +7,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use shardwright_api::{NodeState, NodeStatus};
+use shardwright_api::{NodeState, NodeStatus, RoomFor};
 use shardwright_core::effect::Effect;
 use shardwright_core::ids::{Incarnation, ServerId, SetId};
 use shardwright_core::record::Rejoin;
@@ -86,6 +86,7 @@ pub(crate) async fn announce(context: &Context) -> Infallible {
         let status = NodeStatus {
             state: NodeState::Recovering,
             incarnation: context.booting.incarnation.get().0,
+            waits_for_room: context.room_waits.gravest(),
             ..NodeStatus::default()
         };
         context.peers.ping_all(Report { status, ..Report::default() });
@@ -239,12 +240,11 @@ async fn when_there_is_room<T: Send + 'static>(
     context: &Arc<Context>,
     work: impl Fn(&Context) -> Result<T, Stop> + Copy + Send + 'static,
 ) -> Result<T, Stop> {
+    let mut wait = None;
     loop {
         match on_disk(context, work).await {
             Err(Stop::Full) => {
-                context
-                    .booting
-                    .explain("this server's disk is full, and it waits for room to start".into());
+                wait.get_or_insert_with(|| context.room_waits.begin(RoomFor::Start));
                 context.host.sleep(FULL_RETRY).await;
             }
             outcome => return outcome,

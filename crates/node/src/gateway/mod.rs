@@ -136,10 +136,12 @@ impl Gateway {
     }
 
     pub(crate) async fn upload(self: &Arc<Self>, size: Option<u64>) -> Result<Incoming> {
+        self.order.room().check_write(true)?;
         Incoming::new(self.clone(), size).await
     }
 
     pub(crate) async fn execute(&self, command: Command) -> Result<Position> {
+        self.order.room().check_write(command.adds_rows())?;
         let memory = self.bare_memory.reserve(WRITE_OVERHEAD_BYTES).await?;
         // A layout can be tens of kilobytes, and a record must not hold hundreds of those.
         if let Command::Multipart { .. } = command {
@@ -157,6 +159,7 @@ impl Gateway {
         if commands.is_empty() {
             return Ok(Vec::new());
         }
+        self.order.room().check_write(commands.iter().any(Command::adds_rows))?;
         let _memory =
             self.bare_memory.reserve(commands.len() as u64 * WRITE_OVERHEAD_BYTES).await?;
         let writes = commands.into_iter().map(|command| (Action::Client(command), Bytes::new()));
@@ -165,6 +168,7 @@ impl Gateway {
 
     /// Commits an administrator's action, in a batch of its own.
     pub(crate) async fn administer(&self, action: Action) -> Result<Position> {
+        self.order.room().check_write(action.adds_rows())?;
         let _memory = self.bare_memory.reserve(WRITE_OVERHEAD_BYTES).await?;
         let packed = Packed::new(vec![(action, Bytes::new())]);
         Ok(self.commit(packed, Purpose::Write, None).await?[0]?)
@@ -177,6 +181,7 @@ impl Gateway {
 
     /// Writes extents again, in one pack, and points their values at the copies.
     pub(crate) async fn relocate(&self, extents: Vec<(Name, Extent, Bytes)>) -> Result<()> {
+        self.order.room().check_write(false)?;
         let as_move = |(name, Extent { pack, offset, .. }, bytes)| {
             (Action::Move { name, pack, offset }, bytes)
         };

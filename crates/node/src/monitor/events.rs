@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::mem::replace;
 use std::time::Duration;
 
-use shardwright_api::{NodeState, NodeStatus, Phase};
+use shardwright_api::{Error, NodeState, NodeStatus, Phase};
 use shardwright_core::ids::{ServerId, SetId};
 use shardwright_host::Moment;
 use tracing::{info, warn};
@@ -29,6 +29,8 @@ pub(crate) struct Events {
     states: Vec<NodeState>,
     phases: BTreeMap<SetId, Phase>,
     me: NodeStatus,
+    /// Why writes that add rows are refused, if they are.
+    refusal: Option<Error>,
     repair: Option<Repair>,
 }
 
@@ -50,6 +52,7 @@ impl Events {
         self.of_leader(server.order.leader());
         self.of_servers(&roll, roll.spare_failures(context.seat.shape));
         self.of_sets(&server.order.excerpt().catalog.phases);
+        self.of_voters(server.order.room().check_write(true).err());
         let me = &roll.nodes[context.seat.me.place(context.seat.shape)];
         self.of_repair(now, me);
         self.of_health(me);
@@ -93,6 +96,14 @@ impl Events {
         for (set, phase) in phases.iter().filter(is_news) {
             let phase = format!("{phase:?}").to_lowercase();
             info!(event = "set_phase", set = set.0, phase, "a set has entered a new phase");
+        }
+    }
+
+    fn of_voters(&mut self, refusal: Option<Error>) {
+        match &refusal {
+            _ if replace(&mut self.refusal, refusal.clone()) == refusal => {}
+            Some(error) => warn!(event = "voters_full", "{error}"),
+            None => info!(event = "voters_have_room", "the voters have room for keys again"),
         }
     }
 

@@ -66,6 +66,9 @@ impl Snapshot {
         self.flag("recovering", "Whether it still counts as a failure.", is_recovering);
         self.flag("strained", "Whether it is far slower than its peers.", me.strained);
         self.flag("disk_full", "Whether it refuses new shares for lack of space.", me.full);
+        self.flag("index_full", "Whether it is a voter with no room for more keys.", me.index_full);
+        let is_waiting = context.room_waits.gravest().is_some();
+        self.flag("waiting_for_room", "Whether a full disk is holding it up.", is_waiting);
         for (name, help, value) in [
             ("incarnation", "1, and one more for each disk it has lost.", me.incarnation.into()),
             ("disk_bytes", "The size of its data directory.", me.disk_bytes),
@@ -96,6 +99,13 @@ impl Snapshot {
         let (excerpt, set) = (server.order.excerpt(), server.context.seat.set());
         self.gauge("applied_index", "The last Raft entry that it knows.", excerpt.applied);
         self.gauge("position", "The last position that it knows.", excerpt.position);
+        let is_refused = |adds_rows| server.order.room().check_write(adds_rows).is_err().into();
+        self.gauges(
+            "voters_refusing",
+            "Whether it refuses such writes because the voters lack room.",
+            ["writes"],
+            [(["puts"], is_refused(true)), (["deletes"], is_refused(false))],
+        );
         match &server.order {
             Order::Voter(voter) => self.gauge("term", "This voter's Raft term.", voter.term()),
             Order::Subscriber(subscriber) => self.gauge(

@@ -123,6 +123,17 @@ impl Peers {
             && rooms.iter().filter(|room| room.admits(purpose)).count() < threshold
     }
 
+    /// Whether a voter asks the leader to order nothing more for the moment.
+    pub(crate) fn wants_pause(&self, server: ServerId) -> bool {
+        self.look(server, |report, alive| alive && report.index.wants_pause) == Some(true)
+    }
+
+    /// One thing from the report of each peer that is serving.
+    pub(crate) fn of_serving_peers<T>(&self, pick: impl Fn(&Report) -> T) -> Vec<T> {
+        let pick = |report: &Report, alive: bool| (alive && report.serving).then(|| pick(report));
+        self.seat.peers().filter_map(|peer| self.look(peer, pick)?).collect()
+    }
+
     /// The room of each server that is serving. Each is looked at once: servers that came back
     /// between two looks would seem to have been full.
     fn rooms(&self) -> Vec<Room> {

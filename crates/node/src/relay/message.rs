@@ -13,6 +13,7 @@ use shardwright_core::record::Record;
 use shardwright_core::recovery::lineage::Lineage;
 use shardwright_core::set::{Excerpt, Size};
 
+use crate::message::Room;
 use crate::order::Changes;
 
 /// What a relay is asked to do. Each gets the [`Relayed`] of the same name, or a refusal.
@@ -63,8 +64,10 @@ pub(crate) enum Relayed {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Standing {
     pub(crate) leader: Option<ServerId>,
-    /// It leads, or is strained or leaving, and has no time to spare.
+    /// It leads, is strained or leaving, or has a full disk, so another would do better.
     pub(crate) is_busy: bool,
+    /// The room that a majority of the voters has.
+    pub(crate) room: Room,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

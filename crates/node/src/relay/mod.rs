@@ -21,14 +21,17 @@ use tokio::sync::Semaphore;
 
 pub(crate) use self::backlist::Backlist;
 pub(crate) use self::message::{Errand, Follow, Loaded, News, Relayed, Standing, Update};
+use crate::budget::Budget;
 use crate::context::Context;
 use crate::divergence;
-use crate::message::Reply;
+use crate::message::{Reply, Room};
 use crate::peers::Responder;
 use crate::voter::Voter;
 
 /// Errands beyond this many are refused.
 const ERRANDS: usize = 16_384;
+/// So are records beyond this many bytes. While nothing commits, each is sent several times.
+const RECORD_BYTES: u64 = 64 << 20;
 /// How many readings of the whole index may wait for their turn.
 const WHOLE_WAITING: usize = 4;
 /// More lookups than this get a thread.
@@ -44,6 +47,7 @@ pub(crate) struct Relay {
     context: Arc<Context>,
     voter: Arc<Voter>,
     errands: Arc<Semaphore>,
+    records: Budget,
     /// Readings of the whole index take turns. Their askers rest in proportion to the wait.
     whole: Arc<Semaphore>,
     waiting: Semaphore,
@@ -54,6 +58,7 @@ impl Relay {
         let (context, voter) = (context.clone(), voter.clone());
         let errands = Arc::new(Semaphore::new(ERRANDS));
         Arc::new(Relay {
+            records: Budget::new(context.host.clone(), RECORD_BYTES),
             context,
             voter,
             errands,
@@ -87,6 +92,8 @@ impl Relay {
                 Relayed::Probe(self.standing())
             }
             Errand::Propose(record) => {
+                let bytes = postcard::experimental::serialized_size(&record).ok()?;
+                let _memory = self.records.try_reserve(bytes as u64)?;
                 Relayed::Propose(self.voter.propose(&record, |head| record.effect(head)).await)
             }
             Errand::Ask(questions) => Relayed::Ask(self.answer(questions).await?),
@@ -101,8 +108,10 @@ impl Relay {
     }
 
     fn standing(&self) -> Standing {
-        let is_busy = self.voter.is_leader() || !self.context.peers.is_fit(self.context.seat.me);
-        Standing { leader: self.voter.leader(), is_busy }
+        let is_busy = self.voter.is_leader()
+            || !self.context.peers.is_fit(self.context.seat.me)
+            || self.voter.own_room() == Room::None && self.voter.room() != Room::None;
+        Standing { leader: self.voter.leader(), is_busy, room: self.voter.room() }
     }
 
     async fn catch_up(&self, index: u64) -> Option<()> {

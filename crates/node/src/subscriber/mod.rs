@@ -29,6 +29,7 @@ use self::feed::Feed;
 use self::lookups::Waiting;
 use self::uplink::Uplink;
 use crate::context::{Context, Stop};
+use crate::message::Room;
 use crate::order::Follower;
 use crate::relay::{self, Errand, Relayed};
 use crate::watch::Watch;
@@ -72,6 +73,10 @@ impl Subscriber {
     pub(crate) fn start(self: &Arc<Self>, incarnation: Incarnation, follower: Arc<dyn Follower>) {
         self.context.spawn_vital(feed::run(self.clone(), incarnation, follower));
         self.context.host.spawn(lookups::run(self.clone()));
+    }
+
+    pub(crate) fn room(&self) -> Room {
+        self.uplink.room()
     }
 
     pub(crate) fn excerpt(&self) -> Excerpt {

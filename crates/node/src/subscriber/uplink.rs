@@ -17,7 +17,7 @@ use shardwright_host::{Lane, Moment};
 use tokio::sync::Notify;
 
 use crate::context::Context;
-use crate::message::{Notice, Reply, Request};
+use crate::message::{Notice, Reply, Request, Room};
 use crate::relay::{Errand, Relayed, Standing};
 use crate::watch::Watch;
 
@@ -55,6 +55,8 @@ struct Known {
     usual_wait: Duration,
     /// The Raft index that this server has followed up to.
     applied: u64,
+    /// The voters' room, as a relay last gave it.
+    room: Room,
 }
 
 impl Uplink {
@@ -136,9 +138,14 @@ impl Uplink {
         (self.context.host.since(at) < ELECTION.max(self.patience() * 2)).then_some(leader)
     }
 
+    pub(super) fn room(&self) -> Room {
+        self.known.lock().room
+    }
+
     fn note(&self, relay: ServerId, lane: Lane, relayed: &Relayed, waited: Duration) {
         let (now, mut known) = (self.context.host.now(), self.known.lock());
-        if let Relayed::Follow(Standing { leader, is_busy }, _) = *relayed {
+        if let Relayed::Follow(Standing { leader, is_busy, room }, _) = *relayed {
+            known.room = room;
             known.leader = leader.map(|leader| (leader, now)).or(known.leader);
             drop(known);
             // An errand's caller may give up before its patience ends, and so raise no doubt.

@@ -1,15 +1,17 @@
 //! The task that applies committed entries, the one that makes checkpoints durable, and the one that
 //! compacts the index.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
+use shardwright_api::RoomFor;
 use shardwright_core::audit;
 use shardwright_core::head::Head;
 use shardwright_core::ids::{Incarnation, SetId};
-use shardwright_core::index::Staged;
+use shardwright_core::index::{IndexError, Staged};
 use shardwright_core::machine::{Machine, Payload};
 use shardwright_core::membership::{Membership, raft_id};
 use shardwright_core::query::State;
@@ -25,8 +27,13 @@ use crate::order::{self, Follower};
 
 /// The longest that applied entries wait for a checkpoint.
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(5);
-const FULL_RETRY: Duration = Duration::from_millis(500);
-/// How soon compaction looks again for room on a full disk, or at memory that a view has pinned.
+/// While room is scarce, each task looks again this often. A round without entries begins a
+/// checkpoint that the leader may be waiting for.
+const CRAMPED_INTERVAL: Duration = Duration::from_millis(100);
+const COMPACTION_POLL: Duration = Duration::from_millis(10);
+/// On a disk that is nearly full, compaction may take a flush's room for a moment. That is no news.
+const FLUSH_PATIENCE: Duration = Duration::from_secs(2);
+/// How soon compaction looks again at what a view has pinned.
 const COMPACTION_PAUSE: Duration = Duration::from_secs(1);
 
 pub(super) enum Apply {
@@ -47,6 +54,7 @@ struct Applier {
     incarnation: Incarnation,
     machine: Machine,
     follower: Arc<dyn Follower>,
+    work: VecDeque<Apply>,
     /// What has been applied since the last checkpoint, and since when.
     dirty: Option<(u64, Moment)>,
     /// The last entry of the last checkpoint, which may not be durable yet.
@@ -69,13 +77,14 @@ pub(super) fn start(
         incarnation,
         machine,
         follower,
+        work: VecDeque::new(),
         dirty: None,
         sealed,
         checkpoints,
     };
     voter.context.spawn_vital(run(Box::new(applier), queue));
     voter.context.spawn_vital(flush(voter.clone(), heads));
-    voter.context.spawn_vital(compact(voter.clone()));
+    voter.context.spawn_vital(compact(voter.clone(), applies.clone()));
     voter.context.spawn_vital(remove_replaced(voter.clone(), incarnation));
     applies
 }
@@ -84,25 +93,44 @@ async fn run(
     mut applier: Box<Applier>,
     mut queue: mpsc::UnboundedReceiver<Apply>,
 ) -> Result<(), Stop> {
-    let host = applier.voter.context.host.clone();
+    let voter = applier.voter.clone();
+    let host = &voter.context.host;
     loop {
         let mut work = Vec::new();
-        if host.timeout(CHECKPOINT_INTERVAL, queue.recv_many(&mut work, 64)).await == Some(0) {
+        let idle = if voter.is_cramped() { CRAMPED_INTERVAL } else { CHECKPOINT_INTERVAL };
+        if host.timeout(idle, queue.recv_many(&mut work, 64)).await == Some(0) {
             return Ok(());
         }
-        applier = host.blocking(move || applier.round(work).map(|()| applier)).await?;
+        applier.work.extend(work);
+        let mut wait = None;
+        loop {
+            applier = host.blocking(move || applier.round().map(|()| applier)).await?;
+            if applier.work.is_empty() {
+                break;
+            }
+            wait.get_or_insert_with(|| voter.context.room_waits.begin(RoomFor::Snapshot));
+            host.sleep(CRAMPED_INTERVAL).await;
+        }
     }
 }
 
 impl Applier {
-    fn round(&mut self, work: Vec<Apply>) -> Result<(), Stop> {
-        for apply in work {
+    /// Does the work, as far as a snapshot that there is no room to install.
+    fn round(&mut self) -> Result<(), Stop> {
+        while let Some(apply) = self.work.pop_front() {
             match apply {
                 Apply::Entries(entries) => {
                     entries.into_iter().try_for_each(|entry| self.apply(entry))?
                 }
-                Apply::Snapshot { staged, done } => {
-                    self.install(staged)?;
+                Apply::Snapshot { mut staged, done } => {
+                    match staged.install() {
+                        Err(IndexError::Full) => {
+                            self.work.push_front(Apply::Snapshot { staged, done });
+                            break;
+                        }
+                        installed => installed?,
+                    }
+                    self.resume_from_snapshot()?;
                     let _ = done.send(());
                 }
             }
@@ -141,8 +169,7 @@ impl Applier {
         Ok(())
     }
 
-    fn install(&mut self, staged: Box<dyn Staged>) -> Result<(), Stop> {
-        staged.install()?;
+    fn resume_from_snapshot(&mut self) -> Result<(), Stop> {
         self.machine = Machine::open(self.voter.index.clone(), self.voter.context.seat.shape)?;
         let (state, _) = self.machine.publish();
         tracing::info!(index = state.head.applied, "installed a snapshot");
@@ -167,8 +194,11 @@ impl Applier {
         let head = self.voter.state().head;
         // The log lets go of nothing after the last checkpoint, and takes no more once overdrawn.
         let log_bytes = bytes + head.applied.saturating_sub(self.sealed) * ENTRY_OVERHEAD_BYTES;
+        let limits = self.voter.limits();
+        let most_log_bytes =
+            if self.voter.is_cramped() { limits.checkpoint_log_bytes } else { limits.log_bytes };
         let due = bytes >= context.settings.checkpoint_bytes
-            || log_bytes >= context.settings.log_keep_bytes
+            || log_bytes >= most_log_bytes
             || head.membership != self.voter.checkpoint.get().membership
             || context.host.since(since) >= CHECKPOINT_INTERVAL;
         if due && let Ok(slot) = self.checkpoints.try_reserve() {
@@ -183,27 +213,46 @@ impl Applier {
 async fn flush(voter: Arc<Voter>, mut sealed: mpsc::Receiver<Arc<Head>>) -> Result<(), Stop> {
     let host = &voter.context.host;
     while let Some(head) = sealed.recv().await {
-        loop {
+        while voter.is_cramped() {
             let index = voter.index.clone();
-            if host.blocking(move || index.flush()).await? {
+            if !host.blocking(move || index.must_compact_first()).await? {
                 break;
             }
-            host.sleep(FULL_RETRY).await;
+            voter.want_pause(true);
+            host.sleep(COMPACTION_POLL).await;
         }
+        voter.want_pause(false);
+        let (began, mut wait) = (host.now(), None);
+        loop {
+            let shared = voter.clone();
+            let flush = move || shared.index.flush().inspect(|_| shared.measure_room());
+            if host.blocking(flush).await? {
+                break;
+            }
+            if host.since(began) >= FLUSH_PATIENCE {
+                wait.get_or_insert_with(|| voter.context.room_waits.begin(RoomFor::Checkpoint));
+            }
+            host.sleep(CRAMPED_INTERVAL).await;
+        }
+        drop(wait);
         voter.checkpoint.set(head.clone());
         voter.tell(Event::Checkpointed(head.applied)).await;
     }
     Ok(())
 }
 
-async fn compact(voter: Arc<Voter>) -> Result<(), Stop> {
+async fn compact(voter: Arc<Voter>, applies: mpsc::UnboundedSender<Apply>) -> Result<(), Stop> {
     let host = &voter.context.host;
     loop {
         let flushed = voter.checkpoint.get().applied;
         let index = voter.index.clone();
         if !host.blocking(move || index.compact()).await? {
             let next_flush = voter.checkpoint.wait(|head| (head.applied != flushed).then_some(()));
-            host.timeout(COMPACTION_PAUSE, next_flush).await;
+            let pause = if voter.is_cramped() { CRAMPED_INTERVAL } else { COMPACTION_PAUSE };
+            host.timeout(pause, next_flush).await;
+        } else if voter.is_cramped() {
+            // The state that was last published pins the tables that compaction has replaced.
+            let _ = applies.send(Apply::Entries(Vec::new()));
         }
     }
 }

@@ -1,6 +1,5 @@
 //! The task that owns Raft's state machine: events in, and out go messages, writes and entries.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -22,13 +21,15 @@ use super::election::{self, Election, TICK};
 use super::history::History;
 use super::leading::Leading;
 use super::log::Log;
+use super::pacing::Pacing;
 use super::snapshot::{self, Fetched};
+use super::unpersisted::{Held, Unpersisted};
 use super::votes::Votes;
 use super::wire::Received;
 use super::writer::Job;
 use super::{Leadership, RaftMessage, Voter, wire};
 use crate::context::Stop;
-use crate::message::{Commit, Notice};
+use crate::message::{Commit, Notice, Room};
 use crate::order;
 use crate::peers::Responder;
 
@@ -65,12 +66,6 @@ pub(super) enum Event {
     Fetched(Option<Box<Fetched>>),
 }
 
-/// What waits for one of the writer's jobs.
-struct Unpersisted {
-    ready: u64,
-    messages: Vec<Message>,
-}
-
 pub(super) struct Driver {
     voter: Arc<Voter>,
     raft: RawNode<Log>,
@@ -78,9 +73,9 @@ pub(super) struct Driver {
     votes: Votes,
     history: History,
     leading: Leading,
-    writes: mpsc::UnboundedSender<Job>,
+    pacing: Pacing,
     applies: mpsc::UnboundedSender<Apply>,
-    unpersisted: VecDeque<Unpersisted>,
+    unpersisted: Unpersisted,
     /// The last entry given to the applier.
     handed: u64,
     checkpointed: u64,
@@ -121,9 +116,9 @@ impl Driver {
             votes: Votes::new(context.clone(), attendance),
             history: History::new(context.clone(), head.lineage.clone()),
             leading: Leading::default(),
-            writes,
+            pacing: Pacing::default(),
             applies,
-            unpersisted: VecDeque::new(),
+            unpersisted: Unpersisted::new(writes),
             handed: head.applied,
             checkpointed: head.applied,
             ticks: 0,
@@ -169,7 +164,7 @@ impl Driver {
                 self.history.follow(&self.raft.raft.raft_log);
                 self.history.shown(from, &history, is_own);
             }
-            Event::Propose(record, waiter) => self.leading.propose(record, waiter),
+            Event::Propose(record, waiter) => self.leading.propose(&self.raft.raft, record, waiter),
             Event::Committed(Commit { index, term }) => {
                 if self.raft.raft.state == StateRole::Follower && term > 0 {
                     self.raft.raft.raft_log.maybe_commit(index, term);
@@ -180,7 +175,7 @@ impl Driver {
             Event::Persisted(jobs) => {
                 self.wrote_at = self.ticks;
                 for _ in 0..jobs {
-                    let done = self.unpersisted.pop_front().expect("a job was outstanding");
+                    let done = self.unpersisted.finish_oldest();
                     self.persisted(done);
                 }
             }
@@ -214,6 +209,7 @@ impl Driver {
         self.votes.tick(&self.raft.raft);
         self.release_votes();
         self.leading.tick();
+        self.judge_room();
         self.resign_if_stalled();
         if self.ticks.is_multiple_of(HOUSEKEEPING_TICKS) {
             self.leading.keep_house(&mut self.raft, &self.voter.state().head);
@@ -241,7 +237,7 @@ impl Driver {
             && self.unpersisted.is_empty()
         {
             let job = Job { after: None, writes: vec![self.ballot()] };
-            self.after_persisting(Some(job), Unpersisted { ready: 0, messages: Vec::new() });
+            self.after_persisting(Some(job), Held::default());
         }
     }
 
@@ -259,18 +255,30 @@ impl Driver {
         }
     }
 
+    fn judge_room(&mut self) {
+        let before = self.voter.room();
+        self.voter.judge_room(self.raft.store().bytes_after(self.checkpointed));
+        if before != Room::None && self.voter.room() == Room::None {
+            self.leading.drop_proposals();
+        }
+    }
+
     /// The followers can commit without the leader's disk, so Raft would keep it in office. But it
     /// would apply nothing, and so seat no new incarnation, and its log would fill its memory.
+    /// If most disks are full, though, there may be no room to elect another, and reads need a leader.
     fn resign_if_stalled(&mut self) {
         if self.unpersisted.is_empty() {
             self.wrote_at = self.ticks;
         }
-        if !self.is_overdrawn() {
+        if !self.is_overdrawn() && self.voter.own_room() != Room::None {
             self.fitted_at = self.ticks;
         }
         let raft = &mut self.raft.raft;
         let stalled_ticks = self.ticks - self.wrote_at.min(self.fitted_at);
-        if raft.state == StateRole::Leader && stalled_ticks >= STALL_TICKS {
+        if raft.state == StateRole::Leader
+            && stalled_ticks >= STALL_TICKS
+            && !self.voter.is_majority_waiting_for_room()
+        {
             tracing::warn!("this server's disk is not keeping up, so it resigns as leader");
             raft.become_follower(raft.term, raft::INVALID_ID);
             // If nobody does better, it may be elected again, and must then be given time.
@@ -310,7 +318,7 @@ impl Driver {
             }
             _ if self.leading.is_excess(raft, &message) => {}
             MessageType::MsgTimeoutNow if !election::is_able(raft) => {}
-            MessageType::MsgAppend if self.is_overdrawn() && !message.entries.is_empty() => {}
+            MessageType::MsgAppend if !message.entries.is_empty() && self.is_swamped() => {}
             MessageType::MsgSnapshot if message.index > raft.raft_log.committed => {
                 if message.term >= raft.term && !std::mem::replace(&mut self.is_fetching, true) {
                     snapshot::fetch(&self.voter, message);
@@ -324,7 +332,13 @@ impl Driver {
     /// Carries out everything that Raft wants done.
     fn advance(&mut self, mut fetched: Option<Fetched>) -> Result<(), Stop> {
         loop {
-            self.leading.flush(&mut self.raft, &self.voter.context);
+            // What little room is left could be gone before the next tick.
+            if self.voter.is_cramped() {
+                self.judge_room();
+            }
+            self.pacing.update(&self.voter, &self.raft.raft, self.ticks);
+            let allowance_bytes = self.allowance_bytes();
+            self.leading.flush(&mut self.raft, &self.voter, allowance_bytes);
             if !self.raft.has_ready() {
                 break;
             }
@@ -340,7 +354,7 @@ impl Driver {
             self.send(beats);
             let job = self.store(&mut ready, fetched.take());
             self.raft.advance_append_async(ready);
-            self.after_persisting(job, Unpersisted { ready: number, messages });
+            self.after_persisting(job, Held { ready: number, messages });
             let offered = committed.last().map(|entry| entry.index);
             self.commit(committed)?;
             offered.into_iter().for_each(|index| self.raft.advance_apply_to(index));
@@ -388,21 +402,13 @@ impl Driver {
     }
 
     /// Holds messages back until `job`, and every job before it, is durable.
-    fn after_persisting(&mut self, job: Option<Job>, waiting: Unpersisted) {
-        match (job, self.unpersisted.back_mut()) {
-            (Some(job), _) => {
-                let _ = self.writes.send(job);
-                self.unpersisted.push_back(waiting);
-            }
-            (None, Some(last)) => {
-                last.ready = last.ready.max(waiting.ready);
-                last.messages.extend(waiting.messages);
-            }
-            (None, None) => self.persisted(waiting),
+    fn after_persisting(&mut self, job: Option<Job>, held: Held) {
+        if let Some(free) = self.unpersisted.push(job, held) {
+            self.persisted(free);
         }
     }
 
-    fn persisted(&mut self, Unpersisted { ready, messages }: Unpersisted) {
+    fn persisted(&mut self, Held { ready, messages }: Held) {
         self.raft.on_persist_ready(ready);
         // A snapshot counts as applied once it is durable, even if no entry ever follows it.
         let log = &self.raft.raft.raft_log;
@@ -468,19 +474,21 @@ impl Driver {
     fn compact_log(&mut self) {
         let (voter, expendable) = (&self.voter, self.expendable());
         let (settings, host) = (&voter.context.settings, &voter.context.host);
-        let (limit, keep) = (settings.log_keep_bytes, Duration::from_millis(settings.log_keep_ms));
-        let (pinned, snapshot_bytes) =
-            (voter.transfers.oldest(host.now()), voter.index.stored_bytes());
+        let (limit, keep) = (voter.limits().log_bytes, Duration::from_millis(settings.log_keep_ms));
+        // Whoever leads next must have all that a follower which kept pace may lack.
+        let least_bytes = if voter.is_cramped() { 2 * voter.limits().backlog_bytes() } else { 0 };
+        let pinned = voter.transfers.oldest(host.now());
+        let snapshot_bytes = voter.index.stored_bytes();
         let now = host.now();
         let base = self.raft.mut_store().compact(|index, arrived, bytes| {
             let is_old = now >= arrived + keep && bytes > snapshot_bytes / 4;
             let is_pinned =
                 pinned.is_some_and(|pinned| index > pinned) && bytes < limit * (LOG_OVERDRAFT - 1);
-            index <= expendable && (is_old || bytes > limit) && !is_pinned
+            index <= expendable && (is_old || bytes > limit) && !is_pinned && bytes > least_bytes
         });
         if let Some(base) = base {
             let job = Job { after: None, writes: vec![LogWrite::Compact(base)] };
-            self.after_persisting(Some(job), Unpersisted { ready: 0, messages: Vec::new() });
+            self.after_persisting(Some(job), Held::default());
         }
     }
 
@@ -489,9 +497,28 @@ impl Driver {
         self.checkpointed.min(self.raft.raft.raft_log.applied)
     }
 
-    /// Whether this follower must stop taking entries until it has applied the ones it has.
+    fn allowance_bytes(&self) -> u64 {
+        self.pacing.allowance_bytes(&self.voter, self.raft.store(), self.checkpointed)
+    }
+
+    /// Whether this follower must drop entries, for lack of memory or of room on disk. A new leader
+    /// answers no reads until it has committed an entry, so its first ones are always taken.
+    fn is_swamped(&self) -> bool {
+        self.unpersisted.is_full() || self.is_overdrawn() && self.raft.raft.commit_to_current_term()
+    }
+
+    /// Whether this follower must stop taking entries until it has checkpointed the ones it has.
     fn is_overdrawn(&self) -> bool {
-        let limit = self.voter.context.settings.log_keep_bytes * LOG_OVERDRAFT;
-        self.raft.store().bytes() > limit && self.expendable() < self.raft.raft.raft_log.committed
+        let log = self.raft.store();
+        let lacks_memory = log.bytes() > self.voter.context.settings.log_keep_bytes * LOG_OVERDRAFT;
+        let lacks_room =
+            || log.bytes_after(self.checkpointed) > 2 * self.voter.limits().backlog_bytes();
+        let is_over = match self.voter.own_room() {
+            Room::Plenty => lacks_memory,
+            Room::Tight | Room::Reserve => lacks_room(),
+            // There is no room left to save, and entries in memory let it go on serving reads.
+            Room::None => lacks_memory && lacks_room(),
+        };
+        is_over && self.expendable() < self.raft.raft.raft_log.committed
     }
 }

@@ -17,11 +17,10 @@ use shardwright_core::membership::{RaftId, Step, server_of};
 use shardwright_core::record::Record;
 use shardwright_host::Moment;
 
-use super::log::Log;
+use super::log::{Log, cost};
 use super::rest::Rest;
-use super::wire;
-use crate::context::Context;
-use crate::message::{Commit, Notice, Reply};
+use super::{Voter, wire};
+use crate::message::{Commit, Notice, Reply, Room};
 use crate::peers::Responder;
 
 /// Rounds of proposals that may be uncommitted before the next waits for one of them, or a tick.
@@ -31,6 +30,9 @@ const PROPOSAL_REST: Duration = Duration::from_micros(60);
 const READ_REST: Duration = Duration::from_micros(24);
 /// Read requests beyond this many are refused. Each server has one outstanding, plus its retries.
 const MAX_READS: usize = 4096;
+/// A proposal is dropped while this much is uncommitted, or waiting to enter the log. Its proposer
+/// sends it again, as if the network had lost it.
+const MAX_UNCOMMITTED_BYTES: u64 = 16 << 20;
 
 #[derive(Default)]
 pub(super) struct Leading {
@@ -38,9 +40,9 @@ pub(super) struct Leading {
     term: u64,
     /// The last term in which this server has proposed a [`Record::Lead`].
     led_in: u64,
-    proposals: Vec<Entry>,
-    /// The servers that wait for `proposals`.
-    waiters: BTreeSet<ServerId>,
+    /// The records that are not in the log yet, and the server that waits for each.
+    proposals: VecDeque<(Bytes, Option<ServerId>)>,
+    proposal_bytes: u64,
     /// The last index of each uncommitted round, and the servers that wait for it.
     rounds: VecDeque<(u64, BTreeSet<ServerId>)>,
     proposal_rest: Rest,
@@ -64,9 +66,33 @@ pub(super) struct Leading {
 }
 
 impl Leading {
-    pub(super) fn propose(&mut self, record: Bytes, waiter: Option<ServerId>) {
-        self.waiters.extend(waiter);
-        self.proposals.push(Entry { data: record, ..Entry::default() });
+    pub(super) fn propose(&mut self, raft: &Raft<Log>, record: Bytes, waiter: Option<ServerId>) {
+        let uncommitted_bytes = raft.store().bytes_after(raft.raft_log.committed);
+        if uncommitted_bytes + self.proposal_bytes >= MAX_UNCOMMITTED_BYTES {
+            tracing::debug!("dropped a proposal, since too much is uncommitted");
+            return;
+        }
+        self.proposal_bytes += cost(&record);
+        self.proposals.push_back((record, waiter));
+    }
+
+    pub(super) fn drop_proposals(&mut self) {
+        self.proposals.clear();
+        self.proposal_bytes = 0;
+    }
+
+    /// Takes the oldest proposals, until they amount to `bytes`, and the servers that wait for them.
+    fn take_proposals(&mut self, bytes: u64) -> (Vec<Entry>, BTreeSet<ServerId>) {
+        let (mut entries, mut waiters) = (Vec::new(), BTreeSet::new());
+        let left_bytes = self.proposal_bytes.saturating_sub(bytes);
+        while self.proposal_bytes > left_bytes
+            && let Some((data, waiter)) = self.proposals.pop_front()
+        {
+            self.proposal_bytes -= cost(&data);
+            entries.push(Entry { data, ..Entry::default() });
+            waiters.extend(waiter);
+        }
+        (entries, waiters)
     }
 
     pub(super) fn read(&mut self, responder: Responder) {
@@ -89,8 +115,9 @@ impl Leading {
         proposals.into_iter().chain(reads).min()
     }
 
-    /// Starts the rounds that are due.
-    pub(super) fn flush(&mut self, node: &mut RawNode<Log>, context: &Context) {
+    /// Starts the rounds that are due. The log may grow by about `allowance_bytes`.
+    pub(super) fn flush(&mut self, node: &mut RawNode<Log>, voter: &Voter, allowance_bytes: u64) {
+        let context = &voter.context;
         if node.raft.state == StateRole::Leader && self.led_in < node.raft.term {
             self.led_in = node.raft.term;
             let first = Record::Lead(context.host.random()).encode();
@@ -103,7 +130,7 @@ impl Leading {
             self.reads.append(&mut self.confirming);
         }
         if raft.state != StateRole::Leader {
-            self.proposals.clear();
+            self.drop_proposals();
             self.reads.drain(..).for_each(|responder| responder.reply(Reply::Refused));
             return;
         }
@@ -123,15 +150,23 @@ impl Leading {
         if self.proposal_rest.is_over(now, self.proposals.len(), voters)
             && (ticked || self.rounds.len() < ROUNDS_IN_FLIGHT)
             && !self.proposals.is_empty()
+            && allowance_bytes > 0
             && raft.lead_transferee.is_none()
         {
             self.proposal_rest.begin(now, PROPOSAL_REST, self.proposals.len(), voters);
             // The new entries carry the commit index to everyone.
-            let entries = std::mem::take(&mut self.proposals).into();
+            let (mut entries, waiters) = self.take_proposals(allowance_bytes);
+            if voter.room() >= Room::Reserve {
+                entries.iter_mut().for_each(refuse_new_rows);
+            }
             let (msg_type, from) = (MessageType::MsgPropose, raft.id);
-            let _ = node.step(Message { msg_type, from, entries, ..Message::default() });
-            self.rounds
-                .push_back((node.raft.raft_log.last_index(), std::mem::take(&mut self.waiters)));
+            let _ = node.step(Message {
+                msg_type,
+                from,
+                entries: entries.into(),
+                ..Message::default()
+            });
+            self.rounds.push_back((node.raft.raft_log.last_index(), waiters));
             (self.announced, self.is_busy) = (commit.index, true);
         } else {
             for server in owed.into_iter().filter(|&server| server != context.seat.me) {
@@ -212,6 +247,14 @@ impl Leading {
             tracing::info!(?step, "changing Raft's membership");
             let _ = node.propose_conf_change(Vec::new(), conf_change(step));
         }
+    }
+}
+
+/// Gateways refuse such writes sooner, but they hear of the shortage late, and have others under way.
+fn refuse_new_rows(entry: &mut Entry) {
+    if let Some(mut record) = Record::decode(&entry.data) {
+        record.refuse_new_rows();
+        entry.data = record.encode().into();
     }
 }
 

@@ -16,9 +16,17 @@ pub(super) const ENTRY_OVERHEAD_BYTES: u64 = 96;
 pub(super) struct Log {
     initial: RaftState,
     base: Base,
-    /// The entries after `base`, and when each arrived.
-    entries: VecDeque<(Entry, Moment)>,
-    bytes: u64,
+    /// The entries after `base`.
+    entries: VecDeque<Kept>,
+    /// A running total of the entries' cost, up to the last of them.
+    end_bytes: u64,
+}
+
+struct Kept {
+    entry: Entry,
+    arrived: Moment,
+    /// The running total before this entry.
+    start_bytes: u64,
 }
 
 impl Log {
@@ -26,7 +34,7 @@ impl Log {
         let Ballot { term, vote, commit } = recovered.ballot;
         let hard_state = HardState { term, vote, commit, ..HardState::default() };
         let initial = RaftState::new(hard_state, wire::conf_state(membership));
-        let mut log = Log { initial, base: recovered.base, entries: VecDeque::new(), bytes: 0 };
+        let mut log = Log { initial, base: recovered.base, entries: VecDeque::new(), end_bytes: 0 };
         log.append(&recovered.entries, now);
         log
     }
@@ -36,26 +44,35 @@ impl Log {
     }
 
     pub(super) fn bytes(&self) -> u64 {
-        self.bytes
+        self.bytes_after(self.base.index)
+    }
+
+    /// The size of the entries after `index`.
+    pub(super) fn bytes_after(&self, index: u64) -> u64 {
+        let next = self.entries.get(index.saturating_sub(self.base.index) as usize);
+        next.map_or(0, |next| self.end_bytes - next.start_bytes)
     }
 
     /// The entries after `after`, up to and including `last`.
     pub(super) fn between(&self, after: u64, last: u64) -> impl Iterator<Item = &Entry> {
         let entries = self.entries.range(self.offset(after + 1)..);
-        entries.map(|(entry, _)| entry).take_while(move |entry| entry.index <= last)
+        entries.map(|kept| &kept.entry).take_while(move |entry| entry.index <= last)
     }
 
     /// Adds entries, in place of any from the first one's index on.
     pub(super) fn append(&mut self, entries: &[Entry], now: Moment) {
         let Some(first) = entries.first() else { return };
-        let replaced = self.entries.drain(self.offset(first.index)..);
-        self.bytes -= replaced.map(|(entry, _)| cost(&entry)).sum::<u64>();
-        self.bytes += entries.iter().map(cost).sum::<u64>();
-        self.entries.extend(entries.iter().map(|entry| (entry.clone(), now)));
+        self.end_bytes -= self.bytes_after(first.index - 1);
+        self.entries.truncate(self.offset(first.index));
+        for entry in entries {
+            let start_bytes = self.end_bytes;
+            self.entries.push_back(Kept { entry: entry.clone(), arrived: now, start_bytes });
+            self.end_bytes += cost(&entry.data);
+        }
     }
 
     pub(super) fn reset(&mut self, base: Base) {
-        (self.base, self.bytes) = (base, 0);
+        self.base = base;
         self.entries.clear();
     }
 
@@ -66,10 +83,10 @@ impl Log {
         expendable: impl Fn(u64, Moment, u64) -> bool,
     ) -> Option<Base> {
         let before = self.base.index;
-        while let Some((entry, _)) =
-            self.entries.pop_front_if(|(entry, at)| expendable(entry.index, *at, self.bytes))
-        {
-            self.bytes -= cost(&entry);
+        let goes = |kept: &mut Kept| {
+            expendable(kept.entry.index, kept.arrived, self.end_bytes - kept.start_bytes)
+        };
+        while let Some(Kept { entry, .. }) = self.entries.pop_front_if(goes) {
             self.base = Base { index: entry.index, term: entry.term };
         }
         (self.base.index > before).then_some(self.base)
@@ -80,8 +97,9 @@ impl Log {
     }
 }
 
-fn cost(entry: &Entry) -> u64 {
-    entry.data.len() as u64 + ENTRY_OVERHEAD_BYTES
+/// What an entry with this data costs in memory.
+pub(super) fn cost(data: &[u8]) -> u64 {
+    data.len() as u64 + ENTRY_OVERHEAD_BYTES
 }
 
 impl Storage for Log {
@@ -100,8 +118,8 @@ impl Storage for Log {
             return Err(StorageError::Compacted.into());
         }
         let (mut room, mut entries) = (max_bytes.into().unwrap_or(u64::MAX), Vec::new());
-        for (entry, _) in self.entries.range(self.offset(low)..self.offset(high)) {
-            match room.checked_sub(cost(entry)) {
+        for Kept { entry, .. } in self.entries.range(self.offset(low)..self.offset(high)) {
+            match room.checked_sub(cost(&entry.data)) {
                 None if !entries.is_empty() => break,
                 left => room = left.unwrap_or(0),
             }
@@ -115,7 +133,7 @@ impl Storage for Log {
             let known = (index == self.base.index).then_some(self.base.term);
             return Ok(known.ok_or(StorageError::Compacted)?);
         }
-        Ok(self.entries.get(self.offset(index)).ok_or(StorageError::Unavailable)?.0.term)
+        Ok(self.entries.get(self.offset(index)).ok_or(StorageError::Unavailable)?.entry.term)
     }
 
     fn first_index(&self) -> raft::Result<u64> {

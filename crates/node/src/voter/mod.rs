@@ -11,9 +11,12 @@ mod election;
 mod history;
 mod leading;
 mod log;
+mod pacing;
 mod reads;
 mod rest;
+mod room;
 mod snapshot;
+mod unpersisted;
 mod votes;
 mod wire;
 mod writer;
@@ -44,10 +47,12 @@ use tokio::sync::mpsc;
 
 use self::driver::{Driver, Event};
 use self::reads::Reads;
+use self::room::Gauge;
+pub(crate) use self::room::Limits;
 use self::snapshot::Transfers;
 pub(crate) use self::wire::RaftMessage;
 use crate::context::{Context, Stop};
-use crate::message::{Commit, Notice};
+use crate::message::{Commit, Notice, Room};
 use crate::order::Follower;
 use crate::peers::Responder;
 use crate::relay::Backlist;
@@ -72,6 +77,7 @@ pub(crate) struct Durable {
     index: Arc<dyn Index>,
     machine: Machine,
     state: State,
+    limits: Limits,
 }
 
 impl Durable {
@@ -80,7 +86,8 @@ impl Durable {
         if log.incarnation() != incarnation {
             return Err(Stop::Restart("the Raft log is that of another incarnation".into()));
         }
-        log.limit_segment_bytes(context.settings.log_keep_bytes / 4);
+        let limits = Limits::new(&context.settings, context.disk.space()?.total_bytes);
+        log.limit_segment_bytes(limits.log_bytes / 4);
         let index = context.index_dir.open()?;
         let mut machine = Machine::open(index.clone(), context.seat.shape)?;
         let (state, _) = machine.publish();
@@ -104,7 +111,7 @@ impl Durable {
             owed = vec![LogWrite::Reset(applied), LogWrite::Ballot(*ballot)];
             (recovered.base, recovered.entries) = (applied, Vec::new());
         }
-        Ok(Durable { log, recovered, owed, index, machine, state })
+        Ok(Durable { log, recovered, owed, index, machine, state, limits })
     }
 
     pub(crate) fn progress(&self) -> u64 {
@@ -171,6 +178,7 @@ pub(crate) struct Voter {
     has_caught_up: AtomicBool,
     /// Its seat has passed to a later incarnation.
     is_superseded: AtomicBool,
+    gauge: Gauge,
 }
 
 impl Voter {
@@ -181,7 +189,7 @@ impl Voter {
         attendance: Attendance,
         follower: Arc<dyn Follower>,
     ) -> Arc<Voter> {
-        let Durable { log, recovered, owed, index, machine, state } = durable;
+        let Durable { log, recovered, owed, index, machine, state, limits } = durable;
         let (events, inbox) = mpsc::channel(EVENT_QUEUE);
         let voter = Arc::new(Voter {
             context: context.clone(),
@@ -199,12 +207,14 @@ impl Voter {
             log_disk_bytes: AtomicU64::new(log.disk_bytes()),
             has_caught_up: AtomicBool::new(false),
             is_superseded: AtomicBool::new(false),
+            gauge: Gauge::new(limits),
         });
         let writes = writer::start(&voter, log, owed);
         let applies = applier::start(&voter, incarnation, machine, follower);
         let id = raft_id(context.seat.me, incarnation);
         let driver = Driver::new(voter.clone(), id, recovered, attendance, writes, applies);
         context.spawn_vital(driver.run(inbox));
+        context.host.spawn(room::run(voter.clone()));
         context.host.spawn(reads::run(voter.clone()));
         let reader = voter.clone();
         context.host.spawn(async move {
@@ -333,6 +343,10 @@ impl Voter {
 
     /// Puts a record in the log, if this server leads.
     pub(crate) fn order(&self, proposer: ServerId, record: Record) {
+        // The last of the room is for elections, and for the sessions that make a server healthy.
+        if self.room() == Room::None && !matches!(record, Record::OpenSession { .. }) {
+            return;
+        }
         // Nobody waits for marks, and they are most of an idle cluster's records.
         let waiter = (!matches!(record, Record::Marks(..))).then_some(proposer);
         self.offer(Event::Propose(Bytes::from(record.encode()), waiter));

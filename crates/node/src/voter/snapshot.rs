@@ -4,6 +4,9 @@
 //! page at a time, into a staged index, so neither side holds a snapshot in memory and writes go
 //! on. Meanwhile the leader keeps the log from that state on, or the follower might never finish.
 //! A page that makes no sense ends the transfer, and the next offer begins another.
+//!
+//! The follower keeps its old index until the new one is whole. If there is no room for both, it
+//! drops what it has pulled, says that it is waiting, and begins again with a newer state.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,8 +15,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use raft::eraftpb::Message;
+use shardwright_api::RoomFor;
 use shardwright_core::ids::ServerId;
-use shardwright_core::index::{Row, Staged};
+use shardwright_core::index::{IndexError, Row, Staged};
 use shardwright_core::membership::server_of;
 use shardwright_core::query::State;
 use shardwright_core::recovery::lineage::Lineage;
@@ -28,6 +32,8 @@ use crate::peers::Responder;
 
 const PAGE_WAIT: Duration = Duration::from_secs(1);
 const PAGE_ATTEMPTS: u32 = 4;
+/// How long a server that has no room for a snapshot waits before it tries again.
+const ROOM_WAIT: Duration = Duration::from_secs(2);
 /// How long after its last page a transfer is remembered: time to install it and ask for the log.
 const LINGER: Duration = Duration::from_secs(15);
 
@@ -57,6 +63,23 @@ pub(super) struct Fetched {
     pub(super) staged: Box<dyn Staged>,
 }
 
+struct Page {
+    /// The Raft index of the state that it is from.
+    applied: u64,
+    /// About how much room the whole snapshot needs.
+    needed_bytes: u64,
+    rows: Vec<Row>,
+}
+
+/// Why a snapshot has not arrived.
+enum Failure {
+    NoRoom {
+        needed_bytes: u64,
+    },
+    /// The leader will offer it again.
+    Other,
+}
+
 impl Voter {
     pub(crate) fn serve_snapshot(&self, id: u64, from: Bytes, responder: Responder) {
         let (context, mut transfers) = (self.context.clone(), self.transfers.0.lock());
@@ -69,10 +92,12 @@ impl Voter {
             return responder.reply(Reply::Refused);
         };
         transfer.used = now;
-        let state = transfer.state.clone();
+        let (state, bytes) = (transfer.state.clone(), self.index.stored_bytes());
         self.context.host.spawn_blocking(Box::new(move || {
             match state.snapshot_rows(&from, context.settings.snapshot_page_bytes as usize) {
-                Ok(rows) => responder.reply(Reply::Snapshot { applied: state.head.applied, rows }),
+                Ok(rows) => {
+                    responder.reply(Reply::Snapshot { applied: state.head.applied, bytes, rows })
+                }
                 Err(error) => context.stop(error.into()),
             }
         }));
@@ -83,24 +108,56 @@ impl Voter {
 pub(super) fn fetch(voter: &Arc<Voter>, offer: Message) {
     let voter = voter.clone();
     voter.context.host.clone().spawn(async move {
-        let fetched = pull(&voter, offer).await;
+        let mut wait = None;
+        let fetched = loop {
+            match pull(&voter, offer.clone()).await {
+                Ok(fetched) => break Some(fetched),
+                Err(Failure::Other) => break None,
+                Err(Failure::NoRoom { needed_bytes }) => {
+                    wait.get_or_insert_with(|| {
+                        tracing::warn!(needed_bytes, "there is no room for a snapshot");
+                        voter.context.room_waits.begin(RoomFor::Snapshot)
+                    });
+                    voter.context.host.sleep(ROOM_WAIT).await;
+                    if voter.term() > offer.term || voter.state().head.applied >= offer.index {
+                        break None;
+                    }
+                }
+            }
+        };
+        drop(wait);
         voter.tell(Event::Fetched(fetched.map(Box::new))).await;
     });
 }
 
-async fn pull(voter: &Voter, mut offer: Message) -> Option<Fetched> {
+async fn pull(voter: &Voter, mut offer: Message) -> Result<Fetched, Failure> {
     let (host, index) = (&voter.context.host, voter.index.clone());
     let sender = server_of(offer.from);
     let transfer = host.random();
     let mut incoming = Incoming::new(voter.context.seat.shape);
-    let mut staged = host.blocking(move || index.stage()).await.inspect_err(warn).ok()?;
+    let mut staged = host.blocking(move || index.stage()).await.map_err(warn)?;
     let head = loop {
-        let (applied, page) = ask(voter, sender, transfer, &incoming.next_key()).await?;
+        let from = incoming.next_key();
+        let page = ask(voter, sender, transfer, &from).await.ok_or(Failure::Other)?;
+        let disk = voter.context.disk.clone();
         let stored = host.blocking(move || {
+            let Page { applied, needed_bytes, rows } = page;
+            // Filling the disk to find out would load the leader, and leave this server's log no room.
+            if from.is_empty() && disk.space().is_ok_and(|space| space.free_bytes < needed_bytes) {
+                return Err(Failure::NoRoom { needed_bytes });
+            }
             let refuse = |why: &_| tracing::warn!(%sender, "a snapshot was refused: {why}");
-            let head = incoming.check(applied, &page).inspect_err(refuse).ok()?;
-            staged.extend(page).inspect_err(warn).ok()?;
-            Some((incoming, staged, head))
+            let head =
+                incoming.check(applied, &rows).inspect_err(refuse).or(Err(Failure::Other))?;
+            let failed = |error| match error {
+                IndexError::Full => Failure::NoRoom { needed_bytes },
+                error => warn(error),
+            };
+            staged.extend(rows).map_err(failed)?;
+            if head.is_some() {
+                staged.finish().map_err(failed)?;
+            }
+            Ok((incoming, staged, head))
         });
         let head;
         (incoming, staged, head) = stored.await?;
@@ -109,24 +166,22 @@ async fn pull(voter: &Voter, mut offer: Message) -> Option<Fetched> {
         }
     };
     // The sender may have been deposed since its offer, and have applied a later leader's entries.
-    (head.term <= offer.term).then(|| {
-        let base = Base { index: head.applied, term: head.term };
-        offer.set_snapshot(wire::snapshot(base, &head.membership));
-        Fetched { message: offer, history: head.lineage, staged }
-    })
+    if head.term > offer.term {
+        return Err(Failure::Other);
+    }
+    let base = Base { index: head.applied, term: head.term };
+    offer.set_snapshot(wire::snapshot(base, &head.membership));
+    Ok(Fetched { message: offer, history: head.lineage, staged })
 }
 
-async fn ask(
-    voter: &Voter,
-    leader: ServerId,
-    transfer: u64,
-    from: &Bytes,
-) -> Option<(u64, Vec<Row>)> {
+async fn ask(voter: &Voter, leader: ServerId, transfer: u64, from: &Bytes) -> Option<Page> {
     for attempt in 1..=PAGE_ATTEMPTS {
         let request = Request::Snapshot { transfer, from: from.clone() };
         let reply = voter.context.peers.call(leader, Lane::Background, request);
         match voter.context.host.timeout(PAGE_WAIT * attempt, reply).await {
-            Some(Reply::Snapshot { applied, rows }) => return Some((applied, rows)),
+            Some(Reply::Snapshot { applied, bytes, rows }) => {
+                return Some(Page { applied, needed_bytes: bytes, rows });
+            }
             None if voter.leader() == Some(leader) => {}
             _ => break,
         }
@@ -134,6 +189,7 @@ async fn ask(
     None
 }
 
-fn warn(error: &impl std::fmt::Display) {
+fn warn(error: IndexError) -> Failure {
     tracing::warn!("a snapshot could not be stored: {error}");
+    Failure::Other
 }

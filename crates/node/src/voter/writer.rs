@@ -5,7 +5,8 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use shardwright_store::{LogWrite, RaftLog, StoreError};
+use shardwright_api::RoomFor;
+use shardwright_store::{LogWrite, RaftLog, StoreError, ballast};
 use tokio::sync::{mpsc, oneshot};
 
 use super::Voter;
@@ -24,7 +25,7 @@ pub(super) struct Job {
     pub(super) writes: Vec<LogWrite>,
 }
 
-/// The queue needs no bound of its own: its entries are in the log in memory, which has one.
+/// The driver bounds the queue, by taking no more entries while too many are unpersisted.
 pub(super) fn start(
     voter: &Arc<Voter>,
     log: RaftLog,
@@ -54,24 +55,52 @@ async fn write(
             writes.extend(job.writes);
         }
         let writes = Arc::new(std::mem::take(&mut writes));
+        let mut wait = None;
         loop {
-            let (voter, log, writes) = (voter.clone(), log.clone(), writes.clone());
-            match host.blocking(move || commit(&voter, &mut log.lock(), &writes)).await {
+            let (shared, log, writes) = (voter.clone(), log.clone(), writes.clone());
+            match host.blocking(move || commit(&shared, &mut log.lock(), &writes)).await {
                 // Raft goes on without this server, as it would for a slow disk.
-                Err(StoreError::Full) => host.sleep(FULL_RETRY).await,
+                Err(StoreError::Full) => {
+                    wait.get_or_insert_with(|| voter.context.room_waits.begin(RoomFor::Log));
+                    host.sleep(FULL_RETRY).await;
+                }
                 result => break result?,
             }
         }
+        drop(wait);
         voter.tell(Event::Persisted(count)).await;
     }
     Ok(())
 }
 
 fn commit(voter: &Voter, log: &mut RaftLog, writes: &[LogWrite]) -> Result<(), StoreError> {
-    log.commit(writes)?;
+    if let Err(error) = log.commit(writes) {
+        let outcome = commit_with_ballast(voter, log, writes, error);
+        voter.measure_room();
+        outcome?;
+    }
     voter.context.peers.set_progress(log.progress());
     voter.log_disk_bytes.store(log.disk_bytes(), Ordering::Relaxed);
     Ok(())
+}
+
+/// Repeats a commit that failed for lack of room, with more and more of the ballast released.
+fn commit_with_ballast(
+    voter: &Voter,
+    log: &mut RaftLog,
+    writes: &[LogWrite],
+    error: StoreError,
+) -> Result<(), StoreError> {
+    let mut outcome = Err(error);
+    let mut release_bytes = voter.limits().release_bytes();
+    while outcome == Err(StoreError::Full)
+        && ballast::release(&*voter.context.disk, release_bytes).unwrap_or(false)
+    {
+        tracing::debug!("released ballast for the Raft log");
+        outcome = log.commit(writes);
+        release_bytes *= 2;
+    }
+    outcome
 }
 
 /// Rot in the log or the index would otherwise lie unseen until a restart, perhaps of many servers.

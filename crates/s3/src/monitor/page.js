@@ -90,7 +90,7 @@ function drawVerdict(status, sets) {
     ...["recovering", "down"].map(state => inState(nodes, state) && `${inState(nodes, state)} ${state}`),
     ...["full", "strained"].map(flag => sum(running(nodes), flag) && `${sum(running(nodes), flag)} ${flag}`),
   ]);
-  const problem = status.problem ?? sets.find(set => set.problem)?.problem;
+  const problem = status.problem ?? status.refusing ?? sets.find(set => set.problem)?.problem;
   $("verdict").className = problem ? "bad" : tone(spare, nodes);
   $("verdict").replaceChildren(
     el("b", "", spare < 0 ? "!" : `${spare}`),
@@ -145,7 +145,7 @@ function drawUpkeep(status, sets) {
 // ---- Sets and servers
 
 function isUnwell(node) {
-  return node.state !== "up" || node.full || node.strained;
+  return node.state !== "up" || node.full || node.index_full || node.waits_for_room || node.strained;
 }
 
 function notes(node) {
@@ -153,6 +153,8 @@ function notes(node) {
   return present([
     node.id === latest.leader && "leader",
     isRunning && node.full && "disk full",
+    isRunning && node.index_full && "no room for keys",
+    isRunning && node.waits_for_room && `waits for room: ${node.waits_for_room}`,
     isRunning && node.strained && "strained",
     node.incarnation > 1 && `incarnation ${node.incarnation}`,
     node.damaged_shares && `${count(node.damaged_shares, "damaged share")} found`,

@@ -27,7 +27,9 @@ pub fn from_service(error: Error) -> S3Error {
         Error::Refused(refusal) => from_refusal(refusal, message),
         Error::Overloaded => S3Error::with_message(S3ErrorCode::SlowDown, message),
         Error::Unavailable(_) => S3Error::with_message(S3ErrorCode::ServiceUnavailable, message),
-        Error::Full => custom(StatusCode::INSUFFICIENT_STORAGE, "InsufficientStorage", message),
+        Error::Full | Error::IndexFull | Error::LogFull => {
+            custom(StatusCode::INSUFFICIENT_STORAGE, "InsufficientStorage", message)
+        }
     }
 }
 
@@ -47,6 +49,7 @@ fn from_refusal(refusal: Refusal, message: String) -> S3Error {
         Refusal::Gone => custom(StatusCode::GONE, "Gone"),
         Refusal::Trimmed { .. } => custom(StatusCode::GONE, "Trimmed"),
         Refusal::IdempotencyMismatch => custom(StatusCode::CONFLICT, "IdempotencyMismatch"),
+        Refusal::IndexFull => custom(StatusCode::INSUFFICIENT_STORAGE, "InsufficientStorage"),
         Refusal::NoSuchSet => custom(StatusCode::NOT_FOUND, "NoSuchSet"),
         Refusal::FirstSet => custom(StatusCode::CONFLICT, "FirstSet"),
         Refusal::NoSuchCredential => custom(StatusCode::NOT_FOUND, "NoSuchCredential"),

@@ -134,6 +134,8 @@ fn failures_of_the_service_are_never_a_4xx() {
         (Error::Overloaded, 503, "SlowDown"),
         (Error::Unavailable("no leader".into()), 503, "ServiceUnavailable"),
         (Error::Full, 507, "InsufficientStorage"),
+        (Error::IndexFull, 507, "InsufficientStorage"),
+        (Error::LogFull, 507, "InsufficientStorage"),
     ] {
         server.memory.state.lock().failure = Some(failure.clone());
         for line in ["PUT /pail/a", "GET /pail/a", "PUT /other", "POST /shardwright/log"] {

@@ -6,6 +6,7 @@
 
 mod disks;
 mod files;
+mod full_voters;
 mod index;
 mod lasting;
 mod stops;
@@ -18,6 +19,7 @@ use shardwright_host::DiskImage;
 
 pub use self::disks::replace_disk;
 pub use self::files::put_files_back;
+pub use self::full_voters::fill_voters;
 #[cfg(test)]
 pub use self::index::IndexFiles;
 pub use self::lasting::{Disabled, lose_too_many_disks};

@@ -21,7 +21,7 @@ use shardwright_host::{DiskImage, Lane};
 
 use crate::client::Client;
 use crate::cluster::{Cluster, End};
-use crate::faults::replace_disk;
+use crate::faults::{fill_voters, replace_disk};
 use crate::history::{Answer, Request};
 use crate::network::{LANES, Link};
 use crate::scenario::found;
@@ -55,6 +55,14 @@ fn wipe(cluster: &Arc<Cluster>, id: usize) {
     cluster.stop(id, End::PowerCut);
     replace_disk(cluster, id, &DiskImage::default());
     cluster.start(id);
+}
+
+#[test]
+fn voters_that_fill_serve_reads_and_deletes_and_recover() {
+    tell(async |cluster| {
+        check::recovers(&cluster).await;
+        fill_voters(&cluster).await;
+    });
 }
 
 #[test]

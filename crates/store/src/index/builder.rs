@@ -22,12 +22,24 @@ pub struct RunBuilder {
     tables: Vec<Arc<Table>>,
     made: Vec<u64>,
     last_key: Option<Bytes>,
+    /// The size of the tables that it has made and ended.
+    ended_bytes: u64,
+    most_file_bytes: u64,
 }
 
 impl RunBuilder {
     pub fn new(shelf: &Shelf) -> RunBuilder {
+        let most_file_bytes = shelf.most_file_bytes();
         let shelf = shelf.clone();
-        RunBuilder { shelf, open: None, tables: Vec::new(), made: Vec::new(), last_key: None }
+        RunBuilder {
+            shelf,
+            open: None,
+            tables: Vec::new(),
+            made: Vec::new(),
+            last_key: None,
+            ended_bytes: 0,
+            most_file_bytes,
+        }
     }
 
     /// Adds an entry that will lie above the runs `older`. A tombstone that has nothing to hide
@@ -64,12 +76,24 @@ impl RunBuilder {
         };
         table.add(&entry, hidden_bytes)?;
         self.last_key = Some(entry.0);
-        if table.is_full() { self.end_table() } else { Ok(()) }
+        let is_full = table.is_full() || table.file_bytes() >= self.most_file_bytes;
+        if is_full { self.end_table() } else { Ok(()) }
+    }
+
+    /// Whether a table is far smaller than those that this makes.
+    pub fn is_small(&self, table: &Table) -> bool {
+        table.weight_bytes() < self.shelf.sizes.table_bytes / 4
+            && table.file_bytes() < self.most_file_bytes / 4
     }
 
     /// Whether a table has been begun and not yet ended.
     pub fn is_open(&self) -> bool {
         self.open.is_some()
+    }
+
+    /// About how much it has written.
+    pub fn written_bytes(&self) -> u64 {
+        self.ended_bytes + self.open.as_ref().map_or(0, TableBuilder::file_bytes)
     }
 
     /// Adds a table that exists, as it is.
@@ -81,12 +105,14 @@ impl RunBuilder {
 
     fn end_table(&mut self) -> Result<()> {
         if let (Some(table), Some(last_key)) = (self.open.take(), &self.last_key) {
-            self.tables.push(self.shelf.open(table.finish(last_key)?)?);
+            let table = self.shelf.open(table.finish(last_key)?)?;
+            self.ended_bytes += table.file_bytes();
+            self.tables.push(table);
         }
         Ok(())
     }
 
-    /// Makes the run durable, names and all.
+    /// Makes the run durable, names and all. Once that has succeeded, it may be repeated.
     pub fn finish(&mut self) -> Result<Run> {
         self.end_table()?;
         if !self.made.is_empty() {
@@ -94,11 +120,11 @@ impl RunBuilder {
         }
         // The directory may have been another one when some of them were written.
         self.made.iter().try_for_each(|&id| self.shelf.directory.open_table(id).map(drop))?;
-        Ok(Run(mem::take(&mut self.tables)))
+        Ok(Run(self.tables.clone()))
     }
 
     /// Leaves the files in place, because a manifest may name them.
-    pub fn adopt(mut self) {
+    pub fn adopt(&mut self) {
         self.made.clear();
     }
 }
@@ -142,6 +168,10 @@ impl TableBuilder {
             block: BlockBuilder::default(),
             chapter: ChapterBuilder::default(),
         })
+    }
+
+    fn file_bytes(&self) -> u64 {
+        self.written_bytes + self.pending.len() as u64
     }
 
     fn is_full(&self) -> bool {
@@ -200,7 +230,7 @@ impl TableBuilder {
     }
 
     fn push(&mut self, bytes: &[u8]) -> Pointer {
-        let offset = self.written_bytes + self.pending.len() as u64;
+        let offset = self.file_bytes();
         let len = u32::try_from(bytes.len()).expect("an entry is far smaller than 4 GiB");
         self.pending.extend_from_slice(bytes);
         Pointer { offset, len, sum: checksum(bytes) }

@@ -13,7 +13,7 @@ use std::io::ErrorKind;
 use std::sync::Arc;
 
 use shardwright_core::ids::Owner;
-use shardwright_host::{Disk, File};
+use shardwright_host::{Disk, File, Space};
 
 use crate::frame::{self, Place};
 use crate::{Result, StoreError};
@@ -64,6 +64,10 @@ impl Directory {
 
     pub fn sync_names(&self) -> Result<()> {
         self.disk.sync_dir(DIR).map_err(|error| StoreError::sync(DIR, error))
+    }
+
+    pub fn space(&self) -> Result<Space> {
+        self.disk.space().map_err(|error| StoreError::io(DIR, error))
     }
 
     pub fn list(&self) -> Result<Vec<Numbered>> {

@@ -165,7 +165,7 @@ impl LsmIndex {
         let flushed = basis.sealed.len();
         self.shared.commit(
             Some(basis.epoch),
-            builder,
+            &mut builder,
             |tree, run| tree.fresh.insert(0, run),
             |state| state.release_sealed(flushed),
         )
@@ -213,6 +213,18 @@ impl Index for LsmIndex {
             Err(StoreError::Full) => Ok(false),
             outcome => Ok(outcome.map(|()| true)?),
         }
+    }
+
+    fn must_compact_first(&self) -> index::Result<bool> {
+        let state = self.shared.state.lock();
+        if !state.is_compacting {
+            return Ok(false);
+        }
+        let tree = state.tree.clone();
+        drop(state);
+        let free_bytes = self.shared.shelf.free_bytes()?;
+        Ok(plan::file_bytes(&tree.fresh) > free_bytes / 4
+            || plan::garbage_bytes(&tree) > free_bytes)
     }
 
     fn compact(&self) -> index::Result<bool> {
@@ -266,9 +278,16 @@ impl Staged for Replacement {
         self.fault.clone().map_or(Ok(()), |fault| Err(fault.into()))
     }
 
-    fn install(self: Box<Self>) -> index::Result<()> {
-        self.fault.map_or(Ok(()), Err)?;
-        Ok(self.shared.commit(None, self.builder, Tree::replace, State::begin_epoch)?)
+    fn finish(&mut self) -> index::Result<()> {
+        if self.fault.is_none() {
+            self.fault = self.builder.finish().err();
+        }
+        self.fault.clone().map_or(Ok(()), |fault| Err(fault.into()))
+    }
+
+    fn install(&mut self) -> index::Result<()> {
+        self.finish()?;
+        Ok(self.shared.commit(None, &mut self.builder, Tree::replace, State::begin_epoch)?)
     }
 }
 
@@ -279,7 +298,7 @@ impl From<StoreError> for IndexError {
             StoreError::Failed(why) => IndexError::Failed(why),
             StoreError::Unsupported(why) => IndexError::Unsupported(why),
             foreign @ StoreError::Foreign { .. } => IndexError::Foreign(foreign.to_string()),
-            other => IndexError::Failed(other.to_string()),
+            StoreError::Full => IndexError::Full,
         }
     }
 }

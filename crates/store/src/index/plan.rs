@@ -2,7 +2,7 @@
 //!
 //! Whatever lies above the bottom level may be hiding garbage in it, so each level is kept to a
 //! fraction of the one below, with a tombstone weighing as much as the entry that it hides. The
-//! choice depends on the tree alone: garbage shrinks with no timer, and a settled tree is left be.
+//! choice depends on the tree and the free space alone: garbage shrinks with no timer, and a settled tree is left be.
 
 use std::sync::Arc;
 
@@ -23,11 +23,37 @@ pub struct Job {
     pub level: usize,
 }
 
+impl Job {
+    /// Leaves out the newest runs until the rest take no more than `bytes`, or only one is left.
+    /// They stay above the level, so their turn can come later.
+    pub fn narrow(&mut self, bytes: u64) {
+        while self.upper.len() > 1 && file_bytes(&self.upper) > bytes {
+            self.upper.remove(0);
+        }
+    }
+
+    /// The ids of the tables that can go once the keys before `next`, or all, have been merged. Part
+    /// way through, those are only the oldest run's: a newer one may still hide a row in it.
+    pub fn merged_before(&self, next: Option<&[u8]>) -> Vec<u64> {
+        let first_run = if next.is_some() { self.upper.len() - 1 } else { 0 };
+        let tables = self.upper[first_run..].iter().flat_map(|run| &run.0);
+        let merged = tables.filter(|table| next.is_none_or(|next| table.last_key() < next));
+        merged.map(|table| table.id()).collect()
+    }
+}
+
+pub fn file_bytes(runs: &[Run]) -> u64 {
+    runs.iter().map(|run| run.sum(Table::file_bytes)).sum()
+}
+
 /// The most pressing compaction, if any is called for.
-pub fn next(tree: &Tree, sizes: &IndexSizes) -> Option<Job> {
+pub fn next(tree: &Tree, sizes: &IndexSizes, free_bytes: u64) -> Option<Job> {
+    let index_bytes = file_bytes(&tree.fresh) + file_bytes(&tree.levels);
+    let most_garbage_bytes = (index_bytes / 3 + sizes.slack_bytes).min(free_bytes / 2);
     let fresh = (fresh_pressure(tree, sizes), None);
     let levels = (0..BOTTOM).map(|level| (level_pressure(tree, level, sizes), Some(level)));
     match levels.chain([fresh]).max_by(|a, b| a.0.total_cmp(&b.0))? {
+        (..1.0, _) if garbage_bytes(tree) > most_garbage_bytes => any_deletes(tree, sizes),
         (..1.0, _) => deletes(tree, sizes),
         (_, None) => Some(Job { upper: tree.fresh.clone(), level: top_level(tree, sizes) }),
         (_, Some(level)) => {
@@ -81,6 +107,32 @@ fn deletes(tree: &Tree, sizes: &IndexSizes) -> Option<Job> {
         };
         tree.levels[level].0.iter().find(pays).map(|table| sink(level, table))
     })
+}
+
+/// At most about this much of the disk would be freed if every tombstone reached what it hides.
+pub fn garbage_bytes(tree: &Tree) -> u64 {
+    let total = |measure: fn(&Table) -> u64| tree.runs().map(|run| run.sum(measure)).sum::<u64>();
+    let file_per_raw_byte =
+        total(Table::file_bytes) as f64 / total(|table| table.contents.raw_bytes).max(1) as f64;
+    // A tombstone goes with the entry that it hides, and is nearly as large if that is mostly key.
+    (2.0 * total(|table| table.contents.hidden_bytes) as f64 * file_per_raw_byte) as u64
+}
+
+/// The deletes that are cheapest to carry down, whether or not they pay their way. Until they reach
+/// the bottom they only take room, and the levels' allowances are more than a full disk has.
+fn any_deletes(tree: &Tree, sizes: &IndexSizes) -> Option<Job> {
+    let in_level = |level: usize| tree.levels[level].0.iter().map(move |table| (level, table));
+    let worth = |&(level, table): &(usize, &Arc<Table>)| {
+        let cost_bytes = table.contents.raw_bytes + overlap_bytes(tree, level, table);
+        table.contents.hidden_bytes as f64 / cost_bytes as f64
+    };
+    let tables =
+        (0..BOTTOM).flat_map(in_level).filter(|(_, table)| table.contents.hidden_bytes > 0);
+    match tables.max_by(|a, b| worth(a).total_cmp(&worth(b))) {
+        Some((level, table)) => Some(sink(level, table)),
+        None if tree.fresh.is_empty() => None,
+        None => Some(Job { upper: tree.fresh.clone(), level: top_level(tree, sizes) }),
+    }
 }
 
 fn overlap_bytes(tree: &Tree, level: usize, table: &Table) -> u64 {

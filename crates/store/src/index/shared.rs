@@ -34,6 +34,8 @@ pub struct State {
     /// Tables and memtables that only views still need. Freeing them can take a while, so it is
     /// left to the compactor and the flusher, not to whoever drops the last view.
     pub retired: Vec<Arc<dyn Any + Send + Sync>>,
+    /// Whether compaction has work, and room to do it in now or soon.
+    pub is_compacting: bool,
     /// What left the manifest in doubt.
     pub fault: Option<StoreError>,
 }
@@ -93,7 +95,7 @@ impl Shared {
     pub fn commit(
         &self,
         epoch: Option<u64>,
-        mut builder: RunBuilder,
+        builder: &mut RunBuilder,
         place: impl FnOnce(&mut Tree, Run),
         then: impl FnOnce(&mut State),
     ) -> Result<()> {

@@ -27,6 +27,10 @@ use super::filter::{self, KeyHash};
 use super::{Entries, Entry, IndexSizes};
 use crate::{Result, StoreError};
 
+/// Compaction needs room for a few tables at least, so a small file system gets small ones.
+const TABLES_IN_DISK: u64 = 256;
+const LEAST_TABLE_BYTES: u64 = 1024;
+
 /// Some bytes of a table, and what they must add up to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pointer {
@@ -107,6 +111,16 @@ impl Shelf {
         let blocks = new_cache(sizes.block_cache_bytes, 4096);
         let filters = new_cache(sizes.filter_cache_bytes, 2048);
         Shelf { directory, sizes, next_id: Arc::default(), blocks, filters }
+    }
+
+    /// The length at which a table's file ends, if [`IndexSizes::table_bytes`] has not ended it.
+    pub fn most_file_bytes(&self) -> u64 {
+        let total_bytes = self.directory.space().map_or(u64::MAX, |space| space.total_bytes);
+        (total_bytes / TABLES_IN_DISK).max(LEAST_TABLE_BYTES)
+    }
+
+    pub fn free_bytes(&self) -> Result<u64> {
+        Ok(self.directory.space()?.free_bytes)
     }
 
     pub fn new_id(&self) -> u64 {

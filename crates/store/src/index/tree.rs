@@ -39,6 +39,10 @@ impl Run {
         self.0.iter().map(|table| table.label).collect()
     }
 
+    pub fn remove(&mut self, ids: &[u64]) {
+        self.0.retain(|table| !ids.contains(&table.id()));
+    }
+
     pub fn sum(&self, measure: impl Fn(&Table) -> u64) -> u64 {
         self.0.iter().map(|table| measure(table)).sum()
     }

@@ -205,7 +205,11 @@ fn an_install_voids_a_flush_that_began_before_it() {
     let mut builder = RunBuilder::new(&index.shared.shelf);
     builder.add((key(1).into(), Some(Bytes::new())), 0).unwrap();
     replace(&index, &Model::new()).unwrap();
-    index.shared.commit(Some(epoch), builder, |tree, run| tree.fresh.push(run), |_| ()).unwrap();
+    index
+        .shared
+        .commit(Some(epoch), &mut builder, |tree, run| tree.fresh.push(run), |_| ())
+        .unwrap();
+    drop(builder);
     assert_eq!(rows(&*index.view()), Ok(Model::new()));
     assert_eq!(disk.files().len(), 1);
 }
@@ -245,6 +249,7 @@ fn a_replacement_that_is_dropped_or_has_lost_rows_leaves_no_trace() {
     assert!(staged.extend(rows(0)).is_err());
     disk.set_capacity(None);
     assert!(staged.extend(rows(500)).is_err() && staged.install().is_err());
+    drop(staged);
     assert_eq!(disk.files(), files);
 }
 
@@ -260,7 +265,7 @@ fn a_full_disk_loses_nothing_and_is_recovered_from() {
         refusals += u32::from(!index.flush().unwrap());
         assert_shows(&*index.view(), &model, rng);
         settle(&index);
-        cramped |= plan::next(&index.shared.basis().unwrap().tree, &TINY).is_some();
+        cramped |= plan::next(&index.shared.basis().unwrap().tree, &TINY, u64::MAX).is_some();
     }
     disk.set_capacity(None);
     checkpoint(&index);
@@ -270,6 +275,49 @@ fn a_full_disk_loses_nothing_and_is_recovered_from() {
     assert_eq!(disk.files().iter().filter(|(name, _)| name.ends_with(".table")).count(), named);
     disk.crash();
     assert_eq!(stored(&disk), Ok(model));
+}
+
+#[test]
+fn an_install_that_found_no_room_can_be_repeated() {
+    let disk = MemoryDisk::new(0);
+    let index = create(&disk);
+    let model: Model = (0..500).map(|n| (key(n).into(), key(n).into())).collect();
+    let mut staged = index.stage().unwrap();
+    staged.extend(model.clone().into_iter().collect()).unwrap();
+    staged.finish().unwrap();
+    disk.set_capacity(Some(disk.used_bytes()));
+    assert_eq!(staged.install(), Err(IndexError::Full));
+    assert_eq!(stored(&disk.copy()), Ok(Model::new()));
+    disk.set_capacity(None);
+    staged.install().unwrap();
+    drop(staged);
+    assert_eq!(stored(&disk.durable_copy()), Ok(model));
+}
+
+#[test]
+fn scattered_deletes_empty_an_index_that_nearly_fills_its_disk() {
+    // With one level, every compaction rewrites all of it.
+    empty_a_full_index(IndexSizes { level_bytes: u64::MAX, ..TINY });
+    // These levels may hold more tombstones than there is room for.
+    empty_a_full_index(IndexSizes { level_ratio: 2, ..TINY });
+}
+
+fn empty_a_full_index(sizes: IndexSizes) {
+    let (disk, rng) = (MemoryDisk::new(0), &mut SmallRng::seed_from_u64(0));
+    let index = LsmIndex::create(disk.shared(), TEST_OWNER, sizes).unwrap();
+    let mut model: Model = (0..2000).map(|n| (key(n).into(), key(rng.random()).into())).collect();
+    replace(&index, &model).unwrap();
+    let full_bytes = disk.used_bytes();
+    disk.set_capacity(Some(full_bytes + full_bytes / 8));
+    for first in 0..40 {
+        write(&index, &mut model, (first..2000).step_by(40).map(|n| (key(n), None)));
+        checkpoint(&index);
+        while index.compact().unwrap() {
+            assert_shows(&*index.view(), &model, rng);
+        }
+        assert_eq!(stored(&disk.durable_copy()).as_ref(), Ok(&model));
+    }
+    assert!(disk.used_bytes() < full_bytes / 10, "{} bytes are left", disk.used_bytes());
 }
 
 #[test]
@@ -302,7 +350,7 @@ fn sample() -> (MemoryDisk, LsmIndex, Model) {
     model.extend(rows(&*index.view()).unwrap());
     write(&index, &mut model, [(key(3), None), (key(70), Some(vec![9])), (key(99), None)]);
     checkpoint(&index);
-    assert!(plan::next(&index.shared.basis().unwrap().tree, &TINY).is_none());
+    assert!(plan::next(&index.shared.basis().unwrap().tree, &TINY, u64::MAX).is_none());
     (disk, index, model)
 }
 
