@@ -293,3 +293,6 @@ was checked once, on the empty mount point. It is now checked at every load, and
 - **A disk that filled during a snapshot** stopped the server, or had it pull the snapshot again and again without saying why. Tests:
   `a_server_that_fills_during_a_snapshot_waits_and_says_why`, `an_install_that_found_no_room_can_be_repeated`.
 - **The leader's uncommitted log had no bound.** Test: `the_leaders_log_stays_bounded_while_a_majority_cannot_write`.
+
+**One old disk outvoted volumes that were two seconds late** (review, then the simulator). A voter without a disk counted as failed at
+once, while one that was switched off got 5 s. Both now get 5 s. Test: `an_old_disk_does_not_outvote_volumes_that_are_a_moment_late`.

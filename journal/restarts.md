@@ -62,6 +62,9 @@ The limit is 5 s. It is paid after a restart with F servers down, and after a po
 restart does not pay it, since F+1 answers from running peers are enough, and a failover does not, since those voters have caught
 up. A peer that pings but never answers is given up after 30 s, or one server in a crash loop could stop a cluster from starting.
 
+At first a peer without a disk was not waited for at all. But a volume that is a second late looks the same as a lost one, and its
+server would then have rejoined the old disk's majority, and replaced the only true log. Such a peer now counts as silent.
+
 ## The end of the Raft log
 
 A bad last frame may be a torn write or an acknowledged one that has rotted. The election rule makes either safe within the bound.

@@ -72,12 +72,13 @@ impl Attendance {
     ///
     /// Silence counts only while a majority is present. Otherwise a server that started long before
     /// the rest would give up on all of them, and then go ahead with the first F to appear.
+    /// A peer without a disk counts as silent, and not as failed at once, since its volume may be late.
     pub fn tick(&mut self, elapsed: Duration, stage_of: impl Fn(ServerId) -> Option<Stage>) {
         self.peers.iter_mut().for_each(|(&id, peer)| peer.stage = stage_of(id));
         let present = self.peers.values().filter(|peer| peer.stage.is_some_and(Stage::has_disk));
         let has_majority = present.count() + 1 >= self.shape.threshold();
         for peer in self.peers.values_mut() {
-            let is_silent = has_majority && peer.stage.is_none();
+            let is_silent = has_majority && peer.stage.is_none_or(|stage| stage == Stage::Diskless);
             peer.silent_for = if is_silent { peer.silent_for + elapsed } else { Duration::ZERO };
             let is_waiting = has_majority && peer.silent_for < self.silence_limit;
             peer.waited_for = if is_waiting { peer.waited_for + elapsed } else { Duration::ZERO };
@@ -91,9 +92,7 @@ impl Attendance {
 
     /// The peers that do not count as failed, with the stage of those that can be heard.
     pub fn expected(&self) -> impl Iterator<Item = (ServerId, Option<Stage>)> {
-        let expected = self.peers.iter().filter(|(_, peer)| {
-            peer.silent_for < self.silence_limit && peer.stage != Some(Stage::Diskless)
-        });
+        let expected = self.peers.iter().filter(|(_, peer)| peer.silent_for < self.silence_limit);
         expected.map(|(&id, peer)| (id, peer.stage))
     }
 

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use shardwright_api::{Command, Name, Service};
 use shardwright_core::ids::Owner;
+use shardwright_host::DiskImage;
 use shardwright_node::{Node, Settings};
 use shardwright_store::note;
 
@@ -84,6 +85,37 @@ fn a_vote_that_an_old_disk_has_forgotten_does_not_elect_a_leader() {
         Client::new(&cluster).insist(late, || Request::Get(Name::Key(key.clone()), None)).await;
         check::linearizable(&cluster);
         check::recovers(&cluster).await;
+    });
+}
+
+/// After a power cut, the only two voters that remember a write get their volumes two seconds late.
+/// Had they been switched off for that long instead, they would have been waited for.
+#[test]
+fn an_old_disk_does_not_outvote_volumes_that_are_a_moment_late() {
+    tell(5, Settings::default(), |cluster| async move {
+        let leader = cluster.leader().expect("a leader");
+        let [holder, forgetful, away @ ..] = [1, 2, 3, 4].map(|step| (leader + step) % 5);
+        away.into_iter().for_each(|id| cluster.stop(id, End::Kill));
+        cluster.sleep(Duration::from_secs(3)).await;
+        let old_copy = cluster.disk(forgetful).image();
+        let put = check::put(&cluster);
+        let Request::Write(Command::Put { key, .. }) = put.clone() else { unreachable!() };
+        Client::new(&cluster).insist(leader, || put.clone()).await;
+
+        cluster.ids().for_each(|id| cluster.stop(id, End::PowerCut));
+        replace_disk(&cluster, forgetful, &old_copy);
+        let volumes = [leader, holder].map(|id| (id, cluster.disk(id).image()));
+        volumes.iter().for_each(|(id, _)| cluster.disk(*id).restore(&DiskImage::default()));
+        cluster.ids().for_each(|id| cluster.start(id));
+        cluster.sleep(Duration::from_secs(2)).await;
+        assert_eq!(cluster.leader(), None, "a leader was elected without the write");
+        for (id, volume) in volumes {
+            cluster.stop(id, End::Kill);
+            cluster.disk(id).restore(&volume);
+            cluster.start(id);
+        }
+        Client::new(&cluster).insist(away[0], || Request::Get(Name::Key(key.clone()), None)).await;
+        check::linearizable(&cluster);
     });
 }
 
