@@ -56,4 +56,6 @@ The baseline is commit `d21590e`. Later versions are compared with [its figures]
 - [The simulator](simulator.md)
 - [The load generator](load-generator.md)
 - [Failing real servers under load](fault-tests.md), and [their disks](failing-disks-in-tests.md)
+- [One test command](test-command.md)
+- [Assertions, and peers that talk nonsense](assertions.md)
 - [Bugs](bugs.md)

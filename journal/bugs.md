@@ -296,3 +296,14 @@ was checked once, on the empty mount point. It is now checked at every load, and
 
 **One old disk outvoted volumes that were two seconds late** (review, then the simulator). A voter without a disk counted as failed at
 once, while one that was switched off got 5 s. Both now get 5 s. Test: `an_old_disk_does_not_outvote_volumes_that_are_a_moment_late`.
+## Found by assertions and garbled frames
+
+**A lone server aborted if its disk hung for ten seconds.** It resigned as leader, stood again, and won at once, with
+entries still on their way to disk. The Raft library asserts that a new leader has none. A voter now stands only when its
+whole log is durable. Test: `a_lone_server_outlives_a_disk_that_hangs`.
+
+**One wrong number in a peer's frame could abort a server,** in the Raft library, the gateway or the ledger.
+[Assertions](assertions.md) lists the causes. Test: `no_server_panics_whatever_its_peers_say`.
+
+**The tests ran a server that had the simulator's flaws built in,** though none was planted.
+[One test command](test-command.md) explains how. Test: `a_build_of_the_whole_workspace_has_no_flaws_unless_it_asks_for_them`.

@@ -80,3 +80,41 @@ impl StopSignals {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::process::ExitStatusExt;
+
+    use super::*;
+
+    /// Set in the process that is to panic, which is this same test.
+    const PLACE_VARIABLE: &str = "SHARDWRIGHT_PANIC_IN";
+    const NAME: &str = "server::process::tests::a_panic_in_any_task_or_thread_ends_the_process";
+
+    fn panic_in(place: &str) {
+        prepare();
+        setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) }).unwrap();
+        let runtime = tokio::runtime::Runtime::new().unwrap();
+        let fail = || panic!("an invariant is broken");
+        match place {
+            "task" => drop(runtime.block_on(runtime.spawn(async move { fail() }))),
+            "blocking task" => drop(runtime.block_on(runtime.spawn_blocking(fail))),
+            _ => drop(std::thread::spawn(fail).join()),
+        }
+    }
+
+    #[test]
+    fn a_panic_in_any_task_or_thread_ends_the_process() {
+        if let Ok(place) = std::env::var(PLACE_VARIABLE) {
+            return panic_in(&place);
+        }
+        for place in ["task", "blocking task", "thread"] {
+            let mut child = process::Command::new(std::env::current_exe().unwrap());
+            child.args([NAME, "--exact", "--nocapture"]).env(PLACE_VARIABLE, place);
+            let output = child.output().unwrap();
+            let abort = rustix::process::Signal::ABORT.as_raw();
+            assert_eq!(output.status.signal(), Some(abort), "in a {place}");
+            assert!(String::from_utf8_lossy(&output.stderr).contains("an invariant is broken"));
+        }
+    }
+}

@@ -32,6 +32,7 @@ mod operations;
 mod order;
 mod outages;
 mod security;
+mod senseless_requests;
 #[cfg(target_os = "linux")]
 mod sets;
 mod slow_clients;

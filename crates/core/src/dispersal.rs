@@ -25,6 +25,7 @@ pub struct Dispersal {
 impl Dispersal {
     /// Starts on a pack, given which servers seem to be away.
     pub fn new(shape: Shape, away: Vec<bool>, slack: Level) -> Dispersal {
+        assert_eq!(away.len(), shape.servers(), "each server of the set is away or present");
         let none = vec![None; shape.servers()];
         let mut dispersal = Dispersal { shape, level: 0, sent: none.clone(), held: none, away };
         // Each level costs more than the last, so the slack shrinks to nothing as F comes near.
@@ -78,7 +79,10 @@ impl Dispersal {
         }
         let level = self.shape.cover(&self.held)?;
         let absent = self.held.iter().zip(0..).filter(|&(&held, _)| held < Some(level));
-        Some((level, absent.map(|(_, place)| place).collect()))
+        let absent: Vec<u8> = absent.map(|(_, place)| place).collect();
+        assert!(absent.len() <= level.into(), "at most L servers lack a cover of level L");
+        assert!(level <= self.level, "a cover counts only layers that were sent");
+        Some((level, absent))
     }
 
     /// Whether too many servers are away for any level to be a cover.

@@ -11,7 +11,7 @@ use shardwright_api::{Phase, Position, UploadId};
 use shardwright_code::Shape;
 
 use crate::catalog::Catalog;
-use crate::ids::{Incarnation, ServerId, SetId};
+use crate::ids::{COUNTER_LIMIT, Incarnation, ServerId, SetId};
 use crate::membership::{Membership, RaftId, raft_id};
 use crate::record::Caps;
 use crate::recovery::lineage::Lineage;
@@ -71,6 +71,15 @@ impl Retained {
     /// The first position from which every line is known.
     pub fn oldest(&self) -> Position {
         self.trimmed_before.max(self.history_from)
+    }
+
+    /// Whether these can be the bounds of a log whose last position is `position`.
+    pub(crate) fn is_sound(&self, position: Position) -> bool {
+        let positions =
+            [self.trimmed_before, self.appends_from, self.history_from, self.idempotency_from];
+        let counters = [self.history_bytes, self.idempotency_keys, self.sweeps_to];
+        positions.iter().all(|&first| first.saturating_sub(1) <= position)
+            && counters.iter().all(|&counter| counter < COUNTER_LIMIT)
     }
 
     /// Whether there are parts that nobody wants, and that have not been freed yet.

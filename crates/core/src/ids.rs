@@ -37,6 +37,10 @@ id! {
     SessionId(u64)
 }
 
+/// No term, index, position or serial will ever reach this. A peer that names a larger one is
+/// refused, so counting on from a number that was accepted cannot overflow.
+pub const COUNTER_LIMIT: u64 = 1 << 62;
+
 /// A pack's number among the committed packs of its set: 1, 2, 3…
 pub type Serial = u64;
 

@@ -8,7 +8,8 @@
 //! - held but not in the table (*unclaimed*): keep it until its batch is decided, then drop it.
 //!
 //! It may lag the log by any amount. Floors only fall and dead packs stay dead, so whatever an old
-//! state allows is allowed for ever.
+//! state allows is allowed for ever. States reach it from other servers too, so it checks that each
+//! can follow the last before it lets go of anything on that state's word.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -46,6 +47,11 @@ pub struct Want {
     pub level: Level,
 }
 
+/// A state that no log could have led to from the one before it. The ledger has not taken it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the pack table contradicts itself: {0}")]
+pub struct Contradiction(&'static str);
+
 /// One server's account of its set's packs.
 pub struct Ledger<S> {
     shelf: S,
@@ -67,7 +73,7 @@ impl<S: Shelf> Ledger<S> {
         held: Vec<PackId>,
         excerpt: Excerpt,
         table: impl IntoIterator<Item = (PackId, Pack)>,
-    ) -> Ledger<S> {
+    ) -> Result<Ledger<S>, Contradiction> {
         let mut ledger = Ledger {
             shelf,
             excerpt,
@@ -78,10 +84,16 @@ impl<S: Shelf> Ledger<S> {
             unclaimed: BTreeMap::new(),
             owed_through: 0,
         };
-        table.into_iter().for_each(|(id, pack)| ledger.enter(id, pack));
+        for (id, pack) in table {
+            check_row(&ledger.excerpt, &pack)?;
+            let is_new =
+                ledger.packs.get(pack.serial).is_none() && ledger.serials.get(id).is_none();
+            ensure(is_new, "two rows have one id or one serial")?;
+            ledger.enter(id, pack);
+        }
         let unclaimed = held.into_iter().filter(|&id| ledger.serials.get(id).is_none());
         ledger.unclaimed = unclaimed.map(|id| (id, None)).collect();
-        ledger
+        Ok(ledger)
     }
 
     /// The state that the ledger has followed up to.
@@ -93,8 +105,9 @@ impl<S: Shelf> Ledger<S> {
     pub fn follow(
         &mut self,
         excerpt: Excerpt,
-        changes: impl Iterator<Item = (PackId, Option<Pack>)>,
-    ) {
+        changes: impl Iterator<Item = (PackId, Option<Pack>)> + Clone,
+    ) -> Result<(), Contradiction> {
+        self.check(&excerpt, changes.clone())?;
         let earlier = self.excerpt.set.covers.clone();
         self.excerpt = excerpt;
         for (id, pack) in changes {
@@ -109,17 +122,48 @@ impl<S: Shelf> Ledger<S> {
                 lowered.into_iter().for_each(|id| self.review(id));
             }
         }
+        Ok(())
+    }
+
+    fn check(
+        &self,
+        later: &Excerpt,
+        changes: impl Iterator<Item = (PackId, Option<Pack>)>,
+    ) -> Result<(), Contradiction> {
+        let (was, is) = (&self.excerpt.set, &later.set);
+        let is_later = later.applied >= self.excerpt.applied && is.last_serial >= was.last_serial;
+        ensure(is_later, "it is older than the last one")?;
+        let has_fallen = is.covers == was.covers || is.covers.is_at_or_below(&was.covers);
+        ensure(has_fallen, "a floor has risen")?;
+        let (mut new_ids, mut new_serials) = (BTreeMap::new(), BTreeMap::new());
+        for (id, pack) in changes.filter_map(|(id, pack)| Some((id, pack?))) {
+            check_row(later, &pack)?;
+            if let Some(serial) = self.serials.get(id) {
+                let expected = Pack { live_bytes: pack.live_bytes, ..self.row(serial).1 };
+                ensure(pack == expected, "more of a pack has changed than its live bytes")?;
+            } else {
+                ensure(pack.serial > was.last_serial, "a dead pack has come back")?;
+                let is_unique = *new_ids.entry(pack.serial).or_insert(id) == id
+                    && *new_serials.entry(id).or_insert(pack.serial) == pack.serial;
+                ensure(is_unique, "two rows have one id or one serial")?;
+            }
+        }
+        Ok(())
     }
 
     /// Jumps to a later state, given its whole pack table, sorted.
-    pub fn reload(&mut self, excerpt: Excerpt, table: Vec<(PackId, Pack)>) {
+    pub fn reload(
+        &mut self,
+        excerpt: Excerpt,
+        table: Vec<(PackId, Pack)>,
+    ) -> Result<(), Contradiction> {
         let is_dead = |id: &PackId| table.binary_search_by_key(id, |&(id, _)| id).is_err();
         let dead: Vec<_> =
             self.serials.range(..).map(|(id, _)| id).filter(is_dead).map(|id| (id, None)).collect();
         self.follow(
             excerpt,
             dead.into_iter().chain(table.iter().map(|&(id, pack)| (id, Some(pack)))),
-        );
+        )
     }
 
     /// Looks at a pack again, after its share or its floor has changed.
@@ -165,6 +209,10 @@ impl<S: Shelf> Ledger<S> {
             }
             let expired = decided.is_some_and(|since| now >= since + grace);
             if expired {
+                assert!(
+                    self.serials.get(id).is_none(),
+                    "the share of a live pack is never dropped"
+                );
                 self.shelf.keep(id, None);
             }
             !expired
@@ -175,7 +223,10 @@ impl<S: Shelf> Ledger<S> {
     pub fn marks(&self) -> Marks {
         let short: Vec<_> = self.short.iter().map(|(&serial, &held)| (serial, held)).collect();
         let short = if Flaw::AnnounceBeforeSync.is_planted() { &[][..] } else { &short };
-        Marks::summarize(self.excerpt.set.last_serial, short)
+        let through = self.excerpt.set.last_serial;
+        let is_known = short.last().is_none_or(|&(serial, _)| serial <= through);
+        assert!(is_known, "a short pack is among those that the marks speak of");
+        Marks::summarize(through, short)
     }
 
     /// What needs repair, oldest first, while `absent` servers can hold nothing.
@@ -256,7 +307,8 @@ impl<S: Shelf> Ledger<S> {
             self.sparse.insert(pack.serial);
         }
         if self.packs.insert(pack.serial, (id, pack)).is_none() {
-            self.serials.insert(id, pack.serial);
+            let earlier = self.serials.insert(id, pack.serial);
+            assert_eq!(earlier, None, "a pack has one serial");
             self.unclaimed.remove(&id);
             self.review(id);
         }
@@ -278,4 +330,13 @@ impl<S: Shelf> Ledger<S> {
     fn floor(&self, pack: &Pack) -> Level {
         self.excerpt.set.covers.floor(pack.serial, pack.level)
     }
+}
+
+fn check_row(excerpt: &Excerpt, pack: &Pack) -> Result<(), Contradiction> {
+    let is_given_out = (1..=excerpt.set.last_serial).contains(&pack.serial);
+    ensure(is_given_out && pack.is_sound(excerpt.shape), "a row is impossible")
+}
+
+fn ensure(holds: bool, otherwise: &'static str) -> Result<(), Contradiction> {
+    holds.then_some(()).ok_or(Contradiction(otherwise))
 }

@@ -41,6 +41,7 @@ impl Marks {
     /// gaps that claim no more than is true. Cutting at wide spaces lets new packs be pruned while
     /// an old backlog waits; cutting by count lets the backlog be pruned as it is worked through.
     pub fn summarize(through: Serial, short: &[(Serial, Option<Level>)]) -> Marks {
+        assert!(short.is_sorted_by(|a, b| a.0 < b.0), "short packs are given in order");
         let space_before = |at: usize| short[at].0 - short[at - 1].0;
         let mut cuts: Vec<usize> = (1..short.len()).filter(|&at| space_before(at) > 1).collect();
         cuts.sort_by_key(|&at| std::cmp::Reverse(space_before(at)));
@@ -52,7 +53,9 @@ impl Marks {
             serials: run[0].0..=run[run.len() - 1].0,
             level: run.iter().map(|&(_, held)| held).min().flatten(),
         });
-        Marks { through, gaps: gaps.collect() }
+        let marks = Marks { through, gaps: gaps.collect() };
+        assert!(marks.gaps.len() <= 2 * CUTS, "marks stay small however many packs are short");
+        marks
     }
 
     /// The level vouched for at one pack.
@@ -86,6 +89,7 @@ impl Covers {
 
     /// Takes in whatever the servers' present marks cover.
     pub fn lower(&mut self, shape: Shape, marks: &[&Marks]) {
+        assert_eq!(marks.len(), shape.servers(), "a cover counts each server of the set once");
         let edges = marks.iter().flat_map(|marks| marks.edges()).chain(self.edges());
         let mut steps: Vec<(Serial, Option<Level>)> = Vec::new();
         for last in runs(edges).map(|run| *run.end()) {
@@ -96,7 +100,18 @@ impl Covers {
                 _ => steps.push((last, cover)),
             }
         }
-        self.steps = steps;
+        let earlier = std::mem::replace(self, Covers { steps });
+        assert!(self.is_at_or_below(&earlier), "floors only fall");
+    }
+
+    /// Whether no pack's floor is higher than it was in `earlier`.
+    pub fn is_at_or_below(&self, earlier: &Covers) -> bool {
+        let floor = |covers: &Covers, serial| covers.floor(serial, Level::MAX);
+        self.edges().chain(earlier.edges()).all(|at| floor(self, at) <= floor(earlier, at))
+    }
+
+    pub(crate) fn is_sound(&self) -> bool {
+        [0].into_iter().chain(self.edges()).is_sorted_by(|a, b| a < b)
     }
 
     /// The runs of packs whose cover is not what it was in `earlier`.

@@ -7,7 +7,7 @@ use shardwright_api::{Line, LogRequest, Name, Op, Position, Refusal};
 
 use crate::head::Head;
 use crate::ids::{PackId, SetId};
-use crate::index::{Result, Row, View};
+use crate::index::{IndexError, Result, Row, View};
 use crate::question::Located;
 use crate::rows::{self, ByPosition, Extent, Pack, Value};
 
@@ -84,7 +84,10 @@ impl State {
             && let Some((key, row)) = scan.next().transpose()?
         {
             let ops = if appends_only { vec![appended(&row)?] } else { rows::decode(&row)? };
-            let first = rows::position_in(&key)? + 1 - ops.len() as u64;
+            let end = Some(rows::position_in(&key)?).filter(|&last| last <= self.head.position);
+            let first = end.and_then(|last| (last + 1).checked_sub(ops.len() as u64));
+            let first =
+                first.ok_or_else(|| IndexError::Invalid("a line has no position".into()))?;
             let row = (first..).zip(ops).map(|(position, op)| Line { position, op });
             lines.extend(row.filter(|line| line.position >= from));
         }

@@ -18,7 +18,7 @@
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shardwright_api::{Etag, Info, Key, Layout, Name, Op, Pending, Position, UploadId};
-use shardwright_code::Level;
+use shardwright_code::{Level, Shape};
 
 use crate::head::Head;
 use crate::ids::{PackId, Serial, SetId};
@@ -26,6 +26,9 @@ use crate::index::{IndexError, Result};
 
 /// The key of the head. It sorts after every other.
 pub const HEAD: &[u8] = b"z";
+
+/// No pack is longer than this, whatever the settings of the gateway that made it.
+pub const MAX_PACK_BYTES: u32 = 8 << 20;
 
 const VERSION: u8 = 3;
 
@@ -79,7 +82,36 @@ pub struct Pack {
     pub live_bytes: u32,
 }
 
+impl Value {
+    /// Whether its extents or its parts add up to its size. One that a peer sent may not.
+    pub fn is_sound(&self, shape: Shape) -> bool {
+        let bytes = match &self.layout {
+            Some(layout) => layout.measure().map(|(_, bytes)| bytes),
+            None => Some(self.extents.iter().map(|extent| u64::from(extent.len)).sum()),
+        };
+        bytes == Some(self.info.size) && self.extents.iter().all(|extent| extent.is_sound(shape))
+    }
+}
+
+impl Extent {
+    /// Whether it names some bytes of a pack that could exist.
+    pub fn is_sound(&self, shape: Shape) -> bool {
+        let end = u64::from(self.offset) + u64::from(self.len);
+        self.set.exists_in(shape)
+            && self.len > 0
+            && end <= self.pack_len.into()
+            && self.pack_len <= MAX_PACK_BYTES
+    }
+}
+
 impl Pack {
+    /// Whether a record could have put this row in the pack table.
+    pub fn is_sound(&self, shape: Shape) -> bool {
+        (1..=self.len).contains(&self.live_bytes)
+            && self.len <= MAX_PACK_BYTES
+            && self.level <= shape.faults()
+    }
+
     /// How many of its bytes belong to no live value.
     pub fn dead_bytes(&self) -> u64 {
         (self.len - self.live_bytes).into()

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use shardwright_api::{Position, Refusal};
 
+use crate::flaws::Flaw;
 use crate::ids::ServerId;
 
 /// What became of a batch.
@@ -40,6 +41,10 @@ impl Release {
     /// Whether `other` would add nothing to this.
     pub fn includes(&self, other: &Release) -> bool {
         self.union(other) == *self
+    }
+
+    fn is_sound(&self) -> bool {
+        self.except.is_sorted()
     }
 
     fn union(&self, other: &Release) -> Release {
@@ -80,13 +85,25 @@ impl Session {
         self.released.contains(sequence) || self.outcomes.contains_key(&sequence)
     }
 
+    pub(crate) fn is_sound(&self) -> bool {
+        self.released.is_sound()
+    }
+
     pub(crate) fn decide(&mut self, sequence: u64, outcome: Outcome) {
+        let is_first = !self.is_decided(sequence) || Flaw::ApplyTwice.is_planted();
+        assert!(is_first, "a batch is decided only once");
         self.outcomes.insert(sequence, outcome);
     }
 
+    /// A release whose exceptions do not ascend is ignored.
     pub(crate) fn release(&mut self, release: &Release) {
+        if !release.is_sound() {
+            return;
+        }
         self.released = self.released.union(release);
-        self.outcomes.retain(|&sequence, _| !release.contains(sequence));
+        for (sequence, _) in self.outcomes.extract_if(.., |&at, _| release.contains(at)) {
+            assert!(self.released.contains(sequence), "a batch that is decided stays decided");
+        }
     }
 }
 

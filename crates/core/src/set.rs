@@ -13,7 +13,7 @@ use shardwright_code::Shape;
 use crate::catalog::Catalog;
 use crate::flaws::Flaw;
 use crate::head::Retained;
-use crate::ids::{BatchId, Incarnation, Serial, ServerId, SessionId};
+use crate::ids::{BatchId, COUNTER_LIMIT, Incarnation, Serial, ServerId, SessionId};
 use crate::marks::{Covers, Marks};
 use crate::record::Cover;
 use crate::recovery::lineage::{Epoch, Lineage};
@@ -66,6 +66,20 @@ impl Set {
             sessions: BTreeMap::new(),
             size: Size::default(),
         }
+    }
+
+    /// Whether it has the form that the state machine gives it by the Raft index `applied`. One that
+    /// a peer sent must pass this before it is used.
+    pub fn is_sound(&self, shape: Shape, applied: u64) -> bool {
+        let is_seated = |member: &Member| {
+            member.since <= applied && (1..u32::MAX / 2).contains(&member.incarnation.0)
+        };
+        let counters = [applied, self.last_serial, self.size.packs, self.size.live_bytes];
+        self.members.len() == shape.servers()
+            && self.members.iter().all(is_seated)
+            && counters.iter().all(|&counter| counter < COUNTER_LIMIT)
+            && self.covers.is_sound()
+            && self.sessions.values().all(|session| session.is_sound())
     }
 
     /// A gateway's open session. It has at most one in each set.

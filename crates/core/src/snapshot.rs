@@ -5,10 +5,11 @@
 //! is trusted not to invent a state, as it is trusted not to invent entries of the log.
 
 use bytes::Bytes;
+use shardwright_api::Phase;
 use shardwright_code::Shape;
 
 use crate::head::Head;
-use crate::ids::SetId;
+use crate::ids::{COUNTER_LIMIT, SetId};
 use crate::index::Row;
 use crate::membership::{Membership, RaftId};
 use crate::rows;
@@ -86,14 +87,20 @@ impl Incoming {
 
 /// Whether a head has all that Raft and the server take for granted.
 fn is_possible(head: &Head, shape: Shape) -> bool {
-    // No log will ever reach the upper half, and counting on from there could overflow.
-    let counters = 1..u64::MAX / 2;
+    let counters = 1..COUNTER_LIMIT;
+    let phases = &head.catalog.phases;
+    let present = phases.iter().filter(|&(_, &phase)| phase != Phase::Removed);
     counters.contains(&head.applied)
         && counters.contains(&head.term)
         && head.lineage.last_index() == head.applied
         && head.shape == shape
         && head.sets.contains_key(&SetId::FIRST)
-        && head.sets.values().all(|set| set.members.len() == shape.servers())
+        && head.sets.keys().eq(present.map(|(set, _)| set))
+        && !head.catalog.is(SetId::FIRST, Phase::Draining)
+        && phases.keys().all(|set| set.exists_in(shape))
+        && head.sets.values().all(|set| set.is_sound(shape, head.applied))
+        && head.position.max(head.last_upload) < COUNTER_LIMIT
+        && head.retained.is_sound(head.position)
         && is_configuration(&head.membership)
 }
 

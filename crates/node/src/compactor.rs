@@ -83,9 +83,8 @@ impl Server {
             sparse.pack.serial % ranks == rank && sparse.is_worth_moving(seat.shape, absent)
         });
         let live_bytes = census.live_bytes / ranks;
-        let allowed_bytes = live_bytes
-            * compaction::allowance_per_mille(seat.shape, absent, room != Room::Plenty)
-            / 1000;
+        let per_mille = compaction::allowance_per_mille(seat.shape, absent, room != Room::Plenty);
+        let allowed_bytes = live_bytes.saturating_mul(per_mille) / 1000;
         let choose =
             |packs| compaction::victims(packs, allowed_bytes, settings.compaction_slack_bytes);
 
@@ -106,6 +105,7 @@ impl Server {
         while !rest.is_empty() {
             let (started, position) = (host.now(), self.order.excerpt().position);
             let count = self.gateway.fitting(rest.iter().map(|(_, extent)| extent.len as usize));
+            assert!(count > 0, "every pack takes at least one value, so a round ends");
             self.copy(&rest[..count]).await?;
             rest = &rest[count..];
             if !is_urgent && self.order.excerpt().position != position {

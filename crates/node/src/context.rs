@@ -6,6 +6,7 @@ use parking_lot::Mutex;
 use shardwright_api::Meter;
 use shardwright_code::Code;
 use shardwright_core::index::IndexError;
+use shardwright_core::ledger::Contradiction;
 use shardwright_core::recovery::lineage::Lineage;
 use shardwright_host::{Disk, Host, Network};
 use shardwright_store::StoreError;
@@ -58,6 +59,12 @@ impl From<IndexError> for Stop {
             | IndexError::Unsupported(_)
             | IndexError::Foreign(_) => Stop::Fatal(error.to_string()),
         }
+    }
+}
+
+impl From<Contradiction> for Stop {
+    fn from(error: Contradiction) -> Stop {
+        Stop::Fatal(error.to_string())
     }
 }
 

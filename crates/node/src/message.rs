@@ -12,14 +12,17 @@ use shardwright_core::record::{Cover, Record, Rejoin};
 use shardwright_core::recovery::attendance::Stage;
 use shardwright_core::recovery::lineage::Lineage;
 use shardwright_core::recovery::witness::Stamp;
-use shardwright_core::rows::{Extent, Pack};
+use shardwright_core::rows::{Extent, MAX_PACK_BYTES, Pack};
 use shardwright_core::seal::Sealed;
-use shardwright_host::Frame;
+use shardwright_host::{Frame, MAX_FRAME_BYTES};
 
 use crate::gateway::Loans;
 use crate::relay::{Errand, Relayed};
 use crate::status::Roll;
 use crate::voter::RaftMessage;
+
+// A pack travels in one frame, and so does a share, which with its checksums can be a little larger.
+const _: () = assert!(2 * MAX_PACK_BYTES as usize <= MAX_FRAME_BYTES);
 
 /// One frame.
 #[derive(Debug, Serialize, Deserialize)]

@@ -10,6 +10,7 @@ use shardwright_api::{BucketConfig, Result};
 use shardwright_core::catalog::Catalog;
 use shardwright_core::effect::Effect;
 use shardwright_core::ids::{Incarnation, PackId, ServerId, SetId};
+use shardwright_core::ledger::Contradiction;
 use shardwright_core::question::Question;
 use shardwright_core::record::Record;
 use shardwright_core::rows::Pack;
@@ -29,9 +30,9 @@ pub(crate) type Changes = Vec<(PackId, Option<Pack>)>;
 
 /// Whoever follows the set's pack table. It is told of each state before anyone can read that state.
 pub(crate) trait Follower: Send + Sync {
-    fn follow(&self, excerpt: Excerpt, changes: Changes);
+    fn follow(&self, excerpt: Excerpt, changes: Changes) -> Result<(), Contradiction>;
     /// Jumps to a later state, given its whole table, sorted. This may take a while.
-    fn reload(&self, excerpt: Excerpt, table: Vec<(PackId, Pack)>);
+    fn reload(&self, excerpt: Excerpt, table: Vec<(PackId, Pack)>) -> Result<(), Contradiction>;
 }
 
 #[derive(Clone)]

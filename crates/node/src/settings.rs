@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shardwright_core::record::Caps;
+use shardwright_core::rows::MAX_PACK_BYTES;
 use shardwright_store::ShareOptions;
 
 const MIB: u64 = 1 << 20;
@@ -170,7 +171,7 @@ impl Settings {
             ("stop_timeout_ms", self.stop_timeout_ms, 0, 3_600_000),
             ("ping_ms", self.ping_ms, 10, 5000),
             ("silence_limit_ms", self.silence_limit_ms, 1000, 3_600_000),
-            ("pack_bytes", self.pack_bytes, 64, 8 * MIB),
+            ("pack_bytes", self.pack_bytes, 64, MAX_PACK_BYTES.into()),
             ("pack_wait_ms", self.pack_wait_ms, 0, 60_000),
             ("dispersal_bytes", self.dispersal_bytes, 1, 1024 * MIB),
             ("straggler_wait_ms", self.straggler_wait_ms, 1, 60_000),

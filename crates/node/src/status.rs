@@ -135,7 +135,8 @@ pub(crate) fn status(context: &Context, server: Option<&Server>) -> Status {
         status.leader = order.leader().map(|leader| leader.0);
         status.refusing = order.room().check_write(true).err().map(|error| error.to_string());
         status.position = excerpt.position;
-        status.live_bytes = order.sizes().values().map(|size| size.live_bytes).sum();
+        status.live_bytes =
+            order.sizes().values().map(|size| size.live_bytes).fold(0, u64::saturating_add);
         status.settled = status.problem.is_none()
             && !excerpt.retained.is_untidy(context.settings.caps())
             && roll.is_settled_at(excerpt.applied);
@@ -147,6 +148,11 @@ pub(crate) fn status(context: &Context, server: Option<&Server>) -> Status {
 
 pub(crate) fn stopping() -> Error {
     Error::Unavailable("this server is stopping".into())
+}
+
+/// The error for a request to which another server gave an impossible answer.
+pub(crate) fn nonsense() -> Error {
+    Error::Unavailable("a voter's answer made no sense".into())
 }
 
 /// The error for a request that ran out of time.

@@ -264,6 +264,7 @@ impl Cluster {
             Stop::Removed => return self.retire(id),
             Stop::Replaced => panic!("stopped: server {id} gave way, but has the latest tenure"),
         };
+        let justified = justified || self.wires.is_garbling();
         assert!(justified, "stopped: nothing was done to server {id} to cause {stop:?}");
         count(what);
         self.restart(id, End::Kill, max_delay_ms);

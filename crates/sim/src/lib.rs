@@ -10,6 +10,7 @@ mod client;
 mod cluster;
 mod dice;
 mod faults;
+mod garble;
 mod history;
 mod index;
 mod network;
@@ -53,6 +54,8 @@ pub struct Options {
     pub flaw: Option<Flaw>,
     /// Whether every value that is deleted or replaced is left to a sweep, as only large ones are.
     pub sweep_all: bool,
+    /// Whether peers also send nonsense. Only a panic in a server then counts as a failure.
+    pub garble: bool,
     /// Whether to print everything that happens.
     pub verbose: bool,
 }
@@ -100,6 +103,9 @@ where
     let world = World::new(dice);
     let cluster =
         Cluster::new(world.clone(), scenario.shape, scenario.sets, scenario.settings.clone());
+    if options.garble {
+        cluster.wires.garble();
+    }
     let max_turns = MAX_TURNS_PER_SERVER * (scenario.shape.servers() * scenario.sets) as u64;
     let mut played = Box::pin(world.launch(story(scenario, cluster.clone())));
     let outcome = panic::catch_unwind(AssertUnwindSafe(|| {
@@ -109,6 +115,7 @@ where
         }
     }));
     let failure = outcome.err().map(|_| trace::last_panic());
+    let failure = failure.filter(|failure| !options.garble || garble::is_crash(failure));
     let (fingerprint, elapsed) = (world.fingerprint(), world.now());
     cluster.dismantle();
     Report { seed, failure, fingerprint, elapsed, counts: trace::finish() }

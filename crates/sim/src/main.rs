@@ -35,6 +35,9 @@ struct Arguments {
     /// Leaves every value that is deleted or replaced to a sweep, as only large ones are.
     #[arg(long)]
     sweep_all: bool,
+    /// Has peers send nonsense too. Only a panic in a server then counts as a failure.
+    #[arg(long)]
+    garble: bool,
     /// How many seeds run at once. By default, one for each core.
     #[arg(long)]
     threads: Option<usize>,
@@ -58,8 +61,9 @@ impl Arguments {
         let sets = self.sets.map(|sets| format!(" --sets {sets}"));
         let flaw = self.flaw.map(|flaw| format!(" --flaw {flaw:?}"));
         let sweep_all = self.sweep_all.then(|| " --sweep-all".into());
+        let garble = self.garble.then(|| " --garble".into());
         let options: String =
-            servers.into_iter().chain(sets).chain(flaw).chain(sweep_all).collect();
+            servers.into_iter().chain(sets).chain(flaw).chain(sweep_all).chain(garble).collect();
         let features = if cfg!(feature = "flaws") { " --features flaws" } else { "" };
         format!("cargo run --release -p shardwright-sim{features} -- --replay {seed}{options}")
     }
@@ -76,6 +80,7 @@ fn main() -> ExitCode {
         sets: arguments.sets.map(usize::from),
         flaw: arguments.flaw,
         sweep_all: arguments.sweep_all,
+        garble: arguments.garble,
         verbose: arguments.replay.is_some(),
     };
     if options.needs_flaws() && !cfg!(feature = "flaws") {

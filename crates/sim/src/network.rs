@@ -13,6 +13,7 @@ use shardwright_core::seal::checksum;
 use shardwright_host::{Frame, Inbox, Lane, MAX_FRAME_BYTES, Network};
 
 use crate::dice::Dice;
+use crate::garble::Garbler;
 use crate::trace::count;
 use crate::world::{Pid, World};
 
@@ -53,6 +54,7 @@ pub struct Link {
 struct State {
     dice: Dice,
     weather: Weather,
+    garbler: Option<Garbler>,
     /// For each link, the number of partitions that cut it.
     cuts: Vec<u32>,
     /// The links whose frames are kept waiting, as on a connection that stalls and then recovers.
@@ -97,6 +99,7 @@ impl Wires {
         let state = State {
             dice,
             weather: Weather::FAIR,
+            garbler: None,
             cuts,
             stalled: Vec::new(),
             sent_bytes: 0,
@@ -138,6 +141,16 @@ impl Wires {
 
     pub fn set_weather(&self, weather: Weather) {
         self.state.lock().weather = weather;
+    }
+
+    /// From now on some frames are accompanied by a garbled copy.
+    pub fn garble(&self) {
+        let state = &mut *self.state.lock();
+        state.garbler = Some(Garbler::new(state.dice.fork()));
+    }
+
+    pub fn is_garbling(&self) -> bool {
+        self.state.lock().garbler.is_some()
     }
 
     pub fn cut(&self, links: &[Link]) {
@@ -187,6 +200,9 @@ impl Wires {
         if state.dice.chance(state.weather.duplication) {
             count("fault: frame repeated");
             self.launch(link, frame.clone(), state.delay() * 3);
+        }
+        if let Some(copy) = state.garbler.as_mut().and_then(|it| it.copy(link.lane, &frame)) {
+            self.launch(link, copy, state.delay() / 2);
         }
         self.launch(link, frame, state.delay());
         true

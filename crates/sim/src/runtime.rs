@@ -22,6 +22,8 @@ pub struct Timing {
     pub wall_origin_ms: u64,
     /// The number of faults that slow the disk.
     pub disk_drags: u32,
+    /// How much longer every request to the disk takes.
+    pub disk_delay: Duration,
 }
 
 pub struct ServerRuntime {
@@ -65,7 +67,8 @@ impl Runtime for ServerRuntime {
     }
 
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>) {
-        let latency = self.world.roll(|dice| self.disk_latency(dice));
+        let latency =
+            self.world.roll(|dice| self.disk_latency(dice)) + self.timing.lock().disk_delay;
         let (cluster, server) = (self.cluster.clone(), self.server);
         self.world.after(self.pid, latency, move || {
             let cluster = cluster.upgrade().expect("the cluster outlives its processes");

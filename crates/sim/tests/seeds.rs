@@ -99,6 +99,14 @@ fn twenty_five_servers_pass() {
 }
 
 #[test]
+fn no_server_panics_whatever_its_peers_say() {
+    let totals = passes(0..1000, Options { garble: true, ..Options::default() });
+    for what in ["fault: frame garbled", "answer: read", "server: installed a snapshot"] {
+        assert!(totals.contains_key(what), "no run reached `{what}`");
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly_on_any_thread() {
     let mut reports = Vec::new();
     sweep(0..40, Options::default(), threads(), |report| {

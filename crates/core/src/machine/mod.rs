@@ -2,6 +2,9 @@
 //!
 //! It is a function of the records and their order alone. A record that makes no sense, because it
 //! is a repeat or has come too late, does nothing.
+//!
+//! Every voter applies every record, so an assertion that a record could trip would stop them all
+//! for good. Assertions here are about this code alone. Rows that contradict each other give an error.
 
 mod administration;
 mod buckets;
@@ -71,6 +74,7 @@ impl Machine {
     /// Applies the next entry. Nobody sees its effect until [`Machine::publish`].
     pub fn apply(&mut self, index: u64, term: u64, payload: Payload) -> Result<()> {
         assert_eq!(index, self.head.applied + 1, "entries are applied in order");
+        assert!(term >= self.head.term, "terms never fall along the log");
         (self.head.applied, self.head.term) = (index, term);
         let nonce =
             if let Payload::Record(Record::Lead(nonce)) = payload { Some(nonce) } else { None };
@@ -131,8 +135,11 @@ impl Machine {
         if session.is_decided(id.sequence) && !Flaw::ApplyTwice.is_planted() {
             return Ok(());
         }
-        let outcome = if self.is_sound(&batch) {
-            Outcome::Applied(self.apply_writes(batch)?.into())
+        let outcome = if batch.is_sound() && self.is_covered(&batch) {
+            let writes = batch.writes.len();
+            let results = self.apply_writes(batch)?;
+            assert_eq!(results.len(), writes, "each write of a batch gets one result");
+            Outcome::Applied(results.into())
         } else {
             Outcome::Uncovered
         };
@@ -140,19 +147,9 @@ impl Machine {
         Ok(())
     }
 
-    /// Whether every byte of every value lies in a covered pack, and belongs to that value alone.
-    fn is_sound(&self, batch: &Batch) -> bool {
-        let mut slices = batch.writes.iter().flat_map(|write| &write.slices);
-        let mut ends = vec![0; batch.packs.len()];
+    fn is_covered(&self, batch: &Batch) -> bool {
         let set = &self.head.sets[&batch.set];
         batch.packs.iter().all(|pack| set.is_covered(self.head.shape, &pack.cover))
-            && slices.all(|slice| {
-                let (number, start) = (slice.number as usize, u64::from(slice.offset));
-                let Some(pack) = batch.packs.get(number) else { return false };
-                let end = start + u64::from(slice.len);
-                let previous_end = std::mem::replace(&mut ends[number], end);
-                previous_end <= start && start < end && end <= pack.len.into()
-            })
     }
 
     fn rejoin(&mut self, Rejoin { server, nonce, replaces }: Rejoin) {

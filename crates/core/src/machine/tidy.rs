@@ -3,7 +3,7 @@
 use shardwright_api::Op;
 
 use super::Machine;
-use crate::index::Result;
+use crate::index::{IndexError, Result};
 use crate::record::Caps;
 use crate::rows::{self, ByPosition, Value};
 
@@ -30,12 +30,12 @@ impl Machine {
         let (table, mut seen) = (ByPosition::Appends, 0);
         for row in self.view().scan(&table.key(from), &table.key(to)) {
             let (key, row) = row?;
-            let Value { info, extents, .. } = rows::decode(&row)?;
+            let Value { extents, .. } = rows::decode(&row)?;
             self.free(&extents)?;
-            self.draft.remove(key.into());
+            self.draft.remove(key.to_vec());
             seen += extents.len().max(1);
             if seen >= EXTENTS {
-                self.head.retained.appends_from = info.position + 1;
+                self.head.retained.appends_from = rows::position_in(&key)? + 1;
                 return Ok(());
             }
         }
@@ -52,11 +52,15 @@ impl Machine {
         for row in self.view().scan(&table.key(before.history_from), &table.end()).take(ROWS) {
             let (key, row) = row?;
             let (last, retained) = (rows::position_in(&key)?, &mut self.head.retained);
+            if last > self.head.position || row.len() as u64 > retained.history_bytes {
+                return Err(miscounted());
+            }
             if last >= retained.trimmed_before && retained.history_bytes <= cap_bytes {
                 // The trim may end inside this row. Then only the row's front goes.
                 let mut ops: Vec<Op> = rows::decode(&row)?;
                 let kept = (last + 1 - retained.oldest()) as usize;
-                let rest = rows::encode(&ops.split_off(ops.len() - kept));
+                let first_kept = ops.len().checked_sub(kept).ok_or_else(miscounted)?;
+                let rest = rows::encode(&ops.split_off(first_kept));
                 retained.history_from = retained.oldest();
                 retained.history_bytes -= (row.len() - rest.len()) as u64;
                 self.draft.put_bytes(key.into(), rest);
@@ -81,11 +85,15 @@ impl Machine {
         for row in self.view().scan(&table.key(from), &table.end()).take(ROWS.min(excess as usize))
         {
             let (key, row) = row?;
-            self.head.retained.idempotency_from = rows::position_in(&key)? + 1;
+            self.head.retained.idempotency_from = rows::position_in(&key)?.saturating_add(1);
             self.head.retained.idempotency_keys -= 1;
             self.draft.remove(rows::idempotency(&rows::decode::<String>(&row)?));
             self.draft.remove(key.into());
         }
         Ok(())
     }
+}
+
+fn miscounted() -> IndexError {
+    IndexError::Invalid("history does not match its bounds".into())
 }

@@ -66,9 +66,9 @@ impl Machine {
         match self.draft.get::<Value>(&row)? {
             Some(old) => {
                 self.discard(&old)?;
-                pending.replaced += 1;
+                pending.replaced = pending.replaced.wrapping_add(1);
             }
-            None => pending.parts += 1,
+            None => pending.parts = pending.parts.saturating_add(1),
         }
         self.keep(row, attributes, incoming);
         self.draft.put(upload_row, &pending);

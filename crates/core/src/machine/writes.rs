@@ -11,6 +11,7 @@ use crate::index::{IndexError, Result};
 use crate::query::Answer;
 use crate::record::{Action, Batch, Slice};
 use crate::rows::{self, ByPosition, Extent, Pack, Value};
+use crate::set::Set;
 
 /// What a write comes to.
 pub(super) enum Verdict {
@@ -41,6 +42,7 @@ impl Machine {
             let id = PackId { batch: batch.id, number };
             Extent { set: batch.set, pack: id, pack_len: pack.len, offset, len, checksum }
         };
+        let first_position = self.head.position;
         self.add_packs(&batch);
         let (mut results, mut ops) = (Vec::with_capacity(batch.writes.len()), Vec::new());
         for write in batch.writes {
@@ -68,6 +70,12 @@ impl Machine {
             });
             self.free(&incoming.extents)?;
         }
+        let taken = self.head.position - first_position;
+        assert_eq!(
+            taken,
+            ops.len() as u64,
+            "each position that is given out has a line in history"
+        );
         self.add_history(&ops);
         Ok(results)
     }
@@ -230,11 +238,13 @@ impl Machine {
         for slice in batch.writes.iter().flat_map(|write| &write.slices) {
             used[slice.number as usize] += slice.len;
         }
+        let shape = self.head.shape;
         for ((new, live_bytes), number) in batch.packs.iter().zip(used).zip(0..) {
             let set = self.set(batch.set).expect("the batch's session is in it");
             set.last_serial += 1;
             let (serial, level) = (set.last_serial, new.cover.level);
             let pack = Pack { serial, len: new.len, checksum: new.checksum, level, live_bytes };
+            assert!(live_bytes == 0 || pack.is_sound(shape), "only a sound pack enters the table");
             set.size.live_bytes += u64::from(live_bytes);
             set.size.packs += u64::from(live_bytes > 0);
             self.put_pack(batch.set, PackId { batch: batch.id, number }, pack);
@@ -250,7 +260,9 @@ impl Machine {
                 None => self.draft.get(&rows::pack(extent.set, extent.pack))?,
             };
             let pack = pack.filter(|pack| pack.live_bytes >= extent.len);
-            let (Some(mut pack), Some(set)) = (pack, self.set(extent.set)) else {
+            let counts_it =
+                |set: &&mut Set| set.size.packs > 0 && set.size.live_bytes >= extent.len.into();
+            let (Some(mut pack), Some(set)) = (pack, self.set(extent.set).filter(counts_it)) else {
                 return Err(IndexError::Invalid(format!("pack {} is miscounted", extent.pack)));
             };
             pack.live_bytes -= extent.len;

@@ -9,6 +9,8 @@ use shardwright_core::ids::{Incarnation, PackId, ServerId, SetId};
 use shardwright_core::ledger::{Ledger, Shelf};
 use shardwright_core::marks::Marks;
 use shardwright_core::record::{Batch, Record, Rejoin};
+use shardwright_core::rows::Pack;
+use shardwright_core::set::Excerpt;
 
 use crate::story::{Story, delete, put};
 
@@ -43,7 +45,7 @@ impl Holder {
         let mut story = Story::new();
         let (batch, held) = (story.batch(2, [put("k")]), Held(Rc::new(Cell::new(level))));
         let packs = level.map(|_| PackId { batch: batch.id, number: 0 }).into_iter().collect();
-        let ledger = Ledger::new(held.clone(), packs, story.excerpt(), Vec::new());
+        let ledger = Ledger::new(held.clone(), packs, story.excerpt(), Vec::new()).unwrap();
         Holder { story, batch, held, ledger }
     }
 
@@ -51,7 +53,7 @@ impl Holder {
     fn apply(&mut self, record: Record) -> Option<Level> {
         self.story.apply(record);
         let changes = self.story.changes.iter().map(|(&(_, id), &pack)| (id, pack));
-        self.ledger.follow(self.story.excerpt(), changes);
+        self.ledger.follow(self.story.excerpt(), changes).unwrap();
         self.ledger.drop_unclaimed(Duration::ZERO, Duration::ZERO);
         self.held.0.get()
     }
@@ -127,4 +129,27 @@ fn a_returning_server_fetches_only_what_will_be_kept_and_recovers_when_that_is_t
     holder.apply(Record::Marks(ServerId(0), Incarnation::FIRST, holder.ledger.marks()));
     (1..5).for_each(|server| assert_eq!(holder.vouch(server), Some(0)));
     assert!(!holder.ledger.is_recovering() && holder.ledger.is_balanced());
+}
+
+#[test]
+fn a_state_that_cannot_follow_the_last_is_refused_and_frees_nothing() {
+    let mut holder = Holder::holding(Some(2));
+    holder.commit();
+    let (unpruned, (id, pack)) = (holder.story.excerpt(), holder.ledger.packs().next().unwrap());
+    assert_eq!([0, 1, 2, 3].map(|server| holder.vouch(server))[3], Some(1));
+    let present = holder.story.excerpt();
+    let other = PackId { number: 1, ..id };
+    let higher_floor = Excerpt { applied: present.applied, ..unpruned.clone() };
+    for (excerpt, change) in [
+        (&unpruned, (id, None)),
+        (&higher_floor, (id, None)),
+        (&present, (id, Some(Pack { level: 0, ..pack }))),
+        (&present, (id, Some(Pack { live_bytes: pack.len + 1, ..pack }))),
+        (&present, (other, Some(pack))),
+        (&present, (other, Some(Pack { serial: 2, ..pack }))),
+    ] {
+        assert!(holder.ledger.follow(excerpt.clone(), [change].into_iter()).is_err(), "{change:?}");
+        holder.ledger.drop_unclaimed(Duration::ZERO, Duration::ZERO);
+        assert_eq!(holder.held.0.get(), Some(1));
+    }
 }

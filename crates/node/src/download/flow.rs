@@ -36,11 +36,25 @@ pub(super) struct Flow {
     rest: Rest,
     /// What the client has taken since it last lost any.
     streak_bytes: u64,
+    /// What it has been promised, and has not taken.
+    owed_bytes: u64,
 }
 
 impl Flow {
-    pub(super) fn new(server: Arc<Server>, first: Option<Fetched>, rest: Rest) -> Flow {
-        Flow { server, current: first, ahead: VecDeque::new(), rest, streak_bytes: u64::MAX }
+    pub(super) fn new(
+        server: Arc<Server>,
+        first: Option<Fetched>,
+        rest: Rest,
+        owed_bytes: u64,
+    ) -> Flow {
+        Flow {
+            server,
+            current: first,
+            ahead: VecDeque::new(),
+            rest,
+            streak_bytes: u64::MAX,
+            owed_bytes,
+        }
     }
 
     pub(super) fn into_body(self) -> BoxStream<'static, Result<Bytes>> {
@@ -55,6 +69,8 @@ impl Flow {
             match claim.take(self.is_brisk()) {
                 Taken::Pieces(pieces) => {
                     let bytes: usize = pieces.iter().map(Bytes::len).sum();
+                    assert!(bytes as u64 <= self.owed_bytes, "a download stays inside its range");
+                    self.owed_bytes -= bytes as u64;
                     portion.range.start += bytes;
                     self.streak_bytes = self.streak_bytes.saturating_add(bytes as u64);
                     self.current = Some((portion, claim));
@@ -71,6 +87,7 @@ impl Flow {
             }
             self.current = self.fetch_on().await?;
         }
+        assert_eq!(self.owed_bytes, 0, "a download ends well only with its last byte");
         Ok(None)
     }
 
@@ -111,8 +128,10 @@ async fn fetch(server: Arc<Server>, mut portion: Portion, most_bytes: usize) -> 
         if let Some(Ok(Located { value, .. })) =
             server.context.host.timeout(MOVED_WAIT, found).await
             && value.info.position == portion.position
+            && let Some(&extent) = value.extents.get(portion.number)
+            && (extent.len, extent.checksum) == (portion.extent.len, portion.extent.checksum)
+            && extent.is_sound(server.context.seat.shape)
         {
-            let extent = value.extents[portion.number];
             if extent.set != portion.extent.set {
                 tracing::debug!("a download followed its value to another set");
             }

@@ -112,6 +112,9 @@ impl Server {
         Located { value, writer }: Located,
         span: Option<Span>,
     ) -> Result<Begun> {
+        if !value.is_sound(self.context.seat.shape) {
+            return Err(status::nonsense());
+        }
         let range = span.map_or(Ok(0..value.info.size), |span| span.within(value.info.size))?;
         let mut rest = Rest::default();
         match &value.layout {
@@ -132,7 +135,7 @@ impl Server {
             Err(Error::Refused(_)) => None,
             Err(error) => return Err(error),
         };
-        let flow = first.map(|first| Flow::new(self.clone(), first, rest));
+        let flow = first.map(|first| Flow::new(self.clone(), first, rest, range.end - range.start));
         Ok(Begun { info: value.info, range, flow })
     }
 
@@ -192,6 +195,9 @@ impl Rest {
             let numbers = self.parts.iter().take(PAGE_PARTS).map(|part| part.number).collect();
             let (order, page) = (server.order.clone(), PartValues { upload, numbers });
             for value in server.apart(async move { order.ask(page).await }).await? {
+                if value.layout.is_some() || !value.is_sound(server.context.seat.shape) {
+                    return Err(status::nonsense());
+                }
                 let part = self.parts.pop_front().filter(|part| part.size == value.info.size);
                 let WantedPart { number, range, .. } = part.ok_or(Refusal::Gone)?;
                 self.add_portions(&Name::Part { upload, number }, &value, &range);

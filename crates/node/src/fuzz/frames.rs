@@ -223,7 +223,11 @@ async fn mutated_frames_crash_nothing_and_allocate_nothing_wild() {
         turn += 16;
         assert!(!PANICKED.load(Ordering::Relaxed), "a task has panicked");
         assert_eq!(nodes.iter().find_map(|node| node.stopped().now_or_never()), None);
-        assert!(turn as u64 <= 10_000 + 100 * completed, "the cluster has stalled");
+        assert!(
+            turn as u64 <= 10_000 + 100 * completed,
+            "the cluster has stalled after {completed} round trips: {:#?}",
+            Vec::from_iter(nodes.iter().map(|node| node.status().problem))
+        );
     }
 
     meddler.resting.store(true, Ordering::Relaxed);

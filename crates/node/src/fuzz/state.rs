@@ -294,3 +294,43 @@ fn a_mutated_row_is_read_or_called_damaged() {
     assert!(damaged > 1000, "only {damaged} mutated rows were noticed");
     assert_no_wild_allocation();
 }
+
+/// A snapshot is checked only for its form, so its rows may still contradict each other.
+#[test]
+fn records_that_follow_a_mutated_snapshot_are_applied_or_give_an_error() {
+    let (mut accepted, mut errors) = (0, 0);
+    for seed in 0..scaled(50) {
+        let mut random = StdRng::seed_from_u64(seed);
+        let (state, ..) = live_through(&mut random, &empty_index());
+        let sound = state.snapshot_rows(b"", usize::MAX).unwrap();
+        for _ in 0..200 {
+            let mut rows = sound.clone();
+            let head_or_any = [rows.len() - 1, random.random_range(0..rows.len())];
+            let (key, value) = &mut rows[head_or_any[random.random_range(0..2)]];
+            let part = if random.random_ratio(1, 5) { key } else { value };
+            *part = mutate(&mut random, part).into();
+            if !matches!(
+                Incoming::new(state.head.shape).check(state.head.applied, &rows),
+                Ok(Some(_))
+            ) {
+                continue;
+            }
+            accepted += 1;
+            let index = empty_index();
+            index
+                .write(rows.into_iter().map(|(key, row)| (key.into(), Some(row.into()))).collect());
+            let mut machine = Machine::open(index, state.head.shape).unwrap();
+            for _ in 0..40 {
+                let head = machine.publish().0.head;
+                let record = Payload::Record(any_record(&mut random, &head));
+                if machine.apply(head.applied + 1, head.term, record).is_err() {
+                    errors += 1;
+                    break;
+                }
+            }
+            read_all(&machine.publish().0);
+        }
+    }
+    println!("{accepted} mutated snapshots were accepted, and {errors} led to an error");
+    assert!(accepted > 1000 && errors > 0, "the mutations reach too little");
+}

@@ -12,6 +12,7 @@ use shardwright_code::Level;
 use shardwright_core::dispersal::Dispersal;
 use shardwright_core::ids::{PackId, SetId};
 use shardwright_core::record::Cover;
+use shardwright_core::rows::MAX_PACK_BYTES;
 use shardwright_core::seal::seal_layers;
 use shardwright_core::set::Excerpt;
 use shardwright_host::Lane;
@@ -101,7 +102,8 @@ impl Gateway {
 
     pub(crate) fn disperse_for(self: &Arc<Self>, pack: PackId, bytes: Bytes, responder: Responder) {
         let permit = self.forwarded.try_reserve(bytes.len() as u64 + WRITE_OVERHEAD_BYTES);
-        let Some(permit) = permit.filter(|_| !bytes.is_empty()) else {
+        let Some(permit) = permit.filter(|_| (1..=MAX_PACK_BYTES as usize).contains(&bytes.len()))
+        else {
             return responder.reply(Reply::Busy);
         };
         let gateway = self.clone();
@@ -232,7 +234,13 @@ impl Gateway {
                 context.counters.covers[usize::from(level)].inc();
                 context.counters.late_covers.inc_by(was_late.into());
                 context.counters.lent_packs.inc_by(loans.is_some().into());
-                return Some(Cover { level, absent, roster: excerpt.applied });
+                let cover = Cover { level, absent, roster: excerpt.applied };
+                let stands = excerpt.set.is_covered(shape, &cover);
+                assert!(
+                    stands,
+                    "a cover passes the voters' rule, in the state that it was made in"
+                );
+                return Some(cover);
             }
         }
         None

@@ -15,6 +15,7 @@ use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
 use shardwright_core::dispersal::Dispersal;
 use shardwright_core::ids::{PackId, ServerId};
+use shardwright_core::rows::MAX_PACK_BYTES;
 use shardwright_core::seal::{checksum, seal_layers};
 use shardwright_host::Lane;
 use shardwright_store::Delivery;
@@ -26,6 +27,8 @@ use crate::message::{Reply, Request};
 pub(super) const LOAN_BYTES: u64 = 32 << 20;
 /// The memory for the packs that it is borrowing, and their shares.
 pub(super) const BORROWED_BYTES: u64 = 192 << 20;
+const _: () = assert!(LOAN_BYTES >= MAX_PACK_BYTES as u64);
+const _: () = assert!(BORROWED_BYTES >= 3 * MAX_PACK_BYTES as u64);
 
 /// Where a pack can be borrowed: from these servers, in equal runs.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -76,7 +79,8 @@ impl Gateway {
     /// This server's share of a pack that has been lent out, at the top level.
     pub(crate) async fn borrow(self: Arc<Self>, pack: PackId, loans: Loans) -> Option<Delivery> {
         let (context, seat) = (&self.context, self.context.seat);
-        let is_sane = loans.len > 0 && loans.lenders.len() == seat.shape.threshold();
+        let is_sane = (1..=MAX_PACK_BYTES).contains(&loans.len)
+            && loans.lenders.len() == seat.shape.threshold();
         // The runs, the pack that they make, and the share.
         let _memory =
             self.borrowed.reserve(is_sane.then_some(u64::from(loans.len) * 3)?).await.ok()?;

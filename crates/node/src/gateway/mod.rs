@@ -30,7 +30,7 @@ use shardwright_code::Level;
 use shardwright_core::effect::Effect;
 use shardwright_core::ids::{PackId, SetId};
 use shardwright_core::record::{Action, Batch, NewPack, Record, Write};
-use shardwright_core::rows::Extent;
+use shardwright_core::rows::{Extent, MAX_PACK_BYTES};
 use shardwright_core::seal::checksum;
 use shardwright_core::session::Outcome;
 
@@ -57,6 +57,7 @@ const WRITE_OVERHEAD_BYTES: u64 = 2048;
 const BARE_BYTES: u64 = 32 << 20;
 /// The packs that this server may be coding for other gateways at once.
 const FORWARDED_BYTES: u64 = 32 << 20;
+const _: () = assert!(FORWARDED_BYTES > MAX_PACK_BYTES as u64);
 
 /// Why a set has not taken a pack.
 enum Miss {
@@ -182,7 +183,8 @@ impl Gateway {
     /// Writes extents again, in one pack, and points their values at the copies.
     pub(crate) async fn relocate(&self, extents: Vec<(Name, Extent, Bytes)>) -> Result<()> {
         self.order.room().check_write(false)?;
-        let as_move = |(name, Extent { pack, offset, .. }, bytes)| {
+        let as_move = |(name, Extent { pack, offset, len, .. }, bytes): (Name, Extent, Bytes)| {
+            assert_eq!(bytes.len(), len as usize, "a move copies the whole of its extent");
             (Action::Move { name, pack, offset }, bytes)
         };
         let packed = Packed::new(extents.into_iter().map(as_move).collect());
@@ -242,6 +244,7 @@ impl Gateway {
         bytes: &Bytes,
         purpose: Purpose,
     ) -> Result<Result<NewPack, Miss>> {
+        assert!((1..=MAX_PACK_BYTES as usize).contains(&bytes.len()), "a pack has a legal length");
         let (seat, len, checksum) = (self.context.seat, bytes.len() as u32, checksum(bytes));
         let (counters, started) = (&self.context.counters, self.context.host.now());
         let cover = match (self.context.settings.dispersal, purpose) {
@@ -296,8 +299,13 @@ impl Gateway {
     ) -> Result<Outcome> {
         let (id, set, time_ms) = (ticket.id, ticket.set, self.context.host.wall_ms());
         let batch = Batch { id, set, release: ticket.release(), time_ms, packs, writes };
-        let started = self.context.host.now();
+        assert!(batch.is_sound(), "each value has its own bytes of the batch's packs");
+        assert!(!batch.release.contains(id.sequence), "a batch is not released while it is wanted");
+        let (started, writes) = (self.context.host.now(), batch.writes.len());
         if let Effect::Decided(outcome) = self.order.propose(Record::Batch(batch)).await {
+            if matches!(&outcome, Outcome::Applied(results) if results.len() != writes) {
+                return Err(status::nonsense());
+            }
             self.context
                 .counters
                 .order_time

@@ -203,6 +203,7 @@ impl Ticket {
 
 impl Drop for Ticket {
     fn drop(&mut self) {
-        self.session.batches.lock().open.remove(&self.id.sequence);
+        let was_open = self.session.batches.lock().open.remove(&self.id.sequence);
+        assert!(was_open, "a batch id has one ticket, and is open until that is dropped");
     }
 }

@@ -45,6 +45,8 @@ pub(crate) struct Incoming {
     /// What has not been sent yet: never more than a pack. It is a copy, since the pieces that
     /// arrive are slices of much larger buffers.
     buffer: Vec<u8>,
+    /// The length of the value so far.
+    taken_bytes: u64,
     filling_since: Moment,
     large: Option<Large>,
     /// A push has failed or been abandoned, so bytes may be missing.
@@ -76,6 +78,7 @@ impl Incoming {
             memory,
             place: Some(place),
             buffer,
+            taken_bytes: 0,
             large: None,
             is_broken: false,
         })
@@ -84,6 +87,7 @@ impl Incoming {
     async fn take_in(&mut self, mut bytes: &[u8]) -> Result<()> {
         let gateway = self.gateway.clone();
         let pack_bytes = gateway.context.settings.pack_bytes as usize;
+        self.taken_bytes += bytes.len() as u64;
         while !bytes.is_empty() {
             if self.buffer.len() == pack_bytes {
                 gateway.in_time(self.send_pack()).await?;
@@ -168,6 +172,11 @@ impl Incoming {
     async fn commit(mut self, command: Command) -> Result<Position> {
         let gateway = self.gateway.clone();
         if self.large.is_none() {
+            assert_eq!(
+                self.buffer.len() as u64,
+                self.taken_bytes,
+                "a small value is all in memory"
+            );
             let queued =
                 (!self.buffer.is_empty()).then(|| gateway.backlog.enter(self.buffer.len()));
             self.place = None;
@@ -179,6 +188,8 @@ impl Incoming {
         }
         let mut large = self.large.expect("a pack has been sent");
         large.settle(0).await?;
+        let covered_bytes: u64 = large.covered.iter().map(|pack| u64::from(pack.len)).sum();
+        assert_eq!(covered_bytes, self.taken_bytes, "every byte is covered before it is ordered");
         let whole = |(pack, number): (&NewPack, u32)| Slice {
             number,
             offset: 0,

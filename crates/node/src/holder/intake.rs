@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use shardwright_code::Level;
+use shardwright_core::rows::MAX_PACK_BYTES;
 use shardwright_core::seal::{Label, Sealed};
 use shardwright_host::{Moment, Space};
 use shardwright_store::{Delivery, StoreError};
@@ -18,6 +19,8 @@ use crate::message::{Purpose, Reply, Room};
 
 /// A disk that is this far behind is treated as absent.
 const QUEUE_BYTES: u64 = 96 << 20;
+// A share of the top level is as large as its pack.
+const _: () = assert!(QUEUE_BYTES > MAX_PACK_BYTES as u64);
 const SHARE_OVERHEAD_BYTES: u64 = 512;
 /// How often an idle server looks at its free space.
 const SPACE_INTERVAL: Duration = Duration::from_millis(500);
@@ -113,7 +116,9 @@ impl Holder {
             self.context.peers.set_progress(self.shares.progress());
         }
         for (Delivery { pack, .. }, (reply, _memory)) in deliveries.iter().zip(waiting) {
-            reply(if stored { Reply::Store(self.shares.level(*pack)) } else { Reply::Full });
+            let level = self.shares.level(*pack);
+            assert!(level <= Some(self.context.seat.shape.faults()), "no share is above level F");
+            reply(if stored { Reply::Store(level) } else { Reply::Full });
         }
         let mut ledger = self.ledger.lock();
         deliveries.iter().for_each(|delivery| ledger.review(delivery.pack));

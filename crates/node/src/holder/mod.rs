@@ -16,7 +16,7 @@ use shardwright_api::{NodeState, NodeStatus};
 use shardwright_code::Level;
 use shardwright_core::ids::{Incarnation, PackId};
 use shardwright_core::index;
-use shardwright_core::ledger::{Ledger, Shelf};
+use shardwright_core::ledger::{Contradiction, Ledger, Shelf};
 use shardwright_core::rows::Pack;
 use shardwright_core::set::Excerpt;
 use shardwright_host::{Host, Moment};
@@ -91,7 +91,7 @@ impl Holder {
             context: context.clone(),
             incarnation,
             shares,
-            ledger: Mutex::new(ledger.await?),
+            ledger: Mutex::new(ledger.await??),
             intake: Intake::new(context),
             reads: Arc::new(Semaphore::new(READS_IN_FLIGHT)),
             read_threads: Arc::new(Semaphore::new(READ_THREADS)),
@@ -213,12 +213,13 @@ impl Holder {
 }
 
 impl Follower for Holder {
-    fn follow(&self, excerpt: Excerpt, changes: Changes) {
+    fn follow(&self, excerpt: Excerpt, changes: Changes) -> Result<(), Contradiction> {
+        self.ledger.lock().follow(excerpt, changes.iter().copied())?;
         self.note_shrunk(&changes);
-        self.ledger.lock().follow(excerpt, changes.into_iter());
+        Ok(())
     }
 
-    fn reload(&self, excerpt: Excerpt, table: Vec<(PackId, Pack)>) {
-        self.ledger.lock().reload(excerpt, table);
+    fn reload(&self, excerpt: Excerpt, table: Vec<(PackId, Pack)>) -> Result<(), Contradiction> {
+        self.ledger.lock().reload(excerpt, table)
     }
 }

@@ -129,6 +129,7 @@ impl Holder {
 
     async fn repair(&self, want: Want) -> Option<()> {
         let (context, Want { id, pack, held, level }) = (&self.context, want);
+        assert!(held < Some(level) && level <= pack.level, "a repair adds layers, up to the floor");
         if !self.ledger.lock().is_short(id) {
             return Some(());
         }

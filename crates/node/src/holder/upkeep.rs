@@ -60,6 +60,8 @@ impl Holder {
 }
 
 pub(super) async fn announce(holder: Arc<Holder>, order: Order) {
+    let has_caught_up = holder.caught_up.load(Ordering::Relaxed);
+    assert!(has_caught_up, "a server vouches for nothing until it knows what it owes");
     loop {
         let marks = holder.unannounced(&holder.ledger.lock());
         if let Some(marks) = marks {

@@ -74,6 +74,11 @@ impl Cache {
         extent: &Extent,
         fetch: impl Future<Output = Option<Bytes>>,
     ) -> Option<Bytes> {
-        self.values.get_or_insert_async(&key(extent), async { fetch.await.ok_or(()) }).await.ok()
+        let fetch = async {
+            let bytes = fetch.await.ok_or(())?;
+            assert_eq!(bytes.len(), extent.len as usize, "only whole extents are cached");
+            Ok::<_, ()>(bytes)
+        };
+        self.values.get_or_insert_async(&key(extent), fetch).await.ok()
     }
 }

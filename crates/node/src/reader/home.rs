@@ -17,7 +17,7 @@ use bytes::Bytes;
 use shardwright_core::ids::ServerId;
 use shardwright_core::rows::Extent;
 use shardwright_core::seal::checksum;
-use shardwright_host::{Lane, MAX_FRAME_BYTES};
+use shardwright_host::Lane;
 
 use super::Reader;
 use crate::message::{Reply, Request};
@@ -137,7 +137,6 @@ impl Reader {
         extent.set == seat.me.set(seat.shape)
             && !range.is_empty()
             && range.end <= extent.len
-            && extent.offset.checked_add(extent.len).is_some_and(|end| end <= extent.pack_len)
-            && extent.pack_len as usize <= MAX_FRAME_BYTES
+            && extent.is_sound(seat.shape)
     }
 }

@@ -24,7 +24,7 @@ use bytes::Bytes;
 use shardwright_api::Result;
 use shardwright_code::Level;
 use shardwright_core::ids::{PackId, ServerId};
-use shardwright_core::rows::{Extent, Pack};
+use shardwright_core::rows::{Extent, MAX_PACK_BYTES, Pack};
 use shardwright_core::seal::{checksum, checksum_of, seal_layers};
 use shardwright_host::Lane;
 
@@ -47,6 +47,7 @@ const DECODE_BYTES: u64 = 64 << 20;
 const RETRY_WAIT: Duration = Duration::from_millis(100);
 /// The memory for packs that are being decoded for other servers' repairs.
 const REBUILD_BYTES: u64 = 64 << 20;
+const _: () = assert!(REBUILD_BYTES >= MAX_PACK_BYTES as u64);
 
 pub(crate) struct Reader {
     context: Arc<Context>,
@@ -100,6 +101,9 @@ impl Reader {
         range: Range<usize>,
         source: Source,
     ) -> Result<Option<Claim>> {
+        assert!(extent.is_sound(self.context.seat.shape), "an extent is checked before it is read");
+        assert!(range.end <= extent.len as usize, "a read stays inside its extent");
+        let len = range.len();
         let memory = self.shelf.reserve(range.len() as u64).await?;
         let pieces = match self.cache.get(extent) {
             Some(bytes) => {
@@ -127,6 +131,8 @@ impl Reader {
                 pieces
             }
         };
+        let read_bytes: usize = pieces.iter().map(Bytes::len).sum();
+        assert_eq!(read_bytes, len, "a read gives as many bytes as it was asked for");
         Ok(Some(self.shelf.put(pieces, memory)))
     }
 
@@ -173,8 +179,11 @@ impl Reader {
             .then(|| if writer == context.seat.me { Bytes::copy_from_slice(&bytes) } else { bytes })
     }
 
-    /// A whole extent, for repair or compaction.
+    /// A whole extent, for repair or compaction. A peer may have named it.
     pub(crate) async fn read_in_background(&self, extent: &Extent) -> Option<Bytes> {
+        if !extent.is_sound(self.context.seat.shape) {
+            return None;
+        }
         Some(self.fetch(extent, 0..extent.len as usize, Lane::Background).await?.concat().into())
     }
 
@@ -192,8 +201,7 @@ impl Reader {
         responder: Responder,
     ) {
         let (reader, shape, server) = (self.clone(), self.context.seat.shape, responder.asker);
-        let sane =
-            pack.len > 0 && u64::from(pack.len) <= REBUILD_BYTES && *layers.end() <= shape.faults();
+        let sane = pack.is_sound(shape) && !layers.is_empty() && *layers.end() <= shape.faults();
         self.context.host.spawn(async move {
             let rebuild = async {
                 let _memory =

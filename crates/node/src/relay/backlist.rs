@@ -36,6 +36,8 @@ impl Backlist {
 
     pub(crate) fn push(&mut self, applied: u64, set: SetId, id: PackId, pack: Option<Pack>) {
         let recent = self.sets.entry(set).or_default();
+        let last = recent.rows.back().map_or(self.start, |&(last, ..)| last);
+        assert!(applied >= last, "changes are kept in the order of the log");
         if recent.rows.len() == self.limit {
             recent.forgotten = recent.rows.pop_front().expect("the limit is at least 1").0;
         }

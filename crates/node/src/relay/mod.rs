@@ -159,6 +159,7 @@ impl Relay {
         if relation != Relation::Consistent {
             return None;
         }
+        assert!(state.head.applied >= follow.since, "a subscriber is never sent an older state");
         let Some(excerpt) = state.head.excerpt(set) else {
             let is_removed = state.head.catalog.is(set, Phase::Removed);
             return Some(if is_removed { News::Removed } else { News::Unknown });

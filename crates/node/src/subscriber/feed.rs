@@ -91,8 +91,23 @@ impl Feed {
                 Ok(Step::Incomplete)
             }
             News::Removed => Err(Stop::Removed),
-            News::Update(update) => Ok(self.take(*update)),
+            News::Update(update) if self.is_sound(&update) => Ok(self.take(*update)),
+            News::Update(_) => {
+                tracing::warn!("a relay's update was refused: it is malformed");
+                host.sleep(INTERVAL).await;
+                Ok(Step::Incomplete)
+            }
         }
+    }
+
+    /// Whether an update has the right form. The ledger then checks that it can follow the last.
+    fn is_sound(&self, Update { excerpt, catalog, changes, .. }: &Update) -> bool {
+        let shape = self.context.seat.shape;
+        let mut sets = catalog.iter().flat_map(|catalog| catalog.phases.keys());
+        excerpt.shape == shape
+            && excerpt.set.is_sound(shape, excerpt.applied)
+            && sets.all(|set| set.exists_in(shape))
+            && changes.iter().all(|(_, pack)| pack.is_none_or(|pack| pack.is_sound(shape)))
     }
 
     fn take(&mut self, update: Update) -> Step {
@@ -130,23 +145,32 @@ pub(super) async fn run(
     follower: Arc<dyn Follower>,
 ) -> Result<(), Stop> {
     let (context, mut urgent) = (&subscriber.context, Vec::new());
-    let mut feed =
-        Feed::new(context.clone(), subscriber.uplink.clone(), Some(subscriber.excerpt()));
+    let resume =
+        || Feed::new(context.clone(), subscriber.uplink.clone(), Some(subscriber.excerpt()));
+    let mut feed = resume();
     loop {
         urgent.append(&mut subscriber.urgent.take());
         urgent.retain(|caller| !caller.is_closed());
-        let excerpt = match feed.step(!urgent.is_empty()).await? {
+        let followed = match feed.step(!urgent.is_empty()).await? {
             Step::Incomplete => continue,
-            Step::Nothing => None,
+            Step::Nothing => Ok(None),
             Step::Changes(excerpt, changes) => {
-                follower.follow(excerpt.clone(), changes);
-                Some(excerpt)
+                follower.follow(excerpt.clone(), changes).map(|()| Some(excerpt))
             }
             Step::Table(excerpt, table) => {
                 tracing::debug!("missed too many changes, and loaded the pack table afresh");
                 let (follower, loaded) = (follower.clone(), excerpt.clone());
-                context.host.blocking(move || follower.reload(loaded, table)).await;
-                Some(excerpt)
+                let reloaded = context.host.blocking(move || follower.reload(loaded, table));
+                reloaded.await.map(|()| Some(excerpt))
+            }
+        };
+        let excerpt = match followed {
+            Ok(excerpt) => excerpt,
+            Err(contradiction) => {
+                tracing::warn!("a relay's update was refused: {contradiction}");
+                feed = resume();
+                context.host.sleep(INTERVAL).await;
+                continue;
             }
         };
         if let Some(excerpt) = excerpt {
@@ -154,6 +178,8 @@ pub(super) async fn run(
             if order::is_superseded(&excerpt, context.seat.me, incarnation, tenure)? {
                 return Err(order::superseded());
             }
+            let is_later = excerpt.applied >= subscriber.excerpt().applied;
+            assert!(is_later, "a subscriber's state never goes back");
             *subscriber.sizes.lock() = feed.sizes.clone();
             subscriber.excerpt.set(excerpt);
         }

@@ -32,6 +32,7 @@ use crate::context::{Context, Stop};
 use crate::message::Room;
 use crate::order::Follower;
 use crate::relay::{self, Errand, Relayed};
+use crate::status::nonsense;
 use crate::watch::Watch;
 
 const PAGE_PATIENCE: Duration = Duration::from_secs(2);
@@ -158,8 +159,4 @@ impl Subscriber {
     pub(crate) fn sizes(&self) -> BTreeMap<SetId, Size> {
         self.sizes.lock().clone()
     }
-}
-
-fn nonsense() -> Error {
-    Error::Unavailable("a voter's answer made no sense".into())
 }

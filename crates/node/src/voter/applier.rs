@@ -145,7 +145,7 @@ impl Applier {
         }
         backlist.retain(|set| state.head.sets.contains_key(&set));
         drop(backlist);
-        self.follower.follow(state.head.voters_excerpt(), ours);
+        self.follower.follow(state.head.voters_excerpt(), ours)?;
         self.publish(state)?;
         self.checkpoint_if_due();
         Ok(())
@@ -175,7 +175,7 @@ impl Applier {
         tracing::info!(index = state.head.applied, "installed a snapshot");
         self.dirty = Some((0, self.voter.context.host.now()));
         self.voter.backlist.lock().restart(state.head.applied);
-        self.follower.reload(state.head.voters_excerpt(), state.packs(SetId::FIRST)?);
+        self.follower.reload(state.head.voters_excerpt(), state.packs(SetId::FIRST)?)?;
         Ok(())
     }
 
@@ -185,6 +185,8 @@ impl Applier {
         if order::is_superseded(&excerpt, context.seat.me, self.incarnation, tenure)? {
             self.voter.is_superseded.store(true, Ordering::Relaxed);
         }
+        let is_later = state.head.applied >= self.voter.state.peek(|last| last.head.applied);
+        assert!(is_later, "the state that readers see never goes back");
         self.voter.state.set(state);
         Ok(())
     }
@@ -235,6 +237,7 @@ async fn flush(voter: Arc<Voter>, mut sealed: mpsc::Receiver<Arc<Head>>) -> Resu
             host.sleep(CRAMPED_INTERVAL).await;
         }
         drop(wait);
+        assert!(head.applied >= voter.checkpoint.get().applied, "checkpoints never go back");
         voter.checkpoint.set(head.clone());
         voter.tell(Event::Checkpointed(head.applied)).await;
     }

@@ -43,6 +43,8 @@ const LOG_OVERDRAFT: u64 = 4;
 const IDLE_TICKS: u64 = 3;
 /// A leader resigns when its disk has held it up for this many ticks on end: ten seconds.
 const STALL_TICKS: u64 = 500;
+// A log that is kept for a snapshot may use all but one part, and must still exceed its limit.
+const _: () = assert!(LOG_OVERDRAFT > 2);
 
 pub(super) enum Event {
     Tick,
@@ -316,6 +318,9 @@ impl Driver {
                 }
                 self.release_votes();
             }
+            // No follower can have more of this leader's log than there is.
+            MessageType::MsgAppendResponse
+                if message.term == raft.term && message.index > raft.raft_log.last_index() => {}
             _ if self.leading.is_excess(raft, &message) => {}
             MessageType::MsgTimeoutNow if !election::is_able(raft) => {}
             MessageType::MsgAppend if !message.entries.is_empty() && self.is_swamped() => {}
@@ -346,6 +351,8 @@ impl Driver {
             self.voter.context.peers.raise_term(self.raft.raft.term);
             let mut ready = self.raft.ready();
             self.leading.confirmed(ready.take_read_states());
+            let may_send = ready.messages().is_empty() || self.raft.raft.state == StateRole::Leader;
+            assert!(may_send, "only a leader sends before its own write is durable");
             self.send(ready.take_messages());
             let (committed, number) = (ready.take_committed_entries(), ready.number());
             // A heartbeat's answer promises nothing about the disk, and reads wait for it.
@@ -393,7 +400,8 @@ impl Driver {
             job = Job { after: Some(installed), writes: vec![LogWrite::Reset(base)] };
         }
         let entries: Vec<_> = ready.take_entries().into_iter().map(wire::stored_entry).collect();
-        if !entries.is_empty() {
+        if let Some(first) = entries.first() {
+            assert!(first.index > self.handed, "a committed entry is never replaced");
             self.raft.mut_store().append(&entries, self.voter.context.host.now());
             job.writes.push(LogWrite::Entries(entries));
         }
@@ -428,6 +436,7 @@ impl Driver {
             if index <= self.handed {
                 continue;
             }
+            assert_eq!(index, self.handed + 1, "the applier is handed every entry, in order");
             self.handed = index;
             let mut membership = None;
             if entry_type == EntryType::EntryConfChangeV2 {
@@ -436,6 +445,7 @@ impl Driver {
                 let state =
                     state.map_err(|error| Stop::Fatal(format!("Raft entry {index}: {error}")))?;
                 membership = Some(wire::membership(state));
+                self.retire_if_unseated();
             }
             committed.push(Committed { index, term, data, membership });
         }
@@ -449,6 +459,14 @@ impl Driver {
             let _ = self.applies.send(Apply::Entries(committed));
         }
         Ok(())
+    }
+
+    /// The library lets a leader stay in office after its own removal, and then panics.
+    fn retire_if_unseated(&mut self) {
+        let raft = &mut self.raft.raft;
+        if !raft.promotable() && raft.state != StateRole::Follower {
+            raft.become_follower(raft.term, raft::INVALID_ID);
+        }
     }
 
     fn send(&mut self, messages: Vec<Message>) {
@@ -487,6 +505,7 @@ impl Driver {
             index <= expendable && (is_old || bytes > limit) && !is_pinned && bytes > least_bytes
         });
         if let Some(base) = base {
+            assert!(base.index <= self.checkpointed, "an entry stays until a checkpoint holds it");
             let job = Job { after: None, writes: vec![LogWrite::Compact(base)] };
             self.after_persisting(Some(job), Held::default());
         }

@@ -38,9 +38,11 @@ pub(super) fn config(settings: &Settings) -> raft::Config {
     }
 }
 
-/// To stand, Raft reads its unapplied entries, and a snapshot on its way to disk has none.
+/// To stand, Raft reads its unapplied entries, and a snapshot on its way to disk has none. To
+/// take office it needs its whole log on disk, and a lone voter takes office as soon as it stands.
 pub(super) fn is_able(raft: &Raft<Log>) -> bool {
-    raft.raft_log.applied >= raft.raft_log.store.base_index()
+    let log = &raft.raft_log;
+    log.applied >= log.store.base_index() && log.persisted == log.last_index()
 }
 
 pub(super) struct Election {

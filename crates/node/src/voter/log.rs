@@ -62,6 +62,11 @@ impl Log {
     /// Adds entries, in place of any from the first one's index on.
     pub(super) fn append(&mut self, entries: &[Entry], now: Moment) {
         let Some(first) = entries.first() else { return };
+        let is_next = self.offset(first.index) <= self.entries.len();
+        assert!(
+            is_next && entries.is_sorted_by(|a, b| a.index + 1 == b.index),
+            "the log has no gaps"
+        );
         self.end_bytes -= self.bytes_after(first.index - 1);
         self.entries.truncate(self.offset(first.index));
         for entry in entries {

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use protobuf::ProtobufEnum;
 use raft::eraftpb::{self, ConfState, EntryType, Message, MessageType};
 use serde::{Deserialize, Serialize};
-use shardwright_core::ids::ServerId;
+use shardwright_core::ids::{COUNTER_LIMIT, ServerId};
 use shardwright_core::membership::{Membership, RaftId, server_of};
 use shardwright_core::recovery::election::Runs;
 use shardwright_core::recovery::lineage::Lineage;
@@ -71,6 +71,22 @@ impl RaftMessage {
         self.from
     }
 
+    /// Whether its numbers agree with each other. The library takes that for granted, and panics
+    /// if they do not.
+    fn is_sound(&self, kind: MessageType) -> bool {
+        let numbers = [self.term, self.index, self.commit, self.reject.unwrap_or(0)];
+        let entry_terms = self.entries.iter().map(|&(term, ..)| term);
+        let terms = [self.log_term].into_iter().chain(entry_terms.clone()).chain([self.term]);
+        // The library gives term 0 to every index that its log lacks, so that term would match them.
+        let has_terms = entry_terms.chain([self.term]).all(|term| term > 0)
+            && (kind != MessageType::MsgAppend || self.index == 0 || self.log_term > 0);
+        self.from != raft::INVALID_ID
+            && self.from != self.to
+            && numbers.iter().all(|&number| number < COUNTER_LIMIT)
+            && terms.is_sorted()
+            && has_terms
+    }
+
     /// The library's message, unless this is nothing that `sender` could have sent.
     pub(super) fn receive(self, sender: ServerId) -> Option<Received> {
         let kind = MessageType::from_i32(self.kind.into())?;
@@ -87,8 +103,7 @@ impl RaftMessage {
                 | MessageType::MsgSnapshot
                 | MessageType::MsgTimeoutNow
         );
-        let fits = self.index.checked_add(self.entries.len() as u64 + 1).is_some();
-        if !between_servers || !fits || self.term == 0 || server_of(self.from) != sender {
+        if !between_servers || !self.is_sound(kind) || server_of(self.from) != sender {
             return None;
         }
         let entries = self.entries.into_iter().zip(self.index + 1..);
@@ -147,4 +162,42 @@ pub(super) fn snapshot(base: Base, membership: &Membership) -> eraftpb::Snapshot
     (metadata.index, metadata.term) = (base.index, base.term);
     metadata.set_conf_state(conf_state(membership));
     snapshot
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn is_taken(change: fn(&mut RaftMessage)) -> bool {
+        let append = Message {
+            msg_type: MessageType::MsgAppend,
+            from: 1 << 16,
+            to: 1 << 16 | 1,
+            term: 5,
+            index: 9,
+            log_term: 3,
+            ..Message::default()
+        };
+        let mut append = RaftMessage::new(append, Lineage::default(), None);
+        append.entries = vec![(3, 0, Bytes::new()), (5, 0, Bytes::new())];
+        change(&mut append);
+        append.receive(ServerId(0)).is_some()
+    }
+
+    #[test]
+    fn a_message_whose_numbers_disagree_never_reaches_the_library() {
+        assert!(is_taken(|_| ()));
+        assert!(is_taken(|first| (first.index, first.log_term) = (0, 0)));
+        let mistakes: [fn(&mut RaftMessage); 8] = [
+            |append| append.log_term = 0,
+            |append| append.log_term = 4,
+            |append| append.entries.reverse(),
+            |append| append.term = 4,
+            |append| append.term = u64::MAX,
+            |append| append.index = u64::MAX - 1,
+            |append| append.from = 0,
+            |append| append.to = append.from,
+        ];
+        assert_eq!(mistakes.map(is_taken), [false; 8]);
+    }
 }

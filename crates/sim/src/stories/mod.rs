@@ -84,6 +84,25 @@ fn a_server_stands_for_election_with_nothing_after_its_snapshot() {
     });
 }
 
+/// The leader resigns, and would win its next election at once, with entries still on their way.
+#[test]
+fn a_lone_server_outlives_a_disk_that_hangs() {
+    let options = Options { shape: Shape::new(1).ok(), sets: Some(1), ..Options::default() };
+    for seed in 0..10 {
+        let report = simulate(seed, options, async |_, cluster| {
+            found(cluster.clone()).await;
+            cluster.server(0).timing.lock().disk_delay = Duration::from_secs(20);
+            let (_, node) = cluster.process(0).expect("it runs");
+            let create = Command::CreateBucket { bucket: "late".into(), is_public: false };
+            node.execute(create).await.expect_err("the disk hangs");
+            until(&cluster, || node.status().leader.is_none()).await;
+            cluster.server(0).timing.lock().disk_delay = Duration::ZERO;
+            check::serves(&cluster, &[0]).await;
+        });
+        assert_eq!(report.failure, None, "seed {seed}");
+    }
+}
+
 #[test]
 fn a_rejoined_server_that_says_it_is_up_makes_a_majority_after_a_power_cut() {
     tell(async |cluster| {
