@@ -307,3 +307,6 @@ whole log is durable. Test: `a_lone_server_outlives_a_disk_that_hangs`.
 
 **The tests ran a server that had the simulator's flaws built in,** though none was planted.
 [One test command](test-command.md) explains how. Test: `a_build_of_the_whole_workspace_has_no_flaws_unless_it_asks_for_them`.
+
+**The frame fuzzer halted its own cluster,** in three runs of eleven. It sent made-up histories from a voter's seat that it
+took to be harmless, and the voters rightly stopped. They now come from a server of another set, which must be ignored.

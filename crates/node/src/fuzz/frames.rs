@@ -31,6 +31,9 @@ use crate::{LsmDir, Node, Seat, Settings, Surroundings, format};
 
 const SERVERS: u16 = 5;
 const STRANGER: ServerId = ServerId(SERVERS - 1);
+/// A server of another set. Any voter's seat can halt the cluster with a made-up history, even
+/// [`STRANGER`], but this one must not be able to.
+const OUTSIDER: ServerId = ServerId(SERVERS);
 const MUTANTS_PER_FRAME: usize = 8;
 pub(super) const PATIENCE: Duration = Duration::from_secs(120);
 
@@ -140,7 +143,7 @@ impl Meddler {
                 Some(Envelope {
                     body: Body::Halted(_) | Body::Notice(Notice::History { .. }),
                     ..
-                }) => STRANGER,
+                }) => OUTSIDER,
                 Some(Envelope { body: Body::Request(_, Request::Rejoin(_)), .. }) => STRANGER,
                 Some(mutant) if mutant.stamp != stamp => STRANGER,
                 _ => sent.from,
