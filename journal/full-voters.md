@@ -11,6 +11,9 @@ Refusing keys early was the small part. A delete *takes* room at first: an entry
 key, and a tombstone as long again. Room comes back only when compaction has carried the tombstone to the row that it hides, and
 compaction wrote a whole level before it freed any of it.
 
+With three servers on disks of 32 MiB, the old binary answered `no leader has been elected` in each test that fills them. With two
+followers' logs stalled, 40 MiB of deletes put 42,242,048 bytes into the leader's log.
+
 ## What was chosen
 
 | question | choice | rejected |
@@ -41,6 +44,7 @@ rounds of fixes. Each of these was a separate way to wedge:
 - **Voters do not fill together.** Their indexes differ by their garbage, so one reached zero while the majority still had room, and
   could never apply the deletes.
 - **A slice could end only between two tables,** so one large run above a sparse table still did not fit.
+- **Flushes ran ahead of a compaction that had only just begun,** since it counted as under way only after its first step.
 - **The ballast was spent in 14 ms,** between two ticks of the driver. Room is now judged before every round while it is scarce.
 
 ## What is left

@@ -181,7 +181,12 @@ impl Driver {
                     self.persisted(done);
                 }
             }
-            Event::Checkpointed(index) => self.checkpointed = self.checkpointed.max(index),
+            Event::Checkpointed(index) => {
+                self.checkpointed = self.checkpointed.max(index);
+                if self.voter.is_cramped() {
+                    self.compact_log();
+                }
+            }
             Event::Fetched(fetched) => {
                 self.is_fetching = false;
                 if let Some(fetched) = fetched {

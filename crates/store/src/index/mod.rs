@@ -167,7 +167,10 @@ impl LsmIndex {
             Some(basis.epoch),
             &mut builder,
             |tree, run| tree.fresh.insert(0, run),
-            |state| state.release_sealed(flushed),
+            |state| {
+                state.release_sealed(flushed);
+                state.is_compacting = true;
+            },
         )
     }
 

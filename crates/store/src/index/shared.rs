@@ -34,7 +34,8 @@ pub struct State {
     /// Tables and memtables that only views still need. Freeing them can take a while, so it is
     /// left to the compactor and the flusher, not to whoever drops the last view.
     pub retired: Vec<Arc<dyn Any + Send + Sync>>,
-    /// Whether compaction has work, and room to do it in now or soon.
+    /// Whether compaction may have work, and room to do it in now or soon. That is assumed after a
+    /// flush, since the step that finds out can take a long time.
     pub is_compacting: bool,
     /// What left the manifest in doubt.
     pub fault: Option<StoreError>,
