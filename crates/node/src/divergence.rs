@@ -76,8 +76,17 @@ pub(crate) async fn publish(context: Arc<Context>) -> Result<(), Stop> {
     }
 }
 
-/// Says so if this server has halted, or has lately heard from a voter that has.
+/// Whether this server has halted, or has lately heard from a voter that has.
+pub(crate) fn is_known(context: &Context) -> bool {
+    context.peers.is_halted() || context.peers.halted_peer().is_some()
+}
+
+/// Says so if a fork is known. The operator will then stop this server and may want to keep its
+/// history, so it is silent for the moment that it takes to unmark an outdated disk.
 pub(crate) fn problem(context: &Context) -> Option<String> {
+    if context.booting.is_outdated() {
+        return None;
+    }
     if let Some(divergence) = context.peers.divergence() {
         return Some(divergence.explain());
     }

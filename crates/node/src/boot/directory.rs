@@ -15,7 +15,7 @@ use shardwright_store::{Base, RaftLog, ShareStore, StoreError, note};
 
 use super::memory::MEMORY;
 use crate::context::{Context, Stop};
-use crate::divergence::DIVERGED;
+use crate::divergence::{self, DIVERGED};
 use crate::voter::Durable;
 use crate::{IndexDir, Seat};
 
@@ -155,7 +155,7 @@ pub(super) fn load(context: &Context) -> Result<Contents, Stop> {
     let incarnation = load_identity(seat, disk)?;
     let mut durable = None;
     if seat.is_voter() {
-        if exists(disk, OUTDATED)? {
+        if is_outdated(context)? {
             return Err(Stop::Restart("this disk is known to be an old copy".into()));
         }
         let loaded = Durable::load(context, incarnation)?;
@@ -186,6 +186,14 @@ pub(super) fn load_identity(expected: Seat, disk: &dyn Disk) -> Result<Incarnati
     Ok(incarnation)
 }
 
+pub(super) fn is_outdated(context: &Context) -> Result<bool, Stop> {
+    exists(&*context.disk, OUTDATED)
+}
+
+pub(super) fn unmark_as_outdated(context: &Context) -> Result<(), Stop> {
+    remove(&*context.disk, OUTDATED)
+}
+
 pub(super) fn is_suspect(context: &Context) -> Result<bool, Stop> {
     exists(&*context.disk, SUSPECT)
 }
@@ -193,7 +201,8 @@ pub(super) fn is_suspect(context: &Context) -> Result<bool, Stop> {
 /// Tells the next run why this one gave up. The marks are empty files, so a full disk can nearly
 /// always take them. Without them the next run finds the same trouble again.
 pub(crate) fn mark_as_doubtful(context: &Context) -> Result<(), Stop> {
-    let is_outdated = context.seat.is_voter() && context.peers.is_accused();
+    let is_outdated =
+        context.seat.is_voter() && context.peers.is_accused() && !divergence::is_known(context);
     let path = if is_outdated { OUTDATED } else { SUSPECT };
     plant_discarded_identity(context)?;
     match context.disk.create(path).map_err(|error| StoreError::io(path, error)) {

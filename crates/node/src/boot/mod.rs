@@ -51,16 +51,26 @@ pub(crate) struct Booting {
     /// It is 0 until a data directory has been loaded.
     incarnation: Watch<Incarnation>,
     obstacle: Watch<Option<String>>,
+    /// An earlier run has marked the Raft log as an old copy.
+    is_outdated: Watch<bool>,
 }
 
 impl Booting {
     pub(crate) fn new() -> Booting {
-        Booting { incarnation: Watch::new(Incarnation::default()), obstacle: Watch::new(None) }
+        Booting {
+            incarnation: Watch::new(Incarnation::default()),
+            obstacle: Watch::new(None),
+            is_outdated: Watch::new(false),
+        }
     }
 
     /// What keeps the server from starting, if it knows.
     pub(crate) fn obstacle(&self) -> Option<String> {
         self.obstacle.get()
+    }
+
+    pub(crate) fn is_outdated(&self) -> bool {
+        self.is_outdated.get()
     }
 
     fn explain(&self, obstacle: String) {
@@ -102,6 +112,10 @@ async fn start(context: &Arc<Context>) -> Result<Loaded, Stop> {
     let memory: Option<Memory> = on_disk(context, |context| recall(context, MEMORY)).await?;
     let Memory { witness, followed } = memory.unwrap_or_default();
     *context.followed.lock() = followed;
+    if on_disk(context, directory::is_outdated).await? {
+        context.booting.is_outdated.set(true);
+        context.spawn_vital(reinstate_after_fork(context.clone()));
+    }
     let has_diverged = on_disk(context, divergence::recall).await?;
     peers.listen(witness);
     context.spawn_vital(divergence::publish(context.clone()));
@@ -176,6 +190,7 @@ async fn load(context: &Arc<Context>) -> Result<Option<Contents>, Stop> {
 }
 
 fn adopt(context: &Arc<Context>, contents: &Contents) {
+    context.booting.is_outdated.set(false);
     context.booting.incarnation.set(contents.incarnation);
     context.booting.obstacle.set(None);
     context.peers.raise_term(contents.durable.as_ref().map_or(0, |durable| durable.term()));
@@ -225,6 +240,21 @@ fn any_voter(context: &Context) -> ServerId {
 async fn await_accusation(context: Arc<Context>) -> Result<(), Stop> {
     let peer = context.peers.accuser().await;
     Err(Stop::Restart(format!("this disk is an old one: server {peer} has seen it get further")))
+}
+
+/// When two histories meet, the old disk that caused the fork is often recognised first. But it has
+/// gone on to commit the second history, which has no majority without it. So once a fork is known,
+/// the disk no longer counts as outdated, and the operator can keep either side.
+async fn reinstate_after_fork(context: Arc<Context>) -> Result<(), Stop> {
+    while !divergence::is_known(&context) {
+        if !context.booting.is_outdated() {
+            return Ok(());
+        }
+        context.host.sleep(PING_INTERVAL).await;
+    }
+    on_disk(&context, directory::unmark_as_outdated).await?;
+    context.booting.is_outdated.set(false);
+    Ok(())
 }
 
 /// Damage would otherwise lie unseen until a restart, perhaps of many servers at once.
