@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::ensure;
 
+use crate::harness::files::{raft_tail, remove};
 use crate::harness::{Cluster, KIB, Load, MIB, UNCACHED, Value, Values, eventually, files};
 
 const PACKS: u64 = 40;
@@ -120,15 +121,6 @@ fn tables(dir: &Path) -> Vec<PathBuf> {
     files::under(&dir.join("index")).into_iter().filter(is_table).collect()
 }
 
-/// The newest file of the Raft log with anything in it, and where the zeros at its end begin.
-fn raft_tail(dir: &Path) -> (PathBuf, u64) {
-    let end = |file: PathBuf| {
-        let last = fs::read(&file).unwrap().iter().rposition(|&byte| byte != 0)?;
-        Some((file, last as u64 + 1))
-    };
-    files::under(&dir.join("raft")).into_iter().rev().find_map(end).unwrap()
-}
-
 fn rot_the_raft_log(dir: &Path) {
     files::flip(&files::under(&dir.join("raft"))[0], [1000]);
 }
@@ -138,10 +130,6 @@ fn rot_the_index(dir: &Path) {
     for table in tables(dir).into_iter().filter(is_written) {
         files::flip(&table, [files::len(&table) / 3]);
     }
-}
-
-fn remove(path: PathBuf) {
-    fs::remove_file(&path).or_else(|_| fs::remove_dir_all(&path)).unwrap();
 }
 
 /// One test for each row: when the harm is done, the incarnation that results, and the harm.

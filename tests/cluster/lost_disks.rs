@@ -1,32 +1,22 @@
 //! Servers that come back with an empty disk, or with an old copy of their own.
 
 use std::fs;
-use std::path::PathBuf;
 
 use anyhow::ensure;
 use futures::future::join_all;
 use shardwright_client::{LogQuery, NodeState, NodeStatus, Status};
 
-use crate::harness::{BUCKET, Cluster, KIB, Load, MIB, UNCACHED, Values, eventually, files};
+use crate::harness::{BUCKET, Cluster, KIB, Load, MIB, UNCACHED, Values, eventually};
 
 const SIZES: [usize; 6] = [0, 1, 4 * KIB, 100_003, 500_000, 4 * MIB + 1];
-
-fn backup_dir(cluster: &Cluster, id: usize) -> PathBuf {
-    cluster.site.path(&format!("backup-{id}"))
-}
 
 /// Takes what a snapshot of the volume would.
 fn back_up(cluster: &mut Cluster, ids: &[usize]) {
     for &id in ids {
         cluster.pause(&[id]);
-        files::copy(cluster.data_dir(id), &backup_dir(cluster, id));
+        cluster.back_up(id);
         cluster.resume(&[id]);
     }
-}
-
-fn restore(cluster: &Cluster, ids: &[usize]) {
-    cluster.wipe(ids);
-    ids.iter().for_each(|&id| files::copy(&backup_dir(cluster, id), cluster.data_dir(id)));
 }
 
 fn reborn(status: &Status) -> Vec<usize> {
@@ -99,7 +89,7 @@ async fn twelve_old_disks_come_back_as_new_incarnations_under_load() {
 
     let mut load = Load::start(&cluster).await;
     cluster.kill(&old);
-    restore(&cluster, &old);
+    old.iter().for_each(|&id| cluster.restore(id));
     cluster.start(&old);
     cluster.recovered().await;
     cluster.until(old[0], "new incarnations", |status| reborn(status) == old).await;
@@ -131,7 +121,7 @@ async fn an_old_disk_is_recognised_after_the_whole_cluster_was_killed() {
     }
 
     cluster.kill(&[2, 3, 4]);
-    restore(&cluster, &[2]);
+    cluster.restore(2);
     cluster.start(&[3]);
     cluster.until(3, "the witness to start", |status| status.problem.is_some()).await;
     cluster.start(&[0, 1, 2]);
@@ -147,14 +137,14 @@ async fn the_disk_of_a_former_incarnation_is_not_taken_back() {
     let mut values = Values::write(&cluster.client(), SIZES).await;
     // This copy is exact, and stale only because its server has been replaced since.
     cluster.kill(&[0]);
-    files::copy(cluster.data_dir(0), &backup_dir(&cluster, 0));
+    cluster.back_up(0);
     cluster.wipe(&[0]);
     cluster.start(&[0]);
     values.write_more(&cluster.client(), SIZES).await;
     cluster.settled().await;
 
     cluster.kill(&[0]);
-    restore(&cluster, &[0]);
+    cluster.restore(0);
     cluster.start(&[0]);
     cluster.rejoined(0, 3).await;
     cluster.recovered().await;
@@ -163,7 +153,7 @@ async fn the_disk_of_a_former_incarnation_is_not_taken_back() {
 }
 
 /// Every server says what is wrong, and answers each kind of request with 503 and that reason.
-async fn assert_all_refuse(cluster: &mut Cluster, key: &str, reason: &str) {
+pub async fn assert_all_refuse(cluster: &mut Cluster, key: &str, reason: &str) {
     for id in cluster.all() {
         let explains =
             |status: &Status| status.problem.as_ref().is_some_and(|it| it.contains(reason));
@@ -194,7 +184,7 @@ async fn with_thirteen_disks_lost_the_cluster_refuses_until_one_is_found() {
     let spared = cluster.leader_and_others(12).await;
     let lost = cluster.all_but(&spared);
     cluster.kill(&lost);
-    files::copy(cluster.data_dir(lost[0]), &backup_dir(&cluster, lost[0]));
+    cluster.back_up(lost[0]);
     cluster.wipe(&lost);
     cluster.start(&lost);
     assert_all_refuse(&mut cluster, key, "13 of 25 servers have lost their disks").await;
@@ -203,7 +193,7 @@ async fn with_thirteen_disks_lost_the_cluster_refuses_until_one_is_found() {
     assert_all_refuse(&mut cluster, key, "13 of 25 servers have lost their disks").await;
 
     cluster.kill(&lost[..1]);
-    restore(&cluster, &lost[..1]);
+    cluster.restore(lost[0]);
     cluster.start(&lost[..1]);
     cluster.recovered().await;
     cluster.depend_on(&lost);
@@ -221,13 +211,13 @@ async fn an_empty_directory_without_a_majority_does_not_cost_a_server_its_seat()
     let followers = cluster.all_but(&[leader]);
     let unmounted = &followers[..1];
     cluster.kill(&followers);
-    files::copy(cluster.data_dir(unmounted[0]), &backup_dir(&cluster, unmounted[0]));
+    cluster.back_up(unmounted[0]);
     cluster.wipe(unmounted);
     cluster.start(unmounted);
     cluster.until(leader, "the leader to give up", |status| status.leader.is_none()).await;
 
     cluster.kill(&[leader, unmounted[0]]);
-    restore(&cluster, unmounted);
+    cluster.restore(unmounted[0]);
     cluster.start(&[leader, unmounted[0]]);
     assert!(reborn(&cluster.settled().await).is_empty());
     values.check(&cluster.client()).await;

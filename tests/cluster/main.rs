@@ -31,6 +31,7 @@ mod objects;
 mod operations;
 mod order;
 mod outages;
+mod recovery;
 mod security;
 mod senseless_requests;
 #[cfg(target_os = "linux")]

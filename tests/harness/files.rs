@@ -45,6 +45,20 @@ pub fn flip(file: &Path, offsets: impl IntoIterator<Item = u64>) {
     }
 }
 
+/// The newest file of the Raft log with anything in it, and where the zeros at its end begin.
+pub fn raft_tail(dir: &Path) -> (PathBuf, u64) {
+    let end = |file: PathBuf| {
+        let last = fs::read(&file).unwrap().iter().rposition(|&byte| byte != 0)?;
+        Some((file, last as u64 + 1))
+    };
+    under(&dir.join("raft")).into_iter().rev().find_map(end).unwrap()
+}
+
+/// Removes a file, or a directory with all that is in it.
+pub fn remove(path: PathBuf) {
+    fs::remove_file(&path).or_else(|_| fs::remove_dir_all(&path)).unwrap();
+}
+
 pub fn edit(file: &Path) -> fs::File {
     fs::File::options().read(true).write(true).open(file).unwrap()
 }

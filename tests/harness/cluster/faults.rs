@@ -1,12 +1,13 @@
 //! What a test can do to servers. One that ends when nothing was done to it fails the test.
 
 use std::fs;
+use std::path::PathBuf;
 use std::process::{Command, ExitStatus};
 
 use rustix::process::Signal;
 
 use super::{Cluster, Server};
-use crate::harness::Process;
+use crate::harness::{Process, files};
 
 impl Cluster {
     /// Starts dead servers with the ordinary command, and does not wait for them.
@@ -54,6 +55,25 @@ impl Cluster {
             fs::remove_dir_all(self.data_dir(id)).unwrap();
             fs::create_dir(self.data_dir(id)).unwrap();
         }
+    }
+
+    /// Copies the directory of a dead or paused server, in place of any earlier copy.
+    pub fn back_up(&self, id: usize) {
+        assert!(!matches!(self.servers[id], Server::Running(_)), "server {id} is running");
+        if self.backup_dir(id).exists() {
+            fs::remove_dir_all(self.backup_dir(id)).unwrap();
+        }
+        files::copy(self.data_dir(id), &self.backup_dir(id));
+    }
+
+    /// Replaces a dead server's directory by its copy.
+    pub fn restore(&self, id: usize) {
+        self.wipe(&[id]);
+        files::copy(&self.backup_dir(id), self.data_dir(id));
+    }
+
+    fn backup_dir(&self, id: usize) -> PathBuf {
+        self.site.path(&format!("backup-{id}"))
     }
 
     /// Waits for a server to end by itself. Any other server that does so fails the test.

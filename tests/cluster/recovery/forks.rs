@@ -1,0 +1,228 @@
+//! One disk loses its latest writes while the F other servers that hold them are cut off.
+//!
+//! That is F+1 failures, and no protocol can tell it from a restart: the rest elect a leader and
+//! write a second history. When the sides meet, they must stop and say so, and keep both histories.
+
+use std::fs;
+use std::time::Duration;
+
+use shardwright_client::Status;
+
+use super::{SIZES, Setback, write_in_turn};
+use crate::faults::proxy::{Proxy, both_ways};
+use crate::harness::monitoring::watch;
+use crate::harness::{BUCKET, Cluster, KIB, UNCACHED, Value, Values, files, succeeds};
+use crate::lost_disks::assert_all_refuse;
+
+/// They miss the first history, and write the second with the harmed server.
+const AWAY: [usize; 2] = [0, 1];
+const HARMED: usize = 2;
+/// They write the first history with the harmed server, and are then cut off.
+const HOLDERS: [usize; 2] = [3, 4];
+const SECOND_SIDE: [usize; 3] = [0, 1, 2];
+
+/// With these, a few hundred writes leave nothing of the log where the histories part.
+const SHORT_LOG: [(&str, usize); 3] =
+    [("log_keep_ms", 0), ("log_keep_bytes", 4 * KIB), ("checkpoint_bytes", KIB)];
+
+#[derive(Clone, Copy)]
+struct Plan {
+    sets: usize,
+    setback: Setback,
+    /// The writes in each history. More than a few are made with [`SHORT_LOG`].
+    writes: [usize; 2],
+    /// Whether the holders are dead while the second history is written, or run behind a partition.
+    holders_are_dead: bool,
+}
+
+const FEW: usize = 10;
+const MANY: usize = 400;
+const USUAL: Plan =
+    Plan { sets: 1, setback: Setback::OldCopy, writes: [FEW, FEW], holders_are_dead: false };
+
+/// A cluster with two histories.
+struct Fork {
+    cluster: Cluster,
+    proxy: Proxy,
+    /// What was acknowledged in the first history alone.
+    first: Values,
+    /// What was acknowledged in the second, or before they parted.
+    second: Values,
+}
+
+fn has_diverged(status: &Status) -> bool {
+    status.problem.as_ref().is_some_and(|problem| problem.contains("diverged"))
+}
+
+impl Fork {
+    /// Writes the first history, harms the disk, and starts the second side.
+    async fn prepare(plan: Plan) -> Fork {
+        let mut cluster = Cluster::formatted_sets(plan.sets, 5).await;
+        cluster.tune(&cluster.all(), &UNCACHED);
+        if plan.writes.contains(&MANY) {
+            cluster.tune(&cluster.all(), &SHORT_LOG);
+        }
+        let proxy = Proxy::new(&cluster).await;
+        cluster.open().await;
+        let mut first = Values::default();
+        let second = Values::write(&cluster.client(), SIZES).await;
+        cluster.settled().await;
+
+        // If the leader is among those that go, the harmed server forgets an election too, and
+        // both histories may have the same term.
+        cluster.pause(&AWAY);
+        let prepared = plan.setback.prepare(&mut cluster, HARMED);
+        let subscribers = cluster.all_but(&cluster.set(0));
+        cluster.kill(&subscribers);
+        cluster.kill(&AWAY);
+        write_in_turn(&cluster, HOLDERS[0], &mut first, plan.writes[0]).await;
+        proxy.cut(both_ways(&HOLDERS, &cluster.all_but(&HOLDERS)));
+        cluster.kill(&[HARMED]);
+        if plan.holders_are_dead {
+            cluster.kill(&HOLDERS);
+        }
+        prepared.inflict(&cluster);
+
+        cluster.start(&SECOND_SIDE);
+        Fork { cluster, proxy, first, second }
+    }
+
+    fn meet(&mut self) {
+        self.proxy.cut([]);
+        self.cluster.start(&self.cluster.all_but(&self.cluster.running()));
+    }
+
+    async fn assert_reported(&mut self) {
+        let cluster = &mut self.cluster;
+        for id in cluster.set(0) {
+            assert!(!cluster.until(id, "the fork to be reported", has_diverged).await.settled);
+            assert!(cluster.at(id).health().await.is_err(), "server {id} is healthy");
+            let metrics = watch(cluster, id, "metrics").await;
+            assert!(metrics.lines().any(|line| line == "shardwright_history_diverged 1"));
+        }
+        let key = self.first.keys().next().unwrap();
+        // A subscriber may know only that it has no voter to turn to.
+        let has_subscribers = cluster.all() != cluster.set(0);
+        assert_all_refuse(cluster, key, if has_subscribers { "" } else { "diverged" }).await;
+    }
+
+    /// Follows the runbook, with every server dead. The `helper` is a voter of the other side that
+    /// gives up its history, and keeps its vote.
+    async fn keep(&mut self, kept: &[usize], helper: Option<usize>) {
+        let cluster = &mut self.cluster;
+        for id in cluster.all() {
+            let is_unwanted = |name: &str| match id {
+                _ if cluster.set_of(id) > 0 => name == "witness",
+                _ if kept.contains(&id) => ["diverged", "witness"].contains(&name),
+                _ if helper == Some(id) => ["raft", "index"].contains(&name),
+                _ => name != "shares",
+            };
+            for entry in fs::read_dir(cluster.data_dir(id)).unwrap().map(Result::unwrap) {
+                if is_unwanted(entry.file_name().to_str().unwrap()) {
+                    files::remove(entry.path());
+                }
+            }
+        }
+        if let Some(id) = helper {
+            succeeds(cluster.command("format", id).arg("--abandon-history")).await;
+        }
+        cluster.start(&cluster.all());
+    }
+
+    /// Whether the second side takes a write, given several times as long as the silence limit.
+    async fn takes_a_write(&mut self) -> bool {
+        let value = Value::fresh(KIB);
+        let client = self.cluster.client_of(&AWAY);
+        let put = tokio::time::timeout(
+            Duration::from_secs(20),
+            client.put(BUCKET, "second", value.bytes()),
+        );
+        let is_taken = matches!(put.await, Ok(Ok(_)));
+        match is_taken {
+            true => self.second.acknowledged("second", Some(value)),
+            false => self.second.doubtful("second", Some(value)),
+        }
+        is_taken
+    }
+
+    async fn assert_nothing_is_lost(&mut self) {
+        self.cluster.settled().await;
+        self.first.check(&self.cluster.client()).await;
+        self.second.check(&self.cluster.client()).await;
+    }
+}
+
+async fn is_reported_and_both_histories_are_kept(plan: Plan) {
+    let mut fork = Fork::prepare(plan).await;
+    let all = fork.cluster.all();
+    write_in_turn(&fork.cluster, AWAY[0], &mut fork.second, plan.writes[1]).await;
+    fork.cluster.start(&fork.cluster.all_but(&fork.cluster.set(0)));
+    fork.meet();
+    fork.assert_reported().await;
+
+    // Each side remembers it by itself.
+    fork.cluster.kill(&all);
+    fork.proxy.cut(both_ways(&HOLDERS, &fork.cluster.all_but(&HOLDERS)));
+    fork.cluster.start(&all);
+    fork.assert_reported().await;
+    fork.cluster.kill(&all);
+    fork.proxy.cut([]);
+    all.iter().for_each(|&id| fork.cluster.back_up(id));
+
+    fork.keep(&SECOND_SIDE, None).await;
+    fork.cluster.settled().await;
+    fork.cluster.kill(&AWAY);
+    fork.second.write_more(&fork.cluster.client(), SIZES).await;
+    fork.second.check(&fork.cluster.client()).await;
+
+    // The holders are one short of a majority. The voter that helps has none of their shares.
+    fork.cluster.kill(&fork.cluster.running());
+    all.iter().for_each(|&id| fork.cluster.restore(id));
+    fork.keep(&HOLDERS, Some(AWAY[0])).await;
+    fork.first.check(&fork.cluster.client()).await;
+}
+
+/// The format shows that a file has been cut short, so this fork is prevented.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_voter_with_a_truncated_log_helps_no_second_history() {
+    let mut fork = Fork::prepare(Plan { setback: Setback::TruncatedLog, ..USUAL }).await;
+    assert!(!fork.takes_a_write().await, "the second side took a write");
+    fork.meet();
+    fork.assert_nothing_is_lost().await;
+}
+
+/// The server can tell only if it has lately saved some other sign of the writes that are gone.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_fork_from_a_zeroed_tail_is_prevented_or_reported() {
+    let mut fork = Fork::prepare(Plan { setback: Setback::ZeroedTail, ..USUAL }).await;
+    let has_taken_a_write = fork.takes_a_write().await;
+    fork.meet();
+    let has_concluded = |status: &Status| {
+        has_diverged(status) || status.settled && status.spare_failures == HOLDERS.len() as i16
+    };
+    let status = fork.cluster.until(HOLDERS[0], "the sides to meet", has_concluded).await;
+    match has_taken_a_write && has_diverged(&status) {
+        true => fork.assert_reported().await,
+        false => fork.assert_nothing_is_lost().await,
+    }
+}
+
+/// One test for each row.
+macro_rules! forks {
+    ($($name:ident: $plan:expr;)*) => {$(
+        #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+        async fn $name() {
+            is_reported_and_both_histories_are_kept($plan).await;
+        }
+    )*};
+}
+
+forks! {
+    a_fork_is_reported_when_a_partition_heals: USUAL;
+    a_fork_is_reported_when_its_other_side_starts: Plan { holders_are_dead: true, ..USUAL };
+    a_short_history_is_not_overwritten_by_a_snapshot: Plan { writes: [FEW, MANY], ..USUAL };
+    a_long_history_is_not_overwritten_by_a_short_one: Plan { writes: [MANY, FEW], ..USUAL };
+    a_fork_is_reported_though_both_logs_have_been_compacted:
+        Plan { writes: [MANY, MANY], holders_are_dead: true, ..USUAL };
+    a_fork_stops_a_second_set_too: Plan { sets: 2, ..USUAL };
+}
