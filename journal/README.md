@@ -53,7 +53,7 @@ The baseline is commit `d21590e`. Later versions are compared with [its figures]
 
 ## Testing
 
-- [The simulator](simulator.md)
+- [The simulator](simulator.md), and [its fault budget and aimed schedules](aimed-faults.md)
 - [The load generator](load-generator.md)
 - [Failing real servers under load](fault-tests.md), and [their disks](failing-disks-in-tests.md)
 - [One test command](test-command.md)

@@ -13,6 +13,7 @@ use shardwright_store::IndexSizes;
 
 use crate::check::Oracle;
 use crate::dice::Dice;
+use crate::forgotten::Forgotten;
 use crate::history::Operation;
 use crate::index::{self, ObservedDir};
 use crate::network::Wires;
@@ -43,9 +44,17 @@ pub struct Server {
     /// How many machines have had its seat before it. All have the same address.
     pub tenure: u64,
     /// The highest incarnation that it has been seen to have.
-    incarnation: u32,
-    /// The incarnation whose disk was wiped or rolled back, until a later one says that it is up.
-    lost: Option<u32>,
+    pub incarnation: u32,
+    /// The incarnation whose disk was wiped, until a later one says that it is up.
+    pub lost: Option<u32>,
+    /// What its disk has forgotten, though it looks sound, until that has been repaired.
+    pub forgotten: Option<Forgotten>,
+    /// A vital part of its directory has been moved aside, and will be brought back.
+    pub is_hiding_files: bool,
+    /// Its disk is sound, but an aimed schedule has taken it away for now.
+    pub is_out_of_sight: bool,
+    /// Its files have been out of sight, so it may ask for a new incarnation.
+    pub may_rejoin: bool,
     /// Some of its files have been damaged. Nobody can tell when the last of it has been found, so
     /// this lasts.
     pub rotten: bool,
@@ -77,10 +86,13 @@ impl Server {
         // A subscriber has no vote to lose, so its word is taken whatever its incarnation.
         let is_new = |lost| status.incarnation > lost || status.set > 0;
         self.lost.take_if(|lost| is_new(*lost) && status.state == NodeState::Up);
+        self.forgotten.take_if(|forgotten| {
+            status.incarnation > forgotten.incarnation && status.state == NodeState::Up
+        });
         Some(status)
     }
 
-    /// Notes that its disk has been emptied or rolled back.
+    /// Notes that its disk has been emptied, or has lost so much that it must know.
     pub fn lose_disk(&mut self) {
         self.lost = Some(self.incarnation);
         self.foreign_files.clear();
@@ -112,6 +124,10 @@ impl Cluster {
             tenure: 0,
             incarnation: 1,
             lost: None,
+            forgotten: None,
+            is_hiding_files: false,
+            is_out_of_sight: false,
+            may_rejoin: false,
             rotten: false,
             may_stop: false,
             missed_shares: false,
@@ -174,10 +190,10 @@ impl Cluster {
     /// Whether a server counts among its set's F failures that the promises allow for.
     pub fn is_harmed(&self, id: usize) -> bool {
         let mut server = self.server(id);
-        if server.lost.is_some() {
+        if server.lost.is_some() || server.forgotten.is_some() {
             server.own_status(id);
         }
-        server.rotten || server.lost.is_some()
+        server.rotten || server.lost.is_some() || server.forgotten.is_some()
     }
 
     /// A server that believes that it leads.
@@ -258,8 +274,9 @@ impl Cluster {
     fn stopped(self: &Arc<Self>, id: usize, stop: Stop) {
         say(format_args!("s{id} stops: {stop:?}"));
         let seems_old = self.set_of(id) > 0 && self.server(id).missed_shares;
+        let may_rejoin = seems_old || self.server(id).may_rejoin;
         let (justified, what, max_delay_ms) = match stop {
-            Stop::Restart(_) => (self.is_harmed(id) || seems_old, "stop: to rejoin", 20),
+            Stop::Restart(_) => (self.is_harmed(id) || may_rejoin, "stop: to rejoin", 20),
             Stop::Fatal(_) | Stop::Full => (self.server(id).may_stop, "stop: fatal", 1000),
             Stop::Removed => return self.retire(id),
             Stop::Replaced => panic!("stopped: server {id} gave way, but has the latest tenure"),
@@ -299,7 +316,7 @@ impl Cluster {
         }
     }
 
-    fn seat(&self, id: usize) -> Seat {
+    pub fn seat(&self, id: usize) -> Seat {
         Seat { cluster: owner(id).cluster, me: ServerId(id as u16), shape: self.shape }
     }
 

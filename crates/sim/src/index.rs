@@ -61,6 +61,9 @@ impl ObservedDir {
     }
 
     fn observe(&self, real: Arc<dyn Index>, rows: Arc<Rows>) -> Arc<dyn Index> {
+        if self.oracle.lock().is_forked {
+            return real;
+        }
         let expected = Arc::new(Mutex::new(rows));
         Arc::new(ObservedIndex { real, expected, oracle: self.oracle.clone() })
     }
@@ -74,7 +77,7 @@ impl IndexDir for ObservedDir {
     /// An index must open exactly at a checkpoint, and its head says at which.
     fn open(&self) -> Result<Arc<dyn Index>> {
         let real = self.real.open()?;
-        let head = real.view().get(rows::HEAD)?;
+        let head = real.view().get(rows::HEAD)?.filter(|_| !self.oracle.lock().is_forked);
         let rows = head.map(|head| self.oracle.lock().checkpoint(&head));
         Ok(self.observe(real, rows.unwrap_or_default()))
     }

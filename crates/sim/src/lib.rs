@@ -10,6 +10,7 @@ mod client;
 mod cluster;
 mod dice;
 mod faults;
+mod forgotten;
 mod garble;
 mod history;
 mod index;

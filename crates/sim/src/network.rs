@@ -51,6 +51,12 @@ pub struct Link {
     pub lane: Lane,
 }
 
+/// Every link between two groups of servers.
+pub fn both_ways(one: &[usize], other: &[usize]) -> Vec<Link> {
+    let pairs = one.iter().flat_map(|&a| other.iter().flat_map(move |&b| [(a, b), (b, a)]));
+    pairs.flat_map(|(from, to)| LANES.map(|lane| Link { from, to, lane })).collect()
+}
+
 struct State {
     dice: Dice,
     weather: Weather,
@@ -167,6 +173,12 @@ impl Wires {
     #[cfg(test)]
     pub fn stall(&self, links: &[Link]) {
         self.state.lock().stalled = links.to_vec();
+    }
+
+    /// Whether any lane between two servers is cut, in either direction.
+    pub fn are_parted(&self, one: usize, other: usize) -> bool {
+        let mut state = self.state.lock();
+        both_ways(&[one], &[other]).into_iter().any(|link| *state.cuts(link) > 0)
     }
 
     /// Tells a link's sender that its connection broke.

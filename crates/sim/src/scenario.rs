@@ -13,7 +13,7 @@ use crate::check::{self, Auditor};
 use crate::client::{Client, STEADY_BUCKET, Workload};
 use crate::cluster::Cluster;
 use crate::dice::Dice;
-use crate::faults::{Disabled, Menace, fill_voters, lose_too_many_disks};
+use crate::faults::{Disabled, Menace, Schedule, fill_voters, fork, lose_too_many_disks};
 use crate::history::Request;
 use crate::operator::Operator;
 use crate::trace::{count, say};
@@ -27,6 +27,8 @@ pub struct Scenario {
     pub settings: Settings,
     operator: Operator,
     workload: Workload,
+    /// What happens before the random faults begin.
+    schedule: Option<Schedule>,
     menace: Menace,
     duration: Duration,
     ending: Ending,
@@ -45,6 +47,8 @@ enum Ending {
     Filled,
     /// More than F disks of one set are lost.
     Doomed,
+    /// One disk goes back while F servers are cut off, and a second history is written.
+    Forked,
 }
 
 impl Scenario {
@@ -59,6 +63,7 @@ impl Scenario {
             operator: Operator::random(dice, sets),
             workload: Workload::random(dice, settings.pack_bytes),
             settings,
+            schedule: Schedule::random(dice, sets),
             menace: Menace::random(dice),
             duration: Duration::from_secs(dice.within(5..=25)),
             ending: dice.weighted(&[
@@ -67,6 +72,7 @@ impl Scenario {
                 (Ending::Stranded, if sets > 1 { 10 } else { 0 }),
                 (Ending::Filled, 1),
                 (Ending::Doomed, sets.min(2) * 2 - 1),
+                (Ending::Forked, if sets == 1 && shape.faults() > 0 { 6 } else { 0 }),
             ]),
         }
     }
@@ -77,8 +83,12 @@ impl Scenario {
         count(&format!("run: {} sets", self.sets));
         (1..self.sets - self.operator.additions).for_each(|_| _ = cluster.add_set());
         let mut founded = Box::pin(maybe_done(cluster.world.launch(found(cluster.clone()))));
-        if cluster.world.roll(|dice| dice.chance(0.9)) {
+        if self.schedule.is_some() || cluster.world.roll(|dice| dice.chance(0.9)) {
             (&mut founded).await;
+        }
+        if let Some(schedule) = self.schedule {
+            let play = schedule.play(&cluster, &self.workload);
+            select(Box::pin(play), Box::pin(keep_auditing(&cluster))).await;
         }
 
         let until = cluster.world.now() + self.duration;
@@ -92,7 +102,7 @@ impl Scenario {
             say(format_args!("the faults are over"));
             founded.await;
             match self.ending {
-                Ending::Healed | Ending::Filled => {}
+                Ending::Healed | Ending::Filled | Ending::Forked => {}
                 Ending::Maimed => outlast(&cluster, None).await,
                 Ending::Stranded => {
                     // A server that has yet to start needs F of its peers for that.
@@ -114,6 +124,9 @@ impl Scenario {
             fill_voters(&cluster).await;
         }
         check::linearizable(&cluster);
+        if self.ending == Ending::Forked && !cluster.ids().any(|id| cluster.is_harmed(id)) {
+            fork(&cluster).await;
+        }
     }
 }
 
@@ -190,7 +203,12 @@ async fn keep_auditing(cluster: &Cluster) {
     let (mut auditor, mut harmed_before) = (Auditor::new(cluster), 0);
     loop {
         cluster.sleep(Duration::from_millis(50)).await;
+        cluster.ids().for_each(|id| cluster.look_for_repair(id));
         let harmed = cluster.ids().filter(|&id| cluster.is_harmed(id)).count();
+        // The audit would find nothing where a disk is merely out of sight.
+        if cluster.ids().any(|id| cluster.server(id).is_out_of_sight) {
+            continue;
+        }
         if harmed < harmed_before || cluster.world.roll(|dice| dice.chance(0.15)) {
             auditor.audit(cluster);
         }

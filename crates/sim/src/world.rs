@@ -26,7 +26,7 @@ const TURN: Duration = Duration::from_nanos(200);
 const PREEMPTION: f64 = 0.002;
 
 /// One run of one program. [`Pid::HARNESS`] holds the clients, the faults and the checks.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Pid(usize);
 
 impl Pid {
@@ -250,6 +250,10 @@ impl World {
 
     pub fn pause(&self, pid: Pid) {
         self.0.lock().processes[pid.0].held.get_or_insert_default();
+    }
+
+    pub fn is_paused(&self, pid: Pid) -> bool {
+        self.0.lock().processes[pid.0].held.is_some()
     }
 
     pub fn resume(&self, pid: Pid) {

@@ -286,6 +286,12 @@ impl MemoryDisk {
         state.bad_sectors.push((inode, offset));
     }
 
+    /// Durably renames a file or directory at the top level, behind the process's back, in place of
+    /// any that has the new name. Open files stay open. Returns `false` if there is nothing to move.
+    pub fn move_entry(&self, from: &str, to: &str) -> bool {
+        self.0.lock().tree.move_entry(from, to)
+    }
+
     /// Its contents now.
     pub fn image(&self) -> DiskImage {
         DiskImage(self.0.lock().tree.clone())

@@ -124,3 +124,18 @@ fn the_cache_hides_what_a_failed_sync_lost_until_it_is_dropped() {
     }
     assert!(losses > 0);
 }
+
+#[test]
+fn a_moved_directory_keeps_its_open_files_and_replaces_what_is_in_its_way() {
+    let disk = MemoryDisk::new(0);
+    disk.create_dir("dir").unwrap();
+    let file = disk.create("dir/old").unwrap();
+    assert!(disk.move_entry("dir", "aside"));
+    assert!(!disk.move_entry("dir", "aside"));
+    file.write_at(0, &[b"abc"]).unwrap();
+
+    disk.create_dir("dir").unwrap();
+    disk.create("dir/new").unwrap();
+    assert!(disk.move_entry("aside", "dir"));
+    assert_eq!(disk.files(), [("dir/old".to_string(), 3)]);
+}

@@ -211,6 +211,21 @@ impl Tree {
         self.files().map(|(_, _, inode)| self.contents[&inode].bytes.len() as u64).sum()
     }
 
+    pub fn move_entry(&mut self, from: &str, to: &str) -> bool {
+        let root = self.directories.get_mut("").expect("the root");
+        let Some(&target) = root.names.get(from) else { return false };
+        root.change(Naming { remove: Some(from.into()), add: Some((to.into(), target)) });
+        root.settle(|| true);
+        let is_under = |path: &str, top: &str| path.split('/').next() == Some(top);
+        self.directories.retain(|path, _| !is_under(path, to));
+        let moved: Vec<_> =
+            self.directories.extract_if(.., |path, _| is_under(path, from)).collect();
+        for (path, directory) in moved {
+            self.directories.insert(format!("{to}{}", &path[from.len()..]), directory);
+        }
+        true
+    }
+
     /// Leaves what a power cut might.
     pub fn tear(&mut self, rng: &mut impl Rng) {
         self.directories.values_mut().for_each(|directory| directory.settle(|| rng.random()));

@@ -9,9 +9,7 @@ mod positions;
 mod registers;
 mod settled;
 
-#[cfg(test)]
-pub use self::aftermath::put;
-pub use self::aftermath::{recovers, refuses, serves, serves_without};
+pub use self::aftermath::{put, recovers, refuses, serves, serves_without};
 pub use self::durability::{Auditor, open_shares};
 use self::model::Model;
 pub use self::oracle::Oracle;

@@ -30,6 +30,8 @@ pub struct Oracle {
     layouts: BTreeMap<UploadId, (Position, Layout)>,
     /// A bucket and a prefix that a lifecycle rule may cover.
     pub mortal: Option<Key>,
+    /// The run has gone beyond the fault bound on purpose, so servers may disagree from now on.
+    pub is_forked: bool,
     /// The rows that the running server has changed in this round of applying.
     round: Vec<Change>,
     /// The furthest that any server has applied.
@@ -43,6 +45,9 @@ pub struct Oracle {
 impl Oracle {
     /// Sees a server change rows of its index. Its history is checked at once, however the round ends.
     pub fn observe(&mut self, changes: &[Change]) {
+        if self.is_forked {
+            return;
+        }
         for (key, row) in changes {
             if let ([b'm', ..], Some(row)) = (&key[..], row) {
                 let part: rows::Value = postcard::from_bytes(row).expect("a part's row");
@@ -72,7 +77,9 @@ impl Oracle {
     /// One that stops instead of publishing still shows an old head, and so counts as lagging.
     pub fn end_round(&mut self, head: Option<&Head>) {
         let round = std::mem::take(&mut self.round);
-        let Some(head) = head.filter(|head| head.applied > self.frontier) else { return };
+        let Some(head) = head.filter(|head| head.applied > self.frontier && !self.is_forked) else {
+            return;
+        };
         for position in self.published + 1..=head.position {
             self.contents.apply(position, &self.order[position as usize - 1]);
         }
@@ -152,7 +159,7 @@ impl Oracle {
 
     /// Sees a server take a checkpoint.
     pub fn compare_checkpoint(&mut self, index: &Arc<Rows>) {
-        let Some(head) = index.0.get(rows::HEAD) else { return };
+        let Some(head) = index.0.get(rows::HEAD).filter(|_| !self.is_forked) else { return };
         let applied = rows::decode_head(head).expect("a head").applied;
         let first = self.checkpoints.entry(applied).or_insert_with(|| index.clone());
         assert!(first == index, "two orders: the states after entry {applied} differ");

@@ -29,7 +29,6 @@ impl Disabled {
         cluster: &Arc<Cluster>,
         lost: Option<usize>,
     ) -> (Disabled, Vec<usize>) {
-        use Affliction::*;
         count(match lost {
             None => "fault: F servers of each set out of action for good",
             Some(_) => "fault: a set without a majority for good",
@@ -48,8 +47,14 @@ impl Disabled {
             }));
             sound.extend(members);
         }
+        (Disabled::new(cluster, &victims), sound)
+    }
+
+    pub fn new(cluster: &Arc<Cluster>, victims: &[usize]) -> Disabled {
+        use Affliction::*;
         let all = [Down(End::Kill), Down(End::PowerCut), Paused, Deaf, Mute, Isolated, FullDisk];
-        let disabled: Vec<_> = victims.into_iter().map(|id| (id, dice.pick(&all))).collect();
+        let afflict = |&id: &usize| (id, cluster.world.roll(|dice| dice.pick(&all)));
+        let disabled: Vec<_> = victims.iter().map(afflict).collect();
         say(format_args!("out of action: {disabled:?}"));
         for &(id, affliction) in &disabled {
             cluster.start(id);
@@ -68,7 +73,7 @@ impl Disabled {
                 }
             }
         }
-        (Disabled(disabled), sound)
+        Disabled(disabled)
     }
 
     pub fn restore(self, cluster: &Arc<Cluster>) {

@@ -3,26 +3,34 @@
 //!
 //! Crashes, pauses and partitions hit any number of servers, since they may cost only time. Wipes,
 //! rollbacks and rot are kept to F servers of each set at once, which is what promise 1 allows.
+//! While a voter's disk has forgotten something, long silences count too: see [`silence`].
 
+mod aimed;
 mod disks;
 mod files;
+mod fork;
 mod full_voters;
 mod index;
 mod lasting;
+mod setbacks;
+mod silence;
 mod stops;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join_all, select};
 use shardwright_host::DiskImage;
 
+pub use self::aimed::Schedule;
 pub use self::disks::replace_disk;
 pub use self::files::put_files_back;
+pub use self::fork::fork;
 pub use self::full_voters::fill_voters;
 #[cfg(test)]
 pub use self::index::IndexFiles;
 pub use self::lasting::{Disabled, lose_too_many_disks};
+use self::silence::Reprieve;
 use crate::cluster::{Cluster, End};
 use crate::dice::Dice;
 use crate::network::{LANES, Link, Weather};
@@ -49,6 +57,9 @@ enum Fault {
     OldIndex,
     Wipe,
     Rollback,
+    LostTail,
+    FoundDisk,
+    VanishedFiles,
     Rot,
 }
 
@@ -81,6 +92,9 @@ impl Menace {
             (OldIndex, 1),
             (Wipe, 5),
             (Rollback, 3),
+            (LostTail, 2),
+            (FoundDisk, 2),
+            (VanishedFiles, 2),
             (Rot, 2),
         ];
         let mix = usual.map(|(fault, weight)| (fault, weight * dice.pick(&[0, 1, 1, 3])));
@@ -92,15 +106,27 @@ impl Menace {
 
     /// Injects faults until the given time, and returns once all of them are over.
     pub async fn unleash(&self, cluster: &Arc<Cluster>, until: Duration) {
-        let mut faults = Vec::new();
+        let reprieve = Reprieve::default();
         let mut dice = cluster.world.roll(Dice::fork);
-        while cluster.world.now() < until {
-            let saboteur = Saboteur { cluster: cluster.clone(), dice: dice.fork(), until };
-            faults.push(cluster.world.launch(saboteur.inject(dice.weighted(&self.mix))));
-            let gap = dice.millis(20..=self.max_gap_ms);
-            cluster.sleep(gap.min(until.saturating_sub(cluster.world.now()))).await;
-        }
-        join_all(faults).await;
+        let mut saboteur = Saboteur {
+            cluster: cluster.clone(),
+            dice: dice.fork(),
+            until,
+            reprieve: reprieve.clone(),
+        };
+        let inject = async {
+            let mut faults = Vec::new();
+            while cluster.world.now() < until {
+                if !reprieve.is_granted() {
+                    let fault = saboteur.accomplice().inject(dice.weighted(&self.mix));
+                    faults.push(cluster.world.launch(fault));
+                }
+                let gap = dice.millis(20..=self.max_gap_ms);
+                cluster.sleep(gap.min(until.saturating_sub(cluster.world.now()))).await;
+            }
+            join_all(faults).await;
+        };
+        select(Box::pin(inject), Box::pin(reprieve.watch(cluster))).await;
         cluster.wires.set_weather(Weather::FAIR);
         // A rollback may have brought back a disk whose files were mixed up at the time.
         cluster.ids().for_each(|id| files::end_mix_up(cluster, id));
@@ -116,9 +142,20 @@ struct Saboteur {
     cluster: Arc<Cluster>,
     dice: Dice,
     until: Duration,
+    reprieve: Reprieve,
 }
 
 impl Saboteur {
+    /// Another, for a fault that goes on at the same time.
+    fn accomplice(&mut self) -> Saboteur {
+        Saboteur {
+            cluster: self.cluster.clone(),
+            dice: self.dice.fork(),
+            until: self.until,
+            reprieve: self.reprieve.clone(),
+        }
+    }
+
     async fn inject(mut self, fault: Fault) {
         let mut victims = self.victims();
         say(format_args!("fault: {fault:?}, aimed at {victims:?}"));
@@ -188,6 +225,9 @@ impl Saboteur {
                 self.outage(&victims, End::PowerCut, wipe).await;
             }
             Fault::Rollback => self.roll_back(victims).await,
+            Fault::LostTail => self.lose_tails(victims).await,
+            Fault::FoundDisk => self.lose_and_find(victims).await,
+            Fault::VanishedFiles => self.hide_files(victims).await,
             Fault::Rot => {
                 self.keep_to_budget(&mut victims);
                 victims.iter().for_each(|&id| self.rot(id));
@@ -252,11 +292,12 @@ impl Saboteur {
         }
     }
 
-    /// Lets a fault last a while, but not past the end.
+    /// Lets a fault last a while, but not past the end, nor once the budget is overdrawn.
     async fn linger(&mut self, max_ms: u64) {
         let left = self.until.saturating_sub(self.cluster.world.now());
         let duration = self.dice.millis(2..=max_ms).max(self.dice.millis(2..=max_ms));
-        self.cluster.sleep(duration.min(left)).await;
+        select(Box::pin(self.cluster.sleep(duration.min(left))), Box::pin(self.reprieve.granted()))
+            .await;
     }
 
     /// Takes servers down at one instant, does something to each, and starts them one by one.

@@ -12,8 +12,7 @@ impl Saboteur {
         let is_rolling = self.dice.chance(0.5);
         let mut stops = Vec::new();
         for &id in victims {
-            let cluster = self.cluster.clone();
-            let stop = Saboteur { cluster, dice: self.dice.fork(), until: self.until }.dismiss(id);
+            let stop = self.accomplice().dismiss(id);
             if !is_rolling {
                 stops.push(stop);
             } else if self.cluster.world.now() < self.until {

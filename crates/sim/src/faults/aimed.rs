@@ -1,0 +1,218 @@
+//! Schedules that aim at recovery. Random faults would take millions of seeds to line up like this.
+//!
+//! Each is played on a sound cluster with no other fault, and stays within what promise 1 allows.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{join, join_all};
+use shardwright_api::NodeState;
+use shardwright_host::DiskImage;
+
+use super::setbacks::{Backup, VITAL, hide, lose_tail, reveal};
+use super::silence::SHORT_SILENCE;
+use super::{Disabled, replace_disk};
+use crate::check;
+use crate::client::{Client, Workload};
+use crate::cluster::{Cluster, End};
+use crate::dice::Dice;
+use crate::trace::{count, say};
+
+/// How long all servers may take to be up again.
+const RECOVERY_LIMIT: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Copy, Debug)]
+pub enum Schedule {
+    /// Writes are made with exactly F away. Their holders crash, up to F of them forget those
+    /// writes, and then all servers return.
+    ForgetfulMajority,
+    /// F+1 voters start on empty disks, and then one real disk is found.
+    FoundDisk,
+    /// Most voters or all start without a vital part of their directories, which then returns.
+    LateVolumes,
+    /// Subscribers go back by seconds in which their whole set was in touch, so they must find out.
+    StaleSubscribers,
+}
+
+impl Schedule {
+    pub fn random(dice: &mut Dice, sets: usize) -> Option<Schedule> {
+        dice.weighted(&[
+            (None, 20),
+            (Some(Schedule::ForgetfulMajority), 8),
+            (Some(Schedule::FoundDisk), 2),
+            (Some(Schedule::LateVolumes), 2),
+            (Some(Schedule::StaleSubscribers), if sets > 1 { 3 } else { 0 }),
+        ])
+    }
+
+    pub async fn play(self, cluster: &Arc<Cluster>, workload: &Workload) {
+        count(&format!("schedule: {self:?}"));
+        let mut stage = Stage { cluster, workload, dice: cluster.world.roll(Dice::fork) };
+        stage.all_are_up().await;
+        stage.work(1000).await;
+        match self {
+            Schedule::ForgetfulMajority => stage.forgetful_majority().await,
+            Schedule::FoundDisk => stage.found_disk().await,
+            Schedule::LateVolumes => stage.late_volumes().await,
+            Schedule::StaleSubscribers => stage.stale_subscribers().await,
+        }
+        say(format_args!("the schedule is over"));
+    }
+}
+
+struct Stage<'a> {
+    cluster: &'a Arc<Cluster>,
+    workload: &'a Workload,
+    dice: Dice,
+}
+
+impl Stage<'_> {
+    async fn forgetful_majority(&mut self) {
+        let cluster = self.cluster;
+        let faults = usize::from(cluster.shape.faults());
+        if faults == 0 {
+            return;
+        }
+        let set = if self.dice.chance(0.8) { 0 } else { self.dice.pick(&cluster.sets()) };
+        let mut holders = self.shuffled(set);
+        let away = holders.split_off(faults + 1);
+        let forgetful = &holders[..1 + self.dice.below(faults)];
+        let back_up = || Vec::from_iter(forgetful.iter().map(|&id| Backup::take(cluster, id)));
+
+        // The earlier copies may lack a vote too, since the leader may be among those that go away.
+        let mut backups = back_up();
+        let disabled = Disabled::new(cluster, &away);
+        self.write(holders[0]).await;
+        if self.dice.chance(0.5) {
+            backups = back_up();
+        }
+        for _ in 0..self.dice.spread(1..=6) {
+            let gateway = self.dice.pick(&holders);
+            self.write(gateway).await;
+        }
+        if self.dice.chance(0.3) {
+            self.wait(1500).await;
+        }
+
+        let end = self.dice.pick(&[End::Kill, End::PowerCut]);
+        let crashed = if self.dice.chance(0.8) { &holders } else { forgetful };
+        crashed.iter().for_each(|&id| cluster.stop(id, end));
+        for (backup, &id) in backups.iter().zip(forgetful) {
+            match set == 0 && self.dice.chance(0.4) {
+                true => lose_tail(cluster, id, &mut self.dice),
+                false => backup.restore(cluster),
+            }
+        }
+        disabled.restore(cluster);
+        forgetful.iter().for_each(|&id| cluster.start(id));
+        // Those who remember are the last to start, but not so late that they count as down.
+        let delay = Duration::from_millis(self.dice.within(0..=SHORT_SILENCE.as_millis() as u64));
+        let start_the_rest = async {
+            cluster.sleep(delay).await;
+            holders.iter().for_each(|&id| cluster.start(id));
+        };
+        join(start_the_rest, check::serves(cluster, &away)).await;
+    }
+
+    async fn found_disk(&mut self) {
+        let cluster = self.cluster;
+        let mut lost = self.shuffled(0);
+        lost.truncate(cluster.shape.threshold());
+        lost.iter().for_each(|&id| cluster.stop(id, End::PowerCut));
+        let found = lost[0];
+        let image = cluster.disk(found).image();
+        cluster.server(found).is_out_of_sight = true;
+        cluster.disk(found).restore(&DiskImage::default());
+        lost[1..].iter().for_each(|&id| replace_disk(cluster, id, &DiskImage::default()));
+        lost.iter().for_each(|&id| cluster.start(id));
+        self.wait(6000).await;
+
+        say(format_args!("the disk of s{found} is found"));
+        cluster.stop(found, self.dice.pick(&[End::Kill, End::PowerCut]));
+        cluster.disk(found).restore(&image);
+        cluster.server(found).is_out_of_sight = false;
+        self.wait(2000).await;
+        cluster.start(found);
+        check::serves(cluster, &lost).await;
+    }
+
+    async fn late_volumes(&mut self) {
+        let cluster = self.cluster;
+        let mut late = self.shuffled(0);
+        if self.dice.chance(0.3) {
+            late.truncate(cluster.shape.threshold());
+        }
+        let count = self.dice.pick(&[1, 1, 1, 2, 3]);
+        let names = self.dice.sample(VITAL.to_vec(), count);
+        late.iter().for_each(|&id| cluster.stop(id, End::Kill));
+        for &id in &late {
+            hide(cluster, id, &names);
+            // The first to have their files back may admit successors of the others.
+            cluster.server(id).may_rejoin = true;
+            cluster.start(id);
+        }
+        self.wait(6000).await;
+
+        for &id in &late {
+            if self.dice.chance(0.5) {
+                cluster.stop(id, End::Kill);
+            }
+            reveal(cluster, id, &names);
+            cluster.start(id);
+        }
+        check::serves(cluster, &late).await;
+        self.all_are_up().await;
+        late.iter().for_each(|&id| cluster.server(id).may_rejoin = false);
+    }
+
+    /// Here a server's word that it is up is taken at once, so that the audit tests that word.
+    async fn stale_subscribers(&mut self) {
+        let cluster = self.cluster;
+        let Some(set) = self.dice.try_pick(&cluster.sets()[1..]) else { return };
+        let mut stale = self.shuffled(set);
+        stale.truncate(cluster.shape.faults().into());
+        let images: Vec<_> = stale.iter().map(|&id| cluster.disk(id).image()).collect();
+        self.work(2000).await;
+        for &id in &stale {
+            self.write(id).await;
+        }
+        cluster.sleep(Duration::from_secs(3)).await;
+        for (&id, image) in stale.iter().zip(&images) {
+            cluster.stop(id, End::PowerCut);
+            replace_disk(cluster, id, image);
+            cluster.start(id);
+        }
+        self.all_are_up().await;
+    }
+
+    fn shuffled(&mut self, set: usize) -> Vec<usize> {
+        self.dice.sample(self.cluster.members(set).collect(), usize::MAX)
+    }
+
+    async fn wait(&mut self, max_ms: u64) {
+        let duration = self.dice.millis(1..=max_ms).max(self.dice.millis(1..=max_ms));
+        self.cluster.sleep(duration).await;
+    }
+
+    async fn write(&self, gateway: usize) {
+        Client::new(self.cluster).insist(gateway, || check::put(self.cluster)).await;
+    }
+
+    /// Has the run's usual clients work for a while.
+    async fn work(&mut self, max_ms: u64) {
+        let until = self.cluster.world.now() + self.dice.millis(100..=max_ms);
+        let client = |_| Client::new(self.cluster).work(self.workload.clone(), until);
+        join_all((0..self.workload.clients).map(client)).await;
+    }
+
+    async fn all_are_up(&self) {
+        let cluster = self.cluster;
+        let deadline = cluster.world.now() + RECOVERY_LIMIT;
+        let is_up = |id| cluster.own_status(id).is_some_and(|own| own.state == NodeState::Up);
+        while let Some(id) = cluster.ids().find(|&id| !is_up(id)) {
+            let in_time = cluster.world.now() < deadline;
+            assert!(in_time, "no progress: server {id} says {:?}", cluster.own_status(id));
+            cluster.sleep(Duration::from_millis(100)).await;
+        }
+    }
+}

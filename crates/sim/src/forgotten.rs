@@ -1,0 +1,117 @@
+//! Disks that have forgotten something and still look sound, and when they count as repaired.
+//!
+//! Promise 1 counts such a disk as a failure whether or not anyone has noticed. So the simulator
+//! keeps its own record of what was on the disk, and never asks whether a peer could have noticed.
+
+use shardwright_api::{NodeState, Service};
+use shardwright_host::MemoryDisk;
+use shardwright_store::RaftLog;
+
+use crate::cluster::{Cluster, owner};
+use crate::trace::{count, say};
+
+/// What a disk must have again before it stops counting as a failure. A later incarnation that says
+/// that it is up owes none of this.
+#[derive(Clone, Copy, Debug)]
+pub struct Forgotten {
+    /// The latest incarnation that the server had.
+    pub incarnation: u32,
+    log: LogDebt,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum LogDebt {
+    /// Its Raft log has forgotten nothing, or it has none.
+    Nothing,
+    /// Its Raft log had got this far.
+    Reach(LogEnd),
+    /// Nobody can tell what its Raft log has lost or will lose.
+    Unknown,
+}
+
+/// The promises in a Raft log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct LogEnd {
+    /// The latest term, and whether a vote was cast in it.
+    ballot: (u64, bool),
+    /// The term and the index of the last entry.
+    last: (u64, u64),
+}
+
+impl LogEnd {
+    fn read(copy: MemoryDisk, id: usize) -> Option<LogEnd> {
+        let (_, log) = RaftLog::open(copy.shared(), owner(id)).ok()?;
+        let last = log.entries.last().map(|entry| (entry.term, entry.index));
+        Some(LogEnd {
+            ballot: (log.ballot.term, log.ballot.vote != 0),
+            last: last.unwrap_or((log.base.term, log.base.index)),
+        })
+    }
+
+    fn reaches(self, other: LogEnd) -> bool {
+        self.ballot >= other.ballot && self.last >= other.last
+    }
+}
+
+impl Cluster {
+    /// Call this just before a stopped server's disk is made to forget.
+    pub fn note_setback(&self, id: usize) {
+        let log = match self.set_of(id) {
+            0 => LogEnd::read(self.disk(id).copy(), id).map_or(LogDebt::Unknown, LogDebt::Reach),
+            _ => LogDebt::Nothing,
+        };
+        self.owe(id, log);
+    }
+
+    pub fn note_rotten_log(&self, id: usize) {
+        self.owe(id, LogDebt::Unknown);
+    }
+
+    /// Notes that a server must show itself sound again, though its Raft log has lost nothing.
+    pub fn note_doubt(&self, id: usize) {
+        self.owe(id, LogDebt::Nothing);
+    }
+
+    fn owe(&self, id: usize, log: LogDebt) {
+        self.own_status(id);
+        let mut server = self.server(id);
+        let log = match server.forgotten.map(|earlier| earlier.log) {
+            None | Some(LogDebt::Nothing) => log,
+            Some(earlier) if log == LogDebt::Nothing => earlier,
+            Some(_) => LogDebt::Unknown,
+        };
+        server.forgotten = Some(Forgotten { incarnation: server.incarnation, log });
+    }
+
+    /// Whether a server may go back on a vote or an acknowledgement without knowing it.
+    pub fn may_mislead(&self, id: usize) -> bool {
+        self.is_harmed(id)
+            && self.server(id).forgotten.is_some_and(|forgotten| forgotten.log != LogDebt::Nothing)
+    }
+
+    /// Lets a disk off that has been repaired in place. Its Raft log must durably have got as far as
+    /// it had. Its shares are known to be back only when its whole set has settled, since until then
+    /// a pack that it once acknowledged may still be committed.
+    pub fn look_for_repair(&self, id: usize) {
+        let Some(mut forgotten) = self.server(id).forgotten else { return };
+        let Some((_, node)) = self.process(id) else { return };
+        let status = node.status();
+        let own = &status.nodes[id % self.shape.servers()];
+        if own.incarnation != forgotten.incarnation || self.server(id).is_hiding_files {
+            return;
+        }
+        if let LogDebt::Reach(end) = forgotten.log
+            && LogEnd::read(self.disk(id).durable_copy(), id).is_some_and(|now| now.reaches(end))
+        {
+            forgotten.log = LogDebt::Nothing;
+        }
+        let is_at_rest =
+            status.settled && status.nodes.iter().all(|node| node.state == NodeState::Up);
+        let is_repaired = forgotten.log == LogDebt::Nothing && is_at_rest;
+        if is_repaired {
+            say(format_args!("s{id} has been repaired in place"));
+            count("check: disks repaired without a new incarnation");
+        }
+        self.server(id).forgotten = (!is_repaired).then_some(forgotten);
+    }
+}
