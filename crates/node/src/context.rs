@@ -90,6 +90,8 @@ pub(crate) struct Context {
     /// On a subscriber, the end of the history that it has followed, in this run or earlier ones.
     pub(crate) followed: Mutex<Lineage>,
     pub(crate) room_waits: RoomWaits,
+    /// This server has halted for a diverged history, and has done what it can to remember that.
+    pub(crate) has_recorded_divergence: Watch<bool>,
     stop: Watch<Option<Stop>>,
 }
 
@@ -113,6 +115,7 @@ impl Context {
             booting: Booting::new(),
             followed: Mutex::default(),
             room_waits: RoomWaits::default(),
+            has_recorded_divergence: Watch::new(false),
             stop: Watch::new(None),
         }
     }

@@ -51,6 +51,7 @@ pub(crate) fn compare(
 /// Halts again if an earlier run did, and tells whether it did. It waits for the disk.
 pub(crate) fn recall(context: &Context) -> Result<bool, Stop> {
     let divergence: Option<Divergence> = boot::recall(context, DIVERGED)?;
+    context.has_recorded_divergence.set(divergence.is_some());
     Ok(divergence.map(|divergence| context.peers.halt(divergence)).is_some())
 }
 
@@ -71,6 +72,7 @@ pub(crate) async fn publish(context: Arc<Context>) -> Result<(), Stop> {
                 Err(StoreError::Full) => {}
                 Err(error) => return Err(error.into()),
             }
+            context.has_recorded_divergence.set(true);
         }
         context.host.sleep(INTERVAL).await;
     }
@@ -81,11 +83,12 @@ pub(crate) fn is_known(context: &Context) -> bool {
     context.peers.is_halted() || context.peers.halted_peer().is_some()
 }
 
-/// Says so if a fork is known. The operator will then stop this server and may want to keep its
-/// history, so it is silent for the moment that it takes to unmark an outdated disk.
+/// Says so if a fork is known. An operator may stop the server as soon as it does, so it waits until
+/// the data directory is as the runbook expects: with the note saved, and not marked as outdated.
 pub(crate) fn problem(context: &Context) -> Option<String> {
-    if context.booting.is_outdated() {
-        return None;
+    let is_saving = context.peers.is_halted() && !context.has_recorded_divergence.get();
+    if is_saving || context.booting.is_outdated() && is_known(context) {
+        return Some("this server is halting, and will say why in a moment".into());
     }
     if let Some(divergence) = context.peers.divergence() {
         return Some(divergence.explain());
