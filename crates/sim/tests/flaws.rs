@@ -22,9 +22,18 @@ fn is_caught(flaw: Flaw, kind: &str) {
 }
 
 fn is_caught_among(sets: usize, flaw: Flaw, kind: &str) {
+    is_caught_within(20_000, sets, flaw, kind);
+}
+
+/// A schedule aims at this flaw, so a few hundred seeds must be enough.
+fn is_caught_soon(flaw: Flaw, kind: &str) {
+    is_caught_within(500, 1, flaw, kind);
+}
+
+fn is_caught_within(seeds: u64, sets: usize, flaw: Flaw, kind: &str) {
     let options = Options { shape: Shape::new(3).ok(), sets: Some(sets), ..Options::default() };
     let mut caught = None;
-    sweep(0..20_000, Options { flaw: Some(flaw), ..options }, threads(), |report| {
+    sweep(0..seeds, Options { flaw: Some(flaw), ..options }, threads(), |report| {
         if report.failure.is_some_and(|failure| failure.starts_with(kind)) {
             caught = Some(report.seed);
         }
@@ -122,4 +131,30 @@ fn freeing_a_share_that_cannot_be_read_is_caught() {
 #[test]
 fn believing_the_cache_after_a_failed_sync_is_caught() {
     is_caught(Flaw::TrustCache, "not durable");
+}
+
+#[test]
+fn starting_without_a_check_is_caught() {
+    is_caught_soon(Flaw::SkipStartupCheck, "two orders");
+}
+
+#[test]
+fn counting_the_votes_of_restarted_voters_like_any_other_is_caught() {
+    is_caught_soon(Flaw::TrustRestartedVoters, "two orders");
+}
+
+/// This flaw loses no byte. The harm is an outage that no command ends.
+#[test]
+fn discarding_an_identity_for_a_missing_file_is_caught() {
+    is_caught_soon(Flaw::DiscardIdentity, "no progress");
+}
+
+#[test]
+fn deposing_a_disk_that_has_been_found_is_caught() {
+    is_caught_soon(Flaw::DeposeFoundDisk, "stopped: nothing was done");
+}
+
+#[test]
+fn ignoring_a_fork_is_caught() {
+    is_caught_soon(Flaw::IgnoreDivergence, "unreported fork");
 }
