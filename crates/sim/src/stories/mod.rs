@@ -3,6 +3,7 @@
 
 mod downloads;
 mod expiry;
+mod found_disks;
 mod homes;
 mod index;
 mod keys;
