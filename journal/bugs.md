@@ -310,3 +310,16 @@ whole log is durable. Test: `a_lone_server_outlives_a_disk_that_hangs`.
 
 **The frame fuzzer halted its own cluster,** in three runs of eleven. It sent made-up histories from a voter's seat that it
 took to be harmless, and the voters rightly stopped. They now come from a server of another set, which must be ignored.
+
+## Found by the aimed schedules
+
+**After a fork, the second history could not be kept.** When the sides met, the old disk that had caused the fork was
+recognised before any history was compared, and was marked as outdated. That left its side one vote short (20 of 600 seeds).
+A voter that learns of a fork now removes the mark. Test: the simulator's fork ending.
+
+**A fork was reported before it was durable.** After a power cut a millisecond later, one side went on serving (2 of 2,000
+seeds failed on this gap). The status now says `diverged` only once the note has been saved. Test: the same ending.
+
+**A former incarnation was elected, and panicked.** Its disk was found while its successor was being seated. It won an
+election just before it applied its own removal, and the Raft library then failed to find its own progress (1 of 2,500
+seeds). It now steps down. Test: `a_former_incarnation_that_is_elected_steps_down_when_its_removal_commits`.

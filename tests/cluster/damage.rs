@@ -1,6 +1,5 @@
 //! Flipped bits, torn tails and missing files cost time, and never a right answer.
 
-use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 

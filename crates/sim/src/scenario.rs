@@ -57,13 +57,14 @@ impl Scenario {
         let shape = options.shape.unwrap_or(Shape::new(servers).expect("an odd size"));
         let sets = options.sets.unwrap_or(dice.weighted(&[(1, 10), (2, 6), (3, 3), (4, 1)]));
         let settings = settings(dice);
+        let operator = Operator::random(dice, sets);
         Scenario {
             shape,
             sets,
-            operator: Operator::random(dice, sets),
+            operator,
             workload: Workload::random(dice, settings.pack_bytes),
             settings,
-            schedule: Schedule::random(dice, sets),
+            schedule: Schedule::random(dice, sets - operator.additions),
             menace: Menace::random(dice),
             duration: Duration::from_secs(dice.within(5..=25)),
             ending: dice.weighted(&[

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::future::{join, join_all};
 use shardwright_api::NodeState;
-use shardwright_host::DiskImage;
+use shardwright_host::{DiskImage, Lane};
 
 use super::setbacks::{Backup, VITAL, hide, lose_tail, reveal};
 use super::silence::SHORT_SILENCE;
@@ -16,6 +16,7 @@ use crate::check;
 use crate::client::{Client, Workload};
 use crate::cluster::{Cluster, End};
 use crate::dice::Dice;
+use crate::network::both_ways;
 use crate::trace::{count, say};
 
 /// How long all servers may take to be up again.
@@ -30,7 +31,8 @@ pub enum Schedule {
     FoundDisk,
     /// Most voters or all start without a vital part of their directories, which then returns.
     LateVolumes,
-    /// Subscribers go back by seconds in which their whole set was in touch, so they must find out.
+    /// Subscribers go back in time while their peers keep running, so they must find out. A pack
+    /// that they have acknowledged is committed only afterwards.
     StaleSubscribers,
 }
 
@@ -169,19 +171,41 @@ impl Stage<'_> {
     async fn stale_subscribers(&mut self) {
         let cluster = self.cluster;
         let Some(set) = self.dice.try_pick(&cluster.sets()[1..]) else { return };
-        let mut stale = self.shuffled(set);
-        stale.truncate(cluster.shape.faults().into());
+        let faults = usize::from(cluster.shape.faults());
+        let members = self.shuffled(set);
+        let (stale, gateway, others) =
+            (&members[..faults], members[faults], &members[faults + 1..]);
+        let links = |one: &[usize], other: &[usize], lane| {
+            Vec::from_iter(both_ways(one, other).into_iter().filter(|link| link.lane == lane))
+        };
         let images: Vec<_> = stale.iter().map(|&id| cluster.disk(id).image()).collect();
         self.work(2000).await;
-        for &id in &stale {
+        for &id in stale {
             self.write(id).await;
         }
-        cluster.sleep(Duration::from_secs(3)).await;
-        for (&id, image) in stale.iter().zip(&images) {
-            cluster.stop(id, End::PowerCut);
-            replace_disk(cluster, id, image);
-            cluster.start(id);
-        }
+
+        // One pack is covered by just its gateway and the stale servers, and its record is held up.
+        let shares = links(&[gateway], others, Lane::Write);
+        let records = links(&[gateway], &Vec::from_iter(cluster.members(0)), Lane::Order);
+        cluster.wires.cut(&shares);
+        cluster.wires.cut(&records);
+        let roll_back = async {
+            cluster.sleep(Duration::from_millis(700)).await;
+            for (&id, image) in stale.iter().zip(&images) {
+                cluster.stop(id, End::PowerCut);
+                replace_disk(cluster, id, image);
+                cluster.start(id);
+            }
+            cluster.sleep(Duration::from_millis(1500)).await;
+            // Repairs are held up too, or they would make a false claim true before any audit.
+            let repairs = links(&members, &members, Lane::Background);
+            cluster.wires.cut(&repairs);
+            cluster.wires.mend(&records);
+            cluster.sleep(Duration::from_secs(3)).await;
+            cluster.wires.mend(&repairs);
+            cluster.wires.mend(&shares);
+        };
+        join(self.write(gateway), roll_back).await;
         self.all_are_up().await;
     }
 
