@@ -33,6 +33,8 @@ pub enum Flaw {
     VoteAsFormerSelf,
     /// A batch that is proposed twice is applied twice.
     ApplyTwice,
+    /// A write that is forwarded to two packers is applied twice.
+    ApplyForwardedTwice,
     /// A move takes effect wherever its key points by then.
     MoveBlindly,
     /// A set that is being drained is removed, whatever it still holds.
@@ -91,7 +93,7 @@ pub(crate) fn sweeps_all() -> bool {
 
 impl Flaw {
     /// Every flaw.
-    pub const ALL: [Flaw; 23] = [
+    pub const ALL: [Flaw; 24] = [
         Flaw::CommitOnMajority,
         Flaw::AnnounceBeforeSync,
         Flaw::CountLostDisk,
@@ -101,6 +103,7 @@ impl Flaw {
         Flaw::DropUnfenced,
         Flaw::VoteAsFormerSelf,
         Flaw::ApplyTwice,
+        Flaw::ApplyForwardedTwice,
         Flaw::MoveBlindly,
         Flaw::RemoveUnemptied,
         Flaw::RelayStale,

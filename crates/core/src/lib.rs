@@ -7,6 +7,7 @@
 //!   [`index`]; [`query`] reads the result, and [`effect`] finds in it what came of a record;
 //! - [`set`], [`catalog`], [`question`]: what a server without an index follows, and asks;
 //! - [`snapshot`]: whether the rows that a peer sends can be a whole state;
+//! - [`packers`]: which servers join a set's small values into packs, and when;
 //! - [`placement`]: when a gateway writes to another set than its own;
 //! - [`session`]: exactly-once application, and the fences that make an orphan safe to drop;
 //! - [`marks`], [`ledger`]: how floors fall, and what one server prunes and repairs;
@@ -32,6 +33,7 @@ mod listing;
 pub mod machine;
 pub mod marks;
 pub mod membership;
+pub mod packers;
 mod parts;
 pub mod placement;
 pub mod query;

@@ -61,12 +61,7 @@ impl State {
 
     /// The same, with the gateway that wrote it.
     pub fn locate(&self, name: &Name) -> Answer<Located> {
-        let writer = |first: &Extent| {
-            Some(self.head.sets.get(&first.set)?.sessions.get(&first.pack.batch.session)?.server)
-        };
-        Ok(self
-            .value(name)?
-            .map(|value| Located { writer: value.extents.first().and_then(writer), value }))
+        Ok(self.value(name)?.map(|value| Located { writer: Some(value.gateway), value }))
     }
 
     /// One page of the log.

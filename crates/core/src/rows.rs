@@ -21,7 +21,7 @@ use shardwright_api::{Etag, Info, Key, Layout, Name, Op, Pending, Position, Uplo
 use shardwright_code::{Level, Shape};
 
 use crate::head::Head;
-use crate::ids::{PackId, Serial, SetId};
+use crate::ids::{PackId, Serial, ServerId, SetId};
 use crate::index::{IndexError, Result};
 
 /// The key of the head. It sorts after every other.
@@ -41,6 +41,8 @@ pub struct Value {
     pub extents: Vec<Extent>,
     /// An object that was uploaded in parts has this instead of extents.
     pub layout: Option<Box<Layout>>,
+    /// The server that took it from its client, and keeps it in memory for a moment.
+    pub gateway: ServerId,
 }
 
 /// An upload whose parts are to be freed.

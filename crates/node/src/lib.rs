@@ -58,7 +58,7 @@ use crate::context::Context;
 pub use crate::context::Stop;
 use crate::keyring::Keeper;
 use crate::server::Server;
-pub use crate::settings::{Disperser, Settings};
+pub use crate::settings::Settings;
 use crate::watch::Watch;
 
 /// Which server of which cluster this is.

@@ -7,6 +7,7 @@ use shardwright_code::Level;
 use shardwright_core::effect::Effect;
 use shardwright_core::ids::{Incarnation, PackId};
 use shardwright_core::index::Row;
+use shardwright_core::packers::Demand;
 use shardwright_core::placement::Fitness;
 use shardwright_core::record::{Cover, Record, Rejoin};
 use shardwright_core::recovery::attendance::Stage;
@@ -16,7 +17,7 @@ use shardwright_core::rows::{Extent, MAX_PACK_BYTES, Pack};
 use shardwright_core::seal::Sealed;
 use shardwright_host::{Frame, MAX_FRAME_BYTES};
 
-use crate::gateway::Loans;
+use crate::gateway::{Loans, Parcel, Receipt};
 use crate::relay::{Errand, Relayed};
 use crate::status::Roll;
 use crate::voter::RaftMessage;
@@ -81,6 +82,8 @@ pub(crate) struct Report {
     pub(crate) lag_us: u32,
     /// The Raft index at which it has nothing to repair, prune or reclaim, if there is one.
     pub(crate) settled_at: Option<u64>,
+    /// The small values that its clients are writing.
+    pub(crate) demand: Demand,
     /// What it has answered lately. Boxed, since every message is as large as the largest.
     pub(crate) tally: Box<Tally>,
 }
@@ -153,6 +156,8 @@ pub(crate) enum Notice {
 /// A message that gets the [`Reply`] of the same name, or [`Reply::Refused`].
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Request {
+    /// To a packer: perform this write, with whatever others are waiting.
+    Pack(Box<Parcel>),
     /// Code this pack, and get it covered.
     Disperse { pack: PackId, bytes: Bytes },
     /// Put these layers on disk.
@@ -217,6 +222,7 @@ pub(crate) enum Reply {
     Refused,
     /// There is no room on disk.
     Full,
+    Pack(Receipt),
     Disperse(Cover),
     /// The level that is now on disk.
     Store(Option<Level>),
@@ -269,6 +275,7 @@ impl Envelope {
 
     fn bulk(&mut self) -> Vec<&mut Bytes> {
         match &mut self.body {
+            Body::Request(_, Request::Pack(parcel)) => vec![&mut parcel.value],
             Body::Request(_, Request::Disperse { bytes, .. } | Request::Lend { bytes, .. })
             | Body::Reply(_, Reply::Extent { bytes, .. })
             | Body::Reply(_, Reply::Fragment(Sealed { bytes, .. }) | Reply::Recent(bytes)) => {

@@ -113,6 +113,7 @@ impl Handler for Server {
 
     fn request(&self, request: Request, responder: Responder) {
         match request {
+            Request::Pack(parcel) => self.gateway.pack_for(*parcel, responder),
             Request::Disperse { pack, bytes } => self.gateway.disperse_for(pack, bytes, responder),
             Request::Store { to, purpose, pack, first_layer, layers } if to == self.incarnation => {
                 self.holder.take_in(Delivery { pack, first_layer, layers }, purpose, |reply| {

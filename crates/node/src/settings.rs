@@ -34,12 +34,16 @@ pub struct Settings {
     /// How long it then waits for the requests that it has taken.
     pub stop_timeout_ms: u64,
 
-    /// Who codes packs and sends their shares.
-    pub dispersal: Disperser,
     /// The size of a full pack. Larger values are cut into packs of this size, 20,480 at most.
     pub pack_bytes: u64,
-    /// The longest that values wait for the previous pack to be covered, sharing the next meanwhile.
+    /// The longest that values wait for the previous pack to be committed, sharing the next meanwhile.
     pub pack_wait_ms: u64,
+    /// Under load, values up to this size are forwarded to a few packers of the set. 0 turns that off.
+    pub forward_bytes: u64,
+    /// They are forwarded while the set has at least this many such writes under way.
+    pub forward_from_writes: u64,
+    /// The bytes of shares that one packer is given to send each second. More load gets more packers.
+    pub packer_bytes_per_s: u64,
     /// The bytes of shares that a gateway has on their way at once.
     pub dispersal_bytes: u64,
     /// With F servers away, the others pass a pack among themselves if that spares its gateway this
@@ -109,16 +113,6 @@ pub struct Settings {
     pub idempotency_keys: u64,
 }
 
-/// Who codes a pack and sends its shares.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Disperser {
-    /// The server that the client called.
-    Any,
-    /// The leader, as in the classic design. Its link then limits the whole cluster.
-    Leader,
-}
-
 impl Default for Settings {
     fn default() -> Settings {
         Settings {
@@ -128,9 +122,11 @@ impl Default for Settings {
             silence_limit_ms: 5000,
             stop_notice_ms: 500,
             stop_timeout_ms: 10_000,
-            dispersal: Disperser::Any,
             pack_bytes: 4 * MIB,
-            pack_wait_ms: 15,
+            pack_wait_ms: 20,
+            forward_bytes: 640 << 10,
+            forward_from_writes: 4,
+            packer_bytes_per_s: 256 * MIB,
             dispersal_bytes: 80 * MIB,
             lending_bytes: 4 * MIB,
             slack: 2,

@@ -38,6 +38,7 @@ pub(crate) async fn report(server: Arc<Server>) {
         report.lag_us = lag.as_micros().try_into().unwrap_or(u32::MAX);
         report.status.strained =
             strain.judge(context.seat.shape, context.host.now(), lag, &peers_lags(context));
+        report.demand = server.gateway.measure_demand();
         *report.tally = window.advance(context.host.now(), context.meter.read());
         let index_room = report.index;
         context.peers.ping_all(report);

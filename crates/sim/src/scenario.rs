@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::{join_all, maybe_done, select};
 use shardwright_api::Command;
 use shardwright_code::Shape;
-use shardwright_node::{Disperser, Settings};
+use shardwright_node::Settings;
 
 use crate::Options;
 use crate::check::{self, Auditor};
@@ -166,7 +166,8 @@ fn settings(dice: &mut Dice) -> Settings {
     Settings {
         request_timeout_ms: dice.pick(&[1000, 3000, 8000]),
         election_timeout_ms: dice.pick(&[200, 600, 600]),
-        dispersal: dice.weighted(&[(Disperser::Any, 4), (Disperser::Leader, 1)]),
+        forward_from_writes: dice.pick(&[0, 0, 0, 1, 4]),
+        packer_bytes_per_s: dice.pick(&[4096, 1 << 28, 1 << 28]),
         pack_bytes,
         pack_wait_ms: dice.pick(&[0, 15, 500]),
         dispersal_bytes: dice.pick(&[1, pack_bytes * 3, 1 << 20]),

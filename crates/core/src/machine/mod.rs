@@ -131,19 +131,24 @@ impl Machine {
     fn apply_batch(&mut self, batch: Batch) -> Result<()> {
         let (id, set) = (batch.id, batch.set);
         let Some(session) = self.session(set, id.session) else { return Ok(()) };
+        let packer = session.server;
         session.release(&batch.release);
         if session.is_decided(id.sequence) && !Flaw::ApplyTwice.is_planted() {
             return Ok(());
         }
         let outcome = if batch.is_sound() && self.is_covered(&batch) {
             let writes = batch.writes.len();
-            let results = self.apply_writes(batch)?;
+            let results = self.apply_writes(batch, packer)?;
             assert_eq!(results.len(), writes, "each write of a batch gets one result");
             Outcome::Applied(results.into())
         } else {
             Outcome::Uncovered
         };
-        self.session(set, id.session).expect("it was open above").decide(id.sequence, outcome);
+        let session = self.session(set, id.session).expect("it was open above");
+        // A write's origin may name this very batch, if its sender is broken.
+        if !session.is_decided(id.sequence) || Flaw::ApplyTwice.is_planted() {
+            session.decide(id.sequence, outcome);
+        }
         Ok(())
     }
 

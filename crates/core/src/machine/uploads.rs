@@ -33,7 +33,7 @@ impl Machine {
                 self.keep_part(&key, (upload, number), attributes, value)
             }
             Step::Complete { layout, replaced, attributes, condition } => {
-                self.complete(key, (layout, replaced), attributes, &condition, value.time_ms)
+                self.complete(key, (layout, replaced), attributes, &condition, value)
             }
             Step::Abort { upload } => {
                 let row = rows::upload(&key, upload);
@@ -81,7 +81,7 @@ impl Machine {
         (layout, replaced): (Layout, u64),
         attributes: Attributes,
         condition: &Condition,
-        modified_ms: u64,
+        incoming: &Incoming,
     ) -> Result<Verdict> {
         let (upload_row, etag) = (rows::upload(&key, layout.upload), attributes.etag);
         // No client's idempotency key has a zero byte in it.
@@ -100,8 +100,21 @@ impl Machine {
         if parts != pending.parts {
             self.queue_sweep(layout.clone());
         }
-        let info = Info { position: self.head.position + 1, size, modified_ms, attributes };
-        self.draft.put(row, &Value { info, extents: Vec::new(), layout: Some(Box::new(layout)) });
+        let info = Info {
+            position: self.head.position + 1,
+            size,
+            modified_ms: incoming.time_ms,
+            attributes,
+        };
+        self.draft.put(
+            row,
+            &Value {
+                info,
+                extents: Vec::new(),
+                layout: Some(Box::new(layout)),
+                gateway: incoming.gateway,
+            },
+        );
         self.draft.remove(upload_row);
         self.remember(receipt, etag);
         Ok(Verdict::New(Op::Put { key, size, etag }))

@@ -5,8 +5,9 @@ use shardwright_api::{
 };
 
 use super::Machine;
+use super::sessions::Forwarded;
 use crate::flaws::Flaw;
-use crate::ids::{PackId, SetId};
+use crate::ids::{PackId, ServerId, SetId};
 use crate::index::{IndexError, Result};
 use crate::query::Answer;
 use crate::record::{Action, Batch, Slice};
@@ -27,12 +28,14 @@ pub(super) enum Verdict {
 pub(super) struct Incoming {
     extents: Vec<Extent>,
     pub(super) time_ms: u64,
+    pub(super) gateway: ServerId,
 }
 
 impl Machine {
     pub(super) fn apply_writes(
         &mut self,
         batch: Batch,
+        packer: ServerId,
     ) -> Result<Vec<std::result::Result<Position, Refusal>>> {
         // Each pack enters the table as if all its values were live. The refused ones then leave
         // it as a deleted value would.
@@ -47,27 +50,22 @@ impl Machine {
         let (mut results, mut ops) = (Vec::with_capacity(batch.writes.len()), Vec::new());
         for write in batch.writes {
             let extents = write.slices.iter().map(extent).collect();
-            let mut incoming = Incoming { extents, time_ms: batch.time_ms };
-            let verdict = match write.action {
-                Action::Client(command) => self.apply_command(command, &mut incoming)?,
-                Action::Move { name, pack, offset } => {
-                    self.relocate(&name, (pack, offset), &mut incoming)?
-                }
-                Action::NoRoom => Verdict::Refused(Refusal::IndexFull),
-                Action::Change(author, change) => self.apply_change(author, change)?,
-                Action::Administer(author, command) => {
-                    self.administer(author, *command, &mut incoming)?
+            let mut incoming = Incoming { extents, time_ms: batch.time_ms, gateway: packer };
+            let result = match write.origin.map(|origin| self.recall_forwarded(origin)) {
+                Some(Forwarded::Repeated(result)) => result,
+                first => {
+                    if let Some(Forwarded::New(gateway)) = first {
+                        incoming.gateway = gateway;
+                    }
+                    let result = self.apply_action(write.action, &mut incoming, &mut ops)?;
+                    write
+                        .origin
+                        .into_iter()
+                        .for_each(|origin| self.remember_forwarded(origin, &result));
+                    result
                 }
             };
-            results.push(match verdict {
-                Verdict::New(op) => {
-                    ops.push(op);
-                    self.head.position += 1;
-                    Ok(self.head.position)
-                }
-                Verdict::Done(position) => Ok(position),
-                Verdict::Refused(refusal) => Err(refusal),
-            });
+            results.push(result);
             self.free(&incoming.extents)?;
         }
         let taken = self.head.position - first_position;
@@ -78,6 +76,33 @@ impl Machine {
         );
         self.add_history(&ops);
         Ok(results)
+    }
+
+    /// If the write takes a position, it is added to `ops`.
+    fn apply_action(
+        &mut self,
+        action: Action,
+        incoming: &mut Incoming,
+        ops: &mut Vec<Op>,
+    ) -> Answer<Position> {
+        let verdict = match action {
+            Action::Client(command) => self.apply_command(command, incoming)?,
+            Action::Move { name, pack, offset } => {
+                self.relocate(&name, (pack, offset), incoming)?
+            }
+            Action::NoRoom => Verdict::Refused(Refusal::IndexFull),
+            Action::Change(author, change) => self.apply_change(author, change)?,
+            Action::Administer(author, command) => self.administer(author, *command, incoming)?,
+        };
+        Ok(match verdict {
+            Verdict::New(op) => {
+                ops.push(op);
+                self.head.position += 1;
+                Ok(self.head.position)
+            }
+            Verdict::Done(position) => Ok(position),
+            Verdict::Refused(refusal) => Err(refusal),
+        })
     }
 
     /// Adds to history the writes that took the last positions.
@@ -229,7 +254,7 @@ impl Machine {
             (extents.iter().map(|extent| u64::from(extent.len)).sum(), attributes.etag);
         let position = self.head.position + 1;
         let info = Info { position, size, modified_ms: incoming.time_ms, attributes };
-        self.draft.put(row, &Value { info, extents, layout: None });
+        self.draft.put(row, &Value { info, extents, layout: None, gateway: incoming.gateway });
         (size, etag)
     }
 

@@ -20,8 +20,7 @@ use shardwright_host::Lane;
 use super::{Gateway, Loans, RETRY_WAIT, WRITE_OVERHEAD_BYTES};
 use crate::budget::Reservation;
 use crate::message::{Purpose, Reply, Request};
-use crate::peers::{Peers, Responder};
-use crate::voter::Voter;
+use crate::peers::Responder;
 
 /// An attempt that has taken this long has probably lost a message. The next gets twice as long.
 const FIRST_ATTEMPT: Duration = Duration::from_millis(1000);
@@ -30,31 +29,6 @@ const FIRST_ATTEMPT: Duration = Duration::from_millis(1000);
 const FOREIGN_HEDGE: Duration = Duration::from_millis(300);
 
 impl Gateway {
-    /// Has the leader disperse a pack. Repeating that is harmless, since the id fixes the bytes.
-    pub(super) async fn forward(
-        &self,
-        voter: &Voter,
-        pack: PackId,
-        bytes: &Bytes,
-    ) -> Result<Option<Cover>> {
-        let (host, mut limit) = (&self.context.host, FIRST_ATTEMPT * 2);
-        loop {
-            let (leader, deposed) = voter.await_leader().await;
-            let request = Request::Disperse { pack, bytes: bytes.clone() };
-            let reply = host.timeout(limit, self.context.peers.call(leader, Lane::Write, request));
-            tokio::select! {
-                biased;
-                reply = reply => match reply {
-                    Some(Reply::Disperse(cover)) => return Ok(Some(cover)),
-                    Some(Reply::Full) => return Err(Error::Full),
-                    Some(_) => return Ok(None),
-                    None => limit *= 2,
-                },
-                () = deposed => {}
-            }
-        }
-    }
-
     /// Has a server of another set disperse a pack there.
     pub(super) async fn send_to(
         &self,
@@ -82,22 +56,6 @@ impl Gateway {
 
     fn usual_foreign_wait(&self) -> Duration {
         *self.foreign_wait.lock()
-    }
-
-    /// If this server is to be spared, has another disperse a pack: it then sends under half as much.
-    pub(super) async fn hand_off(&self, pack: PackId, bytes: &Bytes) -> Option<Cover> {
-        let (peers, is_spared) = (&self.context.peers, |server| {
-            self.order.is_spared(&self.context, server, bytes.len())
-        });
-        let helper = is_spared(self.context.seat.me)
-            .then(|| peers.any(Peers::is_fit))?
-            .filter(|&helper| !is_spared(helper))?;
-        let reply =
-            peers.call(helper, Lane::Write, Request::Disperse { pack, bytes: bytes.clone() });
-        match self.context.host.timeout(FIRST_ATTEMPT / 2, reply).await? {
-            Reply::Disperse(cover) => Some(cover),
-            _ => None,
-        }
     }
 
     pub(crate) fn disperse_for(self: &Arc<Self>, pack: PackId, bytes: Bytes, responder: Responder) {
@@ -151,7 +109,12 @@ impl Gateway {
     /// Waits for room to disperse a pack. The window counts the shares and not the pack, since they
     /// are what fills memory and links, and they grow sixfold as servers fail.
     pub(super) async fn enter_window(&self, pack_bytes: usize) -> Reservation {
-        self.window.wait_for(self.plan(Purpose::Write, true).share_bytes(pack_bytes as u64)).await
+        self.window.wait_for(self.share_bytes(pack_bytes as u64)).await
+    }
+
+    /// About what the shares of a pack would come to, with the servers that are away just now.
+    pub(super) fn share_bytes(&self, pack_bytes: u64) -> u64 {
+        self.plan(Purpose::Write, true).share_bytes(pack_bytes)
     }
 
     /// Strained servers are left out, in place of some of the slack, unless many are away anyway.
@@ -163,7 +126,7 @@ impl Gateway {
         let spared: Vec<bool> =
             servers.zip(&away).map(|(server, &away)| away || !peers.is_fit(server)).collect();
         let count = |servers: &[bool]| servers.iter().filter(|&&out| out).count() as Level;
-        let slack = self.slack();
+        let slack = self.context.settings.slack;
         if !may_spare || count(&spared) > seat.shape.faults() / 2 {
             return Dispersal::new(seat.shape, away, slack);
         }
@@ -230,7 +193,6 @@ impl Gateway {
                 }
             }
             if let Some((level, absent)) = dispersal.cover() {
-                self.slack.covered(was_late);
                 context.counters.covers[usize::from(level)].inc();
                 context.counters.late_covers.inc_by(was_late.into());
                 context.counters.lent_packs.inc_by(loans.is_some().into());

@@ -1,22 +1,24 @@
 //! A write, from its bytes to its position.
 //!
 //! 1. An [`upload`] reserves memory and gathers the value.
-//! 2. A [`batcher`] joins the values that are waiting into one pack.
-//! 3. [`placement`] picks a set, nearly always this server's own.
-//! 4. [`disperse`] codes the pack and sends shares until it is covered on disk. With F servers away,
-//!    [`lending`] spares the gateway most of the sending.
-//! 5. The batch's record is proposed, and its outcome read from a voter's state.
+//! 2. Under load, a small value is sent [`forward`] to one of the few servers that pack for the set.
+//! 3. The [`packer`] joins the values that are waiting into one pack.
+//! 4. [`placement`] picks a set, nearly always this server's own.
+//! 5. [`disperse`] codes the pack and sends shares until it is covered on disk. With F servers away,
+//!    [`lending`] spares the packer most of the sending.
+//! 6. The batch's record is proposed, and its outcome read from a voter's state.
 //!
+//! [`Gateway::write`] has steps 2 and 3, and [`Gateway::commit`] the rest.
 //! Shares come first and order second, so every entry in any Raft log can already be rebuilt.
 
-mod batcher;
 mod disperse;
+mod forward;
 mod lending;
 mod pack;
+mod packer;
 mod placement;
 mod recent;
 mod session;
-mod slack;
 mod upload;
 
 use std::ops::Range;
@@ -26,7 +28,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use shardwright_api::{Command, Error, Name, Position, Refusal, Result};
-use shardwright_code::Level;
 use shardwright_core::effect::Effect;
 use shardwright_core::ids::{PackId, SetId};
 use shardwright_core::record::{Action, Batch, NewPack, Record, Write};
@@ -34,28 +35,30 @@ use shardwright_core::rows::{Extent, MAX_PACK_BYTES};
 use shardwright_core::seal::checksum;
 use shardwright_core::session::Outcome;
 
-use self::batcher::{Batcher, Turn};
+use self::forward::Forwarding;
 pub(crate) use self::lending::Loans;
 use self::pack::Packed;
+pub(crate) use self::pack::Parcel;
+pub(crate) use self::packer::Receipt;
+use self::packer::{Packer, Permits};
 use self::placement::Placement;
 pub(crate) use self::recent::RECENT;
 use self::recent::Recent;
 use self::session::{Sessions, Ticket};
-use self::slack::Slack;
 use self::upload::Incoming;
-use crate::backlog::Backlog;
-use crate::budget::Budget;
+use crate::backlog::{Backlog, Queued};
+use crate::budget::{Budget, Reservation};
 use crate::context::Context;
 use crate::message::Purpose;
 use crate::order::Order;
-use crate::{Disperser, status};
+use crate::status;
 
 const RETRY_WAIT: Duration = Duration::from_millis(50);
 /// What a write is taken to cost in memory, apart from its value.
 const WRITE_OVERHEAD_BYTES: u64 = 2048;
 /// The memory for writes without a value.
 const BARE_BYTES: u64 = 32 << 20;
-/// The packs that this server may be coding for other gateways at once.
+/// The values and packs that this server may be storing for other gateways at once.
 const FORWARDED_BYTES: u64 = 32 << 20;
 const _: () = assert!(FORWARDED_BYTES > MAX_PACK_BYTES as u64);
 
@@ -78,14 +81,14 @@ pub(crate) struct Gateway {
     /// What other gateways have lent this server, and the memory for what it borrows.
     loans: Recent,
     borrowed: Budget,
-    values: Batcher,
+    values: Packer,
     /// Writes without a value go separately, so that deletes never wait for a full or slow disk.
-    bare: Batcher,
+    bare: Packer,
     bare_memory: Budget,
     /// The shares of the packs that are being dispersed.
     window: Budget,
     forwarded: Budget,
-    slack: Slack,
+    forwarding: Forwarding,
     /// A moving average of the time that another set takes to cover a pack.
     foreign_wait: Mutex<Duration>,
 }
@@ -103,16 +106,16 @@ impl Gateway {
             recent: Recent::new(settings.recent_bytes),
             loans: Recent::new(lending::LOAN_BYTES),
             borrowed: Budget::new(context.host.clone(), lending::BORROWED_BYTES),
-            values: Batcher::default(),
-            bare: Batcher::default(),
+            values: Packer::default(),
+            bare: Packer::default(),
             window: Budget::new(context.host.clone(), settings.dispersal_bytes),
-            slack: Slack::default(),
+            forwarding: Forwarding::default(),
             foreign_wait: Mutex::default(),
             bare_memory: Budget::new(context.host.clone(), BARE_BYTES),
             forwarded: Budget::new(context.host.clone(), FORWARDED_BYTES),
         });
-        context.host.spawn(batcher::run(gateway.clone(), |gateway| &gateway.values));
-        context.host.spawn(batcher::run(gateway.clone(), |gateway| &gateway.bare));
+        context.host.spawn(packer::run(gateway.clone(), |gateway| &gateway.values));
+        context.host.spawn(packer::run(gateway.clone(), |gateway| &gateway.bare));
         context.host.spawn(placement::run(gateway.clone()));
         gateway
     }
@@ -120,11 +123,6 @@ impl Gateway {
     /// Returns once this gateway has a session.
     pub(crate) async fn ready(&self) {
         self.sessions.ready().await;
-    }
-
-    /// How many stragglers it does not wait for, at present.
-    pub(crate) fn slack(&self) -> Level {
-        self.context.settings.slack.saturating_add(self.slack.extra())
     }
 
     pub(crate) fn memory_bytes(&self) -> u64 {
@@ -141,15 +139,35 @@ impl Gateway {
         Incoming::new(self.clone(), size).await
     }
 
+    /// Performs a write whose value fits in a pack, and keeps the value for its first readers.
+    async fn write(
+        &self,
+        command: Command,
+        value: Bytes,
+        memory: Reservation,
+        queued: Queued,
+    ) -> Result<Position> {
+        let parcel = Parcel::new(Action::Client(command), value.clone());
+        let Receipt { result, pack, offset } = self.pack_somewhere(parcel, memory, queued).await?;
+        let position = result?;
+        self.recent.add(pack, offset, value, self.context.host.now());
+        Ok(position)
+    }
+
+    /// Performs a write that has no value.
+    async fn write_bare(&self, command: Command, memory: Reservation) -> Result<Position> {
+        Ok(self.bare.write(Parcel::bare(Action::Client(command)), memory, None).await?.result?)
+    }
+
     pub(crate) async fn execute(&self, command: Command) -> Result<Position> {
         self.order.room().check_write(command.adds_rows())?;
         let memory = self.bare_memory.reserve(WRITE_OVERHEAD_BYTES).await?;
         // A layout can be tens of kilobytes, and a record must not hold hundreds of those.
         if let Command::Multipart { .. } = command {
-            let packed = Packed::new(vec![(Action::Client(command), Bytes::new())]);
-            return Ok(Box::pin(self.commit(packed, Purpose::Write, None)).await?[0]?);
+            let packed = Packed::new(vec![Parcel::bare(Action::Client(command))]);
+            return Ok(Box::pin(self.commit(packed, Purpose::Write, None)).await?.1[0]?);
         }
-        self.bare.write(command, Bytes::new(), memory, None).await
+        self.write_bare(command, memory).await
     }
 
     /// Performs writes without values as one batch.
@@ -163,16 +181,16 @@ impl Gateway {
         self.order.room().check_write(commands.iter().any(Command::adds_rows))?;
         let _memory =
             self.bare_memory.reserve(commands.len() as u64 * WRITE_OVERHEAD_BYTES).await?;
-        let writes = commands.into_iter().map(|command| (Action::Client(command), Bytes::new()));
-        Ok(self.commit(Packed::new(writes.collect()), Purpose::Write, None).await?.to_vec())
+        let writes = commands.into_iter().map(|command| Parcel::bare(Action::Client(command)));
+        Ok(self.commit(Packed::new(writes.collect()), Purpose::Write, None).await?.1.to_vec())
     }
 
     /// Commits an administrator's action, in a batch of its own.
     pub(crate) async fn administer(&self, action: Action) -> Result<Position> {
         self.order.room().check_write(action.adds_rows())?;
         let _memory = self.bare_memory.reserve(WRITE_OVERHEAD_BYTES).await?;
-        let packed = Packed::new(vec![(action, Bytes::new())]);
-        Ok(self.commit(packed, Purpose::Write, None).await?[0]?)
+        let packed = Packed::new(vec![Parcel::bare(action)]);
+        Ok(self.commit(packed, Purpose::Write, None).await?.1[0]?)
     }
 
     /// How many values of these lengths go into the next pack: at least one.
@@ -185,22 +203,22 @@ impl Gateway {
         self.order.room().check_write(false)?;
         let as_move = |(name, Extent { pack, offset, len, .. }, bytes): (Name, Extent, Bytes)| {
             assert_eq!(bytes.len(), len as usize, "a move copies the whole of its extent");
-            (Action::Move { name, pack, offset }, bytes)
+            Parcel::new(Action::Move { name, pack, offset }, bytes)
         };
         let packed = Packed::new(extents.into_iter().map(as_move).collect());
-        if self.commit(packed, Purpose::Upkeep, None).await?.iter().any(|moved| moved.is_err()) {
+        if self.commit(packed, Purpose::Upkeep, None).await?.1.iter().any(|moved| moved.is_err()) {
             tracing::debug!("a value changed while it was being moved");
         }
         Ok(())
     }
 
-    /// Takes a batch of at most one pack from its bytes to its results.
+    /// Takes a batch of at most one pack from its bytes to its results. Returns the pack's id too.
     async fn commit(
         &self,
         Packed { bytes, writes }: Packed,
         purpose: Purpose,
-        mut turn: Option<Turn>,
-    ) -> Result<Arc<[Result<Position, Refusal>]>> {
+        mut permits: Option<Permits>,
+    ) -> Result<(PackId, Arc<[Result<Position, Refusal>]>)> {
         let commit = async {
             loop {
                 let set = match bytes.is_empty() {
@@ -209,17 +227,16 @@ impl Gateway {
                 };
                 let Some(ticket) = self.ticket(set).await else { continue };
                 let (mut packs, mut queued) = (Vec::new(), Vec::new());
+                let id = PackId { batch: ticket.id, number: 0 };
                 if !bytes.is_empty() {
-                    let id = PackId { batch: ticket.id, number: 0 };
                     let Ok(pack) = self.cover(set, id, &bytes, purpose).await? else { continue };
                     packs.push(pack);
-                    // The next pack need not wait for Raft.
-                    queued = turn.take().map(Turn::end).unwrap_or_default();
+                    queued = permits.take().map(Permits::covered).unwrap_or_default();
                 }
                 // Raft's rounds slow down with load, but an election is not overload.
                 let order = self.order(&ticket, packs, writes.clone());
                 if let Outcome::Applied(results) = self.backlog.linger(queued, order).await? {
-                    return Ok(results);
+                    return Ok((id, results));
                 }
             }
         };
@@ -247,17 +264,9 @@ impl Gateway {
         assert!((1..=MAX_PACK_BYTES as usize).contains(&bytes.len()), "a pack has a legal length");
         let (seat, len, checksum) = (self.context.seat, bytes.len() as u32, checksum(bytes));
         let (counters, started) = (&self.context.counters, self.context.host.now());
-        let cover = match (self.context.settings.dispersal, purpose) {
-            _ if set != seat.set() => self.send_to(set, id, bytes).await,
-            (Disperser::Leader, Purpose::Write) if let Some(voter) = self.order.voter() => {
-                self.forward(voter, id, bytes).await
-            }
-            (Disperser::Any, Purpose::Write)
-                if let Some(cover) = self.hand_off(id, bytes).await =>
-            {
-                Ok(Some(cover))
-            }
-            _ => self.disperse(id, bytes, purpose).await,
+        let cover = match set == seat.set() {
+            true => self.disperse(id, bytes, purpose).await,
+            false => self.send_to(set, id, bytes).await,
         };
         let cover = match cover {
             Ok(cover) => cover.ok_or(Miss::Unready),
@@ -279,7 +288,6 @@ impl Gateway {
         }
         if purpose == Purpose::Write {
             counters.cover_time.observe(self.context.host.since(started).as_secs_f64());
-            self.recent.add(id, 0, bytes.clone(), self.context.host.now());
         }
         Ok(Ok(NewPack { len, checksum, cover }))
     }

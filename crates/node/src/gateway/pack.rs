@@ -1,11 +1,33 @@
 //! Laying values end to end.
 
 use bytes::Bytes;
-use shardwright_core::record::{Action, Slice, Write};
+use serde::{Deserialize, Serialize};
+use shardwright_core::record::{Action, Origin, Slice, Write};
 use shardwright_core::seal::checksum;
 
 /// Keeps a record, and the time to apply it, small.
 const MAX_WRITES: usize = 256;
+
+/// One write and its value, on their way into a pack.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Parcel {
+    pub(super) action: Action,
+    pub(crate) value: Bytes,
+    pub(super) checksum: u32,
+    /// Only a write that has been forwarded has this.
+    pub(super) origin: Option<Origin>,
+}
+
+impl Parcel {
+    pub(super) fn new(action: Action, value: Bytes) -> Parcel {
+        Parcel { action, checksum: checksum(&value), value, origin: None }
+    }
+
+    /// A write that has no value.
+    pub(super) fn bare(action: Action) -> Parcel {
+        Parcel::new(action, Bytes::new())
+    }
+}
 
 /// A pack, and the writes whose values are in it.
 pub(super) struct Packed {
@@ -24,18 +46,17 @@ pub(super) fn fitting(lens: impl Iterator<Item = usize>, pack_bytes: usize) -> u
 }
 
 impl Packed {
-    pub(super) fn new(values: Vec<(Action, Bytes)>) -> Packed {
-        let bytes = match &values[..] {
-            [(_, only)] => only.clone(),
-            _ => values.iter().map(|(_, value)| &value[..]).collect::<Vec<_>>().concat().into(),
+    pub(super) fn new(parcels: Vec<Parcel>) -> Packed {
+        let bytes = match &parcels[..] {
+            [only] => only.value.clone(),
+            _ => parcels.iter().map(|parcel| &parcel.value[..]).collect::<Vec<_>>().concat().into(),
         };
         let mut offset = 0;
-        let write = |(action, value): (Action, Bytes)| {
-            let slice =
-                Slice { number: 0, offset, len: value.len() as u32, checksum: checksum(&value) };
+        let write = |Parcel { action, value, checksum, origin }| {
+            let slice = Slice { number: 0, offset, len: value.len() as u32, checksum };
             offset += slice.len;
-            Write { action, slices: (slice.len > 0).then_some(slice).into_iter().collect() }
+            Write { action, slices: (slice.len > 0).then_some(slice).into_iter().collect(), origin }
         };
-        Packed { bytes, writes: values.into_iter().map(write).collect() }
+        Packed { bytes, writes: parcels.into_iter().map(write).collect() }
     }
 }

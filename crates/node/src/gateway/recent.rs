@@ -1,6 +1,6 @@
 //! Packs that have just been written, or runs of them, kept in memory for those who are about to ask.
 //!
-//! A gateway keeps its own packs so. Most values are read within seconds, and one message from
+//! A gateway keeps its own clients' values so. Most values are read within seconds, and one message from
 //! there costs about half as much as K messages from the holders.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -22,9 +22,9 @@ pub(super) struct Recent {
 
 #[derive(Default)]
 struct Packs {
-    /// Each run, and where in its pack it starts.
-    by_id: BTreeMap<PackId, (u32, Bytes)>,
-    by_age: VecDeque<(PackId, Moment)>,
+    /// Each run, by its pack and where in that it starts.
+    by_id: BTreeMap<(PackId, u32), Bytes>,
+    by_age: VecDeque<((PackId, u32), Moment)>,
     bytes: u64,
 }
 
@@ -33,25 +33,27 @@ impl Recent {
         Recent { limit_bytes, packs: Mutex::default() }
     }
 
-    /// Keeps a run of a pack, in place of any other.
+    /// Keeps a run of a pack, in place of any that starts at the same offset.
     pub(super) fn add(&self, id: PackId, start: u32, run: Bytes, now: Moment) {
         let Packs { by_id, by_age, bytes } = &mut *self.packs.lock();
         *bytes += run.len() as u64;
-        match by_id.insert(id, (start, run)) {
-            Some((_, replaced)) => *bytes -= replaced.len() as u64,
-            None => by_age.push_back((id, now)),
+        match by_id.insert((id, start), run) {
+            Some(replaced) => *bytes -= replaced.len() as u64,
+            None => by_age.push_back(((id, start), now)),
         }
         while let Some((old, _)) =
             by_age.pop_front_if(|(_, at)| *bytes > self.limit_bytes || *at + RECENT < now)
         {
-            *bytes -= by_id.remove(&old).map_or(0, |(_, run)| run.len() as u64);
+            *bytes -= by_id.remove(&old).map_or(0, |run| run.len() as u64);
         }
     }
 
     pub(super) fn get(&self, id: PackId, range: &Range<u32>) -> Option<Bytes> {
         let packs = self.packs.lock();
-        let (start, run) = packs.by_id.get(&id)?;
-        let within = |at: u32| Some(at.checked_sub(*start)? as usize);
-        run.get(within(range.start)?..within(range.end)?).map(|bytes| run.slice_ref(bytes))
+        let mut runs = packs.by_id.range((id, 0)..=(id, range.start)).rev();
+        runs.find_map(|(&(_, start), run)| {
+            let within = |at: u32| Some(at.checked_sub(start)? as usize);
+            run.get(within(range.start)?..within(range.end)?).map(|bytes| run.slice_ref(bytes))
+        })
     }
 }

@@ -177,11 +177,13 @@ impl Incoming {
                 self.taken_bytes,
                 "a small value is all in memory"
             );
-            let queued =
-                (!self.buffer.is_empty()).then(|| gateway.backlog.enter(self.buffer.len()));
+            if self.buffer.is_empty() {
+                self.place = None;
+                return gateway.write_bare(command, self.memory).await;
+            }
+            let queued = gateway.backlog.enter(self.buffer.len());
             self.place = None;
-            let batcher = if self.buffer.is_empty() { &gateway.bare } else { &gateway.values };
-            return batcher.write(command, self.buffer.into(), self.memory, queued).await;
+            return gateway.write(command, self.buffer.into(), self.memory, queued).await;
         }
         if !self.buffer.is_empty() {
             self.send_pack().await?;
@@ -197,7 +199,7 @@ impl Incoming {
             checksum: pack.checksum,
         };
         let slices = large.covered.iter().zip(0..).map(whole).collect();
-        let write = Write { action: Action::Client(command), slices };
+        let write = Write { action: Action::Client(command), slices, origin: None };
         match gateway.order(&large.ticket, large.covered, vec![write]).await? {
             Outcome::Applied(results) => Ok(results[0]?),
             // The bytes are gone from memory, so only the client can try again.

@@ -129,7 +129,6 @@ impl Snapshot {
     }
 
     fn of_work(&mut self, Server { gateway, reader, holder, .. }: &Server) {
-        self.gauge("slack", "How many stragglers it does not wait for.", gateway.slack().into());
         let help = "Dead bytes in the packs that it is due to compact.";
         self.gauge("compaction_due_bytes", help, holder.compaction_due_bytes());
         let uses = [

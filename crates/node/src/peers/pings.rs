@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use shardwright_api::NodeState;
 use shardwright_core::ids::ServerId;
+use shardwright_core::packers::Demand;
 use shardwright_core::recovery::attendance::Stage;
 use shardwright_core::recovery::election::Runs;
 use shardwright_core::recovery::startup::Ping;
@@ -86,6 +87,16 @@ impl Peers {
         let is_spared = |report: &Report| report.status.strained || report.leaving;
         self.look(server, |report, alive| alive && report.serving && !is_spared(report))
             == Some(true)
+    }
+
+    /// The small values that the whole set's clients are writing.
+    pub(crate) fn demand(&self) -> Demand {
+        let demand = |report: &Report, alive: bool| alive.then_some(report.demand);
+        self.seat
+            .set()
+            .servers(self.seat.shape)
+            .filter_map(|server| self.look(server, demand)?)
+            .sum()
     }
 
     /// One of the peers that pass a test, such as [`Peers::is_fit`], at random.

@@ -191,7 +191,12 @@ mod tests {
     #[test]
     fn a_snapshot_outdates_the_rows_before_it() {
         let info = Info { position: 1, size: 0, modified_ms: 0, attributes: Attributes::default() };
-        let row = postcard::to_allocvec(&rows::Value { info, extents: Vec::new(), layout: None });
+        let row = postcard::to_allocvec(&rows::Value {
+            info,
+            extents: Vec::new(),
+            layout: None,
+            gateway: Default::default(),
+        });
         let mut head = Head::genesis(Shape::new(1).unwrap());
         head.applied = 1;
         let mut oracle = Oracle::default();

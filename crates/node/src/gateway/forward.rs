@@ -1,0 +1,158 @@
+//! Forwarding a small value to one of the set's packers, so that it shares a pack with the values of
+//! other gateways. `shardwright_core::packers` says who those are.
+//!
+//! A packer is only a short cut. If it refuses, dies or is slow, the gateway packs the value itself.
+//! Both copies bear one number of the gateway's session, so at most one of them takes effect, and the
+//! other gets the same result.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use shardwright_api::{Error, Refusal, Result};
+use shardwright_core::ids::ServerId;
+use shardwright_core::packers::{self, Demand, Limits, TURN};
+use shardwright_host::{Lane, Moment};
+
+use super::Gateway;
+use super::pack::Parcel;
+use super::packer::Receipt;
+use crate::backlog::Queued;
+use crate::budget::Reservation;
+use crate::message::{Reply, Request};
+
+/// A packer has this long, and twice the usual time, before its gateway packs the value too.
+const LEAST_PATIENCE: Duration = Duration::from_millis(60);
+/// A packer that has failed to answer in time gets no values for this long. By then its missing
+/// pings have shown whether it is down.
+const SUSPICION: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct Forwarding(Mutex<State>);
+
+#[derive(Default)]
+struct State {
+    /// The turn that `packers` were chosen for.
+    turn: Option<u64>,
+    packers: Vec<ServerId>,
+    /// Counts the values, which go to one packer after another.
+    count: usize,
+    suspect: Option<(ServerId, Moment)>,
+    /// A moving average of the time that a packer takes.
+    usual_wait: Duration,
+    /// The bytes of the small values since `measured_at`, and the time that they took.
+    bytes: u64,
+    busy: Duration,
+    measured_at: Moment,
+}
+
+impl Gateway {
+    /// The small values that this gateway has taken since the last call, for its peers to know.
+    pub(crate) fn measure_demand(&self) -> Demand {
+        let (now, mut state) = (self.context.host.now(), self.forwarding.0.lock());
+        let elapsed = now.saturating_sub(std::mem::replace(&mut state.measured_at, now));
+        let per_s = |amount: u64| amount * 1000 / (elapsed.as_millis() as u64).max(1);
+        Demand {
+            bytes_per_s: per_s(std::mem::take(&mut state.bytes)),
+            busy_ms_per_s: per_s(std::mem::take(&mut state.busy).as_millis() as u64),
+        }
+    }
+
+    /// Performs a write whose value fits in a pack, through a packer if that pays.
+    pub(super) async fn pack_somewhere(
+        &self,
+        parcel: Parcel,
+        memory: Reservation,
+        queued: Queued,
+    ) -> Result<Receipt> {
+        let (host, bytes) = (&self.context.host, parcel.value.len() as u64);
+        if bytes > self.context.settings.forward_bytes {
+            return self.values.write(parcel, memory, Some(queued)).await;
+        }
+        let began = host.now();
+        let receipt = match self.next_packer() {
+            Some(packer) => self.forward(packer, parcel, memory, queued).await,
+            None => self.values.write(parcel, memory, Some(queued)).await,
+        };
+        let mut state = self.forwarding.0.lock();
+        state.bytes += bytes;
+        state.busy += host.since(began);
+        receipt
+    }
+
+    async fn forward(
+        &self,
+        packer: ServerId,
+        mut parcel: Parcel,
+        memory: Reservation,
+        queued: Queued,
+    ) -> Result<Receipt> {
+        let (host, peers) = (&self.context.host, &self.context.peers);
+        let Some(ticket) = self.sessions.ticket(self.context.seat.set()).await else {
+            return self.values.write(parcel, memory, Some(queued)).await;
+        };
+        parcel.origin = Some(ticket.origin());
+        let (began, patience) =
+            (host.now(), LEAST_PATIENCE + 2 * self.forwarding.0.lock().usual_wait);
+        let mut reply =
+            pin!(peers.call(packer, Lane::Write, Request::Pack(Box::new(parcel.clone()))));
+        let answer = host.timeout(patience, &mut reply).await;
+        self.note_wait(packer, host.since(began), answer.is_none());
+        self.context.counters.forwarded_writes.inc();
+
+        let receipt = match answer {
+            Some(Reply::Pack(receipt)) => receipt,
+            failure => {
+                tracing::debug!("a packer has refused a value or is late, so its gateway packs it");
+                self.context.counters.repacked_writes.inc();
+                tokio::select! {
+                    biased;
+                    Reply::Pack(receipt) = reply, if failure.is_none() => receipt,
+                    receipt = self.values.write(parcel, memory, Some(queued)) => receipt?,
+                }
+            }
+        };
+        if receipt.result == Err(Refusal::Gone) {
+            ticket.fenced();
+            return Err(Error::Unavailable("this server was cut off during the write".into()));
+        }
+        Ok(receipt)
+    }
+
+    /// The packer for the next value, unless this server should pack it itself.
+    fn next_packer(&self) -> Option<ServerId> {
+        let (context, mut state) = (&self.context, self.forwarding.0.lock());
+        let turn = context.host.wall_ms() / TURN.as_millis() as u64;
+        if state.turn.replace(turn) != Some(turn) {
+            state.packers = self.choose_packers(turn);
+        }
+        state.count += 1;
+        let packer = *state.packers.get(state.count % state.packers.len().max(1))?;
+        let is_suspect =
+            |(suspect, since)| suspect == packer && context.host.since(since) < SUSPICION;
+        (packer != context.seat.me && !state.suspect.is_some_and(is_suspect)).then_some(packer)
+    }
+
+    /// The leader is left out, since every request waits for its messages.
+    fn choose_packers(&self, turn: u64) -> Vec<ServerId> {
+        let (seat, settings, peers) =
+            (self.context.seat, &self.context.settings, &self.context.peers);
+        let leader = self.order.leader();
+        let servers = seat.set().servers(seat.shape);
+        let candidates: Vec<_> =
+            servers.filter(|&server| peers.is_fit(server) && Some(server) != leader).collect();
+        // What a packer can carry depends on what it must send, which grows as servers fail.
+        let packer_bytes_per_s = settings.packer_bytes_per_s / self.share_bytes(1024).max(1) * 1024;
+        let limits = Limits { least_writes: settings.forward_from_writes, packer_bytes_per_s };
+        packers::choose(&candidates, peers.demand(), limits, turn)
+    }
+
+    fn note_wait(&self, packer: ServerId, waited: Duration, is_late: bool) {
+        let mut state = self.forwarding.0.lock();
+        let longest = self.context.settings.request_timeout() / 16;
+        state.usual_wait = ((state.usual_wait * 15 + waited) / 16).min(longest);
+        if is_late {
+            state.suspect = Some((packer, self.context.host.now()));
+        }
+    }
+}

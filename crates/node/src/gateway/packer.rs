@@ -1,0 +1,168 @@
+//! Joining writes into one pack and one record, as a group commit does.
+//!
+//! A write that finds the packer idle leaves at once. Those that arrive while a pack is being stored
+//! and ordered share the next, which leaves when that is done, when it is full, or after
+//! `pack_wait_ms` at the latest. So the beat follows the cluster's speed, and a lone write never waits.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use shardwright_api::{Position, Refusal, Result};
+use shardwright_core::ids::PackId;
+use shardwright_core::record::Action;
+use shardwright_core::seal::checksum;
+use tokio::sync::{Notify, oneshot};
+
+use super::pack::{Packed, Parcel};
+use super::{Gateway, WRITE_OVERHEAD_BYTES};
+use crate::backlog::Queued;
+use crate::budget::Reservation;
+use crate::message::{Purpose, Reply};
+use crate::peers::Responder;
+use crate::status;
+
+/// What came of a write, and where its value was put.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Receipt {
+    pub(super) result: Result<Position, Refusal>,
+    pub(super) pack: PackId,
+    pub(super) offset: u32,
+}
+
+/// What a pack holds until it is covered: room to disperse it, and its places in the backlog.
+pub(super) struct Permits {
+    _window: Option<Reservation>,
+    queued: Vec<Queued>,
+}
+
+impl Permits {
+    /// Gives back the room, and returns the places in the backlog.
+    pub(super) fn covered(self) -> Vec<Queued> {
+        self.queued
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Packer {
+    waiting: Mutex<VecDeque<Waiting>>,
+    arrived: Notify,
+}
+
+struct Waiting {
+    parcel: Parcel,
+    queued: Option<Queued>,
+    sender: Sender,
+    memory: Reservation,
+}
+
+/// Who waits for a write's receipt.
+enum Sender {
+    Client(oneshot::Sender<Result<Receipt>>),
+    Gateway(Responder),
+}
+
+impl Packer {
+    /// Performs a write of one of this server's own clients.
+    pub(super) async fn write(
+        &self,
+        parcel: Parcel,
+        memory: Reservation,
+        queued: Option<Queued>,
+    ) -> Result<Receipt> {
+        let (sender, receipt) = oneshot::channel();
+        self.push(Waiting { parcel, queued, sender: Sender::Client(sender), memory });
+        receipt.await.unwrap_or_else(|_| Err(status::stopping()))
+    }
+
+    fn push(&self, write: Waiting) {
+        self.waiting.lock().push_back(write);
+        self.arrived.notify_one();
+    }
+
+    /// How many of the waiting writes fit in a pack, their values' bytes, and whether any are left.
+    fn next_size(&self, gateway: &Gateway) -> (usize, usize, bool) {
+        let mut waiting = self.waiting.lock();
+        waiting.retain(|write| !matches!(&write.sender, Sender::Client(to) if to.is_closed()));
+        let lens = waiting.iter().map(|write| write.parcel.value.len());
+        let count = gateway.fitting(lens.clone());
+        (count, lens.take(count).sum(), count < waiting.len())
+    }
+
+    /// Returns once more writes wait than fit in a pack.
+    async fn overflows(&self, gateway: &Gateway) {
+        while let (_, _, false) = self.next_size(gateway) {
+            self.arrived.notified().await;
+        }
+    }
+}
+
+impl Gateway {
+    /// Takes a write that another gateway has forwarded. If it is refused, that one packs it itself.
+    pub(crate) fn pack_for(&self, parcel: Parcel, responder: Responder) {
+        let (len, seat) = (parcel.value.len() as u64, self.context.seat);
+        let is_sound = parcel.origin.is_some_and(|origin| origin.set == seat.set())
+            && matches!(parcel.action, Action::Client(_))
+            && (1..=self.context.settings.pack_bytes).contains(&len)
+            && checksum(&parcel.value) == parcel.checksum;
+        match self.forwarded.try_reserve(len + WRITE_OVERHEAD_BYTES).filter(|_| is_sound) {
+            Some(memory) => {
+                let sender = Sender::Gateway(responder);
+                self.values.push(Waiting { parcel, queued: None, sender, memory });
+            }
+            None => responder.reply(Reply::Refused),
+        }
+    }
+}
+
+pub(super) async fn run(gateway: Arc<Gateway>, which: fn(&Gateway) -> &Packer) {
+    let (packer, host) = (which(&gateway), &gateway.context.host);
+    let longest_wait = Duration::from_millis(gateway.context.settings.pack_wait_ms);
+    loop {
+        let (count, bytes, _) = packer.next_size(&gateway);
+        if count == 0 {
+            packer.arrived.notified().await;
+            continue;
+        }
+        let window = if bytes > 0 { Some(gateway.enter_window(bytes).await) } else { None };
+        let writes = packer.waiting.lock().drain(..count).collect();
+        let (done, is_done) = oneshot::channel::<()>();
+        let committing = gateway.clone();
+        host.spawn(async move {
+            commit(&committing, writes, window).await;
+            drop(done);
+        });
+        let next_is_due = async {
+            tokio::select! {
+                biased;
+                _ = is_done => {}
+                () = packer.overflows(&gateway) => {}
+            }
+        };
+        host.timeout(longest_wait, next_is_due).await;
+    }
+}
+
+/// Commits writes as one batch, and gives each its receipt.
+async fn commit(gateway: &Gateway, mut writes: Vec<Waiting>, window: Option<Reservation>) {
+    let queued = writes.iter_mut().filter_map(|write| write.queued.take()).collect();
+    let split = |write: Waiting| {
+        let len = write.parcel.value.len() as u32;
+        (write.parcel, (write.sender, len, write.memory))
+    };
+    let (parcels, senders): (Vec<_>, Vec<_>) = writes.into_iter().map(split).unzip();
+    let permits = Permits { _window: window, queued };
+    let committed = gateway.commit(Packed::new(parcels), Purpose::Write, Some(permits)).await;
+    let mut offset = 0;
+    for (at, (sender, len, _memory)) in senders.into_iter().enumerate() {
+        let receipt =
+            committed.clone().map(|(pack, results)| Receipt { result: results[at], pack, offset });
+        offset += len;
+        match sender {
+            Sender::Client(client) => drop(client.send(receipt)),
+            Sender::Gateway(gateway) => gateway.reply(receipt.map_or(Reply::Refused, Reply::Pack)),
+        }
+    }
+}
