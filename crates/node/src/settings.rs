@@ -49,6 +49,8 @@ pub struct Settings {
     /// With F servers away, the others pass a pack among themselves if that spares its gateway this
     /// many bytes of sending.
     pub lending_bytes: u64,
+    /// They do so only if this many shares, or fewer, rebuild the pack.
+    pub lending_shares: u64,
     /// How many stragglers a write does not wait for, beyond the servers known to be away.
     pub slack: u8,
     /// The least time to wait for further stragglers before sending the others more layers.
@@ -129,6 +131,7 @@ impl Default for Settings {
             packer_bytes_per_s: 256 * MIB,
             dispersal_bytes: 80 * MIB,
             lending_bytes: 4 * MIB,
+            lending_shares: 2,
             slack: 2,
             straggler_wait_ms: 15,
             hedge_ms: 20,

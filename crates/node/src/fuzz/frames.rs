@@ -167,7 +167,12 @@ fn rare_requests(body: &Body) -> impl Iterator<Item = Body> + use<> {
                 to: Incarnation::FIRST,
                 purpose: Purpose::Write,
                 pack: *id,
-                loans: Loans { len, checksum: pack.checksum, lenders: vec![ServerId(0); 3] },
+                loans: Loans {
+                    len,
+                    checksum: pack.checksum,
+                    level: 1,
+                    lenders: vec![ServerId(0); 3],
+                },
             },
             Request::Roll,
             Request::Relay(Errand::Ask(vec![

@@ -156,7 +156,7 @@ impl Gateway {
                 for (place, layers) in sends {
                     let (server, first_layer) = (set.server(shape, place), *layers.start());
                     let to = excerpt.member(server).incarnation;
-                    let request = match loans.clone() {
+                    let request = match loans.clone().filter(|loans| (0..=loans.level) == layers) {
                         Some(loans) => Request::Borrow { to, purpose, pack, loans },
                         None => {
                             let share = &shares[pack.row(shape, place)];

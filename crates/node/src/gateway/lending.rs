@@ -13,6 +13,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
+use shardwright_code::Level;
 use shardwright_core::dispersal::Dispersal;
 use shardwright_core::ids::{PackId, ServerId};
 use shardwright_core::rows::MAX_PACK_BYTES;
@@ -35,6 +36,8 @@ const _: () = assert!(BORROWED_BYTES >= 3 * MAX_PACK_BYTES as u64);
 pub(crate) struct Loans {
     pub(crate) len: u32,
     pub(crate) checksum: u32,
+    /// The level of the share to make.
+    pub(crate) level: Level,
     pub(crate) lenders: Vec<ServerId>,
 }
 
@@ -55,12 +58,16 @@ impl Gateway {
         dispersal: &Dispersal,
     ) -> Option<Loans> {
         let (context, shape) = (&self.context, self.context.seat.shape);
-        let spared_bytes = bytes.len() as u64 * u64::from(shape.faults().saturating_sub(1));
-        if dispersal.level() < shape.faults() || spared_bytes < context.settings.lending_bytes {
+        let (len, level) = (bytes.len() as u64, dispersal.level());
+        let spared_bytes = dispersal.share_bytes(len).saturating_sub(2 * len);
+        let shares_needed = shape.threshold() - usize::from(level);
+        if shares_needed > context.settings.lending_shares as usize
+            || spared_bytes < context.settings.lending_bytes
+        {
             return None;
         }
         let lenders = dispersal.present().map(|at| context.seat.set().server(shape, at)).collect();
-        let loans = Loans { len: bytes.len() as u32, checksum: checksum(bytes), lenders };
+        let loans = Loans { len: bytes.len() as u32, checksum: checksum(bytes), level, lenders };
         // So that this server need not borrow back what it has lent.
         self.recent.add(pack, 0, bytes.clone(), context.host.now());
         let lend = |(lender, Range { start, end })| {
@@ -76,11 +83,12 @@ impl Gateway {
         self.loans.add(pack, start, Bytes::copy_from_slice(bytes), self.context.host.now());
     }
 
-    /// This server's share of a pack that has been lent out, at the top level.
+    /// This server's share of a pack that has been lent out.
     pub(crate) async fn borrow(self: Arc<Self>, pack: PackId, loans: Loans) -> Option<Delivery> {
         let (context, seat) = (&self.context, self.context.seat);
         let is_sane = (1..=MAX_PACK_BYTES).contains(&loans.len)
-            && loans.lenders.len() == seat.shape.threshold();
+            && (1..=seat.shape.servers()).contains(&loans.lenders.len())
+            && loans.level <= seat.shape.faults();
         // The runs, the pack that they make, and the share.
         let _memory =
             self.borrowed.reserve(is_sane.then_some(u64::from(loans.len) * 3)?).await.ok()?;
@@ -92,7 +100,7 @@ impl Gateway {
             return None;
         }
         tracing::debug!("borrowed a pack to code its own share");
-        let (row, level) = (pack.row(seat.shape, seat.me.place(seat.shape)), seat.shape.faults());
+        let (row, level) = (pack.row(seat.shape, seat.me.place(seat.shape)), loans.level);
         let share = context.code.encode_row(&bytes, row, level);
         let layers = seal_layers(pack, seat.owner(), &share, 0..=level);
         Some(Delivery { pack, first_layer: 0, layers })
