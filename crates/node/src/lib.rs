@@ -1,6 +1,6 @@
 //! One server: gateway, holder and voter.
 //!
-//! - As a [`gateway`] it gathers clients' values into packs, gets them covered and proposes them.
+//! - As a gateway it takes a client's [`write`]: into a pack, onto the disks, and into the order.
 //! - As a [`holder`] it keeps shares for all gateways, and prunes and repairs them.
 //! - In the first set, as a [`voter`] it runs Raft and applies the log to the index, and as a
 //!   [`relay`] it acts for the servers of the other sets, each of which is a [`subscriber`].
@@ -22,7 +22,6 @@ mod download;
 mod expirer;
 #[cfg(test)]
 mod fuzz;
-mod gateway;
 mod holder;
 mod keyring;
 mod leaving;
@@ -41,6 +40,7 @@ mod subscriber;
 mod survey;
 mod voter;
 mod watch;
+mod write;
 
 use std::sync::Arc;
 

@@ -17,10 +17,10 @@ use shardwright_core::rows::{Extent, MAX_PACK_BYTES, Pack};
 use shardwright_core::seal::Sealed;
 use shardwright_host::{Frame, MAX_FRAME_BYTES};
 
-use crate::gateway::{Loans, Parcel, Receipt};
 use crate::relay::{Errand, Relayed};
 use crate::status::Roll;
 use crate::voter::RaftMessage;
+use crate::write::{Loans, Parcel, Receipt};
 
 // A pack travels in one frame, and so does a share, which with its checksums can be a little larger.
 const _: () = assert!(2 * MAX_PACK_BYTES as usize <= MAX_FRAME_BYTES);

@@ -13,7 +13,6 @@ use shardwright_store::Delivery;
 
 use crate::boot::{Contents, Loaded};
 use crate::context::{Context, Stop};
-use crate::gateway::Gateway;
 use crate::holder::Holder;
 use crate::message::{Notice, Reply, Request};
 use crate::order::Order;
@@ -22,6 +21,7 @@ use crate::reader::Reader;
 use crate::relay::Relay;
 use crate::subscriber::Subscriber;
 use crate::voter::Voter;
+use crate::write::Gateway;
 use crate::{addresses, chores, compactor, expirer, status};
 
 pub(crate) struct Server {

@@ -25,10 +25,10 @@ use shardwright_core::rows::{Extent, Value};
 use tokio::sync::oneshot;
 
 use self::flow::Flow;
-use crate::gateway::RECENT;
 use crate::reader::Source;
 use crate::server::Server;
 use crate::status;
+use crate::write::RECENT;
 
 const PAGE_PARTS: usize = 256;
 

@@ -24,9 +24,9 @@ use shardwright_host::{Frame, Host, Inbox, Lane, MemoryDisk, Network, TokioRunti
 use tokio::sync::mpsc;
 
 use super::{assert_no_wild_allocation, mutate, scaled};
-use crate::gateway::Loans;
 use crate::message::{Body, Envelope, Notice, Purpose, Request};
 use crate::relay::{Errand, Follow, Loaded};
+use crate::write::Loans;
 use crate::{LsmDir, Node, Seat, Settings, Surroundings, format};
 
 const SERVERS: u16 = 5;
