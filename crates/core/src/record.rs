@@ -146,8 +146,6 @@ impl Origin {
 pub enum Action {
     /// What a client asked for.
     Client(Command),
-    /// The same, with a tiny value that travels in the record and is kept in its row.
-    Inline(Command, bytes::Bytes),
     /// Points one extent of a value at a copy of its bytes, if it has not changed since they were
     /// read. Clients see nothing of this, and it takes no position.
     Move {
@@ -171,7 +169,7 @@ impl Action {
     /// a lifecycle rule is a way to delete.
     pub fn adds_rows(&self) -> bool {
         match self {
-            Action::Client(command) | Action::Inline(command, _) => command.adds_rows(),
+            Action::Client(command) => command.adds_rows(),
             Action::Administer(_, command) => command.adds_rows(),
             Action::Move { .. } | Action::Change(..) | Action::NoRoom => false,
         }

@@ -43,8 +43,6 @@ pub struct Value {
     pub layout: Option<Box<Layout>>,
     /// The server that took it from its client, and keeps it in memory for a moment.
     pub gateway: ServerId,
-    /// A tiny value has this instead of extents.
-    pub inline: bytes::Bytes,
 }
 
 /// An upload whose parts are to be freed.

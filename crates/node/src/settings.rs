@@ -40,8 +40,6 @@ pub struct Settings {
     pub pack_wait_ms: u64,
     /// Under load, values up to this size are forwarded to a few packers of the set. 0 turns that off.
     pub forward_bytes: u64,
-    /// An experiment: objects up to this size travel in their record, and are kept in the index.
-    pub inline_bytes: u64,
     /// They are forwarded while the set has at least this many such writes under way.
     pub forward_from_writes: u64,
     /// The bytes of shares that one packer is given to send each second. More load gets more packers.
@@ -129,7 +127,6 @@ impl Default for Settings {
             pack_bytes: 4 * MIB,
             pack_wait_ms: 20,
             forward_bytes: 640 << 10,
-            inline_bytes: 0,
             forward_from_writes: 4,
             packer_bytes_per_s: 256 * MIB,
             dispersal_bytes: 80 * MIB,

@@ -113,7 +113,6 @@ impl Machine {
                 extents: Vec::new(),
                 layout: Some(Box::new(layout)),
                 gateway: incoming.gateway,
-                inline: bytes::Bytes::new(),
             },
         );
         self.draft.remove(upload_row);

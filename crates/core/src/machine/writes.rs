@@ -29,7 +29,6 @@ pub(super) struct Incoming {
     extents: Vec<Extent>,
     pub(super) time_ms: u64,
     pub(super) gateway: ServerId,
-    inline: bytes::Bytes,
 }
 
 impl Machine {
@@ -51,12 +50,7 @@ impl Machine {
         let (mut results, mut ops) = (Vec::with_capacity(batch.writes.len()), Vec::new());
         for write in batch.writes {
             let extents = write.slices.iter().map(extent).collect();
-            let mut incoming = Incoming {
-                extents,
-                time_ms: batch.time_ms,
-                gateway: packer,
-                inline: bytes::Bytes::new(),
-            };
+            let mut incoming = Incoming { extents, time_ms: batch.time_ms, gateway: packer };
             let result = match write.origin.map(|origin| self.recall_forwarded(origin)) {
                 Some(Forwarded::Repeated(result)) => result,
                 first => {
@@ -95,10 +89,6 @@ impl Machine {
             Action::Client(command) => self.apply_command(command, incoming)?,
             Action::Move { name, pack, offset } => {
                 self.relocate(&name, (pack, offset), incoming)?
-            }
-            Action::Inline(command, bytes) => {
-                incoming.inline = bytes;
-                self.apply_command(command, incoming)?
             }
             Action::NoRoom => Verdict::Refused(Refusal::IndexFull),
             Action::Change(author, change) => self.apply_change(author, change)?,
@@ -260,23 +250,11 @@ impl Machine {
         incoming: &mut Incoming,
     ) -> (u64, Etag) {
         let extents = std::mem::take(&mut incoming.extents);
-        let (size, etag) = (
-            extents.iter().map(|extent| u64::from(extent.len)).sum::<u64>()
-                + incoming.inline.len() as u64,
-            attributes.etag,
-        );
+        let (size, etag) =
+            (extents.iter().map(|extent| u64::from(extent.len)).sum(), attributes.etag);
         let position = self.head.position + 1;
         let info = Info { position, size, modified_ms: incoming.time_ms, attributes };
-        self.draft.put(
-            row,
-            &Value {
-                info,
-                extents,
-                layout: None,
-                gateway: incoming.gateway,
-                inline: std::mem::take(&mut incoming.inline),
-            },
-        );
+        self.draft.put(row, &Value { info, extents, layout: None, gateway: incoming.gateway });
         (size, etag)
     }
 

@@ -37,7 +37,6 @@ struct Begun {
     info: Info,
     range: Range<u64>,
     flow: Option<Flow>,
-    inline: Option<bytes::Bytes>,
 }
 
 /// A range of one of a value's extents.
@@ -76,15 +75,7 @@ impl Server {
         fell_short: &AtomicBool,
     ) -> Result<Download> {
         loop {
-            let Begun { info, range, flow, inline } = self.begin_early(name, span).await?;
-            if let Some(bytes) = inline {
-                let bytes = bytes.slice(range.start as usize..range.end as usize);
-                return Ok(Download {
-                    info,
-                    range,
-                    body: Box::pin(futures::stream::iter([Ok(bytes)])),
-                });
-            }
+            let Begun { info, range, flow } = self.begin_early(name, span).await?;
             if let Some(flow) = flow {
                 return Ok(Download { info, range, body: flow.into_body() });
             }
@@ -121,11 +112,6 @@ impl Server {
         Located { value, writer }: Located,
         span: Option<Span>,
     ) -> Result<Begun> {
-        if !value.inline.is_empty() {
-            let size = value.inline.len() as u64;
-            let range = span.map_or(Ok(0..size), |span| span.within(size))?;
-            return Ok(Begun { info: value.info, range, flow: None, inline: Some(value.inline) });
-        }
         if !value.is_sound(self.context.seat.shape) {
             return Err(status::nonsense());
         }
@@ -150,7 +136,7 @@ impl Server {
             Err(error) => return Err(error),
         };
         let flow = first.map(|first| Flow::new(self.clone(), first, rest, range.end - range.start));
-        Ok(Begun { info: value.info, range, flow, inline: None })
+        Ok(Begun { info: value.info, range, flow })
     }
 
     /// Whether a value's writer probably still has it in memory, and time to send it. Clocks that

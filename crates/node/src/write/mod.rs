@@ -147,13 +147,6 @@ impl Gateway {
         memory: Reservation,
         queued: Queued,
     ) -> Result<Position> {
-        if value.len() as u64 <= self.context.settings.inline_bytes
-            && matches!(command, Command::Put { .. })
-        {
-            drop(queued);
-            let parcel = Parcel::bare(Action::Inline(command, value));
-            return Ok(self.bare.write(parcel, memory, None).await?.result?);
-        }
         let parcel = Parcel::new(Action::Client(command), value.clone());
         let Receipt { result, pack, offset } = self.pack_somewhere(parcel, memory, queued).await?;
         let position = result?;

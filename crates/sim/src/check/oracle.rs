@@ -196,7 +196,6 @@ mod tests {
             extents: Vec::new(),
             layout: None,
             gateway: Default::default(),
-            inline: Default::default(),
         });
         let mut head = Head::genesis(Shape::new(1).unwrap());
         head.applied = 1;
