@@ -43,12 +43,27 @@ pub struct Limits {
     pub packer_bytes_per_s: u64,
 }
 
+impl Demand {
+    fn is_light(self, limits: Limits) -> bool {
+        self.busy_ms_per_s < limits.least_writes.saturating_mul(1000)
+    }
+}
+
+/// How long a short pack should wait for company: half a millisecond for each write that is under way
+/// in the set. A few clients that each wait for their answer are thus held up only a little.
+pub fn beat(demand: Demand, limits: Limits) -> Duration {
+    if demand.is_light(limits) {
+        Duration::ZERO
+    } else {
+        Duration::from_micros(demand.busy_ms_per_s / 2)
+    }
+}
+
 /// The packers of one turn, among the `candidates` of a set. If there are none, each gateway packs
 /// for itself: either the load is light, or it is so heavy that each fills packs alone.
 pub fn choose<T: Copy>(candidates: &[T], demand: Demand, limits: Limits, turn: u64) -> Vec<T> {
     let count = demand.bytes_per_s.div_ceil(limits.packer_bytes_per_s.max(1)).max(1);
-    let is_light = demand.busy_ms_per_s < limits.least_writes.saturating_mul(1000);
-    if is_light || count > candidates.len() as u64 / 2 {
+    if demand.is_light(limits) || count > candidates.len() as u64 / 2 {
         return Vec::new();
     }
     // The first packer does not depend on the count, so gateways that disagree still mostly overlap.

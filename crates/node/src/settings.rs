@@ -46,11 +46,9 @@ pub struct Settings {
     pub packer_bytes_per_s: u64,
     /// The bytes of shares that a gateway has on their way at once.
     pub dispersal_bytes: u64,
-    /// With F servers away, the others pass a pack among themselves if that spares its gateway this
-    /// many bytes of sending.
+    /// With F or F−1 servers away, the others pass a pack among themselves if F−1 copies of it come
+    /// to this many bytes.
     pub lending_bytes: u64,
-    /// They do so only if this many shares, or fewer, rebuild the pack.
-    pub lending_shares: u64,
     /// How many stragglers a write does not wait for, beyond the servers known to be away.
     pub slack: u8,
     /// The least time to wait for further stragglers before sending the others more layers.
@@ -128,10 +126,9 @@ impl Default for Settings {
             pack_wait_ms: 20,
             forward_bytes: 640 << 10,
             forward_from_writes: 4,
-            packer_bytes_per_s: 256 * MIB,
+            packer_bytes_per_s: 128 * MIB,
             dispersal_bytes: 80 * MIB,
             lending_bytes: 4 * MIB,
-            lending_shares: 2,
             slack: 2,
             straggler_wait_ms: 15,
             hedge_ms: 20,

@@ -29,7 +29,9 @@ async fn writes_happen_once_though_their_packers_die_or_pause() {
     let recorder = Recorder::new(&cluster, Duration::from_millis(TIMEOUT_MS as u64));
 
     // With the shares held up, no packer has proposed its record. With the Raft logs held up, all have.
-    for (stalled, is_killed) in [(SHARES, true), (RAFT_LOG, true), (SHARES, false), (RAFT_LOG, false)] {
+    for (stalled, is_killed) in
+        [(SHARES, true), (RAFT_LOG, true), (SHARES, false), (RAFT_LOG, false)]
+    {
         let spared = cluster.leader_and_others(FAULTS + 1).await;
         let (gateway, victims) = (spared[FAULTS], cluster.all_but(&spared));
         let before = repacked_writes(&cluster, gateway).await;

@@ -8,7 +8,7 @@
 use std::pin::pin;
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use shardwright_api::{Error, Refusal, Result};
 use shardwright_core::ids::ServerId;
 use shardwright_core::packers::{self, Demand, Limits, TURN};
@@ -35,6 +35,7 @@ struct State {
     /// The turn that `packers` were chosen for.
     turn: Option<u64>,
     packers: Vec<ServerId>,
+    beat: Duration,
     /// Counts the values, which go to one packer after another.
     count: usize,
     suspect: Option<(ServerId, Moment)>,
@@ -121,11 +122,8 @@ impl Gateway {
 
     /// The packer for the next value, unless this server should pack it itself.
     fn next_packer(&self) -> Option<ServerId> {
-        let (context, mut state) = (&self.context, self.forwarding.0.lock());
-        let turn = context.host.wall_ms() / TURN.as_millis() as u64;
-        if state.turn.replace(turn) != Some(turn) {
-            state.packers = self.choose_packers(turn);
-        }
+        let context = &self.context;
+        let mut state = self.this_turn();
         state.count += 1;
         let packer = *state.packers.get(state.count % state.packers.len().max(1))?;
         let is_suspect =
@@ -133,8 +131,23 @@ impl Gateway {
         (packer != context.seat.me && !state.suspect.is_some_and(is_suspect)).then_some(packer)
     }
 
-    /// The leader is left out, since every request waits for its messages.
-    fn choose_packers(&self, turn: u64) -> Vec<ServerId> {
+    /// How long a short pack waits for company.
+    pub(super) fn beat(&self) -> Duration {
+        self.this_turn().beat
+    }
+
+    /// The state, with the packers and the beat worked out afresh if a new turn has begun.
+    fn this_turn(&self) -> MutexGuard<'_, State> {
+        let mut state = self.forwarding.0.lock();
+        let turn = self.context.host.wall_ms() / TURN.as_millis() as u64;
+        if state.turn.replace(turn) != Some(turn) {
+            (state.packers, state.beat) = self.plan_turn(turn);
+        }
+        state
+    }
+
+    /// The leader does not pack, since every request waits for its messages.
+    fn plan_turn(&self, turn: u64) -> (Vec<ServerId>, Duration) {
         let (seat, settings, peers) =
             (self.context.seat, &self.context.settings, &self.context.peers);
         let leader = self.order.leader();
@@ -144,7 +157,8 @@ impl Gateway {
         // What a packer can carry depends on what it must send, which grows as servers fail.
         let packer_bytes_per_s = settings.packer_bytes_per_s / self.share_bytes(1024).max(1) * 1024;
         let limits = Limits { least_writes: settings.forward_from_writes, packer_bytes_per_s };
-        packers::choose(&candidates, peers.demand(), limits, turn)
+        let demand = peers.demand();
+        (packers::choose(&candidates, demand, limits, turn), packers::beat(demand, limits))
     }
 
     fn note_wait(&self, packer: ServerId, waited: Duration, is_late: bool) {

@@ -3,7 +3,8 @@
 //! With F servers away, each share is as large as the pack, and a segment would keep its gateway's
 //! link busy for K times its length while the other links idle. So the gateway *lends* each server
 //! one Kth of the pack. Each then borrows the rest from the others, and codes its own share. As many
-//! bytes cross the network, but over all links at once.
+//! bytes cross the network, but over all links at once. With F−1 away, twice as many bytes cross it,
+//! and that is still quicker.
 //!
 //! That is only a way of delivery: a server still answers when its share is on its disk, and not before.
 
@@ -50,7 +51,7 @@ impl Loans {
 
 impl Gateway {
     /// Lends a pack out, if that is worth two more round trips and every server takes its run. At
-    /// lower levels it is not: a server would have to borrow at least twice what it keeps.
+    /// lower levels it is not: a server would have to borrow at least three times what it keeps.
     pub(super) async fn lend(
         &self,
         pack: PackId,
@@ -58,12 +59,9 @@ impl Gateway {
         dispersal: &Dispersal,
     ) -> Option<Loans> {
         let (context, shape) = (&self.context, self.context.seat.shape);
-        let (len, level) = (bytes.len() as u64, dispersal.level());
-        let spared_bytes = dispersal.share_bytes(len).saturating_sub(2 * len);
-        let shares_needed = shape.threshold() - usize::from(level);
-        if shares_needed > context.settings.lending_shares as usize
-            || spared_bytes < context.settings.lending_bytes
-        {
+        let spared_bytes = bytes.len() as u64 * u64::from(shape.faults().saturating_sub(1));
+        let level = dispersal.level();
+        if level + 1 < shape.faults() || spared_bytes < context.settings.lending_bytes {
             return None;
         }
         let lenders = dispersal.present().map(|at| context.seat.set().server(shape, at)).collect();

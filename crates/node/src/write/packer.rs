@@ -1,8 +1,8 @@
 //! Joining writes into one pack and one record, as a group commit does.
 //!
-//! A write that finds the packer idle leaves at once. Those that arrive while a pack is being stored
-//! and ordered share the next, which leaves when that is done, when it is full, or after
-//! `pack_wait_ms` at the latest. So the beat follows the cluster's speed, and a lone write never waits.
+//! Writes that arrive while a pack is being stored and ordered share the next. That leaves when the
+//! first is done, when it is full, or after `pack_wait_ms` at the latest. The busier the set is, the
+//! longer a short pack also waits for company. So the beat follows the load, and a lone write never waits.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -14,6 +14,7 @@ use shardwright_api::{Position, Refusal, Result};
 use shardwright_core::ids::PackId;
 use shardwright_core::record::Action;
 use shardwright_core::seal::checksum;
+use shardwright_host::Moment;
 use tokio::sync::{Notify, oneshot};
 
 use super::pack::{Packed, Parcel};
@@ -23,6 +24,9 @@ use crate::budget::Reservation;
 use crate::message::{Purpose, Reply};
 use crate::peers::Responder;
 use crate::status;
+
+/// A pack of this size has spread the cost of its messages thinly enough, and waits for no company.
+const AMPLE_BYTES: usize = 1 << 20;
 
 /// What came of a write, and where its value was put.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -91,9 +95,11 @@ impl Packer {
         (count, lens.take(count).sum(), count < waiting.len())
     }
 
-    /// Returns once more writes wait than fit in a pack.
-    async fn overflows(&self, gateway: &Gateway) {
-        while let (_, _, false) = self.next_size(gateway) {
+    /// Returns once the waiting values have this many bytes, or more writes wait than fit in a pack.
+    async fn filled(&self, gateway: &Gateway, enough_bytes: usize) {
+        while let (_, bytes, false) = self.next_size(gateway)
+            && bytes < enough_bytes
+        {
             self.arrived.notified().await;
         }
     }
@@ -120,14 +126,22 @@ impl Gateway {
 pub(super) async fn run(gateway: Arc<Gateway>, which: fn(&Gateway) -> &Packer) {
     let (packer, host) = (which(&gateway), &gateway.context.host);
     let longest_wait = Duration::from_millis(gateway.context.settings.pack_wait_ms);
+    // When the last pack left, or the first write came to an idle packer.
+    let mut gathering_since = Moment::ZERO;
     loop {
-        let (count, bytes, _) = packer.next_size(&gateway);
-        if count == 0 {
+        if packer.next_size(&gateway).0 == 0 {
             packer.arrived.notified().await;
+            gathering_since = host.now();
             continue;
         }
+        let beat = gateway.beat().min(longest_wait).saturating_sub(host.since(gathering_since));
+        if !beat.is_zero() {
+            host.timeout(beat, packer.filled(&gateway, AMPLE_BYTES)).await;
+        }
+        let (count @ 1.., bytes, _) = packer.next_size(&gateway) else { continue };
         let window = if bytes > 0 { Some(gateway.enter_window(bytes).await) } else { None };
         let writes = packer.waiting.lock().drain(..count).collect();
+        gathering_since = host.now();
         let (done, is_done) = oneshot::channel::<()>();
         let committing = gateway.clone();
         host.spawn(async move {
@@ -138,7 +152,7 @@ pub(super) async fn run(gateway: Arc<Gateway>, which: fn(&Gateway) -> &Packer) {
             tokio::select! {
                 biased;
                 _ = is_done => {}
-                () = packer.overflows(&gateway) => {}
+                () = packer.filled(&gateway, usize::MAX) => {}
             }
         };
         host.timeout(longest_wait, next_is_due).await;
