@@ -89,12 +89,12 @@ async fn a_peer_of_another_version_is_refused_and_named() {
     let config: toml::Table = fs::read_to_string(cluster.config(0)).unwrap().parse().unwrap();
     let address = config["peer_listen"].as_str().unwrap();
     let mut client = tls::trusting(&cluster.site.path("tls/ca.pem"));
-    client.alpn_protocols = vec![b"shardwright/5/order".into()];
+    client.alpn_protocols = vec![b"shardwright/6/order".into()];
     let stream = TcpStream::connect(address).await.unwrap();
     let answer = tls::handshake(stream, client, "any").await.unwrap_err().to_string();
     assert!(answer.contains("NoApplicationProtocol"), "{answer}");
     eventually("a line in the log", async || {
-        ensure!(cluster.log(0).contains("speaks version 5 of the wire format"));
+        ensure!(cluster.log(0).contains("speaks version 6 of the wire format"));
         Ok(())
     })
     .await;
