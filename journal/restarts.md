@@ -84,3 +84,10 @@ Our earlier fix made the sponsor wait for a majority before proposing a rejoin. 
 so the fix only moved the race. Checking that the asker is still without a disk narrows it, and cannot close it, since the record may
 already be in a log. The real mistake was that a superseded incarnation stopped at once, although its disk was sound and Raft still
 counted its vote. It now votes until F+1 other voters have their seats. Witnesses therefore keep a count for each incarnation.
+
+## What a second reading left
+
+An independent reader noticed three more things, which we mended without having reproduced them. The notes `witness` and `diverged` were
+read only once, and so were missed if the whole volume was mounted late. A witness that came back could condemn old disks that had caught
+up meanwhile, and enough of those would have cost the majority; such a disk is now only suspect, and is taken back if it is needed. And a
+late frame from an ended run could pass for the present one, if neither run had written anything.

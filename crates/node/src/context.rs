@@ -1,6 +1,7 @@
 //! What every part of a server shares, and how any part stops the whole.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use parking_lot::Mutex;
 use shardwright_api::Meter;
@@ -90,6 +91,9 @@ pub(crate) struct Context {
     /// On a subscriber, the end of the history that it has followed, in this run or earlier ones.
     pub(crate) followed: Mutex<Lineage>,
     pub(crate) room_waits: RoomWaits,
+    /// This voter has completed a linearizable read since it started. So its log lacks nothing that
+    /// it may have acknowledged before, even if its disk was an old copy.
+    pub(crate) has_caught_up: AtomicBool,
     /// This server has halted for a diverged history, and has done what it can to remember that.
     pub(crate) has_recorded_divergence: Watch<bool>,
     stop: Watch<Option<Stop>>,
@@ -115,6 +119,7 @@ impl Context {
             booting: Booting::new(),
             followed: Mutex::default(),
             room_waits: RoomWaits::default(),
+            has_caught_up: AtomicBool::new(false),
             has_recorded_divergence: Watch::new(false),
             stop: Watch::new(None),
         }

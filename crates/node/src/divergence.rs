@@ -51,7 +51,9 @@ pub(crate) fn compare(
 /// Halts again if an earlier run did, and tells whether it did. It waits for the disk.
 pub(crate) fn recall(context: &Context) -> Result<bool, Stop> {
     let divergence: Option<Divergence> = boot::recall(context, DIVERGED)?;
-    context.has_recorded_divergence.set(divergence.is_some());
+    if divergence.is_some() {
+        context.has_recorded_divergence.set(true);
+    }
     Ok(divergence.map(|divergence| context.peers.halt(divergence)).is_some())
 }
 

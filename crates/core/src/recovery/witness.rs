@@ -36,7 +36,14 @@ pub struct Stamp {
 /// The furthest that each server has been seen to get, in each of its latest incarnations.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Witness {
-    seen: BTreeMap<ServerId, BTreeMap<Incarnation, Stamp>>,
+    seen: BTreeMap<ServerId, BTreeMap<Incarnation, Seen>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Seen {
+    stamp: Stamp,
+    /// The run before that. If neither run wrote anything, only this tells which is the later.
+    ended_run: Option<u64>,
 }
 
 impl Witness {
@@ -47,11 +54,11 @@ impl Witness {
     /// whether that vote counts.
     pub fn admit(&mut self, server: ServerId, stamp: Stamp) -> bool {
         let lives = self.seen.entry(server).or_default();
-        let seen = lives.entry(stamp.incarnation).or_insert(stamp);
-        if stamp.run == seen.run {
-            seen.progress = seen.progress.max(stamp.progress);
-        } else if stamp.origin >= seen.progress {
-            *seen = stamp;
+        let seen = lives.entry(stamp.incarnation).or_insert(Seen { stamp, ended_run: None });
+        if stamp.run == seen.stamp.run {
+            seen.stamp.progress = seen.stamp.progress.max(stamp.progress);
+        } else if stamp.origin >= seen.stamp.progress && seen.ended_run != Some(stamp.run) {
+            *seen = Seen { stamp, ended_run: Some(seen.stamp.run) };
         } else {
             return Flaw::VoteAsFormerSelf.is_planted();
         }
@@ -61,9 +68,16 @@ impl Witness {
         true
     }
 
-    /// The last stamp admitted from a server's latest incarnation.
-    pub fn seen(&self, server: ServerId) -> Option<Stamp> {
-        self.seen.get(&server)?.values().next_back().copied()
+    /// Adds what an earlier run had witnessed. A run that contradicts it is refused from now on.
+    pub fn recall(&mut self, earlier: Witness) {
+        for (server, lives) in earlier.seen {
+            for (incarnation, before) in lives {
+                let now = self.seen.entry(server).or_default().entry(incarnation).or_insert(before);
+                if now.stamp.run != before.stamp.run && now.stamp.origin < before.stamp.progress {
+                    *now = before;
+                }
+            }
+        }
     }
 }
 
@@ -83,8 +97,23 @@ mod tests {
         assert!(!admit(1, 11, 6, 6), "the seventh write is gone");
         assert!(!admit(1, 11, 6, 99), "and later writes do not bring it back");
         assert!(admit(1, 12, 7, 7));
+        assert!(!admit(1, 10, 7, 7), "a late message does not bring an ended run back");
         assert!(admit(2, 13, 0, 0), "a new incarnation starts afresh");
         assert!(admit(1, 14, 7, 7), "the disk of the former one may be found again");
         assert!(!admit(1, 15, 6, 6), "but not an old copy of that disk");
+    }
+
+    #[test]
+    fn what_is_recalled_late_still_refuses_an_old_disk() {
+        let stamp =
+            |run, origin| Stamp { incarnation: Incarnation::FIRST, run, origin, progress: origin };
+        let (mut earlier, mut now) = (Witness::default(), Witness::default());
+        for (server, origin) in [(ServerId(1), 6), (ServerId(2), 7)] {
+            assert!(earlier.admit(server, stamp(10, 7)));
+            assert!(now.admit(server, stamp(11, origin)));
+        }
+        now.recall(earlier);
+        assert!(!now.admit(ServerId(1), stamp(11, 6)));
+        assert!(now.admit(ServerId(2), stamp(11, 7)));
     }
 }

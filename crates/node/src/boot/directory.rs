@@ -4,6 +4,7 @@
 //! a committed rejoin record ever replace it. Everything here waits for the disk.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -201,8 +202,12 @@ pub(super) fn is_suspect(context: &Context) -> Result<bool, Stop> {
 /// Tells the next run why this one gave up. The marks are empty files, so a full disk can nearly
 /// always take them. Without them the next run finds the same trouble again.
 pub(crate) fn mark_as_doubtful(context: &Context) -> Result<(), Stop> {
-    let is_outdated =
-        context.seat.is_voter() && context.peers.is_accused() && !divergence::is_known(context);
+    // A witness that returns late may accuse many old disks that have caught up meanwhile. Those are
+    // sound now, and the cluster may have no majority without them.
+    let is_outdated = context.seat.is_voter()
+        && context.peers.is_accused()
+        && !context.has_caught_up.load(Ordering::SeqCst)
+        && !divergence::is_known(context);
     let path = if is_outdated { OUTDATED } else { SUSPECT };
     plant_discarded_identity(context)?;
     match context.disk.create(path).map_err(|error| StoreError::io(path, error)) {

@@ -109,20 +109,12 @@ async fn start(context: &Arc<Context>) -> Result<Loaded, Stop> {
     on_disk(context, directory::check_origin).await?;
     // Before anything is heard, or a machine that has been replaced might be.
     let moves = on_disk(context, addresses::recall).await?;
-    let memory: Option<Memory> = on_disk(context, |context| recall(context, MEMORY)).await?;
-    let Memory { witness, followed } = memory.unwrap_or_default();
-    *context.followed.lock() = followed;
     if on_disk(context, directory::is_outdated).await? {
         context.booting.is_outdated.set(true);
         context.spawn_vital(reinstate_after_fork(context.clone()));
     }
-    let has_diverged = on_disk(context, divergence::recall).await?;
-    peers.listen(witness);
     context.spawn_vital(divergence::publish(context.clone()));
-    if has_diverged {
-        peers.set_stage(Stage::Following);
-        return std::future::pending().await;
-    }
+    recall_notes(context).await?;
 
     let is_suspect = on_disk(context, directory::is_suspect).await?;
     let silence_limit =
@@ -165,10 +157,27 @@ async fn start(context: &Arc<Context>) -> Result<Loaded, Stop> {
     }
 }
 
+/// Reads what earlier runs have learned of the others, and starts to listen to them. If this server
+/// has halted for a diverged history, it never returns.
+async fn recall_notes(context: &Arc<Context>) -> Result<(), Stop> {
+    let memory: Option<Memory> = on_disk(context, |context| recall(context, MEMORY)).await?;
+    let Memory { witness, followed } = memory.unwrap_or_default();
+    *context.followed.lock() = followed;
+    let has_diverged = on_disk(context, divergence::recall).await?;
+    context.peers.listen(witness);
+    if has_diverged {
+        context.peers.set_stage(Stage::Following);
+        return std::future::pending().await;
+    }
+    Ok(())
+}
+
 /// Loads the data directory and starts to speak as its incarnation, unless it cannot be used.
 async fn load(context: &Arc<Context>) -> Result<Option<Contents>, Stop> {
     let why = match when_there_is_room(context, directory::load).await {
         Ok(contents) => {
+            // The volume may have been mounted since they were first looked for.
+            recall_notes(context).await?;
             let (incarnation, progress) = (contents.incarnation, contents.progress());
             let stamp =
                 Stamp { incarnation, run: context.host.random(), origin: progress, progress };

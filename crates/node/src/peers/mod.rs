@@ -93,9 +93,10 @@ impl Peers {
         }
     }
 
-    /// Starts listening, with what was witnessed in earlier runs.
+    /// Starts listening, or goes on, with what was witnessed in earlier runs.
     pub(crate) fn listen(&self, witness: Witness) {
-        self.witness.get_or_init(|| Mutex::new(witness));
+        let mut known = self.witness.get_or_init(|| Mutex::new(witness.clone())).lock();
+        known.recall(witness);
     }
 
     /// Starts passing on requests and notices. Until now they were refused and dropped.

@@ -256,7 +256,7 @@ impl Driver {
 
     /// Gives Raft the votes that it has been granted, if they may elect this server.
     fn release_votes(&mut self) {
-        let has_caught_up = self.voter.has_caught_up.load(Ordering::SeqCst);
+        let has_caught_up = self.voter.context.has_caught_up.load(Ordering::SeqCst);
         for grant in self.votes.release(&self.raft.raft, has_caught_up) {
             let _ = self.raft.step(grant);
         }
@@ -483,7 +483,7 @@ impl Driver {
             self.votes.sending(&self.raft.raft, &message);
             let to = message.to;
             let history = self.history.summary_for(&message);
-            let has_caught_up = self.voter.has_caught_up.load(Ordering::SeqCst);
+            let has_caught_up = self.voter.context.has_caught_up.load(Ordering::SeqCst);
             let runs = self.votes.runs_for(&message, has_caught_up);
             let notice = Notice::Raft(RaftMessage::new(message, history, runs));
             if !self.voter.context.peers.notify(server_of(to), notice) {

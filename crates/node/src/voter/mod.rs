@@ -173,9 +173,6 @@ pub(crate) struct Voter {
     pub(crate) backlist: Mutex<Backlist>,
     transfers: Transfers,
     log_disk_bytes: AtomicU64,
-    /// It has completed a linearizable read since it started, so its log lacks nothing that it may
-    /// have acknowledged before, even if its disk was an old copy.
-    has_caught_up: AtomicBool,
     /// Its seat has passed to a later incarnation.
     is_superseded: AtomicBool,
     gauge: Gauge,
@@ -205,7 +202,6 @@ impl Voter {
             reads: Reads::default(),
             transfers: Transfers::default(),
             log_disk_bytes: AtomicU64::new(log.disk_bytes()),
-            has_caught_up: AtomicBool::new(false),
             is_superseded: AtomicBool::new(false),
             gauge: Gauge::new(limits),
         });
@@ -219,7 +215,7 @@ impl Voter {
         let reader = voter.clone();
         context.host.spawn(async move {
             reader.current().await;
-            reader.has_caught_up.store(true, Ordering::SeqCst);
+            reader.context.has_caught_up.store(true, Ordering::SeqCst);
         });
         voter
     }
