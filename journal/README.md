@@ -19,6 +19,7 @@ The baseline is commit `d21590e`. Later versions are compared with [its figures]
 ## The main job
 
 - [Who codes, and what a pack is](who-disperses.md)
+- [Packers on a beat](packers.md)
 - [Writing with twelve down](lending.md)
 - [The way of a read](read-path.md), and [a home for each small value](homes.md)
 - [The slowest server owns the tail](strain.md), and [giving up on stragglers sooner](stragglers.md)

@@ -323,3 +323,6 @@ seeds failed on this gap). The status now says `diverged` only once the note has
 **A former incarnation was elected, and panicked.** Its disk was found while its successor was being seated. It won an
 election just before it applied its own removal, and the Raft library then failed to find its own progress (1 of 2,500
 seeds). It now steps down. Test: `a_former_incarnation_that_is_elected_steps_down_when_its_removal_commits`.
+
+**A forwarded write was refused as `full` and took effect all the same** (the simulator, 2 seeds in 1,000, before it was merged). Its packer was
+late, and the gateway's own copy found no room. The gateway now commits a refusal under the write's number before it says so.

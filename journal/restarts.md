@@ -90,4 +90,5 @@ counted its vote. It now votes until F+1 other voters have their seats. Witnesse
 An independent reader noticed three more things, which we mended without having reproduced them. The notes `witness` and `diverged` were
 read only once, and so were missed if the whole volume was mounted late. A witness that came back could condemn old disks that had caught
 up meanwhile, and enough of those would have cost the majority; such a disk is now only suspect, and is taken back if it is needed. And a
-late frame from an ended run could pass for the present one, if neither run had written anything.
+late ping from an ended run could pass for the present run in a vote. Our first mend for that refused the ended run's frames, and 4 seeds in 1,000
+showed that a late frame from a run never heard before then had the present run refused for good.

@@ -33,7 +33,7 @@ impl Machine {
             return Forwarded::New(session.server);
         }
         Forwarded::Repeated(match session.outcome(origin.id.sequence) {
-            Some(Outcome::Applied(results)) if let [result] = &results[..] => result.clone(),
+            Some(Outcome::Applied(results)) if let [result] = &results[..] => *result,
             _ => Err(Refusal::Gone),
         })
     }
@@ -45,7 +45,7 @@ impl Machine {
     ) {
         let session = self.session(origin.set, origin.id.session);
         if let Some(session) = session.filter(|session| !session.is_decided(origin.id.sequence)) {
-            session.decide(origin.id.sequence, Outcome::Applied(Arc::new([result.clone()])));
+            session.decide(origin.id.sequence, Outcome::Applied(Arc::new([*result])));
         }
     }
 

@@ -36,14 +36,7 @@ pub struct Stamp {
 /// The furthest that each server has been seen to get, in each of its latest incarnations.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Witness {
-    seen: BTreeMap<ServerId, BTreeMap<Incarnation, Seen>>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Seen {
-    stamp: Stamp,
-    /// The run before that. If neither run wrote anything, only this tells which is the later.
-    ended_run: Option<u64>,
+    seen: BTreeMap<ServerId, BTreeMap<Incarnation, Stamp>>,
 }
 
 impl Witness {
@@ -54,11 +47,11 @@ impl Witness {
     /// whether that vote counts.
     pub fn admit(&mut self, server: ServerId, stamp: Stamp) -> bool {
         let lives = self.seen.entry(server).or_default();
-        let seen = lives.entry(stamp.incarnation).or_insert(Seen { stamp, ended_run: None });
-        if stamp.run == seen.stamp.run {
-            seen.stamp.progress = seen.stamp.progress.max(stamp.progress);
-        } else if stamp.origin >= seen.stamp.progress && seen.ended_run != Some(stamp.run) {
-            *seen = Seen { stamp, ended_run: Some(seen.stamp.run) };
+        let seen = lives.entry(stamp.incarnation).or_insert(stamp);
+        if stamp.run == seen.run {
+            seen.progress = seen.progress.max(stamp.progress);
+        } else if stamp.origin >= seen.progress {
+            *seen = stamp;
         } else {
             return Flaw::VoteAsFormerSelf.is_planted();
         }
@@ -73,7 +66,7 @@ impl Witness {
         for (server, lives) in earlier.seen {
             for (incarnation, before) in lives {
                 let now = self.seen.entry(server).or_default().entry(incarnation).or_insert(before);
-                if now.stamp.run != before.stamp.run && now.stamp.origin < before.stamp.progress {
+                if now.run != before.run && now.origin < before.progress {
                     *now = before;
                 }
             }
@@ -97,7 +90,6 @@ mod tests {
         assert!(!admit(1, 11, 6, 6), "the seventh write is gone");
         assert!(!admit(1, 11, 6, 99), "and later writes do not bring it back");
         assert!(admit(1, 12, 7, 7));
-        assert!(!admit(1, 10, 7, 7), "a late message does not bring an ended run back");
         assert!(admit(2, 13, 0, 0), "a new incarnation starts afresh");
         assert!(admit(1, 14, 7, 7), "the disk of the former one may be found again");
         assert!(!admit(1, 15, 6, 6), "but not an old copy of that disk");

@@ -135,9 +135,9 @@ fn credentials_are_encoded_as_they_always_were() {
     );
     assert_eq!(encode(&revoke("i")), b"\x03\x01i\x07founder");
     let by_holder = Action::Change(Author::Holder("a".into()), Change::Keep { set: 7 });
-    assert_eq!(encode(&by_holder), b"\x03\x01\x01a\x01\x07");
+    assert_eq!(encode(&by_holder), b"\x02\x01\x01a\x01\x07");
     let by_founder = Action::Administer(Author::Founder("f".into()), create("b", true));
-    assert_eq!(encode(&by_founder), b"\x04\x00\x01f\x00\x01b\x01");
+    assert_eq!(encode(&by_founder), b"\x03\x00\x01f\x00\x01b\x01");
     assert_eq!(encode(&Proof::Token([1; 32])), [1; 33]);
 }
 

@@ -42,6 +42,9 @@ pub(super) struct Heard {
     at: Option<Moment>,
     /// When this changes, the peer is pinged back at once.
     phase: Phase,
+    /// The last two runs to be heard for the first time, the later one first. A late ping from a
+    /// run that has ended does not make it the latest again.
+    runs: [Option<u64>; 2],
     ping: Ping,
     sent_us: u64,
     round_trip: Option<Duration>,
@@ -181,11 +184,11 @@ impl Peers {
         alive.map(|(&peer, heard)| (peer, heard.ping)).collect()
     }
 
-    /// This server's run, and the run that sent each peer's last ping, however long ago.
+    /// This server's run, and the latest run of each peer that it has heard from, however long ago.
     pub(crate) fn runs(&self) -> Runs {
         let own = self.run().map(|run| (self.seat.me, run));
         let all = self.heard.lock();
-        all.iter().filter_map(|(&peer, heard)| Some((peer, heard.phase.run?))).chain(own).collect()
+        all.iter().filter_map(|(&peer, heard)| Some((peer, heard.runs[0]?))).chain(own).collect()
     }
 
     /// How many other voters are alive, and have no change of their seats under way.
@@ -209,9 +212,13 @@ impl Peers {
             .echo_us
             .filter(|_| ping.is_answer)
             .map(|echo| now.saturating_sub(Duration::from_micros(echo)));
+        let mut all = self.heard.lock();
+        let runs = all.get(&from).map_or([None; 2], |before| before.runs);
+        let runs = if run.is_none() || runs.contains(&run) { runs } else { [run, runs[0]] };
         let heard =
-            Heard { at: Some(now), phase, ping, sent_us: clock.sent_us, round_trip, report };
-        let before = self.heard.lock().insert(from, heard);
+            Heard { at: Some(now), phase, runs, ping, sent_us: clock.sent_us, round_trip, report };
+        let before = all.insert(from, heard);
+        drop(all);
         if before.is_none_or(|before| before.phase != phase) {
             self.ping(from);
         }

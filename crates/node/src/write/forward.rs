@@ -12,11 +12,12 @@ use parking_lot::{Mutex, MutexGuard};
 use shardwright_api::{Error, Refusal, Result};
 use shardwright_core::ids::ServerId;
 use shardwright_core::packers::{self, Demand, Limits, TURN};
+use shardwright_core::record::{Action, Origin};
 use shardwright_host::{Lane, Moment};
 
-use super::Gateway;
 use super::pack::Parcel;
 use super::packer::Receipt;
+use super::{Gateway, WRITE_OVERHEAD_BYTES};
 use crate::backlog::Queued;
 use crate::budget::Reservation;
 use crate::message::{Reply, Request};
@@ -92,7 +93,8 @@ impl Gateway {
         let Some(ticket) = self.sessions.ticket(self.context.seat.set()).await else {
             return self.values.write(parcel, memory, Some(queued)).await;
         };
-        parcel.origin = Some(ticket.origin());
+        let origin = ticket.origin();
+        parcel.origin = Some(origin);
         let (began, patience) =
             (host.now(), LEAST_PATIENCE + 2 * self.forwarding.0.lock().usual_wait);
         let mut reply =
@@ -109,7 +111,11 @@ impl Gateway {
                 tokio::select! {
                     biased;
                     Reply::Pack(receipt) = reply, if failure.is_none() => receipt,
-                    receipt = self.values.write(parcel, memory, Some(queued)) => receipt?,
+                    packed = self.values.write(parcel, memory, Some(queued)) => match packed {
+                        Ok(receipt) => receipt,
+                        Err(error @ Error::Unavailable(_)) => return Err(error),
+                        Err(error) => self.cancel(origin).await?.ok_or(error)?,
+                    },
                 }
             }
         };
@@ -118,6 +124,16 @@ impl Gateway {
             return Err(Error::Unavailable("this server was cut off during the write".into()));
         }
         Ok(receipt)
+    }
+
+    /// Commits a refusal in a write's place, unless its packer's copy came first. Returns that copy's
+    /// receipt if so. Only after this may the client be told that the write did not happen.
+    async fn cancel(&self, origin: Origin) -> Result<Option<Receipt>> {
+        let refusal = Parcel { origin: Some(origin), ..Parcel::bare(Action::NoRoom) };
+        let unknown = |error: Error| Error::Unavailable(error.to_string());
+        let memory = self.bare_memory.reserve(WRITE_OVERHEAD_BYTES).await.map_err(unknown)?;
+        let receipt = self.bare.write(refusal, memory, None).await.map_err(unknown)?;
+        Ok(Some(receipt).filter(|receipt| receipt.result != Err(Refusal::IndexFull)))
     }
 
     /// The packer for the next value, unless this server should pack it itself.

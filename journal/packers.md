@@ -1,0 +1,78 @@
+# Packers on a beat
+
+## The problem
+
+A pack costs 48 messages and 25 syncs whatever it holds, and each gateway packed alone. So at the rate of the main job nearly every write,
+a 1 KiB playlist too, paid that in full, and a larger cluster paid it more often. `live` at 400 MB/s took 157 sends and 44 syncs for each segment.
+
+## Whose record it is
+
+| option | what it costs |
+|---|---|
+| The packer only covers the pack, and each gateway proposes its own record. | Two more messages for each write, and a pack's row is made by many records. |
+| The packer proposes, and a gateway that hears nothing answers 503. | Every crash of a packer gives unknown outcomes to the clients of healthy servers. |
+| **The packer proposes, and each write bears a number of its gateway's session.** | Each voter updates a session for each forwarded write. |
+
+With the last, a gateway that has waited for 60 ms and twice the usual time simply packs the value itself. The state machine applies the first copy and
+gives the other the same result. The gateway, not the packer, keeps the value in memory for its first readers, so reads stay spread over all servers.
+
+The simulator found one flaw in this: the gateway's own copy could be refused for lack of room while the packer's took effect.
+
+## Who packs
+
+We wanted no coordinator. Each gateway reports its small values' bytes and time in its pings, and all work out the same few packers from the sum and
+the wall clock, for turns of 100 ms. Disagreement only makes more packs. Packers stay within their set, so a set's messages are bounded by its beats
+and a server's do not grow with the cluster. Packing across sets would save more at a low load for each set, but would need connections between all of them.
+
+A rate cannot say when to start forwarding: one client that waits for each answer has a high rate and nobody to share with. The number of writes under way
+can, so forwarding starts at four, and a short pack waits half a millisecond for each.
+
+## On and off
+
+25 servers on one 32-core AMD EPYC machine, data on tmpfs, 4 s measured, three runs in turn. This was before packs waited for company. A send is one call
+on a socket, answers to clients included. The first run of `cc99681` was the first on a fresh machine, which is slow whatever runs.
+
+| `live` at 400 MB/s | CPU-seconds a GB | sends a segment | syncs a segment | put p99, ms |
+|---|---|---|---|---|
+| `cc99681` | 69.7 / 49.0 / 47.6 | 180 / 159 / 157 | 22 / 45 / 44 | 285 / 60 / 58 |
+| every gateway for itself (`forward_bytes = 0`) | 48.5 / 49.6 / 47.9 | 147 / 145 / 151 | 40 / 38 / 42 | 65 / 85 / 56 |
+| values up to 300 KB forwarded | 42.8 / 42.8 / 40.7 | 110 / 108 / 111 | 27 / 27 / 28 | 65 / 59 / 70 |
+| **up to 640 KiB** | 42.5 / 42.2 / 40.8 | 107 / 103 / 106 | 26 / 24 / 25 | 89 / 93 / 83 |
+| up to 1.4 MB | 49.3 / 43.7 / 42.4 | 120 / 108 / 108 | 23 / 25 / 25 | 220 / 80 / 75 |
+
+| 6,000 writes of 64 KiB a second, with their reads | CPU-seconds a GB | sends a write | put p99, ms | get p99, ms |
+|---|---|---|---|---|
+| `cc99681` | 70.3 / 70.0 / 69.8 | 39 / 38 / 39 | 85 / 95 / 90 | 60 / 65 / 62 |
+| every gateway for itself | 66.2 / 70.6 / 67.1 | 32 / 35 / 33 | 74 / 149 / 73 | 55 / 118 / 49 |
+| **packers** | 61.1 / 61.0 / 60.4 | 25 / 23 / 25 | 87 / 106 / 65 | 40 / 47 / 26 |
+
+We had guessed that packers alone would take a third off. They took an eighth: the extra hop costs about what a pack does at 1 MB, and over half of
+the time is spent on bytes. 300 KB and 640 KiB are level in CPU; we kept the larger for its fewer syncs, which are free only on tmpfs.
+
+## Tiny values in the record
+
+The commit "Experiment: carry tiny values in their records" keeps objects of up to 2 KiB in the Raft log and the index. On top of packers, in the same setting:
+
+| `live` at 400 MB/s | CPU-seconds a GB | sends a segment | playlist put p99, ms |
+|---|---|---|---|
+| in packs | 66.7 (first run) / 41.1 / 48.9 | 109 / 105 / 101 | 459 / 76 / 235 |
+| in the record | 40.2 / 37.7 / 46.1 | 92 / 93 / 82 | 28 / 25 / 159 |
+
+The third pair ran while the host starved the machine. So it saves 6 to 8%, and we still took it out. The leader would send each playlist 24 times, which is
+740 MB/s at 30,000 a second (a projection), from the one server that cannot be multiplied. And kept values would take 25 times their size on the voters until a
+further mechanism moved them into packs.
+
+## What went, and what stayed
+
+`dispersal = "leader"`, the hand-off of packs by a leader or a slow server, and the adaptive slack are gone. [Their own entries](who-disperses.md) show no gain
+beyond the noise, and we made no new runs for them.
+
+Lending stays, and now also serves with eleven down. `live` at 80 MB/s behind links of 2.5 Gbit/s on the same machine, 6 s measured, put p99 in ms:
+
+| | sending every share | lending |
+|---|---|---|
+| twelve down | 500 / 643 / 647 | 219 / 266 / 315 |
+| eleven down | 371 / 389 / 358 | 281 / 301 / 295 |
+
+With eleven down those runs lent only packs over 840 KB; the threshold is now the same as with twelve. We also halved a packer's load afterwards, since one
+packer could fill such a link.
