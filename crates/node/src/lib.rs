@@ -18,7 +18,6 @@ mod chores;
 mod compactor;
 mod context;
 mod divergence;
-mod download;
 mod expirer;
 #[cfg(test)]
 mod fuzz;
@@ -29,7 +28,7 @@ mod message;
 mod monitor;
 mod order;
 mod peers;
-mod reader;
+mod read;
 mod relay;
 mod server;
 mod service;

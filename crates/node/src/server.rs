@@ -17,7 +17,7 @@ use crate::holder::Holder;
 use crate::message::{Notice, Reply, Request};
 use crate::order::Order;
 use crate::peers::{Handler, Responder};
-use crate::reader::Reader;
+use crate::read::Reader;
 use crate::relay::Relay;
 use crate::subscriber::Subscriber;
 use crate::voter::Voter;

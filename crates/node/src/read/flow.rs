@@ -18,8 +18,9 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use shardwright_api::Result;
 use shardwright_core::question::Located;
 
+use super::fetch::Source;
+use super::shelf::{Claim, Taken};
 use super::{Portion, Rest};
-use crate::reader::{Claim, Source, Taken};
 use crate::server::Server;
 
 /// A download needs no majority to go on with a value, so it waits only this long for one.

@@ -2,18 +2,11 @@
 //!
 //! The code is systematic, so usually that is a plain read from the one or few servers whose
 //! fragments the extent lies in. If one of them is slow or away, the same columns are read from K
-//! others ([`strip`]). If fewer than K servers hold the pack at all, whole shares are decoded
-//! ([`decode`]), as they are if a value fails its checksum.
+//! others ([`super::strip`]). If fewer than K servers hold the pack at all, whole shares are decoded
+//! ([`super::decode`]), as they are if a value fails its checksum.
 //! Servers are always asked side by side, never one after another. A small value that lies in many
-//! fragments is first asked of the server that caches it for everybody ([`home`]).
-//! The bytes then wait for their client on the [`shelf`].
-
-mod cache;
-mod decode;
-mod foreign;
-mod home;
-mod shelf;
-mod strip;
+//! fragments is first asked of the server that caches it for everybody ([`super::home`]).
+//! The bytes then wait for their client on the [`super::shelf`].
 
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
@@ -28,11 +21,10 @@ use shardwright_core::rows::{Extent, MAX_PACK_BYTES, Pack};
 use shardwright_core::seal::{checksum, checksum_of, seal_layers};
 use shardwright_host::Lane;
 
-use self::cache::Cache;
-use self::home::HitRate;
-use self::shelf::Shelf;
-pub(crate) use self::shelf::{Claim, Taken};
-use self::strip::Strip;
+use super::cache::Cache;
+use super::home::HitRate;
+use super::shelf::{Claim, Shelf};
+use super::strip::{self, Strip};
 use crate::backlog::Backlog;
 use crate::budget::Budget;
 use crate::context::Context;
@@ -50,14 +42,14 @@ const REBUILD_BYTES: u64 = 64 << 20;
 const _: () = assert!(REBUILD_BYTES >= MAX_PACK_BYTES as u64);
 
 pub(crate) struct Reader {
-    context: Arc<Context>,
-    order: Order,
-    cache: Cache,
-    homes: HitRate,
-    backlog: Arc<Backlog>,
+    pub(super) context: Arc<Context>,
+    pub(super) order: Order,
+    pub(super) cache: Cache,
+    pub(super) homes: HitRate,
+    pub(super) backlog: Arc<Backlog>,
     pub(crate) shelf: Arc<Shelf>,
     rebuilds: Budget,
-    decodes: Budget,
+    pub(super) decodes: Budget,
     /// A moving average of the time that a fragment takes to come, in microseconds.
     usual_us: AtomicU64,
 }
@@ -158,11 +150,15 @@ impl Reader {
     }
 
     /// A whole extent for a client, from its fragments.
-    async fn gather(&self, extent: &Extent) -> Option<Bytes> {
+    pub(super) async fn gather(&self, extent: &Extent) -> Option<Bytes> {
         Some(self.fetch(extent, 0..extent.len as usize, Lane::Read).await?.concat().into())
     }
 
-    async fn ask_writer(&self, extent: &Extent, writer: Option<ServerId>) -> Option<Bytes> {
+    pub(super) async fn ask_writer(
+        &self,
+        extent: &Extent,
+        writer: Option<ServerId>,
+    ) -> Option<Bytes> {
         let (context, writer, Extent { pack, offset, len, .. }) = (&self.context, writer?, *extent);
 
         let reply = context.peers.call(
@@ -221,7 +217,12 @@ impl Reader {
         });
     }
 
-    async fn fetch(&self, extent: &Extent, range: Range<usize>, lane: Lane) -> Option<Vec<Bytes>> {
+    pub(super) async fn fetch(
+        &self,
+        extent: &Extent,
+        range: Range<usize>,
+        lane: Lane,
+    ) -> Option<Vec<Bytes>> {
         let start = extent.offset as usize + range.start;
         let in_pack = start..start + range.len();
         let strips = Strip::across(self, extent, in_pack.clone(), lane);
@@ -243,17 +244,17 @@ impl Reader {
 
     /// How long to wait for a fragment before asking others. It follows the usual wait, or a busy
     /// cluster would answer slowness with K times the load.
-    fn hedge_after(&self) -> Duration {
+    pub(super) fn hedge_after(&self) -> Duration {
         let usual = Duration::from_micros(self.usual_us.load(Ordering::Relaxed));
         (usual * 4).max(Duration::from_millis(self.context.settings.hedge_ms))
     }
 
-    fn patience(&self) -> Duration {
+    pub(super) fn patience(&self) -> Duration {
         LEAST_PATIENCE.max(self.hedge_after() * 2)
     }
 
     /// One slow answer counts as no more than twice the hedge, so the average rises only if most are.
-    fn observe(&self, waited: Duration) {
+    pub(super) fn observe(&self, waited: Duration) {
         let waited =
             waited.min(self.hedge_after() * 2).min(self.context.settings.request_timeout() / 4);
         let usual = self.usual_us.load(Ordering::Relaxed);

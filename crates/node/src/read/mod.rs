@@ -1,12 +1,22 @@
 //! A read, from a name to a stream of bytes.
 //!
-//! The value is looked up in a state that is current, and the first *portion* of it fetched, before
-//! anything is promised to the client. The rest follows at the client's own pace ([`flow`]).
+//! 1. [`Server::download`] looks the name up in a state that is known to be current.
+//! 2. [`fetch`] gets the value's first *portion* from the [`cache`], from the gateway that took it,
+//!    from its [`home`], through another set ([`foreign`]), or from its fragments ([`strip`], and
+//!    failing that [`decode`]). Only then is anything promised to the client.
+//! 3. The rest follows at the client's own pace ([`flow`]). Fetched bytes wait on the [`shelf`].
 //!
 //! An object that was uploaded in parts has a layout in place of extents. Its parts are looked up
 //! a page at a time, for the range that is wanted and as the download gets there.
 
+mod cache;
+mod decode;
+mod fetch;
 mod flow;
+mod foreign;
+mod home;
+mod shelf;
+mod strip;
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -24,8 +34,9 @@ use shardwright_core::question::{Located, PartValues};
 use shardwright_core::rows::{Extent, Value};
 use tokio::sync::oneshot;
 
+pub(crate) use self::fetch::Reader;
+use self::fetch::Source;
 use self::flow::Flow;
-use crate::reader::Source;
 use crate::server::Server;
 use crate::status;
 use crate::write::RECENT;

@@ -12,7 +12,7 @@ use shardwright_core::rows::Extent;
 use shardwright_core::seal::checksum;
 use shardwright_host::Lane;
 
-use super::{Reader, Source};
+use super::fetch::{Reader, Source};
 use crate::message::{Reply, Request};
 
 impl Reader {
