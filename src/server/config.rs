@@ -188,7 +188,10 @@ impl Config {
                 key_pem: read_text(&self.tls.key)?,
             },
             delay: Duration::from_secs_f64(self.delay_ms / 1000.0),
-            limits: shardwright_net::Limits::default(),
+            limits: shardwright_net::Limits {
+                idle: Duration::from_millis(self.settings()?.foreign_idle_ms),
+                ..Default::default()
+            },
         })
     }
 

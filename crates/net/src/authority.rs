@@ -5,7 +5,7 @@
 
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
-    KeyUsagePurpose,
+    KeyUsagePurpose, PKCS_ECDSA_P256_SHA256,
 };
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
@@ -44,7 +44,7 @@ pub struct Authority {
 impl Authority {
     /// A new authority, for a new cluster.
     pub fn generate() -> Result<Authority, Error> {
-        let (params, key) = (authority_params(CLUSTER_AUTHORITY), KeyPair::generate()?);
+        let (params, key) = (authority_params(CLUSTER_AUTHORITY), cluster_key()?);
         let cert_pem = params.self_signed(&key)?.pem();
         Ok(Authority { issuer: Issuer::new(params, key), cert_pem })
     }
@@ -89,7 +89,7 @@ impl Authority {
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         params.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
-        let key = KeyPair::generate()?;
+        let key = cluster_key()?;
         Ok(Credentials {
             ca_pem: self.cert_pem.clone(),
             cert_pem: params.signed_by(&key, &self.issuer)?.pem(),
@@ -150,6 +150,12 @@ pub(crate) fn certified(cert: &CertificateDer) -> Option<(ServerId, u64)> {
 fn certified_server(name: &str) -> Option<ServerId> {
     let server = ServerId(name.strip_prefix("server-")?.split('.').next()?.parse().ok()?);
     (certified_name(server) == name).then_some(server)
+}
+
+/// P-256 is as strong as the AES-128 and X25519 that a connection uses. The library's default, P-384,
+/// is several times slower, and a large cluster opens a connection between every two servers.
+fn cluster_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)
 }
 
 fn authority_params(name: &str) -> CertificateParams {

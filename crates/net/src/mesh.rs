@@ -58,7 +58,7 @@ pub struct Limits {
 
 impl Default for Limits {
     fn default() -> Limits {
-        Limits { connections: 2048, idle: Duration::from_secs(15), handshakes: 256 }
+        Limits { connections: 2048, idle: Duration::from_secs(600), handshakes: 256 }
     }
 }
 

@@ -72,6 +72,8 @@ pub struct Settings {
 
     /// How many servers of other sets are read from directly. Values on any others take one more trip.
     pub foreign_contacts: u64,
+    /// How long an unused connection to a server of another set is kept open.
+    pub foreign_idle_ms: u64,
     /// How many changes to each other set's pack table a voter remembers. A server that has missed
     /// more loads the table afresh, in pages of as many rows.
     pub feed_rows: u64,
@@ -137,7 +139,8 @@ impl Default for Settings {
             cache_bytes: 192 * MIB,
             recent_bytes: 96 * MIB,
             backlog_ms: 250,
-            foreign_contacts: 256,
+            foreign_contacts: 1024,
+            foreign_idle_ms: 600_000,
             feed_rows: 32_768,
             capacity_bytes: 0,
             reserve_bytes: 1024 * MIB,
@@ -178,6 +181,7 @@ impl Settings {
             ("segment_bytes", self.segment_bytes, 1024, 1024 * MIB),
             ("repair_window_bytes", self.repair_window_bytes, 1, 1024 * MIB),
             ("compaction_calm_ms", self.compaction_calm_ms, 0, 3_600_000),
+            ("foreign_idle_ms", self.foreign_idle_ms, 1000, 86_400_000),
             ("feed_rows", self.feed_rows, 1, 1 << 18),
             ("log_keep_bytes", self.log_keep_bytes, 1, 4096 * MIB),
             ("snapshot_page_bytes", self.snapshot_page_bytes, 1, 8 * MIB),

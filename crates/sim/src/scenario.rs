@@ -188,6 +188,7 @@ fn settings(dice: &mut Dice) -> Settings {
         snapshot_page_bytes: dice.pick(&[100, 1000, 1 << 20]),
         history_bytes: dice.pick(&[300, 1 << 30, 1 << 30]),
         foreign_contacts: dice.pick(&[0, 2, 256]),
+        foreign_idle_ms: 15_000,
         feed_rows: dice.pick(&[1, 3, 10, 32_768]),
         stop_notice_ms: dice.pick(&[0, 500]),
         lending_bytes: dice.pick(&[0, 0, 100, u64::MAX]),

@@ -15,6 +15,8 @@ const SERVERS_PER_DISK: u64 = 100;
 /// Pings are most of what an idle server does, so a crowd pings less often.
 const PING_MS_PER_SERVER: u64 = 1;
 const MAX_PING_MS: u64 = 1000;
+/// The most sockets that all the servers together keep for reading from other sets.
+const MOST_CONTACTS: u64 = 256_000;
 const MIN_SEGMENT_BYTES: u64 = 8 * MIB;
 
 /// What a machine has.
@@ -58,6 +60,7 @@ impl Machine {
             ("cache_bytes", usual.cache_bytes, cached_bytes / 2),
             ("recent_bytes", usual.recent_bytes, cached_bytes / 2),
             ("scrub_bytes_per_s", usual.scrub_bytes_per_s, thinned(usual.scrub_bytes_per_s)),
+            ("foreign_contacts", usual.foreign_contacts, MOST_CONTACTS / servers),
             ("segment_bytes", usual.segment_bytes, segment_bytes),
         ]
         .into_iter()

@@ -16,8 +16,6 @@ use shardwright_host::{Lane, Moment};
 use super::Peers;
 use crate::message::{Reply, Request};
 
-/// A connection that has not been used for this long has been closed.
-const IDLE: Duration = Duration::from_secs(15);
 /// How long a server that has failed to answer is asked only after the others.
 const SUSPICION: Duration = Duration::from_secs(10);
 
@@ -37,8 +35,8 @@ impl Peers {
         }
         let (now, contacts) = (self.host.now(), &mut *self.contacts.lock());
         if contacts.used.len() >= self.most_contacts && now >= contacts.full_until {
-            contacts.used.retain(|_, &mut at| now < at + IDLE);
-            contacts.full_until = now + IDLE / 8;
+            contacts.used.retain(|_, &mut at| now < at + self.contact_idle);
+            contacts.full_until = now + self.contact_idle / 8;
             tracing::debug!(left = contacts.used.len(), "ran out of contacts in other sets");
         }
         let is_handy =

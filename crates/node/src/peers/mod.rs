@@ -50,6 +50,8 @@ pub(crate) struct Peers {
     heard: Mutex<BTreeMap<ServerId, Heard>>,
     contacts: Mutex<Contacts>,
     most_contacts: usize,
+    /// The connection to a contact that has not been used for this long has been closed.
+    contact_idle: Duration,
     /// How long a peer may go without pinging.
     silence: Duration,
     calls: Calls,
@@ -83,6 +85,7 @@ impl Peers {
             contacts: Mutex::default(),
             silence: settings.ping_interval() * pings::SILENT_PINGS,
             most_contacts: settings.foreign_contacts as usize,
+            contact_idle: Duration::from_millis(settings.foreign_idle_ms),
             calls: Calls::new(host.random()),
             handler: OnceLock::new(),
             accuser: Watch::new(None),
