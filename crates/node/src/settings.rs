@@ -23,8 +23,9 @@ pub struct Settings {
     pub request_timeout_ms: u64,
     /// How long a leader may be silent before the others elect a new one.
     pub election_timeout_ms: u64,
-    /// How often a server tells its set how it is doing. It is taken to be down after four times as
-    /// long, and says what it holds after twice as long.
+    /// How often a server tells its set how it is doing. A voter is taken to be down after four
+    /// times as long. Any other server pings a quarter of its set each time, and is taken to be down
+    /// after seven times as long. A server says what it holds after twice as long.
     pub ping_ms: u64,
     /// After a restart, how long a voter must be silent before the others go ahead without it. From
     /// then on it counts as one of the F failures, should one of their disks be an old copy.

@@ -22,7 +22,7 @@ use crate::space;
 pub(crate) async fn report(server: Arc<Server>) {
     let (context, mut strain) = (&server.context, Strain::default());
     let (mut window, mut events) = (Window::default(), Events::default());
-    loop {
+    for turn in 0.. {
         let mut report = server.holder.report();
         if let Some(voter) = server.order.voter() {
             report.status.disk_bytes += voter.disk_bytes();
@@ -41,7 +41,7 @@ pub(crate) async fn report(server: Arc<Server>) {
         report.demand = server.gateway.measure_demand();
         *report.tally = window.advance(context.host.now(), context.meter.read());
         let index_room = report.index;
-        context.peers.ping_all(report);
+        context.peers.ping_in_turn(report, turn);
         events.look(&server);
         // Keys go on arriving until the others know that there is no room for them.
         let interval = context.settings.ping_interval();

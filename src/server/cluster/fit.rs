@@ -12,9 +12,6 @@ const MIB: u64 = 1 << 20;
 const CACHE_DIVISOR: u64 = 4;
 /// Beyond this many servers on one disk, each scrubs more slowly and keeps smaller files.
 const SERVERS_PER_DISK: u64 = 100;
-/// Pings are most of what an idle server does, so a crowd pings less often.
-const PING_MS_PER_SERVER: u64 = 1;
-const MAX_PING_MS: u64 = 1000;
 /// The most sockets that all the servers together keep for reading from other sets.
 const MOST_CONTACTS: u64 = 256_000;
 const MIN_SEGMENT_BYTES: u64 = 8 * MIB;
@@ -54,7 +51,6 @@ impl Machine {
         let usual = Settings::default();
         let cached_bytes = self.memory_bytes / CACHE_DIVISOR / servers;
         let thinned = |amount: u64| amount * SERVERS_PER_DISK / servers;
-        let ping_ms = (servers * PING_MS_PER_SERVER).min(MAX_PING_MS);
         let segment_bytes = thinned(usual.segment_bytes).max(MIN_SEGMENT_BYTES);
         [
             ("cache_bytes", usual.cache_bytes, cached_bytes / 2),
@@ -65,7 +61,6 @@ impl Machine {
         ]
         .into_iter()
         .filter(|(_, usual, fitted)| fitted < usual)
-        .chain(Some(("ping_ms", usual.ping_ms, ping_ms)).filter(|_| ping_ms > usual.ping_ms))
         .map(|(name, _, fitted)| (name.to_owned(), (fitted as i64).into()))
     }
 }
@@ -81,6 +76,6 @@ mod tests {
         let fitted: Settings = toml::Table::from_iter(machine.tuning(1000)).try_into().unwrap();
         fitted.check().unwrap();
         assert_eq!(fitted.cache_bytes + fitted.recent_bytes, 32 * MIB);
-        assert_eq!((fitted.segment_bytes, fitted.ping_ms), (8 * MIB, 1000));
+        assert_eq!((fitted.segment_bytes, fitted.foreign_contacts), (8 * MIB, 256));
     }
 }

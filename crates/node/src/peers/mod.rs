@@ -83,7 +83,7 @@ impl Peers {
             presence: Mutex::new(Presence::Staying),
             heard: Mutex::default(),
             contacts: Mutex::default(),
-            silence: settings.ping_interval() * pings::SILENT_PINGS,
+            silence: pings::silence(seat, settings),
             most_contacts: settings.foreign_contacts as usize,
             contact_idle: Duration::from_millis(settings.foreign_idle_ms),
             calls: Calls::new(host.random()),

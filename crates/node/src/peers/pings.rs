@@ -1,5 +1,9 @@
 //! Who seems to be alive. Mostly that is a guess, used to save time and bytes. After a restart it
 //! also decides whom to wait for, by the rules in `shardwright_core::recovery::attendance`.
+//!
+//! Voters ping each other in every interval. There are only N of them, but the other servers' pings
+//! grow with the cluster, and wake processes that have nothing else to do. So those servers ping a
+//! healthy peer only in every fourth interval, unless they have news that it must act on.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
@@ -16,9 +20,29 @@ use shardwright_host::{Lane, Moment};
 
 use super::Peers;
 use crate::message::{Body, Clock, Purpose, Report, Room};
+use crate::{Seat, Settings};
 
-/// A server that has missed this many pings is taken to be down.
-pub(super) const SILENT_PINGS: u32 = 4;
+/// A server is taken to be down when its ping is overdue by this many intervals.
+const OVERDUE_INTERVALS: u32 = 3;
+/// The intervals between two pings from a subscriber that has no news.
+const SUBSCRIBER_INTERVALS: u32 = 4;
+
+/// How long a peer may go without pinging.
+pub(super) fn silence(seat: Seat, settings: &Settings) -> Duration {
+    settings.ping_interval() * (intervals_between_pings(seat) + OVERDUE_INTERVALS)
+}
+
+fn intervals_between_pings(seat: Seat) -> u32 {
+    if seat.is_voter() { 1 } else { SUBSCRIBER_INTERVALS }
+}
+
+impl Report {
+    /// What peers must learn at once if it changes. The rest is figures, which may be a second old.
+    fn news(&self) -> impl PartialEq + use<> {
+        let Report { status, serving, leaving, room, settled_at, .. } = self;
+        (status.state, status.strained, *serving, *leaving, *room, *settled_at)
+    }
+}
 
 /// How far this server has got with stopping.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -53,15 +77,32 @@ pub(super) struct Heard {
 
 impl Peers {
     /// Tells every peer how this server is doing.
-    pub(crate) fn ping_all(&self, mut report: Report) {
+    pub(crate) fn ping_all(&self, report: Report) {
+        self.set_report(report);
+        self.seat.peers().for_each(|peer| self.ping(peer));
+    }
+
+    /// Tells those peers whose turn it is. Call this once in every interval, and count them.
+    pub(crate) fn ping_in_turn(&self, report: Report, interval: usize) {
+        let has_news = self.set_report(report);
+        let turns = intervals_between_pings(self.seat) as usize;
+        for peer in self.seat.peers() {
+            let is_due = peer.place(self.seat.shape) % turns == interval % turns;
+            if is_due || has_news || !self.is_serving(peer) {
+                self.ping(peer);
+            }
+        }
+    }
+
+    /// Returns whether the report has news.
+    fn set_report(&self, mut report: Report) -> bool {
         let presence = self.presence.lock();
         report.leaving = *presence != Presence::Staying;
         if *presence == Presence::Gone {
             (report.serving, report.status.state) = (false, NodeState::Down);
         }
-        *self.report.lock() = report;
-        drop(presence);
-        self.seat.peers().for_each(|peer| self.ping(peer));
+        let news = report.news();
+        std::mem::replace(&mut *self.report.lock(), report).news() != news
     }
 
     /// Says in every ping from now on that this server is stopping, and pings at once.
