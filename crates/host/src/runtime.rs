@@ -77,6 +77,13 @@ impl Host {
         }
     }
 
+    /// Sleeps until the clock next reaches a multiple of `interval`. Periodic tasks that wait in this
+    /// way wake an idle process together, and not each at a moment of its own.
+    pub async fn tick(&self, interval: Duration) {
+        let elapsed_ns = self.now().as_nanos() % interval.as_nanos();
+        self.sleep(interval - Duration::from_nanos(elapsed_ns as u64)).await;
+    }
+
     /// The time since `moment`.
     pub fn since(&self, moment: Moment) -> Duration {
         self.now().saturating_sub(moment)

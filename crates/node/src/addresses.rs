@@ -81,6 +81,6 @@ pub(crate) async fn announce(server: Arc<Server>) {
         if !is_known {
             server.order.suggest(Record::Locate(me, server.incarnation, at.clone(), tenure));
         }
-        context.host.sleep(if is_known { INTERVAL } else { INTERVAL / 4 }).await;
+        context.host.tick(if is_known { INTERVAL } else { INTERVAL / 4 }).await;
     }
 }

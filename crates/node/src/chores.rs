@@ -33,7 +33,7 @@ pub(crate) async fn fence(context: Arc<Context>, order: Order) {
     let (seat, peers) = (context.seat, &context.peers);
     let (mut away, mut unchanged) = (BTreeMap::new(), BTreeMap::new());
     loop {
-        context.host.sleep(INTERVAL).await;
+        context.host.tick(INTERVAL).await;
         let up: Vec<_> = seat.peers().filter(|&peer| peers.is_serving(peer)).collect();
         let is_in_charge = match order.voter() {
             Some(voter) => voter.is_leader(),
@@ -58,7 +58,7 @@ pub(crate) async fn fence(context: Arc<Context>, order: Order) {
 pub(crate) async fn tidy(context: Arc<Context>, voter: Arc<Voter>) {
     let (host, mut empty) = (&context.host, BTreeMap::new());
     loop {
-        host.sleep(INTERVAL).await;
+        host.tick(INTERVAL).await;
         if !voter.is_leader() {
             empty.clear();
             continue;

@@ -22,7 +22,7 @@ const INTERVAL: Duration = Duration::from_millis(250);
 pub(crate) async fn run(context: Arc<Context>, voter: Arc<Voter>) {
     let (host, mut agenda) = (&context.host, Agenda::default());
     loop {
-        host.sleep(INTERVAL).await;
+        host.tick(INTERVAL).await;
         let (mut found, mut is_current) = (None, false);
         while let Some(due) = agenda.take_due(&voter, host.wall_ms()) {
             // What a stale state lacks would be taken for not yet written, and looked for too late.

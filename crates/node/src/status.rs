@@ -49,7 +49,7 @@ pub(crate) async fn report(server: Arc<Server>) {
             Some(voter) => {
                 _ = context.host.timeout(interval, voter.index_room_changed(index_room)).await
             }
-            None => context.host.sleep(interval).await,
+            None => context.host.tick(interval).await,
         }
     }
 }

@@ -27,7 +27,7 @@ pub(super) struct Memory {
 pub(super) async fn keep(context: Arc<Context>) -> Result<(), Stop> {
     let mut saved = Memory::default();
     loop {
-        context.host.sleep(INTERVAL).await;
+        context.host.tick(INTERVAL).await;
         let followed = context.followed.lock().clone();
         let memory = Memory { witness: context.peers.witnessed(), followed };
         if memory == saved {

@@ -67,7 +67,7 @@ pub(super) async fn announce(holder: Arc<Holder>, order: Order) {
         if let Some(marks) = marks {
             order.suggest(Record::Marks(holder.context.seat.me, holder.incarnation, marks));
         }
-        holder.host().sleep(holder.context.settings.ping_interval() * PINGS_PER_ANNOUNCEMENT).await;
+        holder.host().tick(holder.context.settings.ping_interval() * PINGS_PER_ANNOUNCEMENT).await;
     }
 }
 
@@ -89,7 +89,7 @@ pub(super) async fn reclaim(holder: Arc<Holder>) -> Result<(), Stop> {
         let shares = holder.shares.clone();
         match host.blocking(move || shares.reclaim(thorough)).await {
             Ok(true) => {}
-            Ok(false) | Err(StoreError::Full) => host.sleep(RECLAIM_INTERVAL).await,
+            Ok(false) | Err(StoreError::Full) => host.tick(RECLAIM_INTERVAL).await,
             Err(error) => return Err(Stop::Fatal(error.to_string())),
         }
     }
@@ -102,7 +102,7 @@ pub(super) async fn scrub(holder: Arc<Holder>) -> Result<(), Stop> {
         return Ok(());
     }
     loop {
-        holder.host().sleep(SCRUB_INTERVAL).await;
+        holder.host().tick(SCRUB_INTERVAL).await;
         let shares = holder.shares.clone();
         let scrubbed = holder.host().blocking(move || shares.scrub(rate)).await;
         scrubbed.map_err(|error| Stop::Fatal(error.to_string()))?;
@@ -124,7 +124,7 @@ pub(super) async fn recheck(holder: Arc<Holder>) -> Result<(), Stop> {
             step.packs.into_iter().for_each(|pack| ledger.review(pack));
         }
         if step.ends_round {
-            host.sleep(RECHECK_INTERVAL).await;
+            host.tick(RECHECK_INTERVAL).await;
         }
     }
 }

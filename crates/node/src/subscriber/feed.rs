@@ -19,7 +19,7 @@ use crate::context::{Context, Stop};
 use crate::order::{self, Changes, Follower};
 use crate::relay::{Errand, Follow, Loaded, News, Relayed, Update};
 
-const INTERVAL: Duration = Duration::from_millis(200);
+const INTERVAL: Duration = Duration::from_millis(250);
 
 pub(super) struct Feed {
     context: Arc<Context>,
@@ -184,6 +184,10 @@ pub(super) async fn run(
             subscriber.excerpt.set(excerpt);
         }
         urgent.drain(..).for_each(|caller| drop(caller.send(subscriber.excerpt())));
-        context.host.timeout(INTERVAL, subscriber.urgent.arrived.notified()).await;
+        tokio::select! {
+            biased;
+            () = subscriber.urgent.arrived.notified() => {}
+            () = context.host.tick(INTERVAL) => {}
+        }
     }
 }

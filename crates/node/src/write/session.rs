@@ -120,7 +120,7 @@ impl Sessions {
     async fn tend(&self, resident: &Session) {
         let mut before = Release::default();
         loop {
-            self.context.host.sleep(INTERVAL).await;
+            self.context.host.tick(INTERVAL).await;
             let (excerpt, release) = (self.order.excerpt(), resident.release());
             if excerpt.is_closed(resident.id) || resident.batches.lock().is_over {
                 return;
