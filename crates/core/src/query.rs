@@ -8,7 +8,6 @@ use shardwright_api::{Line, LogRequest, Name, Op, Position, Refusal};
 use crate::head::Head;
 use crate::ids::{PackId, SetId};
 use crate::index::{IndexError, Result, Row, View};
-use crate::question::Located;
 use crate::rows::{self, ByPosition, Extent, Pack, Value};
 
 /// An answer or a refusal, unless the index itself fails.
@@ -57,11 +56,6 @@ impl State {
             Ok(_) => Err(Refusal::NoSuchPosition),
             Err(_) => Err(Refusal::Gone),
         })
-    }
-
-    /// The same, with the gateway that wrote it.
-    pub fn locate(&self, name: &Name) -> Answer<Located> {
-        Ok(self.value(name)?.map(|value| Located { writer: Some(value.gateway), value }))
     }
 
     /// One page of the log.

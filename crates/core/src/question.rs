@@ -8,7 +8,7 @@ use shardwright_api::{
     PartsRequest, UploadId, UploadListing, UploadsRequest,
 };
 
-use crate::ids::{PackId, ServerId};
+use crate::ids::PackId;
 use crate::index::Result;
 use crate::query::{Answer, Owned, State};
 use crate::rows::{self, Value};
@@ -32,15 +32,6 @@ pub enum Reach {
     Page,
     /// All of it.
     Whole,
-}
-
-/// A value, and where it is quickest to be had.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Located {
-    /// The value.
-    pub value: Value,
-    /// The gateway that wrote its first extent, if that is still running.
-    pub writer: Option<ServerId>,
 }
 
 /// The extents in these packs, pack by pack, and not many more than `limit`.
@@ -103,7 +94,7 @@ macro_rules! questions {
 }
 
 questions! {
-    Name -> Located, Row: State::locate;
+    Name -> Value, Row: State::value;
     ListRequest -> Listing, Page: State::list;
     LogRequest -> Vec<Line>, Page: |state, request| state.log(*request);
     InPlace -> Vec<Owned>, Page: |state, asked| state.in_place(&asked.0).map(Ok);

@@ -28,6 +28,31 @@ pub fn checksum_of(pieces: &[Bytes]) -> u32 {
     digest.finalize() as u32
 }
 
+/// The [`checksum`] of two runs of bytes end to end, given each one's and the length of the second.
+/// `crc_fast` can do this too, but builds its matrices anew at every call.
+pub fn extend_checksum(first: u32, second: u32, second_len: u32) -> u32 {
+    // A checksum is a polynomial, and each byte that follows multiplies it by x^8.
+    let (mut shifted, mut power) = (first, 1 << (31 - 8));
+    for bit in 0..u32::BITS - second_len.leading_zeros() {
+        if second_len >> bit & 1 == 1 {
+            shifted = multiply(shifted, power);
+        }
+        power = multiply(power, power);
+    }
+    shifted ^ second
+}
+
+/// The product of two polynomials modulo that of CRC-32C. The highest bit stands for x^0.
+fn multiply(left: u32, mut right: u32) -> u32 {
+    const POLYNOMIAL: u32 = 0x82f6_3b78;
+    let mut product = 0;
+    for bit in (0..u32::BITS).rev() {
+        product ^= (left >> bit & 1) * right;
+        right = (right >> 1) ^ ((right & 1) * POLYNOMIAL);
+    }
+    product
+}
+
 /// The smallest run of whole blocks that contains `range`, in a layer of `len` bytes.
 pub fn whole_blocks(range: Range<usize>, len: usize) -> Range<usize> {
     let end = range.end.min(len).next_multiple_of(BLOCK_BYTES).min(len);
@@ -98,5 +123,20 @@ impl Sealed {
     pub fn open(&self, label: Label, offset: usize) -> Result<&Bytes, Corrupt> {
         let expected = label.sums(offset, &self.bytes).flat_map(u32::to_le_bytes);
         if expected.eq(self.sums.iter().copied()) { Ok(&self.bytes) } else { Err(Corrupt) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn two_checksums_extend_to_that_of_their_bytes_end_to_end() {
+        let bytes: Vec<u8> = (0..700_000u64).map(|at| (at * at % 251) as u8).collect();
+        for cut in [0, 1, 4096, 175_713, bytes.len() - 1, bytes.len()] {
+            let (first, second) = bytes.split_at(cut);
+            let whole = extend_checksum(checksum(first), checksum(second), second.len() as u32);
+            assert_eq!(whole, checksum(&bytes), "cut at {cut}");
+        }
     }
 }

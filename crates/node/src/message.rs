@@ -176,6 +176,8 @@ pub(crate) enum Request {
     Fragment { pack: PackId, start: u32, end: u32 },
     /// To a pack's gateway or lender: these bytes of it, if it is still in memory.
     Recent { pack: PackId, start: u32, end: u32 },
+    /// The checksum of each chunk of those bytes.
+    RecentSums { pack: PackId, start: u32, end: u32, chunk_bytes: u32 },
     /// All the layers held.
     Share { pack: PackId },
     /// Decode this pack, and code these layers of the asker's share.
@@ -199,10 +201,17 @@ pub(crate) enum Request {
 impl Request {
     /// Whether a server of another set may ask this. The rest rely on its disk having been witnessed.
     pub(crate) fn is_for_anyone(&self) -> bool {
-        use Request::{Disperse, Extent, Fitness, Recent, Rejoin, Relay, Roll};
+        use Request::{Disperse, Extent, Fitness, Recent, RecentSums, Rejoin, Relay, Roll};
         matches!(
             self,
-            Disperse { .. } | Recent { .. } | Extent { .. } | Rejoin(_) | Relay(_) | Fitness | Roll
+            Disperse { .. }
+                | Recent { .. }
+                | RecentSums { .. }
+                | Extent { .. }
+                | Rejoin(_)
+                | Relay(_)
+                | Fitness
+                | Roll
         )
     }
 }
@@ -229,6 +238,7 @@ pub(crate) enum Reply {
     Lend,
     Fragment(Sealed),
     Recent(Bytes),
+    RecentSums(Vec<u32>),
     Share(Vec<Sealed>),
     Rebuild(Vec<Sealed>),
     ReadIndex(Commit),

@@ -17,7 +17,7 @@ use crate::holder::Holder;
 use crate::message::{Notice, Reply, Request};
 use crate::order::Order;
 use crate::peers::{Handler, Responder};
-use crate::read::Reader;
+use crate::read::{self, Reader};
 use crate::relay::Relay;
 use crate::subscriber::Subscriber;
 use crate::voter::Voter;
@@ -142,6 +142,11 @@ impl Handler for Server {
             Request::Recent { pack, start, end } => {
                 let bytes = self.gateway.recent(pack, start..end);
                 responder.reply(bytes.map_or(Reply::Refused, Reply::Recent));
+            }
+            Request::RecentSums { pack, start, end, chunk_bytes } => {
+                let value = self.gateway.recent(pack, start..end);
+                let sums = value.map(|value| read::sum_chunks(&value, chunk_bytes));
+                responder.reply(sums.unwrap_or(Reply::Refused));
             }
             Request::Extent { extent, start, end } => {
                 self.reader.serve(extent, start..end, responder)

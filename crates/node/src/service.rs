@@ -86,7 +86,7 @@ impl Service for Node {
     }
 
     async fn head(&self, name: &Name) -> Result<Info> {
-        self.serve(async |server| Ok(server.order.ask(name.clone()).await?.value.info)).await
+        self.serve(async |server| Ok(server.order.ask(name.clone()).await?.info)).await
     }
 
     async fn get(&self, name: &Name, span: Option<Span>) -> Result<Download> {

@@ -175,6 +175,7 @@ fn rare_requests(body: &Body) -> impl Iterator<Item = Body> + use<> {
                 },
             },
             Request::Roll,
+            Request::RecentSums { pack: *id, start: 0, end: len, chunk_bytes: 8 },
             Request::Relay(Errand::Ask(vec![
                 Name::Position(1).into(),
                 ExtentsIn { packs: vec![*id], limit: 1 }.into(),

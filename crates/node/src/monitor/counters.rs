@@ -81,7 +81,7 @@ impl Counters {
             cache_hits: cache.with_label_values(&["hit"]),
             cache_misses: cache.with_label_values(&["miss"]),
             hedges: all
-                .counter("hedges_total", "Times that a fragment was late, and others were asked."),
+                .counter("hedges_total", "Times that a read was late, and others were asked."),
             column_decodes: decodes.with_label_values(&["columns"]),
             share_decodes: decodes.with_label_values(&["shares"]),
             elections: all

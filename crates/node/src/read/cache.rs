@@ -1,4 +1,4 @@
-//! Values that have been read. A pack never changes, so nothing here can go stale, and readers who
+//! Values that are read repeatedly. A pack never changes, so nothing here can go stale, and readers who
 //! want the same extent at the same time share one fetch.
 
 use std::hash::{BuildHasherDefault, DefaultHasher};
@@ -7,8 +7,11 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use bytes::Bytes;
 use quick_cache::sync::DefaultLifecycle;
 use quick_cache::{OptionsBuilder, Weighter};
+use shardwright_api::Result;
 use shardwright_core::ids::PackId;
 use shardwright_core::rows::Extent;
+
+use super::fetch::Fetched;
 
 const ENTRY_OVERHEAD_BYTES: u64 = 256;
 const TYPICAL_VALUE_BYTES: u64 = 16 << 10;
@@ -72,13 +75,17 @@ impl Cache {
     pub(super) async fn get_or_fetch(
         &self,
         extent: &Extent,
-        fetch: impl Future<Output = Option<Bytes>>,
-    ) -> Option<Bytes> {
-        let fetch = async {
-            let bytes = fetch.await.ok_or(())?;
-            assert_eq!(bytes.len(), extent.len as usize, "only whole extents are cached");
-            Ok::<_, ()>(bytes)
+        fetch: impl Future<Output = Fetched>,
+    ) -> Result<Option<Bytes>> {
+        let place = match self.values.get_value_or_guard_async(&key(extent)).await {
+            Ok(value) => return Ok(Some(value)),
+            Err(place) => place,
         };
-        self.values.get_or_insert_async(&key(extent), fetch).await.ok()
+        let Some(pieces) = fetch.await? else { return Ok(None) };
+        // Even a single piece is copied, since it would keep a larger buffer alive, uncounted.
+        let value = Bytes::from(pieces.concat());
+        assert_eq!(value.len(), extent.len as usize, "only whole extents are cached");
+        place.insert(value.clone()).ok();
+        Ok(Some(value))
     }
 }

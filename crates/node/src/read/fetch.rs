@@ -1,14 +1,15 @@
 //! From an extent back to its bytes.
 //!
-//! The code is systematic, so usually that is a plain read from the one or few servers whose
-//! fragments the extent lies in. If one of them is slow or away, the same columns are read from K
-//! others ([`super::strip`]). If fewer than K servers hold the pack at all, whole shares are decoded
-//! ([`super::decode`]), as they are if a value fails its checksum.
-//! Servers are always asked side by side, never one after another. A small value that lies in many
-//! fragments is first asked of the server that caches it for everybody ([`super::home`]).
-//! The bytes then wait for their client on the [`super::shelf`].
+//! The code is systematic, so that is a plain read from the one or few servers whose fragments the
+//! extent lies in. If one of them is slow or away, the same columns are read from K others. If fewer
+//! than K servers hold the pack at all, whole shares are decoded, as they are if a value fails its
+//! checksum. Servers are always asked side by side, never one after another.
+//!
+//! A whole value may have a *shortcut*: one server that probably has it in memory. That is its gateway
+//! while it is new, and otherwise its home. If the shortcut is late, the fragments are read as well.
 
 use std::ops::{Range, RangeInclusive};
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -18,17 +19,18 @@ use shardwright_api::Result;
 use shardwright_code::Level;
 use shardwright_core::ids::{PackId, ServerId};
 use shardwright_core::rows::{Extent, MAX_PACK_BYTES, Pack};
-use shardwright_core::seal::{checksum, checksum_of, seal_layers};
+use shardwright_core::seal::{checksum_of, seal_layers};
 use shardwright_host::Lane;
 
 use super::cache::Cache;
 use super::home::HitRate;
+use super::recent::Chunks;
 use super::shelf::{Claim, Shelf};
 use super::strip::{self, Strip};
 use crate::backlog::Backlog;
-use crate::budget::Budget;
+use crate::budget::{Budget, Reservation};
 use crate::context::Context;
-use crate::message::{Reply, Request};
+use crate::message::Reply;
 use crate::order::Order;
 use crate::peers::Responder;
 
@@ -54,11 +56,14 @@ pub(crate) struct Reader {
     usual_us: AtomicU64,
 }
 
+/// Some bytes, end to end; or `None` if too few servers gave their fragments.
+pub(super) type Fetched = Result<Option<Vec<Bytes>>>;
+
 /// What an extent is, which decides how best to read it.
 #[derive(Clone, Copy)]
-pub(crate) enum Source {
-    /// A whole value, which is worth caching. If it is new, its `writer` still has it in memory.
-    Value { writer: Option<ServerId> },
+pub(super) enum Source {
+    /// A whole value, which is worth caching. If it is new, its `gateway` still has it in memory.
+    Value { gateway: Option<ServerId> },
     /// Anything less.
     Portion,
 }
@@ -87,92 +92,106 @@ impl Reader {
     }
 
     /// A range of an extent, for a client. `None` if too few servers gave their fragments.
-    pub(crate) async fn read(
-        &self,
+    pub(super) async fn read(
+        self: &Arc<Self>,
         extent: &Extent,
         range: Range<usize>,
         source: Source,
     ) -> Result<Option<Claim>> {
         assert!(extent.is_sound(self.context.seat.shape), "an extent is checked before it is read");
         assert!(range.end <= extent.len as usize, "a read stays inside its extent");
-        let len = range.len();
         let memory = self.shelf.reserve(range.len() as u64).await?;
-        let pieces = match self.cache.get(extent) {
-            Some(bytes) => {
-                self.context.counters.cache_hits.inc();
-                // A short slice would keep the whole value, uncounted, after the cache has let go.
-                let is_short = range.len() < bytes.len() / 2;
-                vec![if is_short {
-                    Bytes::copy_from_slice(&bytes[range])
-                } else {
-                    bytes.slice(range)
-                }]
+        if let Some(value) = self.cache.get(extent) {
+            self.context.counters.cache_hits.inc();
+            // A short slice would keep the whole value, uncounted, after the cache has let go.
+            let is_short = range.len() < value.len() / 2;
+            let bytes = value.slice(range);
+            let bytes = if is_short { Bytes::copy_from_slice(&bytes) } else { bytes };
+            return Ok(Some(self.shelf.put(vec![bytes], memory)));
+        }
+        self.context.counters.cache_misses.inc();
+        // Boxed, so that a hit does not carry this large future around.
+        Box::pin(self.read_uncached(extent, range, source, memory)).await
+    }
+
+    async fn read_uncached(
+        self: &Arc<Self>,
+        extent: &Extent,
+        range: Range<usize>,
+        source: Source,
+        memory: Reservation,
+    ) -> Result<Option<Claim>> {
+        let len = range.len();
+        self.backlog.admit(len, || false).await?;
+        let queued = self.backlog.enter(len);
+        let pieces = match source {
+            Source::Portion => self.fetch_from_set(extent, range).await?,
+            Source::Value { gateway } if self.is_worth_caching(extent, gateway) => {
+                let fetch = self.fetch_value(extent, gateway);
+                self.cache.get_or_fetch(extent, fetch).await?.map(|value| vec![value])
             }
-            None => {
-                self.context.counters.cache_misses.inc();
-                self.backlog.admit(range.len(), || false).await?;
-                let _queued = self.backlog.enter(range.len());
-                // Boxed, so that a hit does not carry these large futures around.
-                let pieces = match extent.set == self.context.seat.set() {
-                    true => Box::pin(self.read_uncached(extent, range, source)).await,
-                    false => Box::pin(self.read_foreign(extent, range, source))
-                        .await?
-                        .map(|bytes| vec![bytes]),
-                };
-                let Some(pieces) = pieces else { return Ok(None) };
-                pieces
+            Source::Value { gateway: Some(gateway) }
+                if self.is_worth_streaming(extent, gateway) =>
+            {
+                return self.stream(Chunks::ask(self, extent, gateway), memory, queued).await;
             }
+            Source::Value { gateway } => self.fetch_value(extent, gateway).await?,
         };
+        let Some(pieces) = pieces else { return Ok(None) };
         let read_bytes: usize = pieces.iter().map(Bytes::len).sum();
         assert_eq!(read_bytes, len, "a read gives as many bytes as it was asked for");
         Ok(Some(self.shelf.put(pieces, memory)))
     }
 
-    async fn read_uncached(
-        &self,
-        extent: &Extent,
-        range: Range<usize>,
-        source: Source,
-    ) -> Option<Vec<Bytes>> {
-        let Source::Value { writer } = source else {
-            return self.fetch(extent, range, Lane::Read).await;
-        };
-        if let (None, Some(home)) = (writer, self.home(extent)) {
-            return Some(vec![self.read_through(home, extent).await?]);
+    /// Most values are read only once through any one server, and keeping those would push the
+    /// popular ones out. So a value is cached at its second miss, or by its home for the others.
+    fn is_worth_caching(&self, extent: &Extent, gateway: Option<ServerId>) -> bool {
+        self.cache.was_missed_lately(extent) || gateway.is_none() && self.is_home_of(extent)
+    }
+
+    /// A whole value, by its shortcut if it has one.
+    async fn fetch_value(&self, extent: &Extent, gateway: Option<ServerId>) -> Fetched {
+        if let Some(gateway) = gateway {
+            self.take_shortcut(self.ask_gateway(gateway, extent), extent).await
+        } else if let Some(home) = self.home(extent) {
+            self.take_shortcut(self.ask_home(home, extent), extent).await
+        } else {
+            self.fetch_from_set(extent, 0..extent.len as usize).await
         }
-        let fetch = async {
-            match self.ask_writer(extent, writer).await {
-                None => self.gather(extent).await,
-                bytes => bytes,
-            }
-        };
-        Some(vec![self.cache.get_or_fetch(extent, fetch).await?])
     }
 
-    /// A whole extent for a client, from its fragments.
-    pub(super) async fn gather(&self, extent: &Extent) -> Option<Bytes> {
-        Some(self.fetch(extent, 0..extent.len as usize, Lane::Read).await?.concat().into())
-    }
-
-    pub(super) async fn ask_writer(
+    /// The bytes that `shortcut` gives. If it fails, or is late and then slower, the whole extent.
+    pub(super) async fn take_shortcut(
         &self,
+        shortcut: impl Future<Output = Option<Bytes>>,
         extent: &Extent,
-        writer: Option<ServerId>,
-    ) -> Option<Bytes> {
-        let (context, writer, Extent { pack, offset, len, .. }) = (&self.context, writer?, *extent);
+    ) -> Fetched {
+        let (host, mut shortcut) = (&self.context.host, pin!(shortcut));
+        let started = host.now();
+        let answer = host.timeout(self.hedge_after(), shortcut.as_mut()).await;
+        self.observe(host.since(started));
+        let long_way = || Box::pin(self.fetch_from_set(extent, 0..extent.len as usize));
+        match answer {
+            Some(Some(bytes)) => Ok(Some(vec![bytes])),
+            Some(None) => long_way().await,
+            None => {
+                self.context.counters.hedges.inc();
+                tokio::select! {
+                    biased;
+                    Some(bytes) = shortcut => Ok(Some(vec![bytes])),
+                    fetched = long_way() => fetched,
+                }
+            }
+        }
+    }
 
-        let reply = context.peers.call(
-            writer,
-            Lane::Read,
-            Request::Recent { pack, start: offset, end: offset + len },
-        );
-        let Reply::Recent(bytes) = context.host.timeout(self.hedge_after(), reply).await? else {
-            return None;
-        };
-        let is_right = bytes.len() == len as usize && checksum(&bytes) == extent.checksum;
-        // A slice of this server's own pack would keep the whole pack in the cache, uncounted.
-        is_right
-            .then(|| if writer == context.seat.me { Bytes::copy_from_slice(&bytes) } else { bytes })
+    /// A range of an extent, from the servers that store it.
+    pub(super) async fn fetch_from_set(&self, extent: &Extent, range: Range<usize>) -> Fetched {
+        if extent.set == self.context.seat.set() {
+            Ok(self.fetch(extent, range, Lane::Read).await)
+        } else {
+            Ok(self.ask_foreign_set(extent, range).await?.map(|bytes| vec![bytes]))
+        }
     }
 
     /// A whole extent, for repair or compaction. A peer may have named it.

@@ -16,11 +16,10 @@ use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use shardwright_api::Result;
-use shardwright_core::question::Located;
 
 use super::fetch::Source;
+use super::portions::{Portion, Rest};
 use super::shelf::{Claim, Taken};
-use super::{Portion, Rest};
 use crate::server::Server;
 
 /// A download needs no majority to go on with a value, so it waits only this long for one.
@@ -81,7 +80,12 @@ impl Flow {
                     tracing::debug!("a slow download's bytes were reclaimed");
                     self.streak_bytes = 0;
                 }
-                Taken::Spent => {}
+                Taken::Spent => {
+                    if let Some(sequel) = claim.sequel().await {
+                        self.current = Some((portion, sequel));
+                        continue;
+                    }
+                }
             }
             if !portion.range.is_empty() {
                 self.ahead.push_front(self.start(portion));
@@ -126,8 +130,7 @@ async fn fetch(server: Arc<Server>, mut portion: Portion, most_bytes: usize) -> 
         }
         server.reader.back_off().await;
         let found = server.order.ask(portion.name.clone());
-        if let Some(Ok(Located { value, .. })) =
-            server.context.host.timeout(MOVED_WAIT, found).await
+        if let Some(Ok(value)) = server.context.host.timeout(MOVED_WAIT, found).await
             && value.info.position == portion.position
             && let Some(&extent) = value.extents.get(portion.number)
             && (extent.len, extent.checksum) == (portion.extent.len, portion.extent.checksum)

@@ -12,39 +12,23 @@ use shardwright_core::rows::Extent;
 use shardwright_core::seal::checksum;
 use shardwright_host::Lane;
 
-use super::fetch::{Reader, Source};
+use super::fetch::Reader;
 use crate::message::{Reply, Request};
 
 impl Reader {
     /// The holder of an extent's first byte. Asking always that one makes a set's caches add up.
-    fn first_holder(&self, extent: &Extent) -> ServerId {
+    pub(super) fn first_holder(&self, extent: &Extent) -> ServerId {
         let (shape, start) = (self.context.seat.shape, extent.offset as usize);
         let first = self.context.code.locate(extent.pack_len as usize, start..start + 1).next();
         extent.set.server(shape, extent.pack.place(shape, first.map_or(0, |(row, _)| row)))
     }
 
     /// `None` if too few servers gave their fragments.
-    pub(super) async fn read_foreign(
+    pub(super) async fn ask_foreign_set(
         &self,
         extent: &Extent,
         range: Range<usize>,
-        source: Source,
     ) -> Result<Option<Bytes>> {
-        let Source::Value { writer } = source else { return self.ask_set(extent, range).await };
-        let mut refusal = None;
-        let fetch = async {
-            match self.ask_writer(extent, writer).await {
-                None => {
-                    self.ask_set(extent, range).await.map_err(|error| refusal = Some(error)).ok()?
-                }
-                bytes => bytes,
-            }
-        };
-        let bytes = self.cache.get_or_fetch(extent, fetch).await;
-        refusal.map_or(Ok(bytes), Err)
-    }
-
-    async fn ask_set(&self, extent: &Extent, range: Range<usize>) -> Result<Option<Bytes>> {
         let (host, peers, started) =
             (&self.context.host, &self.context.peers, self.context.host.now());
         let contacts =

@@ -9,7 +9,6 @@
 //! go round in circles; and whoever it keeps waiting reads the fragments too.
 
 use std::ops::Range;
-use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
@@ -55,46 +54,23 @@ impl Reader {
     /// The server to ask for a value, unless this one had better read the fragments. It is the
     /// holder of the first, which has one message fewer to send than any stranger.
     pub(super) fn home(&self, extent: &Extent) -> Option<ServerId> {
-        let (context, shape) = (&self.context, self.context.seat.shape);
+        let (context, home) = (&self.context, self.first_holder(extent));
+        let pays = self.homes.pays() || extent.checksum.is_multiple_of(SAMPLE);
+        let is_handy = home != context.seat.me && context.peers.is_fit(home);
+        (pays && is_handy && self.is_scattered(extent)).then_some(home)
+    }
+
+    pub(super) fn is_home_of(&self, extent: &Extent) -> bool {
+        self.first_holder(extent) == self.context.seat.me && self.is_scattered(extent)
+    }
+
+    fn is_scattered(&self, extent: &Extent) -> bool {
         let in_pack = extent.offset as usize..(extent.offset + extent.len) as usize;
-        let mut pieces = context.code.locate(extent.pack_len as usize, in_pack);
-        let (row, _) = pieces.next()?;
-        let home = extent.set.server(shape, extent.pack.place(shape, row));
-        let is_scattered = extent.len <= MOST_BYTES && 1 + pieces.count() >= LEAST_FRAGMENTS;
-        (is_scattered && home != context.seat.me && context.peers.is_fit(home)).then_some(home)
+        let fragments = self.context.code.locate(extent.pack_len as usize, in_pack).count();
+        extent.len <= MOST_BYTES && fragments >= LEAST_FRAGMENTS
     }
 
-    /// A whole value, from its home or else from its fragments.
-    pub(super) async fn read_through(&self, home: ServerId, extent: &Extent) -> Option<Bytes> {
-        let fetch = || self.ask_home_or_gather(home, extent);
-        if !self.cache.was_missed_lately(extent) {
-            return fetch().await;
-        }
-        // The frame that it came in is a little longer, and would take the allocator's next size.
-        let fetch = async { Some(Bytes::copy_from_slice(&fetch().await?)) };
-        self.cache.get_or_fetch(extent, fetch).await
-    }
-
-    async fn ask_home_or_gather(&self, home: ServerId, extent: &Extent) -> Option<Bytes> {
-        if !self.homes.pays() && !extent.checksum.is_multiple_of(SAMPLE) {
-            return self.gather(extent).await;
-        }
-        let (host, started) = (&self.context.host, self.context.host.now());
-        let mut asked = pin!(self.ask_home(home, extent));
-        let answer = host.timeout(self.hedge_after(), asked.as_mut()).await;
-        self.observe(host.since(started));
-        match answer {
-            Some(Some(bytes)) => Some(bytes),
-            Some(None) => self.gather(extent).await,
-            None => tokio::select! {
-                biased;
-                Some(bytes) = asked => Some(bytes),
-                gathered = self.gather(extent) => gathered,
-            },
-        }
-    }
-
-    async fn ask_home(&self, home: ServerId, extent: &Extent) -> Option<Bytes> {
+    pub(super) async fn ask_home(&self, home: ServerId, extent: &Extent) -> Option<Bytes> {
         let request = Request::Extent { extent: *extent, start: 0, end: extent.len };
         let reply = self.context.peers.call(home, Lane::Read, request).await;
         let Reply::Extent { bytes, was_cached } = reply else { return None };
@@ -102,7 +78,8 @@ impl Reader {
         (bytes.len() == extent.len as usize && checksum(&bytes) == extent.checksum).then_some(bytes)
     }
 
-    /// Answers with a range of an extent of this server's set. A whole extent stays in the cache.
+    /// Answers with a range of an extent of this server's set. A whole extent stays in the
+    /// cache if it is costly to gather, or is asked for repeatedly.
     pub(crate) fn serve(self: &Arc<Self>, extent: Extent, range: Range<u32>, responder: Responder) {
         if !self.is_sane(&extent, &range) {
             return responder.reply(Reply::Refused);
@@ -119,11 +96,13 @@ impl Reader {
         let (reader, queued) = (self.clone(), self.backlog.enter(range.len()));
         self.context.host.spawn(async move {
             let (_admitted, context) = ((memory, queued), &reader.context);
+            let is_kept = range.len() == extent.len as usize
+                && (reader.is_scattered(&extent) || reader.cache.was_missed_lately(&extent));
+            let fetch = reader.fetch_from_set(&extent, range);
             let read = async {
-                if range.len() == extent.len as usize {
-                    reader.cache.get_or_fetch(&extent, reader.gather(&extent)).await
-                } else {
-                    Some(reader.fetch(&extent, range, Lane::Read).await?.concat().into())
+                match is_kept {
+                    true => reader.cache.get_or_fetch(&extent, fetch).await.ok()?,
+                    false => Some(join(fetch.await.ok()??)),
                 }
             };
             let bytes = context.host.timeout(context.settings.request_timeout(), read).await;
@@ -139,4 +118,9 @@ impl Reader {
             && range.end <= extent.len
             && extent.is_sound(seat.shape)
     }
+}
+
+/// Pieces as one buffer, without a copy if there is only one.
+fn join(mut pieces: Vec<Bytes>) -> Bytes {
+    if pieces.len() == 1 { pieces.remove(0) } else { pieces.concat().into() }
 }

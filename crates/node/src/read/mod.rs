@@ -1,13 +1,10 @@
 //! A read, from a name to a stream of bytes.
 //!
 //! 1. [`Server::download`] looks the name up in a state that is known to be current.
-//! 2. [`fetch`] gets the value's first *portion* from the [`cache`], from the gateway that took it,
-//!    from its [`home`], through another set ([`foreign`]), or from its fragments ([`strip`], and
-//!    failing that [`decode`]). Only then is anything promised to the client.
+//! 2. [`fetch`] gets the first of the value's [`portions`]: from the [`cache`]; from the gateway that
+//!    took it ([`recent`]); from its [`home`]; through another set ([`foreign`]); or from its fragments
+//!    ([`strip`], and failing that [`decode`]). Only then is anything promised to the client.
 //! 3. The rest follows at the client's own pace ([`flow`]). Fetched bytes wait on the [`shelf`].
-//!
-//! An object that was uploaded in parts has a layout in place of extents. Its parts are looked up
-//! a page at a time, for the range that is wanted and as the download gets there.
 
 mod cache;
 mod decode;
@@ -15,10 +12,11 @@ mod fetch;
 mod flow;
 mod foreign;
 mod home;
+mod portions;
+mod recent;
 mod shelf;
 mod strip;
 
-use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -26,54 +24,24 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::maybe_done;
-use shardwright_api::{
-    Download, Error, Info, Layout, Name, Position, Refusal, Result, Span, UploadId,
-};
-use shardwright_core::ids::ServerId;
-use shardwright_core::question::{Located, PartValues};
-use shardwright_core::rows::{Extent, Value};
+use shardwright_api::{Download, Error, Info, Name, Result, Span};
+use shardwright_core::rows::Value;
 use tokio::sync::oneshot;
 
 pub(crate) use self::fetch::Reader;
 use self::fetch::Source;
 use self::flow::Flow;
+use self::portions::Rest;
+pub(crate) use self::recent::sum_chunks;
 use crate::server::Server;
 use crate::status;
 use crate::write::RECENT;
-
-const PAGE_PARTS: usize = 256;
 
 /// A download whose first portion has been fetched, unless that could not be had.
 struct Begun {
     info: Info,
     range: Range<u64>,
     flow: Option<Flow>,
-}
-
-/// A range of one of a value's extents.
-struct Portion {
-    /// The value, and the write that made it.
-    name: Name,
-    position: Position,
-    /// Which of its extents. A move changes the extent, but not this.
-    number: usize,
-    extent: Extent,
-    range: Range<usize>,
-}
-
-/// What is left to fetch.
-#[derive(Default)]
-struct Rest {
-    portions: VecDeque<Portion>,
-    /// The parts after those, which have not been looked up.
-    parts: VecDeque<WantedPart>,
-}
-
-struct WantedPart {
-    upload: UploadId,
-    number: u16,
-    size: u64,
-    range: Range<u64>,
 }
 
 impl Server {
@@ -108,7 +76,7 @@ impl Server {
             changed = voter.check_guess(name, applied) => changed?,
             never = async { early.as_mut().await; std::future::pending().await } => never,
         };
-        if let Some(current) = changed.filter(|current| current.value != guess.value) {
+        if let Some(current) = changed.filter(|current| *current != guess) {
             // It holds memory, and other readers may be waiting in line for its fetch.
             drop(early);
             return self.begin(name, current, span).await;
@@ -120,7 +88,7 @@ impl Server {
     async fn begin(
         self: &Arc<Self>,
         name: &Name,
-        Located { value, writer }: Located,
+        value: Value,
         span: Option<Span>,
     ) -> Result<Begun> {
         if !value.is_sound(self.context.seat.shape) {
@@ -136,8 +104,8 @@ impl Server {
             Ok(Some(portion)) => {
                 let is_whole =
                     value.layout.is_none() && portion.range.len() as u64 == value.info.size;
-                let writer = writer.filter(|&writer| self.is_worth_asking(writer, &value.info));
-                let source = if is_whole { Source::Value { writer } } else { Source::Portion };
+                let gateway = (is_whole && self.is_recent(&value)).then_some(value.gateway);
+                let source = if is_whole { Source::Value { gateway } } else { Source::Portion };
                 let claim =
                     self.reader.read(&portion.extent, portion.range.clone(), source).await?;
                 claim.map(|claim| Some((portion, claim)))
@@ -150,13 +118,13 @@ impl Server {
         Ok(Begun { info: value.info, range, flow })
     }
 
-    /// Whether a value's writer probably still has it in memory, and time to send it. Clocks that
+    /// Whether a value's gateway probably still has it in memory, and time to send it. Clocks that
     /// disagree only cost time.
-    fn is_worth_asking(&self, writer: ServerId, info: &Info) -> bool {
+    fn is_recent(&self, Value { info, gateway, .. }: &Value) -> bool {
         let context = &self.context;
         Duration::from_millis(context.host.wall_ms().saturating_sub(info.modified_ms)) < RECENT
-            && (writer == context.seat.me
-                || !self.order.is_spared(context, writer, info.size as usize))
+            && (*gateway == context.seat.me
+                || !self.order.is_spared(context, *gateway, info.size as usize))
     }
 
     /// Starts `work` in a task of its own, which lasts as long as a request may, or as its result
@@ -176,50 +144,4 @@ impl Server {
         });
         result.map(|result| result.unwrap_or_else(|_| Err(status::stopping())))
     }
-}
-
-impl Rest {
-    fn add_portions(&mut self, name: &Name, value: &Value, wanted: &Range<u64>) {
-        let (position, mut start) = (value.info.position, 0);
-        for (number, &extent) in value.extents.iter().enumerate() {
-            let held = start..start + u64::from(extent.len);
-            if let Some(range) = overlap(&held, wanted) {
-                let (name, range) = (name.clone(), range.start as usize..range.end as usize);
-                self.portions.push_back(Portion { name, position, number, extent, range });
-            }
-            start = held.end;
-        }
-    }
-
-    fn add_parts(&mut self, layout: &Layout, wanted: &Range<u64>) {
-        self.parts.extend(layout.parts().filter_map(|(number, held)| {
-            let (size, range) = (held.end - held.start, overlap(&held, wanted)?);
-            Some(WantedPart { upload: layout.upload, number, size, range })
-        }));
-    }
-
-    /// The next portion. It is refused if the object has died, and its parts with it.
-    async fn next(&mut self, server: &Arc<Server>) -> Result<Option<Portion>> {
-        while self.portions.is_empty()
-            && let Some(&WantedPart { upload, .. }) = self.parts.front()
-        {
-            let numbers = self.parts.iter().take(PAGE_PARTS).map(|part| part.number).collect();
-            let (order, page) = (server.order.clone(), PartValues { upload, numbers });
-            for value in server.apart(async move { order.ask(page).await }).await? {
-                if value.layout.is_some() || !value.is_sound(server.context.seat.shape) {
-                    return Err(status::nonsense());
-                }
-                let part = self.parts.pop_front().filter(|part| part.size == value.info.size);
-                let WantedPart { number, range, .. } = part.ok_or(Refusal::Gone)?;
-                self.add_portions(&Name::Part { upload, number }, &value, &range);
-            }
-        }
-        Ok(self.portions.pop_front())
-    }
-}
-
-/// Those of the `held` bytes that are `wanted`, counted from the first held.
-fn overlap(held: &Range<u64>, wanted: &Range<u64>) -> Option<Range<u64>> {
-    let within = |at: u64| at.clamp(held.start, held.end) - held.start;
-    Some(within(wanted.start)..within(wanted.end)).filter(|range| !range.is_empty())
 }

@@ -13,6 +13,7 @@ use std::sync::Arc;
 use bytes::{Buf, Bytes};
 use parking_lot::Mutex;
 use shardwright_api::Result;
+use tokio::sync::oneshot;
 
 use crate::budget::{Budget, Reservation};
 use crate::context::Context;
@@ -44,7 +45,11 @@ struct Stock {
 }
 
 /// A download's hold on the bytes of one fetch. Dropping it frees them.
-pub(crate) struct Claim(State);
+pub(crate) struct Claim {
+    state: State,
+    /// The claim on the bytes that follow these, if they are on their way already.
+    sequel: Option<oneshot::Receiver<Claim>>,
+}
 
 enum State {
     /// They are no more than a copy. So a download that asks for so little always gets on.
@@ -95,11 +100,11 @@ impl Shelf {
     pub(super) fn put(self: &Arc<Self>, pieces: Vec<Bytes>, memory: Reservation) -> Claim {
         let mut stock = Stock { pieces: pieces.into(), memory };
         if stock.pieces.iter().map(Bytes::len).sum::<usize>() <= self.copy_bytes {
-            return Claim(State::Copied(stock.copy(self.copy_bytes)));
+            return Claim { state: State::Copied(stock.copy(self.copy_bytes)), sequel: None };
         }
         let number = self.stocks.lock().add(stock);
         self.make_room(0);
-        Claim(State::Shelved(self.clone(), number))
+        Claim { state: State::Shelved(self.clone(), number), sequel: None }
     }
 
     /// Reclaims until a third of the memory is free, besides `bytes`. But a quarter may stay, or in
@@ -118,10 +123,22 @@ impl Shelf {
 }
 
 impl Claim {
+    /// Announces that more bytes are on their way, and returns the means to pass on their claim.
+    pub(super) fn promise_sequel(&mut self) -> oneshot::Sender<Claim> {
+        let (sender, sequel) = oneshot::channel();
+        self.sequel = Some(sequel);
+        sender
+    }
+
+    /// Waits for the bytes that follow these. `None` if nobody is fetching them.
+    pub(super) async fn sequel(&mut self) -> Option<Claim> {
+        self.sequel.take()?.await.ok()
+    }
+
     /// The next bytes: all that are left if the client `may_pin` them and there is room, and
     /// otherwise a copy of the first few.
     pub(crate) fn take(&mut self, may_pin: bool) -> Taken {
-        let (shelf, number) = match std::mem::replace(&mut self.0, State::Spent) {
+        let (shelf, number) = match std::mem::replace(&mut self.state, State::Spent) {
             State::Copied(bytes) => return Taken::Pieces(vec![bytes]),
             State::Spent => return Taken::Spent,
             State::Shelved(shelf, number) => (shelf, number),
@@ -133,7 +150,7 @@ impl Claim {
         let copy = stock.copy(shelf.copy_bytes);
         if !stock.pieces.is_empty() {
             let number = shelf.stocks.lock().add(stock);
-            self.0 = State::Shelved(shelf, number);
+            self.state = State::Shelved(shelf, number);
         }
         Taken::Pieces(vec![copy])
     }
@@ -141,7 +158,7 @@ impl Claim {
 
 impl Drop for Claim {
     fn drop(&mut self) {
-        if let State::Shelved(shelf, number) = &self.0 {
+        if let State::Shelved(shelf, number) = &self.state {
             let _freed_outside_the_lock = shelf.stocks.lock().remove(*number);
         }
     }

@@ -36,11 +36,12 @@ use shardwright_core::index::{self, Index};
 use shardwright_core::machine::Machine;
 use shardwright_core::membership::{RaftId, raft_id};
 use shardwright_core::query::State;
-use shardwright_core::question::{Located, Question, Reach};
+use shardwright_core::question::{Question, Reach};
 use shardwright_core::record::Record;
 use shardwright_core::recovery::attendance::Attendance;
 use shardwright_core::recovery::lineage::Lineage;
 use shardwright_core::rows::Pack;
+use shardwright_core::rows::Value;
 use shardwright_core::set::Excerpt;
 use shardwright_store::{Ballot, Base, LogWrite, RaftLog, Recovered};
 use tokio::sync::mpsc;
@@ -241,9 +242,9 @@ impl Voter {
     }
 
     /// What a name stands for in what this server has applied, and how far that is.
-    pub(crate) fn guess(&self, name: &Name) -> Option<(u64, Located)> {
+    pub(crate) fn guess(&self, name: &Name) -> Option<(u64, Value)> {
         let state = self.state();
-        Some((state.head.applied, state.locate(name).ok()?.ok()?))
+        Some((state.head.applied, state.value(name).ok()?.ok()?))
     }
 
     /// What it stands for in a state that is current, unless that is the one it was guessed from.
@@ -251,9 +252,9 @@ impl Voter {
         &self,
         name: &Name,
         applied: u64,
-    ) -> Result<Option<Located>, Error> {
+    ) -> Result<Option<Value>, Error> {
         let state = self.state_for(Reach::Row).await;
-        let found = (state.head.applied != applied).then(|| state.locate(name)).transpose();
+        let found = (state.head.applied != applied).then(|| state.value(name)).transpose();
         Ok(self.read(Reach::Row, || found).await?.transpose()?)
     }
 

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use futures::TryStreamExt;
 use futures::stream::BoxStream;
 use shardwright_api::{Attributes, Command, Condition, Key, Layout, Name, Service, Step};
+use shardwright_host::Lane;
 use shardwright_node::{Node, Settings};
 
 use super::lasting::tell;
@@ -14,6 +15,7 @@ use crate::check;
 use crate::client::{Client, STEADY_BUCKET};
 use crate::cluster::Cluster;
 use crate::history::{Request, Value};
+use crate::network::Link;
 
 const PACK_BYTES: u64 = 1024;
 
@@ -152,5 +154,22 @@ fn a_crowd_of_fast_downloads_is_not_cut_short_by_overwrites() {
             }
         };
         futures::join!(overwrite, futures::future::join_all((0..20).map(read)));
+    });
+}
+
+#[test]
+fn a_streamed_value_is_completed_from_its_fragments_when_its_gateway_stalls() {
+    const SEGMENT: Value = Value { seed: 1, size: PACK_BYTES - 1 };
+    tell(3, Settings { pack_bytes: PACK_BYTES, ..Settings::default() }, |cluster| async move {
+        check::recovers(&cluster).await;
+        put(&cluster, SEGMENT).await;
+        let (mut body, mut received) =
+            (open(&cluster.process(1).expect("it runs").1).await, Vec::new());
+        cluster.wires.stall(&[Link { from: 0, to: 1, lane: Lane::Read }]);
+        receive(&mut body, &mut received, 1).await;
+        assert_eq!(received.len() as u64, PACK_BYTES / 8, "the first chunk comes by itself");
+        receive(&mut body, &mut received, SEGMENT.size as usize).await;
+        assert_eq!(received, SEGMENT.bytes());
+        assert_eq!(body.try_next().await.expect("the download ends"), None);
     });
 }

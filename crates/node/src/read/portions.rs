@@ -1,0 +1,89 @@
+//! What a download has yet to fetch.
+//!
+//! An object that was uploaded in parts has a layout in place of extents. Its parts are looked up
+//! a page at a time, for the range that is wanted and as the download gets there.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+
+use shardwright_api::{Layout, Name, Position, Refusal, Result, UploadId};
+use shardwright_core::question::PartValues;
+use shardwright_core::rows::{Extent, Value};
+
+use crate::server::Server;
+use crate::status;
+
+const PAGE_PARTS: usize = 256;
+
+/// A range of one of a value's extents.
+pub(super) struct Portion {
+    /// The value, and the write that made it.
+    pub(super) name: Name,
+    pub(super) position: Position,
+    /// Which of its extents. A move changes the extent, but not this.
+    pub(super) number: usize,
+    pub(super) extent: Extent,
+    pub(super) range: Range<usize>,
+}
+
+/// What is left to fetch.
+#[derive(Default)]
+pub(super) struct Rest {
+    portions: VecDeque<Portion>,
+    /// The parts after those, which have not been looked up.
+    parts: VecDeque<WantedPart>,
+}
+
+struct WantedPart {
+    upload: UploadId,
+    number: u16,
+    size: u64,
+    range: Range<u64>,
+}
+
+impl Rest {
+    pub(super) fn add_portions(&mut self, name: &Name, value: &Value, wanted: &Range<u64>) {
+        let (position, mut start) = (value.info.position, 0);
+        for (number, &extent) in value.extents.iter().enumerate() {
+            let held = start..start + u64::from(extent.len);
+            if let Some(range) = overlap(&held, wanted) {
+                let (name, range) = (name.clone(), range.start as usize..range.end as usize);
+                self.portions.push_back(Portion { name, position, number, extent, range });
+            }
+            start = held.end;
+        }
+    }
+
+    pub(super) fn add_parts(&mut self, layout: &Layout, wanted: &Range<u64>) {
+        self.parts.extend(layout.parts().filter_map(|(number, held)| {
+            let (size, range) = (held.end - held.start, overlap(&held, wanted)?);
+            Some(WantedPart { upload: layout.upload, number, size, range })
+        }));
+    }
+
+    /// The next portion. It is refused if the object has died, and its parts with it.
+    pub(super) async fn next(&mut self, server: &Arc<Server>) -> Result<Option<Portion>> {
+        while self.portions.is_empty()
+            && let Some(&WantedPart { upload, .. }) = self.parts.front()
+        {
+            let numbers = self.parts.iter().take(PAGE_PARTS).map(|part| part.number).collect();
+            let (order, page) = (server.order.clone(), PartValues { upload, numbers });
+            for value in server.apart(async move { order.ask(page).await }).await? {
+                if value.layout.is_some() || !value.is_sound(server.context.seat.shape) {
+                    return Err(status::nonsense());
+                }
+                let part = self.parts.pop_front().filter(|part| part.size == value.info.size);
+                let WantedPart { number, range, .. } = part.ok_or(Refusal::Gone)?;
+                self.add_portions(&Name::Part { upload, number }, &value, &range);
+            }
+        }
+        Ok(self.portions.pop_front())
+    }
+}
+
+/// Those of the `held` bytes that are `wanted`, counted from the first held.
+fn overlap(held: &Range<u64>, wanted: &Range<u64>) -> Option<Range<u64>> {
+    let within = |at: u64| at.clamp(held.start, held.end) - held.start;
+    Some(within(wanted.start)..within(wanted.end)).filter(|range| !range.is_empty())
+}
