@@ -57,10 +57,13 @@ impl Subscriber {
         lookups.truncate(MOST_LOOKUPS);
         while !lookups.is_empty() {
             let errand =
-                Errand::Ask(lookups.iter().map(|(question, _)| question.clone()).collect());
-            if let Some(Relayed::Ask(answers)) =
-                self.uplink.try_once(Lane::Order, errand, &mut patience).await
-            {
+                || Errand::Ask(lookups.iter().map(|(question, _)| question.clone()).collect());
+            let relayed = tokio::select! {
+                biased;
+                relayed = self.uplink.try_once(Lane::Order, errand(), &mut patience) => relayed,
+                Some(relayed) = self.uplink.hedge(errand) => Some(relayed),
+            };
+            if let Some(Relayed::Ask(answers)) = relayed {
                 let answered = lookups.into_iter().zip(answers);
                 return answered.for_each(|((_, caller), answer)| drop(caller.send(answer)));
             }

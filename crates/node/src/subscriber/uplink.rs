@@ -24,6 +24,8 @@ use crate::watch::Watch;
 /// The least time that a quick errand may take before it is sent again.
 const LEAST_PATIENCE: Duration = Duration::from_millis(500);
 const LONGEST_PATIENCE: Duration = Duration::from_secs(4);
+/// The least time that lookups wait for the relay before another voter is asked too.
+const LEAST_HEDGE: Duration = Duration::from_millis(50);
 const REFUSAL_WAIT: Duration = Duration::from_millis(50);
 const PROBES: usize = 4;
 const PROBE_WAIT: Duration = Duration::from_millis(200);
@@ -122,6 +124,19 @@ impl Uplink {
             biased;
             relayed = attempt => relayed,
             () = self.relay.wait(|&now| (now != relay).then_some(())) => None,
+        }
+    }
+
+    /// Waits until an errand is late, and then sends it to a second voter. A relay whose machine is
+    /// starved for a moment is not worth leaving, but all its subscribers' reads would wait for it.
+    pub(super) async fn hedge(&self, errand: impl FnOnce() -> Errand) -> Option<Relayed> {
+        let late = LEAST_HEDGE.max(self.known.lock().usual_wait * 4);
+        self.context.host.sleep(late).await;
+        let voter = *self.others(self.relay.get(), 0).first()?;
+        tracing::debug!("a relay is late, so a second voter is asked too");
+        match self.context.peers.call(voter, Lane::Order, Request::Relay(errand())).await {
+            Reply::Relay(relayed) => Some(relayed),
+            _ => None,
         }
     }
 

@@ -125,3 +125,33 @@ fn a_large_put_whose_set_fills_is_told_at_once_to_try_again() {
         fill_during_put(&cluster, 0..3).await;
     });
 }
+
+#[test]
+fn a_lookup_does_not_wait_for_a_relay_that_has_stalled() {
+    tell(|cluster| async move {
+        fill_second_set(&cluster).await;
+        let subscriber = 3 + follower(&cluster);
+        let relay = subscriber - 3;
+        cluster.wires.stall(&[Link { from: subscriber, to: relay, lane: Lane::Order }]);
+        let node = cluster.process(subscriber).expect("it runs").1;
+        let started = cluster.world.now();
+        node.head(&Name::Key(key())).await.expect("the value is found");
+        let waited = cluster.world.now() - started;
+        assert!(waited < Duration::from_millis(250), "the lookup took {waited:?}");
+    });
+}
+
+#[test]
+fn subscribers_that_ping_in_turn_see_a_paused_peer_as_down_and_no_other() {
+    tell(|cluster| async move {
+        check::recovers(&cluster).await;
+        let node = cluster.process(3).expect("it runs").1;
+        for _ in 0..100 {
+            cluster.sleep(Duration::from_millis(50)).await;
+            assert_eq!(node.status().spare_failures, 1);
+        }
+        cluster.world.pause(cluster.process(4).expect("it runs").0);
+        cluster.sleep(Duration::from_millis(1800)).await;
+        assert_eq!(node.status().spare_failures, 0);
+    });
+}
