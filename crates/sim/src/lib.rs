@@ -57,6 +57,8 @@ pub struct Options {
     pub sweep_all: bool,
     /// Whether peers also send nonsense. Only a panic in a server then counts as a failure.
     pub garble: bool,
+    /// Whether every run ends with voters that fill.
+    pub fill: bool,
     /// Whether to print everything that happens.
     pub verbose: bool,
 }

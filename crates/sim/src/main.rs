@@ -38,6 +38,9 @@ struct Arguments {
     /// Has peers send nonsense too. Only a panic in a server then counts as a failure.
     #[arg(long)]
     garble: bool,
+    /// Ends every run with voters that fill.
+    #[arg(long)]
+    fill: bool,
     /// How many seeds run at once. By default, one for each core.
     #[arg(long)]
     threads: Option<usize>,
@@ -62,8 +65,9 @@ impl Arguments {
         let flaw = self.flaw.map(|flaw| format!(" --flaw {flaw:?}"));
         let sweep_all = self.sweep_all.then(|| " --sweep-all".into());
         let garble = self.garble.then(|| " --garble".into());
+        let fill = self.fill.then(|| " --fill".into());
         let options: String =
-            servers.into_iter().chain(sets).chain(flaw).chain(sweep_all).chain(garble).collect();
+            [servers, sets, flaw, sweep_all, garble, fill].into_iter().flatten().collect();
         let features = if cfg!(feature = "flaws") { " --features flaws" } else { "" };
         format!("cargo run --release -p shardwright-sim{features} -- --replay {seed}{options}")
     }
@@ -81,6 +85,7 @@ fn main() -> ExitCode {
         flaw: arguments.flaw,
         sweep_all: arguments.sweep_all,
         garble: arguments.garble,
+        fill: arguments.fill,
         verbose: arguments.replay.is_some(),
     };
     if options.needs_flaws() && !cfg!(feature = "flaws") {

@@ -58,7 +58,7 @@ impl Scenario {
         let sets = options.sets.unwrap_or(dice.weighted(&[(1, 10), (2, 6), (3, 3), (4, 1)]));
         let settings = settings(dice);
         let operator = Operator::random(dice, sets);
-        Scenario {
+        let mut scenario = Scenario {
             shape,
             sets,
             operator,
@@ -75,7 +75,11 @@ impl Scenario {
                 (Ending::Doomed, sets.min(2) * 2 - 1),
                 (Ending::Forked, if sets == 1 && shape.faults() > 0 { 6 } else { 0 }),
             ]),
+        };
+        if options.fill {
+            scenario.ending = Ending::Filled;
         }
+        scenario
     }
 
     pub async fn play(self, cluster: Arc<Cluster>) {
