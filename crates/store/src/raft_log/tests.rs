@@ -220,7 +220,9 @@ fn most_commits_are_two_writes_and_one_sync_and_compaction_frees_the_rest() {
     let ballot = Ballot { term: 4, vote: 2, commit: 0 };
     log.commit(&[LogWrite::Ballot(ballot)]).unwrap();
     let before = disk.operations();
+    disk.fail_sync_after(2000 + 150);
     (1..=2000).for_each(|index| log.commit(&append(index, 10_000)).unwrap());
+    disk.fail_sync_after(u64::MAX);
     assert!(disk.operations() - before < 2000 * 3 + 150);
 
     log.commit(&compact(1000)).unwrap();

@@ -52,6 +52,8 @@ fn known_rot_is_kept_until_it_is_replaced_but_never_believed_again() {
     rot(&disk, &layer(pack(1), 0, 100));
     assert_eq!(store.read(pack(1), 0, ALL), None);
     let (rotten, _) = segments(&disk).remove(0);
+    reclaim_all(&store, false);
+    assert_eq!(open(&disk.durable_copy()).packs(), [pack(2)], "even under load");
     settle(&store);
     let restarted = disk.durable_copy();
     let store_after_restart = open(&restarted);
