@@ -326,3 +326,19 @@ seeds). It now steps down. Test: `a_former_incarnation_that_is_elected_steps_dow
 
 **A forwarded write was refused as `full` and took effect all the same** (the simulator, 2 seeds in 1,000, before it was merged). Its packer was
 late, and the gateway's own copy found no room. The gateway now commits a refusal under the write's number before it says so.
+
+## Found by a stricter check of full voters
+
+**A follower whose log was full stopped serving reads once it missed an entry.** Its refusal of the next append waited for its
+disk, so the leader never sent what it lacked. With that fixed it got one more append and no other, since the leader began each
+at the same place, and Raft ignores one that begins before the commit index. Refusals now go at once, and the committed part of an
+append is skipped. Test: `a_follower_that_can_write_nothing_serves_reads_after_it_has_missed_entries`, which fails without either.
+
+**Such a follower used up the other voters' ballast.** It never saw its session open, so it asked again every four seconds, and
+each repeat was logged. A leader with no room now drops the repeats. Test: the simulator's `--fill`.
+
+**The leader stopped waiting for followers as soon as a snapshot would fit on the majority's disks.** One with more garbage was
+then left behind with no room for it. There is now a margin of half the index. Test: the same.
+
+**A voter that rejoined while the voters were full could cut history too far** once it led, since it had measured the history to
+keep before its snapshot came. It now measures when it leads. This was found by reading.

@@ -71,7 +71,7 @@ pub(crate) async fn tidy(context: Arc<Context>, voter: Arc<Voter>) {
         for set in lasting(&mut empty, drained, REMOVE_AFTER) {
             voter.suggest(Record::Remove(set));
         }
-        host.timeout(INTERVAL, tidy_to(&context, &voter, voter.limits().caps)).await;
+        host.timeout(INTERVAL, tidy_to(&voter, voter.limits().caps)).await;
     }
 }
 
@@ -81,24 +81,23 @@ pub(crate) async fn hold_history(context: Arc<Context>, voter: Arc<Voter>) {
     let host = &context.host;
     loop {
         voter.room_down_to(Room::Reserve).await;
-        let held_bytes = voter.state().head.retained.history_bytes;
+        let mut held = None;
         while voter.room() >= Room::Reserve {
             if voter.is_leader() {
+                // A follower would have measured too little if it was behind, as after a rejoin.
+                let held_bytes = *held.get_or_insert(voter.state().head.retained.history_bytes);
                 let Limits { mut caps, least_history_bytes, .. } = voter.limits();
                 caps.history_bytes = caps.history_bytes.min(held_bytes.max(least_history_bytes));
-                host.timeout(INTERVAL, tidy_to(&context, &voter, caps)).await;
+                host.timeout(INTERVAL, tidy_to(&voter, caps)).await;
             }
             host.sleep(HOLD_INTERVAL).await;
         }
     }
 }
 
-async fn tidy_to(context: &Context, voter: &Voter, caps: Caps) {
+async fn tidy_to(voter: &Voter, caps: Caps) {
     let mut retained = voter.state().head.retained;
     while retained.is_untidy(caps) {
-        if caps.history_bytes < retained.history_bytes.min(context.settings.history_bytes) {
-            tracing::debug!("trimming history for lack of room");
-        }
         let changed = |head: &Head| Some(head.retained).filter(|now| *now != retained);
         retained = voter.propose(&Record::Tidy(caps), changed).await;
     }

@@ -150,6 +150,7 @@ impl Cluster {
             stages,
             servers,
         });
+        cluster.oracle.lock().least_history_bytes = cluster.settings.history_bytes;
         for id in 0..cluster.servers.len() {
             let disk = cluster.disk(id);
             shardwright_node::format(
@@ -185,6 +186,16 @@ impl Cluster {
 
     pub fn own_status(&self, id: usize) -> Option<NodeStatus> {
         self.server(id).own_status(id)
+    }
+
+    /// Makes a server's disk small. If it is a voter's, history may from now on be cut to a
+    /// sixteenth of the reserve, which is an eighth of the disk.
+    pub fn limit_disk(&self, id: usize, capacity_bytes: u64) {
+        self.disk(id).set_capacity(Some(capacity_bytes));
+        if self.set_of(id) == 0 {
+            let mut oracle = self.oracle.lock();
+            oracle.least_history_bytes = oracle.least_history_bytes.min(capacity_bytes / 8 / 16);
+        }
     }
 
     /// Whether a server counts among its set's F failures that the promises allow for.

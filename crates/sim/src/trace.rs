@@ -76,6 +76,7 @@ pub fn count(what: &str) {
 }
 
 /// How often something has happened so far.
+#[cfg(test)]
 pub fn counted(what: &str) -> u64 {
     COUNTS.with_borrow(|counts| counts.get(what).copied().unwrap_or(0))
 }

@@ -329,6 +329,10 @@ impl Driver {
             _ if self.leading.is_excess(raft, &message) => {}
             MessageType::MsgTimeoutNow if !election::is_able(raft) => {}
             MessageType::MsgAppend if !message.entries.is_empty() && self.is_swamped() => {}
+            MessageType::MsgAppend if message.index < raft.raft_log.committed => {
+                skip_entries_through(raft.raft_log.committed, &mut message);
+                let _ = self.raft.step(message);
+            }
             MessageType::MsgSnapshot if message.index > raft.raft_log.committed => {
                 if message.term >= raft.term && !std::mem::replace(&mut self.is_fetching, true) {
                     snapshot::fetch(&self.voter, message);
@@ -360,10 +364,9 @@ impl Driver {
             assert!(may_send, "only a leader sends before its own write is durable");
             self.send(ready.take_messages());
             let (committed, number) = (ready.take_committed_entries(), ready.number());
-            // A heartbeat's answer promises nothing about the disk, and reads wait for it.
-            let (beats, messages) = (ready.take_persisted_messages().into_iter())
-                .partition(|message| message.msg_type == MessageType::MsgHeartbeatResponse);
-            self.send(beats);
+            let (prompt, messages) =
+                ready.take_persisted_messages().into_iter().partition(promises_nothing);
+            self.send(prompt);
             let job = self.store(&mut ready, fetched.take());
             self.raft.advance_append_async(ready);
             self.after_persisting(job, Held { ready: number, messages });
@@ -544,5 +547,26 @@ impl Driver {
             Room::None => lacks_memory && lacks_room(),
         };
         is_over && self.expendable() < self.raft.raft.raft_log.committed
+    }
+}
+
+/// Whether a follower's message says nothing about its disk, and so need not wait for it. Reads wait
+/// for the answers to heartbeats. A refusal of entries makes the leader send those that the follower
+/// lacks, and one whose disk is full serves reads by applying them from memory.
+fn promises_nothing(message: &Message) -> bool {
+    match message.msg_type {
+        MessageType::MsgHeartbeatResponse => true,
+        MessageType::MsgAppendResponse => message.reject,
+        _ => false,
+    }
+}
+
+/// Raft ignores an append that begins before the follower's commit index. But a leader that has had
+/// no acknowledgement begins each at the same place, so a follower whose disk is full would get no more.
+fn skip_entries_through(index: u64, append: &mut Message) {
+    if let Some(at) = append.entries.iter().position(|entry| entry.index == index) {
+        append.index = index;
+        append.log_term = append.entries[at].term;
+        append.entries = append.entries.as_slice()[at + 1..].into();
     }
 }

@@ -341,7 +341,12 @@ impl Voter {
     /// Puts a record in the log, if this server leads.
     pub(crate) fn order(&self, proposer: ServerId, record: Record) {
         // The last of the room is for elections, and for the sessions that make a server healthy.
-        if self.room() == Room::None && !matches!(record, Record::OpenSession { .. }) {
+        // A server that cannot see its session open keeps asking, which must not use that room up.
+        let opens_session = || {
+            matches!(record, Record::OpenSession { .. })
+                && record.effect(&self.state().head).is_none()
+        };
+        if self.room() == Room::None && !opens_session() {
             return;
         }
         // Nobody waits for marks, and they are most of an idle cluster's records.

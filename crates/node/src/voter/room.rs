@@ -6,7 +6,7 @@
 //!
 //! | room | free space | what changes |
 //! |---|---|---|
-//! | `Tight` | twice the reserve, or too little for a snapshot | The leader [paces](super::pacing) its log. |
+//! | `Tight` | twice the reserve, or little more than a snapshot needs | The leader [paces](super::pacing) its log. |
 //! | `Reserve` | three quarters of the reserve | Writes that add rows are refused, and history stops growing. |
 //! | `None` | none, and half the ballast is spent | Deletes are refused too. |
 //!
@@ -95,11 +95,13 @@ impl Limits {
     }
 
     fn room(&self, free_bytes: u64, ballast_bytes: u64, index_bytes: u64) -> Room {
+        // Indexes differ by their garbage, so a follower may have less room than the majority has.
+        let snapshot_bytes = index_bytes + index_bytes / 2;
         if free_bytes + ballast_bytes <= self.ballast_bytes / 2 {
             Room::None
         } else if free_bytes <= self.reserve_bytes / 4 * 3 {
             Room::Reserve
-        } else if free_bytes <= index_bytes.max(self.reserve_bytes * 2) {
+        } else if free_bytes <= snapshot_bytes.max(self.reserve_bytes * 2) {
             Room::Tight
         } else {
             Room::Plenty
@@ -282,7 +284,7 @@ mod tests {
         let limits = Limits::new(&Settings::default(), 16 << 30);
         let whole = limits.ballast_bytes;
         assert_eq!(limits.room(2049 * MIB, whole, 0), Room::Plenty);
-        assert_eq!(limits.room(2049 * MIB, whole, 3000 * MIB), Room::Tight);
+        assert_eq!(limits.room(2049 * MIB, whole, 1500 * MIB), Room::Tight);
         assert_eq!(limits.room(1024 * MIB, whole, 0), Room::Tight);
         assert_eq!(limits.room(768 * MIB, whole, 0), Room::Reserve);
         assert_eq!(limits.room(0, whole / 2 + 1, 0), Room::Reserve);

@@ -14,16 +14,13 @@ pub use self::durability::{Auditor, open_shares};
 use self::model::Model;
 pub use self::oracle::Oracle;
 use crate::cluster::Cluster;
-use crate::trace::counted;
 
 /// Checks all that the clients were told.
 pub fn linearizable(cluster: &Cluster) {
     let (oracle, mut history) = (cluster.oracle.lock(), cluster.history.lock());
     let expiries = expiries::requests(&oracle, &history);
     history.extend(expiries);
-    let is_capped = cluster.settings.history_bytes < 1 << 20
-        || counted("server: trimming history for lack of room") > 0;
-    let model = Model::replay(&oracle.order, is_capped);
+    let model = Model::replay(&oracle.order, oracle.forgotten_before);
     let verdict =
         positions::check(&model, &history).and_then(|effects| registers::check(&history, &effects));
     if let Err(why) = verdict {

@@ -26,7 +26,7 @@ pub struct Contents {
     objects: BTreeMap<Key, Version>,
     /// Those that have not been trimmed.
     appends: BTreeMap<Position, Value>,
-    trimmed_before: Position,
+    pub trimmed_before: Position,
 }
 
 impl Contents {
@@ -98,19 +98,19 @@ pub fn holds(condition: &Condition, held: Option<Etag>) -> bool {
 pub struct Model<'a> {
     order: &'a [Op],
     states: Vec<Contents>,
-    /// Whether the cap on history is low enough to be reached.
-    forgetful: bool,
+    /// The cap on history has removed no line from this position on.
+    forgotten_before: Position,
 }
 
 impl<'a> Model<'a> {
-    pub fn replay(order: &'a [Op], forgetful: bool) -> Model<'a> {
+    pub fn replay(order: &'a [Op], forgotten_before: Position) -> Model<'a> {
         let mut contents = Contents { trimmed_before: 1, ..Contents::default() };
         let mut states = vec![contents.clone()];
         for (position, op) in (1..).zip(order) {
             contents.apply(position, op);
             states.push(contents.clone());
         }
-        Model { order, states, forgetful }
+        Model { order, states, forgotten_before }
     }
 
     pub fn end(&self) -> Position {
@@ -186,18 +186,18 @@ impl<'a> Model<'a> {
     /// The cap trims history by records that take no position, so the order does not show them.
     fn may_have_forgotten(&self, at: Position, request: &Request, answer: &Answer) -> bool {
         let Answer::Refused(refusal) = *answer else { return false };
-        let plausible = match (request, refusal) {
+        let kept_from = self.forgotten_before.min(at + 1);
+        match (request, refusal) {
             (Request::Log(request), Refusal::Trimmed { oldest }) => {
-                !request.appends_only && request.from < oldest && oldest <= at + 1
+                !request.appends_only && request.from < oldest && oldest <= kept_from
             }
             (
                 &Request::Head(Name::Position(position))
                 | &Request::Get(Name::Position(position), _),
                 Refusal::Gone,
-            ) => position <= at && !matches!(self.op(position), Some(Op::Append { .. })),
+            ) => position < kept_from && !matches!(self.op(position), Some(Op::Append { .. })),
             _ => false,
-        };
-        self.forgetful && plausible
+        }
     }
 
     fn value(&self, at: Position, name: &Name) -> Result<Version, Refusal> {

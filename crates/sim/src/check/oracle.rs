@@ -32,6 +32,12 @@ pub struct Oracle {
     pub mortal: Option<Key>,
     /// The run has gone beyond the fault bound on purpose, so servers may disagree from now on.
     pub is_forked: bool,
+    /// How much history the servers must keep, given their settings and the disks that they have had.
+    pub least_history_bytes: u64,
+    /// The cap on history has removed no line from this position on.
+    pub forgotten_before: Position,
+    /// The size of each row of history as it was first written, by its last position.
+    history_rows: BTreeMap<Position, u64>,
     /// The rows that the running server has changed in this round of applying.
     round: Vec<Change>,
     /// The furthest that any server has applied.
@@ -56,6 +62,7 @@ impl Oracle {
             if let ([b'h', last @ ..], Some(row)) = (&key[..], row) {
                 let last = Position::from_be_bytes(last.try_into().expect("a position"));
                 let ops: Vec<Op> = postcard::from_bytes(row).expect("a row of history");
+                self.history_rows.entry(last).or_insert(row.len() as u64);
                 (last + 1 - ops.len() as Position..)
                     .zip(ops)
                     .for_each(|(at, op)| self.extend(at, op));
@@ -85,6 +92,19 @@ impl Oracle {
         }
         round.iter().for_each(|(key, row)| self.learn(key, row.as_deref()));
         (self.frontier, self.published) = (head.applied, head.position);
+        self.check_history(head);
+    }
+
+    /// A row of history that no client has trimmed may go only if it does not fit under the cap.
+    fn check_history(&mut self, head: &Head) {
+        let from = head.retained.history_from;
+        if from > self.contents.trimmed_before.max(self.forgotten_before).max(1) {
+            let rows = self.history_rows.range(from - 1..=head.position);
+            let bytes: u64 = rows.map(|(_, bytes)| bytes).sum();
+            let least_bytes = self.least_history_bytes;
+            assert!(bytes > least_bytes, "forgotten: {bytes} bytes of history were too many");
+            self.forgotten_before = from;
+        }
     }
 
     /// The keys are described in [`rows`].
@@ -186,6 +206,16 @@ mod tests {
             oracle.observe(&[history(size)]);
             oracle.end_round(None);
         }
+    }
+
+    #[test]
+    #[should_panic(expected = "forgotten")]
+    fn history_that_fits_must_be_kept() {
+        let mut head = Head::genesis(Shape::new(1).unwrap());
+        (head.applied, head.position, head.retained.history_from) = (1, 1, 2);
+        let mut oracle = Oracle { least_history_bytes: 100, ..Oracle::default() };
+        oracle.observe(&[history(1)]);
+        oracle.end_round(Some(&head));
     }
 
     #[test]

@@ -135,7 +135,7 @@ mod tests {
         history.sort_by_key(|operation| operation.returned);
         let effects = vec![Some(Effect { position: 2, by_turn: u64::MAX }); history.len()];
         (
-            check(&Model::replay(&order, false), &history).is_ok(),
+            check(&Model::replay(&order, 0), &history).is_ok(),
             registers::check(&history, &effects).is_ok(),
         )
     }

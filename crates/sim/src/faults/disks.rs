@@ -19,9 +19,9 @@ impl Saboteur {
     pub(super) async fn fill_disks(&mut self, victims: &[usize]) {
         self.tally("full disk", victims);
         for &id in victims {
-            let mut server = self.cluster.server(id);
-            server.may_stop = true;
-            server.disk.set_capacity(Some(server.disk.used_bytes() + self.dice.spread(0..=20_000)));
+            self.cluster.server(id).may_stop = true;
+            let used_bytes = self.cluster.disk(id).used_bytes();
+            self.cluster.limit_disk(id, used_bytes + self.dice.spread(0..=20_000));
         }
         self.linger(8000).await;
         victims.iter().for_each(|&id| self.cluster.disk(id).set_capacity(None));

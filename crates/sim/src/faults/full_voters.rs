@@ -4,23 +4,25 @@
 //! the end they alone must make room again.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::future::join_all;
 use shardwright_api::{Command, Condition, Error, Key, Name, RoomFor, Service, Status};
 use shardwright_host::{Disk, DiskImage};
+use shardwright_store::RaftLog;
 
 use super::replace_disk;
 use crate::check;
 use crate::client::{Client, STEADY_BUCKET};
-use crate::cluster::{Cluster, End};
+use crate::cluster::{Cluster, End, owner};
 use crate::history::{Answer, Request, Value};
 use crate::trace::{count, say};
 
 /// What each voter's disk has free at first.
 const FREE_BYTES: u64 = 512 << 10;
 const KEY_BYTES: usize = 300;
+/// About what the delete of an absent key takes of a Raft log in memory.
+const DELETE_BYTES: u64 = 250;
 const CLIENTS: usize = 3;
 const PATIENCE: Duration = Duration::from_secs(10);
 /// How long anything that is waited for may take.
@@ -30,36 +32,51 @@ const LIMIT: Duration = Duration::from_secs(60);
 pub async fn fill_voters(cluster: &Arc<Cluster>) {
     let used_bytes = cluster.members(0).map(|id| cluster.disk(id).used_bytes()).max();
     let capacity_bytes = used_bytes.expect("there are voters") + FREE_BYTES;
-    cluster.members(0).for_each(|id| cluster.disk(id).set_capacity(Some(capacity_bytes)));
+    cluster.members(0).for_each(|id| cluster.limit_disk(id, capacity_bytes));
     if cluster.world.roll(|dice| dice.chance(0.5)) {
         fill_with_other_files(cluster).await;
         check::serves(cluster, &cluster.present()).await;
     }
     let keys = fill_with_keys(cluster).await;
-    reads_go_on(cluster, &keys).await;
+    let full_history_bytes = history_bytes(cluster);
+    // Only these are excused. From here on the leader must leave nobody else behind.
+    let stranded: Vec<_> = cluster.members(0).filter(|&id| is_stranded(cluster, id)).collect();
+    for &id in &stranded {
+        count("check: a voter was left behind with no room for a snapshot");
+        until(cluster, "a reason", || says_it_waits_for_a_snapshot(cluster, id)).await;
+    }
+    let mut servers = cluster.present();
+    servers.retain(|id| !stranded.contains(id));
+
+    reads_go_on(cluster, &servers, &keys).await;
     // A snapshot of one page is stored in one step, with no moment at which to fill the disk.
     let has_pages = cluster.settings.snapshot_page_bytes < FREE_BYTES / 100;
-    let is_whole = |id| cluster.own_status(id).is_some_and(|own| own.waits_for_room.is_none());
-    let can_lose_one = cluster.shape.faults() > 0 && cluster.members(0).all(is_whole);
+    let can_lose_one = stranded.len() < cluster.shape.faults().into();
     if has_pages && can_lose_one && cluster.world.roll(|dice| dice.chance(0.5)) {
-        fill_during_a_snapshot(cluster, &keys).await;
+        fill_during_a_snapshot(cluster, &servers, &keys).await;
     }
     if cluster.world.roll(|dice| dice.chance(0.5)) {
         cut_the_voters_power(cluster);
-        reads_go_on(cluster, &keys).await;
+        reads_go_on(cluster, &servers, &keys).await;
     }
 
+    let write = async |command: Command| {
+        let server = cluster.world.roll(|dice| dice.pick(&servers));
+        Client::new(cluster).insist(server, || Request::Write(command.clone())).await;
+    };
     let delete_some = async |keys: &[Key]| {
         for key in keys {
-            let delete = Command::Delete { key: key.clone(), condition: Condition::Always };
-            while !insist(cluster, any_server(cluster), Request::Write(delete.clone())).await {}
+            write(Command::Delete { key: key.clone(), condition: Condition::Always }).await;
         }
     };
     join_all(keys.chunks(keys.len().div_ceil(CLIENTS)).map(delete_some)).await;
-    let before = cluster.oracle.lock().order.len() as u64;
-    let trim = Request::Write(Command::Trim { before });
-    while !insist(cluster, any_server(cluster), trim.clone()).await {}
+    // History goes a row at a time, so it may end up a little shorter than it was.
+    let is_held = history_bytes(cluster) + (CLIENTS * KEY_BYTES) as u64 >= full_history_bytes / 2;
+    assert!(is_held, "forgotten: history was cut from {full_history_bytes} bytes");
     check::recovers(cluster).await;
+    // Deletes alone have made room for puts. The rest of the disk is free once history goes too.
+    let before = cluster.oracle.lock().order.len() as u64;
+    write(Command::Trim { before }).await;
     let has_room = |id| cluster.disk(id).used_bytes() < capacity_bytes - FREE_BYTES / 2;
     until(cluster, "deletes to make room", || cluster.members(0).all(has_room)).await;
     count("check: full voters recovered by deletes");
@@ -131,12 +148,23 @@ async fn fill_with_other_files(cluster: &Arc<Cluster>) {
     assert!(deletes > 0, "wedged: there was no room for a single delete");
     take_what_is_free();
     cut_the_voters_power(cluster);
-    reads_go_on(cluster, &[]).await;
+    let mut servers = cluster.present();
+    // A voter that can write nothing keeps the log in memory, up to four times `log_keep_bytes`.
+    // Beyond that the majority may leave it behind.
+    if deletes * DELETE_BYTES > 4 * cluster.settings.log_keep_bytes {
+        cluster.sleep(PATIENCE).await;
+        let applied = |id| Some(cluster.process(id)?.1.applied_head()?.applied);
+        let furthest = cluster.members(0).map(applied).max().flatten();
+        let behind: Vec<_> = cluster.members(0).filter(|&id| applied(id) < furthest).collect();
+        assert!(behind.len() <= cluster.shape.faults().into(), "wedged: {behind:?} are behind");
+        servers.retain(|id| !behind.contains(id));
+    }
+    reads_go_on(cluster, &servers, &[]).await;
     cluster.members(0).for_each(|id| cluster.disk(id).set_other_bytes(0));
 }
 
 /// Wipes a voter, and fills its disk once its snapshot has begun. It must wait, and say why.
-async fn fill_during_a_snapshot(cluster: &Arc<Cluster>, keys: &[Key]) {
+async fn fill_during_a_snapshot(cluster: &Arc<Cluster>, servers: &[usize], keys: &[Key]) {
     count("fault: a disk filled during a snapshot");
     let id = cluster.world.roll(|dice| dice.below(cluster.shape.servers()));
     let disk = cluster.disk(id);
@@ -144,20 +172,16 @@ async fn fill_during_a_snapshot(cluster: &Arc<Cluster>, keys: &[Key]) {
     replace_disk(cluster, id, &DiskImage::default());
     cluster.start(id);
     let deadline = cluster.world.now() + LIMIT;
-    while !disk.files().iter().any(|(path, _)| path.ends_with(".table")) {
+    while !disk.files().iter().any(|(path, _)| is_table(path)) {
         assert!(cluster.world.now() < deadline, "wedged: server {id} is sent no snapshot");
         cluster.sleep(Duration::from_micros(200)).await;
     }
     let free_bytes = disk.space().expect("the disk works").free_bytes;
     disk.set_other_bytes(free_bytes.saturating_sub(10_000));
-    let says_why = || {
-        let problem = status(cluster, id).and_then(|status| status.problem);
-        problem.is_some_and(|problem| problem.ends_with(&RoomFor::Snapshot.to_string()))
-    };
-    until(cluster, "a reason", says_why).await;
+    until(cluster, "a reason", || says_it_waits_for_a_snapshot(cluster, id)).await;
     count("check: a server waited for room for a snapshot");
-    let others: Vec<_> = cluster.present().into_iter().filter(|&other| other != id).collect();
-    read_some(cluster, &others, keys).await;
+    let others: Vec<_> = servers.iter().copied().filter(|&other| other != id).collect();
+    reads_go_on(cluster, &others, keys).await;
     disk.set_other_bytes(0);
     until(cluster, "the server to recover", || !cluster.is_harmed(id)).await;
 }
@@ -167,44 +191,40 @@ fn cut_the_voters_power(cluster: &Arc<Cluster>) {
     cluster.members(0).for_each(|id| cluster.start(id));
 }
 
-async fn reads_go_on(cluster: &Arc<Cluster>, keys: &[Key]) {
-    read_some(cluster, &cluster.present(), keys).await;
-    count("check: reads through full voters");
-}
-
 /// Each of these servers must answer for one of the keys, and for a value.
-async fn read_some(cluster: &Arc<Cluster>, servers: &[usize], keys: &[Key]) {
+async fn reads_go_on(cluster: &Arc<Cluster>, servers: &[usize], keys: &[Key]) {
     let last = Key { bucket: STEADY_BUCKET.into(), key: "last".into() };
     for &id in servers {
         let some = cluster.world.roll(|dice| dice.sample(keys.to_vec(), 1));
         for key in some.into_iter().chain([last.clone()]) {
-            insist(cluster, id, Request::Get(Name::Key(key), None)).await;
+            Client::new(cluster).insist(id, || Request::Get(Name::Key(key.clone()), None)).await;
         }
     }
+    count("check: reads through full voters");
 }
 
-/// Asks until there is an answer, and returns `true`; unless the server is one of up to F that a
-/// majority has left behind, and that say that they lack the room to catch up. That is no excuse for
-/// a server whose own files have used up its reserve.
-async fn insist(cluster: &Arc<Cluster>, server: usize, request: Request) -> bool {
-    let applied = |id| Some(cluster.process(id)?.1.applied_head()?.applied);
-    let is_left_behind = |id: usize| {
-        let disk = cluster.disk(id);
-        let space = disk.space().expect("the disk works");
-        let problem = status(cluster, id).and_then(|status| status.problem);
-        problem.is_some_and(|problem| problem.contains("waits for room"))
-            && cluster.members(0).any(|other| applied(other) > applied(id))
-            && space.free_bytes + disk.other_bytes() > space.total_bytes / 16
-    };
-    let was_excused = AtomicBool::new(false);
-    let is_excused = || {
-        let behind = cluster.members(0).filter(|&id| is_left_behind(id)).count();
-        let is_excused = is_left_behind(server) && behind <= cluster.shape.faults().into();
-        was_excused.store(is_excused, Ordering::Relaxed);
-        is_excused
-    };
-    Client::new(cluster).insist_unless(server, || request.clone(), is_excused).await;
-    !was_excused.into_inner()
+/// Whether a voter needs a snapshot and has no room for one, judging by the disks alone.
+fn is_stranded(cluster: &Cluster, id: usize) -> bool {
+    let Some(leader) = cluster.leader() else { return false };
+    let log = |id| RaftLog::open(cluster.disk(id).copy().shared(), owner(id)).expect("a log").1;
+    let files = cluster.disk(leader).files().into_iter();
+    let index_bytes: u64 = files.filter(|(path, _)| is_table(path)).map(|(_, bytes)| bytes).sum();
+    let own = log(id);
+    own.base.index + (own.entries.len() as u64) < log(leader).base.index
+        && cluster.disk(id).space().expect("the disk works").free_bytes < index_bytes
+}
+
+fn says_it_waits_for_a_snapshot(cluster: &Cluster, id: usize) -> bool {
+    let problem = status(cluster, id).and_then(|status| status.problem);
+    problem.is_some_and(|problem| problem.ends_with(&RoomFor::Snapshot.to_string()))
+}
+
+fn is_table(path: &str) -> bool {
+    path.ends_with(".table")
+}
+
+fn history_bytes(cluster: &Cluster) -> u64 {
+    cluster.head().expect("a voter runs").retained.history_bytes
 }
 
 /// A key that does not compress.

@@ -69,7 +69,7 @@ impl Disabled {
                 Deaf | Mute | Isolated => cluster.wires.cut(&links(cluster, id, affliction)),
                 FullDisk => {
                     cluster.server(id).may_stop = true;
-                    cluster.disk(id).set_capacity(Some(0));
+                    cluster.limit_disk(id, 0);
                 }
             }
         }

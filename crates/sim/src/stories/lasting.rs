@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::join_all;
-use shardwright_api::{Command, Condition, Key, NodeState};
+use shardwright_api::{Command, Condition, Key, NodeState, RoomFor};
 use shardwright_code::Shape;
 use shardwright_node::Settings;
 
+use super::restarts::links_between;
 use super::wipe;
 use crate::check;
 use crate::client::{Client, STEADY_BUCKET};
@@ -58,7 +59,7 @@ pub(super) fn follower(cluster: &Cluster) -> usize {
 
 /// Leaves these servers unable to write. A Raft log has some room set aside, which must run out.
 pub(super) async fn fill_disks(cluster: &Arc<Cluster>, full: &[usize], gateway: usize) {
-    full.iter().for_each(|&id| cluster.disk(id).set_capacity(Some(0)));
+    full.iter().for_each(|&id| cluster.limit_disk(id, 0));
     let key = Key { bucket: STEADY_BUCKET.into(), key: "k".repeat(1000) };
     let delete = Request::Write(Command::Delete { key, condition: Condition::Always });
     for _ in 0..300 {
@@ -74,6 +75,27 @@ fn a_leader_whose_disk_stays_full_does_not_keep_a_server_from_rejoining() {
         wipe(&cluster, wiped);
         cluster.sleep(Duration::from_secs(60)).await;
         assert_eq!(cluster.own_status(wiped).unwrap().state, NodeState::Up);
+    });
+}
+
+#[test]
+fn a_follower_that_can_write_nothing_serves_reads_after_it_has_missed_entries() {
+    let settings = Settings { ballast_bytes: 0, ..Settings::default() };
+    tell(3, settings, |cluster| async move {
+        let (leader, full) = (cluster.leader().unwrap(), follower(&cluster));
+        fill_disks(&cluster, &[full], leader).await;
+        cluster.sleep(Duration::from_secs(2)).await;
+        assert_eq!(cluster.own_status(full).unwrap().waits_for_room, Some(RoomFor::Log));
+
+        let mut client = Client::new(&cluster);
+        let links = links_between(&[leader], &[full]);
+        cluster.wires.cut(&links);
+        client.insist(leader, || check::put(&cluster)).await;
+        cluster.wires.mend(&links);
+        for _ in 0..3 {
+            client.insist(leader, || check::put(&cluster)).await;
+            client.insist(full, || Request::Buckets).await;
+        }
     });
 }
 

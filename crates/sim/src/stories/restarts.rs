@@ -18,7 +18,7 @@ use crate::history::{Answer, Request};
 use crate::network::{LANES, Link};
 
 /// Every lane between two groups of servers, in both directions.
-fn links_between(some: &[usize], others: &[usize]) -> Vec<Link> {
+pub(super) fn links_between(some: &[usize], others: &[usize]) -> Vec<Link> {
     let pairs = some.iter().flat_map(|&a| others.iter().flat_map(move |&b| [(a, b), (b, a)]));
     pairs.flat_map(|(from, to)| LANES.map(|lane| Link { from, to, lane })).collect()
 }

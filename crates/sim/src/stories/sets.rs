@@ -102,7 +102,7 @@ async fn fill_during_put(cluster: &Cluster, mut set: std::ops::Range<usize>) {
     let node = cluster.process(3).expect("it runs").1;
     let mut upload = node.upload(None).await.unwrap();
     upload.push(LARGE.bytes()).await.unwrap();
-    set.clone().for_each(|id| cluster.disk(id).set_capacity(Some(0)));
+    set.clone().for_each(|id| cluster.limit_disk(id, 0));
     cluster.sleep(Duration::from_secs(1)).await;
     assert!(set.all(|id| cluster.own_status(id).is_some_and(|status| status.full)));
 
