@@ -416,3 +416,29 @@ A partition between two sets that both still reach the voters was not tried.
 
 At `60e3458` all 27 passed, in one run. The ten minutes of churn had 147 faults and 83,038 acknowledged writes, and went at most
 3.1 s without one. The ten pruning races at full speed passed too, on 1,055,225 writes, at 4,900 to 11,500 a second.
+
+## Tests that changed with recovery and full voters, by a second reader
+
+Every change to an existing test since `cc99681` was read against the promise that it guards.
+
+| change | verdict |
+|---|---|
+| Connections beyond the limit evict others; a stalled reader | As strict. The limit is still seen to hold, and the hang-up is now observed directly. |
+| Known rot is kept until it is replaced | It had stopped checking that the rot is remembered under load. That is restored. |
+| `settle` releases what was set aside | Sound. Keeping it until then has tests of its own. |
+| 80 bytes a pack beside layer 0 | Sound. A frame's header grew by 10 bytes, and the smallest layer that could be left has 420. |
+| Two writes for each commit of the Raft log | It would have let a second sync pass. Syncs are now bounded by themselves. |
+| The index's tests flip another byte, and call `compact` and `drop` | As strict. |
+| A subscriber that missed shares may rejoin; a killed process cannot touch its disk | Sound. Neither excuses a loss. |
+| The staging of the forgotten vote | Sound. With the comparison of runs taken out, it fails with `it was elected`. |
+| The fault budget in place of `is_witnessed` | Stricter, and it asks no witness. Beyond the budget it allows 1 s of silence, though the promise allows 5. |
+| Shortened history, on the server's word | Replaced. The oracle now weighs the rows that go, and a refusal must name a line that really went. |
+| Any full voter that lags is excused | **It hid [faults of the server](bugs.md#found-by-a-stricter-check-of-full-voters).** The excuse is now narrow, and rests on the disks and the requests. |
+| A trim of history before recovery | Deletes alone must now make room for puts again. The trim comes afterwards. |
+| "Refused too early" judges disk use | Accepted. With the simulator's tiny blocks, keys were only 15 to 50% of a full disk. The test with real processes counts keys. |
+| The snapshot is filled only if it has small pages | Sound. One page leaves no moment at which to fill the disk. |
+| Keys of 300 bytes, not 1,000 | Accepted, with a doubt. With 1,000, a voter used up its reserve of about 64 KiB during the deletes in 1 of 15 seeds. |
+
+Three servers were also run on tmpfs mounts of 24 MiB, before these fixes. They took 13,854 empty objects with keys of 1,000 bytes,
+and then answered 507. Every server served reads, also after all were killed, and twice more when another file had taken the last byte.
+With that file gone, every delete succeeded. After another restart each disk had 19 MiB free, and writes succeeded.
