@@ -27,6 +27,8 @@ pub enum Flaw {
     RejoinOnOthersWord,
     /// A read uses whatever its server has applied.
     SkipReadIndex,
+    /// The leader confirms a round of reads with the answers to the round before it.
+    TrustOldEchoes,
     /// A share that is not in the pack table is dropped after a wait, without a fence.
     DropUnfenced,
     /// A wiped server carries on as its first incarnation, and is believed.
@@ -93,13 +95,14 @@ pub(crate) fn sweeps_all() -> bool {
 
 impl Flaw {
     /// Every flaw.
-    pub const ALL: [Flaw; 24] = [
+    pub const ALL: [Flaw; 25] = [
         Flaw::CommitOnMajority,
         Flaw::AnnounceBeforeSync,
         Flaw::CountLostDisk,
         Flaw::RejoinWithOneFragment,
         Flaw::RejoinOnOthersWord,
         Flaw::SkipReadIndex,
+        Flaw::TrustOldEchoes,
         Flaw::DropUnfenced,
         Flaw::VoteAsFormerSelf,
         Flaw::ApplyTwice,

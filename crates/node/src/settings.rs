@@ -100,6 +100,12 @@ pub struct Settings {
     /// The dead bytes that each server leaves in its part of the packs, beyond the allowance.
     pub compaction_slack_bytes: u64,
 
+    /// Under load, the least time between two rounds of Raft among 25 voters. Fewer voters shorten it.
+    pub beat_ms: u64,
+    /// A round with this many writes, or with reads from this many servers, counts as load.
+    pub beat_from_requests: u64,
+    /// How many voters beyond a majority the leader asks to confirm a round of reads.
+    pub read_spares: u64,
     /// How much of the Raft log is applied between checkpoints of the index, at most.
     pub checkpoint_bytes: u64,
     /// How long a Raft entry is kept at least, so that a server that was away needs no snapshot.
@@ -151,6 +157,9 @@ impl Default for Settings {
             repair_window_bytes: 32 * MIB,
             compaction_calm_ms: 5000,
             compaction_slack_bytes: MIB / 4,
+            beat_ms: 20,
+            beat_from_requests: 8,
+            read_spares: 2,
             checkpoint_bytes: 8 * MIB,
             log_keep_ms: 30_000,
             log_keep_bytes: 64 * MIB,
@@ -183,6 +192,8 @@ impl Settings {
             ("repair_window_bytes", self.repair_window_bytes, 1, 1024 * MIB),
             ("compaction_calm_ms", self.compaction_calm_ms, 0, 3_600_000),
             ("foreign_idle_ms", self.foreign_idle_ms, 1000, 86_400_000),
+            ("beat_ms", self.beat_ms, 0, 100),
+            ("read_spares", self.read_spares, 0, 1000),
             ("feed_rows", self.feed_rows, 1, 1 << 18),
             ("log_keep_bytes", self.log_keep_bytes, 1, 4096 * MIB),
             ("snapshot_page_bytes", self.snapshot_page_bytes, 1, 8 * MIB),

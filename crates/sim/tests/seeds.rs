@@ -84,6 +84,8 @@ fn hundreds_of_seeds_pass_and_reach_every_fault_and_recovery() {
         "server: a slow download's bytes were reclaimed",
         "server: a slow upload spilled a short pack",
         "server: a round of compaction was cut short",
+        "server: a round of reads is late, so every voter is asked",
+        "server: proposals wait for the beat",
         "server: a value changed while it was being moved",
         "server: borrowed a pack to code its own share",
         "server: changing Raft's membership",

@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use bytes::Bytes;
 use protobuf::Message as _;
 use raft::eraftpb::{self, ConfChangeV2, EntryType, Message, MessageType};
 use raft::{RawNode, Ready, StateRole};
@@ -17,9 +16,10 @@ use shardwright_store::{Ballot, Base, Entry, LogWrite, Recovered};
 use tokio::sync::{mpsc, oneshot};
 
 use super::applier::{Apply, Committed};
+use super::confirmation::Confirmation;
 use super::election::{self, Election, TICK};
 use super::history::History;
-use super::leading::Leading;
+use super::leading::{Leading, Proposal};
 use super::log::Log;
 use super::pacing::Pacing;
 use super::snapshot::{self, Fetched};
@@ -55,8 +55,7 @@ pub(super) enum Event {
         history: Lineage,
         is_own: bool,
     },
-    /// A record, and the server that is waiting for it.
-    Propose(Bytes, Option<ServerId>),
+    Propose(Proposal),
     Committed(Commit),
     ReadIndex(Responder),
     Lost(ServerId),
@@ -75,6 +74,7 @@ pub(super) struct Driver {
     votes: Votes,
     history: History,
     leading: Leading,
+    confirmation: Confirmation,
     pacing: Pacing,
     applies: mpsc::UnboundedSender<Apply>,
     unpersisted: Unpersisted,
@@ -117,7 +117,8 @@ impl Driver {
             election: Election::new(context.clone()),
             votes: Votes::new(context.clone(), attendance),
             history: History::new(context.clone(), head.lineage.clone()),
-            leading: Leading::default(),
+            leading: Leading::new(context),
+            confirmation: Confirmation::new(context),
             pacing: Pacing::default(),
             applies,
             unpersisted: Unpersisted::new(writes),
@@ -143,7 +144,7 @@ impl Driver {
         let (host, mut events) = (self.voter.context.host.clone(), Vec::new());
         loop {
             let arrival = inbox.recv_many(&mut events, EVENTS_PER_ROUND);
-            let count = match self.leading.due() {
+            let count = match self.leading.due(&self.confirmation) {
                 Some(due) => host.timeout(due.saturating_sub(host.now()), arrival).await,
                 None => Some(arrival.await),
             };
@@ -166,13 +167,13 @@ impl Driver {
                 self.history.follow(&self.raft.raft.raft_log);
                 self.history.shown(from, &history, is_own);
             }
-            Event::Propose(record, waiter) => self.leading.propose(&self.raft.raft, record, waiter),
+            Event::Propose(proposal) => self.leading.propose(&self.raft.raft, proposal),
             Event::Committed(Commit { index, term }) => {
                 if self.raft.raft.state == StateRole::Follower && term > 0 {
                     self.raft.raft.raft_log.maybe_commit(index, term);
                 }
             }
-            Event::ReadIndex(responder) => self.leading.read(responder),
+            Event::ReadIndex(responder) => self.confirmation.read(responder),
             Event::Lost(peer) => self.election.lost(&mut self.raft.raft, peer),
             Event::Persisted(jobs) => {
                 self.wrote_at = self.ticks;
@@ -216,6 +217,7 @@ impl Driver {
         self.votes.tick(&self.raft.raft);
         self.release_votes();
         self.leading.tick();
+        self.confirmation.tick(&mut self.raft.raft);
         self.judge_room();
         self.resign_if_stalled();
         if self.ticks.is_multiple_of(HOUSEKEEPING_TICKS) {
@@ -293,7 +295,7 @@ impl Driver {
         }
     }
 
-    fn receive(&mut self, Received { mut message, history, runs }: Received) {
+    fn receive(&mut self, Received { mut message, round, history, runs }: Received) {
         let raft = &self.raft.raft;
         let sender = server_of(message.from);
         self.history.follow(&raft.raft_log);
@@ -310,6 +312,7 @@ impl Driver {
             }
             message.to = raft.id;
         }
+        self.confirmation.receive(raft, &message, round);
         match message.msg_type {
             MessageType::MsgHeartbeat
                 if message.term >= raft.term && message.commit > raft.raft_log.last_index() =>
@@ -352,14 +355,18 @@ impl Driver {
             }
             self.pacing.update(&self.voter, &self.raft.raft, self.ticks);
             let allowance_bytes = self.allowance_bytes();
-            self.leading.flush(&mut self.raft, &self.voter, allowance_bytes);
+            self.leading.flush(
+                &mut self.raft,
+                &mut self.confirmation,
+                &self.voter,
+                allowance_bytes,
+            );
             if !self.raft.has_ready() {
                 break;
             }
             self.history.follow(&self.raft.raft.raft_log);
             self.voter.context.peers.raise_term(self.raft.raft.term);
             let mut ready = self.raft.ready();
-            self.leading.confirmed(ready.take_read_states());
             let may_send = ready.messages().is_empty() || self.raft.raft.state == StateRole::Leader;
             assert!(may_send, "only a leader sends before its own write is durable");
             self.send(ready.take_messages());
@@ -488,7 +495,8 @@ impl Driver {
             let history = self.history.summary_for(&message);
             let has_caught_up = self.voter.context.has_caught_up.load(Ordering::SeqCst);
             let runs = self.votes.runs_for(&message, has_caught_up);
-            let notice = Notice::Raft(RaftMessage::new(message, history, runs));
+            let round = self.confirmation.round_for(&message);
+            let notice = Notice::Raft(RaftMessage::new(message, round, history, runs));
             if !self.voter.context.peers.notify(server_of(to), notice) {
                 self.raft.report_unreachable(to);
             }

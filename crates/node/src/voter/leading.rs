@@ -1,7 +1,7 @@
-//! What only the leader does: batch proposals, confirm reads, and seat new incarnations.
+//! What only the leader does: batch proposals, answer reads, and seat new incarnations.
 //!
-//! A round of Raft costs a message to and from every voter, however little it carries. So a round
-//! starts at once only when few are under way; otherwise whatever arrives shares the next one.
+//! A round of Raft costs a message to and from every voter, and a sync on each, however little it
+//! carries. So under load the rounds keep to a [`Beat`], and whatever arrives shares the next one.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -10,42 +10,50 @@ use bytes::Bytes;
 use raft::eraftpb::{
     ConfChangeTransition, ConfChangeType, ConfChangeV2, Entry, Message, MessageType,
 };
-use raft::{ProgressState, Raft, RawNode, ReadState, SnapshotStatus, StateRole};
+use raft::{ProgressState, Raft, RawNode, SnapshotStatus, StateRole};
 use shardwright_core::head::Head;
 use shardwright_core::ids::ServerId;
 use shardwright_core::membership::{RaftId, Step, server_of};
 use shardwright_core::record::Record;
 use shardwright_host::Moment;
 
+use super::beat::Beat;
+use super::confirmation::Confirmation;
 use super::log::{Log, cost};
-use super::rest::Rest;
 use super::{Voter, wire};
+use crate::context::Context;
 use crate::message::{Commit, Notice, Reply, Room};
-use crate::peers::Responder;
 
 /// Rounds of proposals that may be uncommitted before the next waits for one of them, or a tick.
 const ROUNDS_IN_FLIGHT: usize = 2;
-/// The units of a [`Rest`]: with 25 voters, at most 7.5 ms between proposals and 3 between reads.
-const PROPOSAL_REST: Duration = Duration::from_micros(60);
-const READ_REST: Duration = Duration::from_micros(24);
-/// Read requests beyond this many are refused. Each server has one outstanding, plus its retries.
-const MAX_READS: usize = 4096;
+/// A round of reads alone writes nothing and asks fewer voters, so its beat is this many times shorter.
+const READ_BEAT_DIVISOR: u32 = 10;
 /// A proposal is dropped while this much is uncommitted, or waiting to enter the log. Its proposer
 /// sends it again, as if the network had lost it.
 const MAX_UNCOMMITTED_BYTES: u64 = 16 << 20;
 
-#[derive(Default)]
+/// A record that is not in the log yet.
+pub(super) struct Proposal {
+    pub(super) data: Bytes,
+    /// The server that waits for it to commit.
+    pub(super) waiter: Option<ServerId>,
+    /// The number of writes in it.
+    pub(super) writes: usize,
+}
+
 pub(super) struct Leading {
     /// The term that all this belongs to.
     term: u64,
     /// The last term in which this server has proposed a [`Record::Lead`].
     led_in: u64,
-    /// The records that are not in the log yet, and the server that waits for each.
-    proposals: VecDeque<(Bytes, Option<ServerId>)>,
+    proposals: VecDeque<Proposal>,
     proposal_bytes: u64,
     /// The last index of each uncommitted round, and the servers that wait for it.
     rounds: VecDeque<(u64, BTreeSet<ServerId>)>,
-    proposal_rest: Rest,
+    /// Spaces all rounds while there are many writes, so that reads share the writes' rounds.
+    write_beat: Beat,
+    /// Spaces rounds of reads while there are few writes.
+    read_beat: Beat,
     /// The commit index that everyone has been told.
     announced: u64,
     /// Whether a round has begun since the last tick.
@@ -55,25 +63,41 @@ pub(super) struct Leading {
     /// The followers that have been probed since the last tick.
     probed: BTreeSet<RaftId>,
     ticked: bool,
-    reads: Vec<Responder>,
-    /// The reads that a round of heartbeats is under way for.
-    confirming: Vec<Responder>,
-    /// Names that round. It is never reused, so a late answer confirms nothing newer.
-    read_round: u64,
-    read_rest: Rest,
     /// The commit index at the last housekeeping. A learner that has reached it is keeping up.
     recent_commit: u64,
 }
 
 impl Leading {
-    pub(super) fn propose(&mut self, raft: &Raft<Log>, record: Bytes, waiter: Option<ServerId>) {
+    pub(super) fn new(context: &Context) -> Leading {
+        let period = Duration::from_millis(context.settings.beat_ms);
+        let beat = |period| {
+            Beat::new(period, context.settings.beat_from_requests, context.seat.shape.servers())
+        };
+        Leading {
+            term: 0,
+            led_in: 0,
+            proposals: VecDeque::new(),
+            proposal_bytes: 0,
+            rounds: VecDeque::new(),
+            write_beat: beat(period),
+            read_beat: beat(period / READ_BEAT_DIVISOR),
+            announced: 0,
+            is_busy: false,
+            fed: BTreeSet::new(),
+            probed: BTreeSet::new(),
+            ticked: false,
+            recent_commit: 0,
+        }
+    }
+
+    pub(super) fn propose(&mut self, raft: &Raft<Log>, proposal: Proposal) {
         let uncommitted_bytes = raft.store().bytes_after(raft.raft_log.committed);
         if uncommitted_bytes + self.proposal_bytes >= MAX_UNCOMMITTED_BYTES {
             tracing::debug!("dropped a proposal, since too much is uncommitted");
             return;
         }
-        self.proposal_bytes += cost(&record);
-        self.proposals.push_back((record, waiter));
+        self.proposal_bytes += cost(&proposal.data);
+        self.proposals.push_back(proposal);
     }
 
     pub(super) fn drop_proposals(&mut self) {
@@ -81,117 +105,115 @@ impl Leading {
         self.proposal_bytes = 0;
     }
 
-    /// Takes the oldest proposals, until they amount to `bytes`, and the servers that wait for them.
-    fn take_proposals(&mut self, bytes: u64) -> (Vec<Entry>, BTreeSet<ServerId>) {
-        let (mut entries, mut waiters) = (Vec::new(), BTreeSet::new());
-        let left_bytes = self.proposal_bytes.saturating_sub(bytes);
-        while self.proposal_bytes > left_bytes
-            && let Some((data, waiter)) = self.proposals.pop_front()
-        {
-            self.proposal_bytes -= cost(&data);
-            entries.push(Entry { data, ..Entry::default() });
-            waiters.extend(waiter);
-        }
-        (entries, waiters)
-    }
-
-    pub(super) fn read(&mut self, responder: Responder) {
-        if self.reads.len() < MAX_READS {
-            self.reads.push(responder);
-        } else {
-            responder.reply(Reply::Refused);
-        }
-    }
-
     pub(super) fn tick(&mut self) {
         self.ticked = true;
         self.probed.clear();
     }
 
-    /// When [`Leading::flush`] is due, if a round waits for a rest to end.
-    pub(super) fn due(&self) -> Option<Moment> {
-        let proposals = self.proposal_rest.end().filter(|_| !self.proposals.is_empty());
-        let reads = self.read_rest.end().filter(|_| !self.reads.is_empty());
-        proposals.into_iter().chain(reads).min()
+    /// When [`Leading::flush`] is due, if anything waits for a beat.
+    pub(super) fn due(&self, confirmation: &Confirmation) -> Option<Moment> {
+        if confirmation.has_waiting() {
+            self.write_beat.next().or(self.read_beat.next())
+        } else {
+            self.write_beat.next().filter(|_| !self.proposals.is_empty())
+        }
     }
 
-    /// Starts the rounds that are due. The log may grow by about `allowance_bytes`.
-    pub(super) fn flush(&mut self, node: &mut RawNode<Log>, voter: &Voter, allowance_bytes: u64) {
+    /// Starts the rounds that are due, and answers those who waited for earlier ones. The log may
+    /// grow by about `allowance_bytes`.
+    pub(super) fn flush(
+        &mut self,
+        node: &mut RawNode<Log>,
+        confirmation: &mut Confirmation,
+        voter: &Voter,
+        allowance_bytes: u64,
+    ) {
         let context = &voter.context;
-        if node.raft.state == StateRole::Leader && self.led_in < node.raft.term {
+        let is_leader = node.raft.state == StateRole::Leader;
+        if is_leader && self.led_in < node.raft.term {
             self.led_in = node.raft.term;
             let first = Record::Lead(context.host.random()).encode();
             node.propose(Vec::new(), first).expect("a new leader takes proposals");
         }
-        let raft = &node.raft;
-        if raft.state != StateRole::Leader || raft.term != self.term {
-            self.term = raft.term;
+        if !is_leader || node.raft.term != self.term {
+            self.term = node.raft.term;
             self.rounds.clear();
-            self.reads.append(&mut self.confirming);
+            confirmation.refuse_all();
         }
-        if raft.state != StateRole::Leader {
-            self.drop_proposals();
-            self.reads.drain(..).for_each(|responder| responder.reply(Reply::Refused));
-            return;
+        if !is_leader {
+            return self.drop_proposals();
         }
-        let commit = Commit { index: raft.raft_log.committed, term: raft.term };
+        let (now, ticked) = (context.host.now(), std::mem::take(&mut self.ticked));
+        let commit = Commit { index: node.raft.raft_log.committed, term: node.raft.term };
+        let may_append = self.write_beat.allows(now);
+        let mut owed = self.take_owed(commit, ticked && may_append, voter);
+
+        // Records that nobody waits for go with the next round, or at the next tick.
+        let is_awaited = || self.proposals.iter().any(|proposal| proposal.waiter.is_some());
+        if ticked && !may_append && !self.proposals.is_empty() {
+            tracing::debug!("proposals wait for the beat");
+        }
+        let may_read = self.read_beat.allows(now) && may_append;
+        let is_appending = may_append
+            && !self.proposals.is_empty()
+            && (ticked || self.rounds.len() < ROUNDS_IN_FLIGHT && is_awaited())
+            && allowance_bytes > 0
+            && node.raft.lead_transferee.is_none();
+        if is_appending {
+            self.append(node, voter, allowance_bytes, now);
+            // The new entries carry the commit index to everyone.
+            (self.announced, self.is_busy) = (commit.index, true);
+            owed.clear();
+        }
+        answer_reads(confirmation, &node.raft, commit, &mut owed);
+        if (may_read || is_appending)
+            && let Some(reads) = confirmation.begin(&mut node.raft, is_appending)
+        {
+            self.read_beat.begin(now, reads);
+        }
+        // A lone voter confirms a round as soon as it begins.
+        answer_reads(confirmation, &node.raft, commit, &mut owed);
+        for server in owed.into_iter().filter(|&server| server != context.seat.me) {
+            context.peers.notify(server, Notice::Committed(commit));
+        }
+    }
+
+    /// The servers that should hear of the commit index now: those that wait for a round which it
+    /// has reached, or all of them if no entries have followed for a tick, though the beat allowed it.
+    fn take_owed(&mut self, commit: Commit, ticked: bool, voter: &Voter) -> BTreeSet<ServerId> {
         let mut owed = BTreeSet::new();
         while let Some((_, mut waiters)) =
             self.rounds.pop_front_if(|(last, _)| *last <= commit.index)
         {
             owed.append(&mut waiters);
         }
-        let ticked = std::mem::take(&mut self.ticked);
         if ticked && !std::mem::take(&mut self.is_busy) && self.announced < commit.index {
-            owed.extend(context.seat.peers());
+            owed.extend(voter.context.seat.peers());
             self.announced = commit.index;
         }
-        let (now, voters) = (context.host.now(), raft.prs().iter().len());
-        if self.proposal_rest.is_over(now, self.proposals.len(), voters)
-            && (ticked || self.rounds.len() < ROUNDS_IN_FLIGHT)
-            && !self.proposals.is_empty()
-            && allowance_bytes > 0
-            && raft.lead_transferee.is_none()
-        {
-            self.proposal_rest.begin(now, PROPOSAL_REST, self.proposals.len(), voters);
-            // The new entries carry the commit index to everyone.
-            let (mut entries, waiters) = self.take_proposals(allowance_bytes);
-            if voter.room() >= Room::Reserve {
-                entries.iter_mut().for_each(refuse_new_rows);
-            }
-            let (msg_type, from) = (MessageType::MsgPropose, raft.id);
-            let _ = node.step(Message {
-                msg_type,
-                from,
-                entries: entries.into(),
-                ..Message::default()
-            });
-            self.rounds.push_back((node.raft.raft_log.last_index(), waiters));
-            (self.announced, self.is_busy) = (commit.index, true);
-        } else {
-            for server in owed.into_iter().filter(|&server| server != context.seat.me) {
-                context.peers.notify(server, Notice::Committed(commit));
-            }
-        }
-        if self.read_rest.is_over(now, self.reads.len(), voters)
-            && self.confirming.is_empty()
-            && !self.reads.is_empty()
-            && node.raft.commit_to_current_term()
-        {
-            self.read_rest.begin(now, READ_REST, self.reads.len(), voters);
-            self.confirming = std::mem::take(&mut self.reads);
-            self.read_round += 1;
-            node.read_index(self.read_round.to_le_bytes().into());
-        }
+        owed
     }
 
-    /// Answers the reads for which a majority has confirmed that this server still leads.
-    pub(super) fn confirmed(&mut self, states: Vec<ReadState>) {
-        let round = self.read_round.to_le_bytes();
-        if let Some(state) = states.iter().find(|state| state.request_ctx == round) {
-            let commit = Commit { index: state.index, term: self.term };
-            self.confirming.drain(..).for_each(|read| read.reply(Reply::ReadIndex(commit)));
+    /// Begins a round with the oldest proposals, until they amount to `bytes`.
+    fn append(&mut self, node: &mut RawNode<Log>, voter: &Voter, bytes: u64, now: Moment) {
+        let (mut entries, mut waiters, mut writes) = (Vec::new(), BTreeSet::new(), 0);
+        let left_bytes = self.proposal_bytes.saturating_sub(bytes);
+        while self.proposal_bytes > left_bytes
+            && let Some(proposal) = self.proposals.pop_front()
+        {
+            self.proposal_bytes -= cost(&proposal.data);
+            entries.push(Entry { data: proposal.data, ..Entry::default() });
+            waiters.extend(proposal.waiter);
+            writes += proposal.writes;
         }
+        if voter.room() >= Room::Reserve {
+            entries.iter_mut().for_each(refuse_new_rows);
+        }
+        let (msg_type, from) = (MessageType::MsgPropose, node.raft.id);
+        let _ =
+            node.step(Message { msg_type, from, entries: entries.into(), ..Message::default() });
+        self.rounds.push_back((node.raft.raft_log.last_index(), waiters));
+        self.write_beat.begin(now, writes);
     }
 
     /// Raft follows every heartbeat that finds entries in flight with an empty append, in case they
@@ -246,6 +268,22 @@ impl Leading {
         if let Some(step) = membership.next_step(&newest, caught_up) {
             tracing::info!(?step, "changing Raft's membership");
             let _ = node.propose_conf_change(Vec::new(), conf_change(step));
+        }
+    }
+}
+
+/// Answers the reads that have been confirmed. A server that is owed the latest commit index gets
+/// that as its read index, and so needs no second message.
+fn answer_reads(
+    confirmation: &mut Confirmation,
+    raft: &Raft<Log>,
+    latest: Commit,
+    owed: &mut BTreeSet<ServerId>,
+) {
+    while let Some((read_index, reads)) = confirmation.take_confirmed(raft) {
+        for read in reads {
+            let commit = if owed.remove(&read.asker) { latest } else { read_index };
+            read.reply(Reply::ReadIndex(commit));
         }
     }
 }

@@ -6,6 +6,8 @@
 //! record, to get a state that is current, and to follow the pack table.
 
 mod applier;
+mod beat;
+mod confirmation;
 mod driver;
 mod election;
 mod history;
@@ -13,7 +15,6 @@ mod leading;
 mod log;
 mod pacing;
 mod reads;
-mod rest;
 mod room;
 mod snapshot;
 mod unpersisted;
@@ -47,6 +48,7 @@ use shardwright_store::{Ballot, Base, LogWrite, RaftLog, Recovered};
 use tokio::sync::mpsc;
 
 use self::driver::{Driver, Event};
+use self::leading::Proposal;
 use self::reads::Reads;
 use self::room::Gauge;
 pub(crate) use self::room::Limits;
@@ -351,7 +353,8 @@ impl Voter {
         }
         // Nobody waits for marks, and they are most of an idle cluster's records.
         let waiter = (!matches!(record, Record::Marks(..))).then_some(proposer);
-        self.offer(Event::Propose(Bytes::from(record.encode()), waiter));
+        let writes = if let Record::Batch(batch) = &record { batch.writes.len() } else { 0 };
+        self.offer(Event::Propose(Proposal { data: Bytes::from(record.encode()), waiter, writes }));
     }
 
     pub(crate) fn learn(&self, commit: Commit) {

@@ -27,6 +27,7 @@ pub(crate) struct RaftMessage {
     context: Bytes,
     /// The term, kind and data of the entries after `index`.
     entries: Vec<(u64, u8, Bytes)>,
+    round: u64,
     history: Lineage,
     runs: Option<Runs>,
 }
@@ -34,6 +35,8 @@ pub(crate) struct RaftMessage {
 /// One of Raft's messages, and what it says of its sender.
 pub(super) struct Received {
     pub(super) message: Message,
+    /// The leader's latest round of confirmation, or a follower's echo of it.
+    pub(super) round: u64,
     /// The end of what the sender knows to be committed.
     pub(super) history: Lineage,
     /// Comes with a vote, if the sender has caught up since it last started.
@@ -41,7 +44,12 @@ pub(super) struct Received {
 }
 
 impl RaftMessage {
-    pub(super) fn new(mut message: Message, history: Lineage, runs: Option<Runs>) -> RaftMessage {
+    pub(super) fn new(
+        mut message: Message,
+        round: u64,
+        history: Lineage,
+        runs: Option<Runs>,
+    ) -> RaftMessage {
         if message.msg_type == MessageType::MsgSnapshot {
             let offered = message.get_snapshot().get_metadata();
             (message.index, message.log_term) = (offered.index, offered.term);
@@ -61,6 +69,7 @@ impl RaftMessage {
             entries: entries
                 .map(|entry| (entry.term, entry.entry_type as u8, entry.data))
                 .collect(),
+            round,
             history,
             runs,
         }
@@ -124,7 +133,7 @@ impl RaftMessage {
             entries: entries.collect(),
             ..Message::default()
         };
-        Some(Received { message, history: self.history, runs: self.runs })
+        Some(Received { message, round: self.round, history: self.history, runs: self.runs })
     }
 }
 
@@ -178,7 +187,7 @@ mod tests {
             log_term: 3,
             ..Message::default()
         };
-        let mut append = RaftMessage::new(append, Lineage::default(), None);
+        let mut append = RaftMessage::new(append, 0, Lineage::default(), None);
         append.entries = vec![(3, 0, Bytes::new()), (5, 0, Bytes::new())];
         change(&mut append);
         append.receive(ServerId(0)).is_some()
