@@ -78,9 +78,16 @@ impl Shape {
 
     /// Each level stands in for one missing holder.
     fn lowest_level_with(self, needed: usize, held: &[Option<Level>]) -> Option<Level> {
+        let mut holders = 0;
+        let mut at_level = [0u16; 1 << Level::BITS];
+        for &level in held.iter().flatten() {
+            holders += 1;
+            at_level[usize::from(level)] += 1;
+        }
         (0..=self.faults()).find(|&level| {
-            let holders = held.iter().filter(|&&held| held >= Some(level)).count();
-            holders + usize::from(level) >= needed
+            let is_enough = holders + usize::from(level) >= needed;
+            holders -= usize::from(at_level[usize::from(level)]);
+            is_enough
         })
     }
 }

@@ -88,13 +88,28 @@ impl Covers {
     }
 
     /// Takes in whatever the servers' present marks cover.
+    ///
+    /// Every voter does this for every server's marks. So it sweeps the runs in order, and looks at
+    /// a server's marks again only after one of their own edges.
     pub fn lower(&mut self, shape: Shape, marks: &[&Marks]) {
         assert_eq!(marks.len(), shape.servers(), "a cover counts each server of the set once");
-        let edges = marks.iter().flat_map(|marks| marks.edges()).chain(self.edges());
+        let mut edges: Vec<(Serial, usize)> = Vec::new();
+        for (place, marks) in marks.iter().enumerate() {
+            edges.extend(marks.edges().map(|edge| (edge, place)));
+        }
+        edges.sort_unstable();
+        let mut vouched: Vec<_> = marks.iter().map(|marks| marks.at(shape, 1)).collect();
+        let mut unpassed = edges.iter().peekable();
         let mut steps: Vec<(Serial, Option<Level>)> = Vec::new();
-        for last in runs(edges).map(|run| *run.end()) {
-            let vouched: Vec<_> = marks.iter().map(|marks| marks.at(shape, last)).collect();
-            let cover = shape.cover(&vouched).into_iter().chain(self.at(last)).min();
+        for run in runs(edges.iter().map(|&(edge, _)| edge).chain(self.edges())) {
+            let last = *run.end();
+            while let Some(&(_, place)) = unpassed.next_if(|&&(edge, _)| edge < last) {
+                vouched[place] = marks[place].at(shape, last);
+            }
+            let cover = match self.at(last) {
+                Some(0) => Some(0),
+                earlier => shape.cover(&vouched).into_iter().chain(earlier).min(),
+            };
             match steps.last_mut() {
                 Some(step) if step.1 == cover => step.0 = last,
                 _ => steps.push((last, cover)),

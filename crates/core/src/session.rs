@@ -5,7 +5,6 @@
 //! can any batch of a closed session. So once a batch is *decided* in one of these ways, a pack of
 //! it that is not in the pack table never will be.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -62,12 +61,13 @@ pub struct Session {
     /// The nonce of the record that opened it.
     pub nonce: u64,
     released: Release,
-    outcomes: BTreeMap<u64, Outcome>,
+    /// Sorted by sequence. There are few, and every voter copies them in each round that changes one.
+    outcomes: Vec<(u64, Outcome)>,
 }
 
 impl Session {
     pub(crate) fn new(server: ServerId, nonce: u64) -> Session {
-        Session { server, nonce, released: Release::default(), outcomes: BTreeMap::new() }
+        Session { server, nonce, released: Release::default(), outcomes: Vec::new() }
     }
 
     /// What has been released so far.
@@ -77,33 +77,42 @@ impl Session {
 
     /// The outcome of a batch that has been applied and not yet released.
     pub fn outcome(&self, sequence: u64) -> Option<&Outcome> {
-        self.outcomes.get(&sequence)
+        self.place_of(sequence).ok().map(|at| &self.outcomes[at].1)
     }
 
     /// Whether a record with this sequence would now do nothing.
     pub fn is_decided(&self, sequence: u64) -> bool {
-        self.released.contains(sequence) || self.outcomes.contains_key(&sequence)
+        self.released.contains(sequence) || self.place_of(sequence).is_ok()
     }
 
     pub(crate) fn is_sound(&self) -> bool {
-        self.released.is_sound()
+        self.released.is_sound() && self.outcomes.is_sorted_by(|a, b| a.0 < b.0)
     }
 
     pub(crate) fn decide(&mut self, sequence: u64, outcome: Outcome) {
         let is_first = !self.is_decided(sequence) || Flaw::ApplyTwice.is_planted();
         assert!(is_first, "a batch is decided only once");
-        self.outcomes.insert(sequence, outcome);
+        match self.place_of(sequence) {
+            Ok(at) => self.outcomes[at].1 = outcome,
+            Err(at) => self.outcomes.insert(at, (sequence, outcome)),
+        }
     }
 
     /// A release whose exceptions do not ascend is ignored.
     pub(crate) fn release(&mut self, release: &Release) {
-        if !release.is_sound() {
+        // Many forwarded writes release nothing new, and need no pass over the outcomes.
+        let first_open = self.released.except.first().unwrap_or(&self.released.below);
+        if !release.is_sound() || release.below <= self.released.below.min(*first_open) {
             return;
         }
         self.released = self.released.union(release);
-        for (sequence, _) in self.outcomes.extract_if(.., |&at, _| release.contains(at)) {
+        for (sequence, _) in self.outcomes.extract_if(.., |(at, _)| release.contains(*at)) {
             assert!(self.released.contains(sequence), "a batch that is decided stays decided");
         }
+    }
+
+    fn place_of(&self, sequence: u64) -> Result<usize, usize> {
+        self.outcomes.binary_search_by_key(&sequence, |&(sequence, _)| sequence)
     }
 }
 
@@ -123,9 +132,13 @@ mod tests {
     #[test]
     fn releases_add_up_in_whichever_order_they_arrive() {
         for (a, b) in every_release().flat_map(|a| every_release().map(move |b| (a.clone(), b))) {
+            let mut session = Session::new(ServerId(0), 0);
+            session.release(&a);
+            session.release(&b);
             for sequence in 0..6 {
                 let either = a.contains(sequence) || b.contains(sequence);
                 assert_eq!(a.union(&b).contains(sequence), either, "{a:?} {b:?} {sequence}");
+                assert_eq!(session.is_decided(sequence), either, "{a:?} {b:?} {sequence}");
             }
         }
     }
