@@ -342,3 +342,6 @@ then left behind with no room for it. There is now a margin of half the index. T
 
 **A voter that rejoined while the voters were full could cut history too far** once it led, since it had measured the history to
 keep before its snapshot came. It now measures when it leads. This was found by reading.
+**A subscriber on a former incarnation's disk said that it was up.** It looked for a successor only in updates, and not in the state
+that it had loaded at its start, so it ran until the next record was ordered.
+Test: `a_subscriber_on_the_disk_of_a_former_incarnation_never_says_that_it_is_up`.

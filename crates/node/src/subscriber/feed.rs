@@ -147,6 +147,15 @@ pub(super) async fn run(
     let (context, mut urgent) = (&subscriber.context, Vec::new());
     let resume =
         || Feed::new(context.clone(), subscriber.uplink.clone(), Some(subscriber.excerpt()));
+    let check_seat = |excerpt: &Excerpt| {
+        let tenure = context.network.tenure();
+        match order::is_superseded(excerpt, context.seat.me, incarnation, tenure)? {
+            true => Err(order::superseded()),
+            false => Ok(()),
+        }
+    };
+    // The excerpt that was loaded at the start may already name a successor.
+    check_seat(&subscriber.excerpt())?;
     let mut feed = resume();
     loop {
         urgent.append(&mut subscriber.urgent.take());
@@ -174,10 +183,7 @@ pub(super) async fn run(
             }
         };
         if let Some(excerpt) = excerpt {
-            let tenure = context.network.tenure();
-            if order::is_superseded(&excerpt, context.seat.me, incarnation, tenure)? {
-                return Err(order::superseded());
-            }
+            check_seat(&excerpt)?;
             let is_later = excerpt.applied >= subscriber.excerpt().applied;
             assert!(is_later, "a subscriber's state never goes back");
             *subscriber.sizes.lock() = feed.sizes.clone();

@@ -4,14 +4,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::TryStreamExt;
-use shardwright_api::{Change, Command, Condition, Error, Key, Name, Service};
+use shardwright_api::{Change, Command, Condition, Error, Key, Name, NodeState, Service};
 use shardwright_host::Lane;
 use shardwright_node::Settings;
 
 use super::lasting::{fill_disks, follower, tell_of_sets};
-use super::until;
+use super::{until, wipe};
 use crate::client::{Client, STEADY_BUCKET};
 use crate::cluster::{Cluster, End};
+use crate::faults::replace_disk;
 use crate::history::{Request, Value};
 use crate::network::Link;
 use crate::{check, operator};
@@ -47,6 +48,33 @@ fn a_server_that_was_down_when_its_set_was_removed_leaves_when_it_starts() {
         drain(&cluster).await;
         until(&cluster, || (3..5).all(|id| cluster.server(id).retired)).await;
         cluster.start(5);
+        check::recovers(&cluster).await;
+    });
+}
+
+/// Nothing is ordered after the old disk has loaded its state, so no update tells it that it is out.
+#[test]
+fn a_subscriber_on_the_disk_of_a_former_incarnation_never_says_that_it_is_up() {
+    tell(|cluster| async move {
+        check::recovers(&cluster).await;
+        cluster.stop(5, End::Kill);
+        let former = cluster.disk(5).image();
+        wipe(&cluster, 5);
+        check::recovers(&cluster).await;
+
+        cluster.stop(5, End::Kill);
+        replace_disk(&cluster, 5, &former);
+        cluster.start(5);
+        let status = || cluster.own_status(5).filter(|status| status.incarnation > 0);
+        until(&cluster, || status().is_some()).await;
+        // No record gets through from here on, since no follower can write it.
+        (0..3).for_each(|id| cluster.server(id).timing.lock().disk_delay = Duration::from_secs(2));
+        until(&cluster, || {
+            status().is_none_or(|status| status.incarnation > 1 || status.state == NodeState::Up)
+        })
+        .await;
+        assert!(status().is_none_or(|status| status.incarnation > 1), "the former self is up");
+        (0..3).for_each(|id| cluster.server(id).timing.lock().disk_delay = Duration::ZERO);
         check::recovers(&cluster).await;
     });
 }
