@@ -9,7 +9,7 @@ messages, and on a fast network the next began as soon as one ended.
 
 ## Rests
 
-A round that had company is now followed by a rest (`node/src/voter/rest.rs`): at most 7.5 ms between rounds
+A round that had company is now followed by a rest (since replaced by [a beat](beat.md)): at most 7.5 ms between rounds
 of proposals, and 3 ms between rounds of reads, counted from the round's start. A lone request earns none.
 The rest ends early once there is a request for every other voter, or it would cap closed loops of reads.
 
