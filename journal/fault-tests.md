@@ -438,6 +438,10 @@ Every change to an existing test since `cc99681` was read against the promise th
 | "Refused too early" judges disk use | Accepted. With the simulator's tiny blocks, keys were only 15 to 50% of a full disk. The test with real processes counts keys. |
 | The snapshot is filled only if it has small pages | Sound. One page leaves no moment at which to fill the disk. |
 | Keys of 300 bytes, not 1,000 | Accepted, with a doubt. With 1,000, a voter used up its reserve of about 64 KiB during the deletes in 1 of 15 seeds. |
+| A ballast of 4,000 bytes, not 8,000 | Sound. With 8,000, 15 seeds of 15 pass too. |
+
+After the fixes, 172 seeds with `--fill` passed, of which 127 reached the ending; a run with a harmed voter skips it. A sweep of
+1,000 is still owed. When the leader is made to ignore its slowest follower, the ending now fails within 11 seeds.
 
 Three servers were also run on tmpfs mounts of 24 MiB, before these fixes. They took 13,854 empty objects with keys of 1,000 bytes,
 and then answered 507. Every server served reads, also after all were killed, and twice more when another file had taken the last byte.
