@@ -15,6 +15,7 @@ mod framing;
 mod link;
 mod links;
 mod mesh;
+mod records;
 mod tenures;
 mod tls;
 
