@@ -11,3 +11,4 @@ mod port;
 mod process;
 #[cfg(test)]
 mod reference;
+mod runtime;
