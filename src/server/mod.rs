@@ -11,4 +11,3 @@ mod port;
 mod process;
 #[cfg(test)]
 mod reference;
-mod runtime;

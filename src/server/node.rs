@@ -22,7 +22,7 @@ use super::config::Config;
 use super::data_dir::DataDir;
 use super::descriptors::Descriptors;
 use super::port::ShutPort;
-use super::{logging, metrics, process, runtime};
+use super::{logging, metrics, process};
 
 /// A server that has just been killed holds its ports and its directory for a moment longer.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -57,9 +57,12 @@ pub fn run(args: Args) -> Result<()> {
     }
     process::prepare();
 
-    let poll_interval = Duration::from_micros(config.settings()?.poll_interval_us);
+    let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    if let Some(threads) = config.threads {
+        runtime.worker_threads(threads.get());
+    }
     // Dropping it would wait for disk writes that may never end.
-    let runtime = ManuallyDrop::new(runtime::build(config.threads, poll_interval)?);
+    let runtime = ManuallyDrop::new(runtime.enable_all().build()?);
     match runtime.block_on(serve(&config, mesh_options))? {
         None => Ok(()),
         Some(stop @ Stop::Removed) => {

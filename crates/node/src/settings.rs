@@ -34,8 +34,6 @@ pub struct Settings {
     pub stop_notice_ms: u64,
     /// How long it then waits for the requests that it has taken.
     pub stop_timeout_ms: u64,
-    /// A busy worker thread looks for new work only this often. Zero means at once.
-    pub poll_interval_us: u64,
 
     /// The size of a full pack. Larger values are cut into packs of this size, 20,480 at most.
     pub pack_bytes: u64,
@@ -133,7 +131,6 @@ impl Default for Settings {
             silence_limit_ms: 5000,
             stop_notice_ms: 500,
             stop_timeout_ms: 10_000,
-            poll_interval_us: 1000,
             pack_bytes: 4 * MIB,
             pack_wait_ms: 20,
             forward_bytes: 640 << 10,
@@ -181,7 +178,6 @@ impl Settings {
             ("election_timeout_ms", self.election_timeout_ms, 200, 3_600_000),
             ("stop_notice_ms", self.stop_notice_ms, 0, 3_600_000),
             ("stop_timeout_ms", self.stop_timeout_ms, 0, 3_600_000),
-            ("poll_interval_us", self.poll_interval_us, 0, 10_000),
             ("ping_ms", self.ping_ms, 10, 5000),
             ("silence_limit_ms", self.silence_limit_ms, 1000, 3_600_000),
             ("pack_bytes", self.pack_bytes, 64, MAX_PACK_BYTES.into()),
