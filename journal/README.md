@@ -35,7 +35,7 @@ The baseline is commit `d21590e`. Later versions are compared with [its figures]
 - [The Raft log](raft-log.md)
 - [The index](index.md)
 - [Voters that fill](full-voters.md)
-- [The network](network.md)
+- [The network](network.md), and [the cost of a byte and of a wake-up](cost-of-a-byte.md)
 
 ## Clients
 
