@@ -114,7 +114,7 @@ def run(options):
                 elif options.away:
                     injector.keep_away(options.away, options.away_after, options.seconds)
                 else:
-                    injector.inject(options.seconds, options.faults, options.whole_deck)
+                    injector.inject(options.seconds, options.faults, options.whole_deck, options.openings)
                     injector.heal()
             readback.finish(cluster.target, options.record, options.settle_seconds, options.read_seconds)
             injector.read_all_from_a_bare_majority()
@@ -157,6 +157,7 @@ def parser():
     sub[run].add_argument("--data", help="where to put the servers' directories, which are removed afterwards")
     sub[run].add_argument("--faults", nargs="+", choices=faults.NAMES, default=faults.NAMES)
     sub[run].add_argument("--whole-deck", action="store_true", help="when the time is up, deal the rest of the deck")
+    sub[run].add_argument("--openings", type=int, default=1, help="how often to deal the faults that precede the deck")
     sub[run].add_argument("--uncached", action="store_true", help="so that only the disks can answer a read")
     sub[run].add_argument("--away", type=int, default=0, help="instead of the faults, keep this many of each set down")
     sub[run].add_argument("--away-after", type=float, default=0, help="seconds of load before they go")

@@ -3,6 +3,7 @@
 import collections
 import functools
 
+import aimed_checks
 import bulk_checks
 import feature_checks
 import linearize
@@ -202,12 +203,13 @@ def recovers(history, finding):
         if note["note"] == "recovery":
             finding.expect("servers back in service", note["recovered"], "not back in service in time", note)
         elif note["note"] == "exit":
-            finding.expect("servers that stopped unasked", note["rotten"], "it stopped with a sound disk", note)
+            has_cause = note["rotten"] or note.get("unreadable")
+            finding.expect("servers that stopped unasked", has_cause, "it stopped with a sound disk", note)
 
 
 CHECKS = [
     durable, unaltered, survives, linearizable, conditions, one_order, refusals, at_most_once, no_false_404,
-    needs_majority, disk, recovers, *feature_checks.CHECKS, *bulk_checks.CHECKS,
+    needs_majority, disk, recovers, *feature_checks.CHECKS, *bulk_checks.CHECKS, *aimed_checks.CHECKS,
 ]  # fmt: skip
 NEED_NO_LOG = (survives, needs_majority, recovers)
 

@@ -1,5 +1,6 @@
 """A cluster on loopback, handled only as an operator could: commands, signals and directories."""
 
+import contextlib
 import json
 import os
 import shutil
@@ -10,6 +11,9 @@ import time
 from pathlib import Path
 
 from recorder import Target
+
+# Root ignores the modes of files, unless it gives that privilege up.
+OBEYING_MODES = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"] if os.geteuid() == 0 else []
 
 
 def _state(pid):
@@ -133,7 +137,7 @@ class Cluster:
     def _spawn(self, log_name, *arguments):
         self.logs.mkdir(parents=True, exist_ok=True)
         with open(self.logs / f"{log_name}.log", "ab") as log:
-            command = [self.binary, *map(str, arguments)]
+            command = [*OBEYING_MODES, self.binary, *map(str, arguments)]
             child = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True)
         self.children.append(child)
         return child
@@ -188,6 +192,41 @@ class Cluster:
         shutil.rmtree(self.nodes[server]["data_dir"])
         os.rename(self.directory / f"backup-{server}", self.nodes[server]["data_dir"])
 
+    def set_aside(self, server, name):
+        os.rename(Path(self.nodes[server]["data_dir"], name), self.directory / f"{name}-{server}")
+
+    def put_back(self, server, name):
+        """As a mount would, this hides whatever the server has put there meanwhile."""
+        place = Path(self.nodes[server]["data_dir"], name)
+        shutil.rmtree(place, ignore_errors=True)
+        os.rename(self.directory / f"{name}-{server}", place)
+
+    def forbid_shares(self, servers):
+        self._chmod_shares(servers, 0)
+
+    def permit_shares(self, servers):
+        self._chmod_shares(servers, 0o600)
+
+    def _chmod_shares(self, servers, mode):
+        for server in servers:
+            for path in filter(Path.is_file, Path(self.nodes[server]["data_dir"], "shares").rglob("*")):
+                with contextlib.suppress(FileNotFoundError):
+                    path.chmod(mode)
+
+    def blames_its_shares(self, server):
+        """Whether its last words are those that the runbook gives for a stop over unreadable files."""
+        last_lines = (self.logs / f"node-{server}.log").read_text(errors="replace").splitlines()[-3:]
+        return any("files under shares/ are missing or cannot be read" in line for line in last_lines)
+
+    def monitor_token(self):
+        return (self.directory / "monitor-token").read_text().strip()
+
+    def rot_log(self, server):
+        """Flips a bit in the last byte of the Raft log that is not zero."""
+        files = sorted(filter(Path.is_file, Path(self.nodes[server]["data_dir"], "raft").iterdir()), reverse=True)
+        path, used = next((path, used) for path in files if (used := len(path.read_bytes().rstrip(b"\0"))))
+        _flip(path, used - 1, 0)
+
     def corrupt(self, server, random, flips):
         """Flips bits in files chosen blindly, half by size and half evenly. Returns where."""
         root = Path(self.nodes[server]["data_dir"])
@@ -198,10 +237,14 @@ class Cluster:
         chosen = random.choices(paths, [sizes[p] for p in paths], k=flips // 2) + random.choices(paths, k=flips // 2)
         places = [(path, random.randrange(sizes[path])) for path in chosen]
         for path, offset in places:
-            with open(path, "r+b") as file:
-                byte = os.pread(file.fileno(), 1, offset)[0]
-                os.pwrite(file.fileno(), bytes([byte ^ (1 << random.randrange(8))]), offset)
+            _flip(path, offset, random.randrange(8))
         return [f"{path.relative_to(root)}@{offset}" for path, offset in places]
+
+
+def _flip(path, offset, bit):
+    with open(path, "r+b") as file:
+        byte = os.pread(file.fileno(), 1, offset)[0]
+        os.pwrite(file.fileno(), bytes([byte ^ (1 << bit)]), offset)
 
 
 def exit_status(process, deadline):

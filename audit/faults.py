@@ -12,15 +12,19 @@ import time
 
 import lending
 import readback
+from aimed import Aimed
 from operations import Operations
 from recorder import note
 
 RECOVERY_S = 60
-FIRST = "lend_then_lose_the_holders"
-"""Dealt once, before the deck: it needs all F failures, and rot would use some up."""
+OPENING = [
+    "lend_then_lose_the_holders", "restore_an_old_disk", "rot_the_end_of_a_log", "start_without_indexes",
+    "forbid_all_shares", "find_a_lost_disk",
+]  # fmt: skip
+"""Dealt before the deck: each needs all F failures, and rot would use some up."""
 
 
-class Faults(Operations):
+class Faults(Operations, Aimed):
     def __init__(self, cluster, directory, seed):
         self.cluster, self.target, self.directory = cluster, cluster.target, directory
         self.random = random.Random(seed)
@@ -30,17 +34,19 @@ class Faults(Operations):
         self.tolerated = len(self.voters) // 2
         self.unrepaired, self.rotten = set(), set()
         self.away = []
+        self.may_stop_for_shares = False
         self.began = time.monotonic()
 
-    def inject(self, seconds, names, whole_deck):
+    def inject(self, seconds, names, whole_deck, openings):
         """Deals the faults like a deck, so that each comes once before any comes twice."""
         deck, names = [], [name for name in names if name != "lose_a_set" or len(self.sets) > 1]
         time.sleep(3)
-        if FIRST in names:
-            names.remove(FIRST)
-            print(FIRST, flush=True)
-            getattr(self, FIRST)()
-            seconds += time.monotonic() - self.began
+        self.try_monitoring()
+        for name in [name for name in OPENING if name in names] * openings:
+            print(name, flush=True)
+            getattr(self, name)()
+        names = [name for name in names if name not in OPENING]
+        seconds += time.monotonic() - self.began
         while names and (time.monotonic() < self.began + seconds or (whole_deck and deck)):
             deck = deck or self.random.sample(names, len(names))
             print(deck[-1], flush=True)
@@ -215,7 +221,7 @@ class Faults(Operations):
         self.await_recovery(victims)
 
     def back_up(self, servers):
-        """Then lets them run on, since only a rollback that peers witnessed is promised to be noticed."""
+        """Then lets them run on, so that the copies become old."""
         self.do("kill", servers)
         for server in servers:
             self.cluster.back_up(server)
@@ -264,13 +270,13 @@ class Faults(Operations):
         note(self.directory, action, servers=sorted(servers))
         getattr(self.cluster, action)(servers)
 
-    def damage(self, action, servers):
+    def damage(self, action, servers, along_with=()):
         print(f"{'':8}  {action} {sorted(servers)}", flush=True)
         note(self.directory, action, servers=sorted(servers))
         self.unrepaired.update(servers)
         for server in servers:
             getattr(self.cluster, action)(server)
-        self.do("restart", servers)
+        self.do("restart", [*servers, *along_with])
 
     @contextlib.contextmanager
     def window(self, kind):
@@ -299,7 +305,8 @@ class Faults(Operations):
     def note_exits(self):
         for server in [s for s in self.cluster.pids if not self.cluster.running(s)]:
             print(f"{'':8}  server {server} stopped unasked", flush=True)
-            note(self.directory, "exit", server=server, rotten=server in self.rotten)
+            unreadable = self.may_stop_for_shares and self.cluster.blames_its_shares(server)
+            note(self.directory, "exit", server=server, rotten=server in self.rotten, unreadable=unreadable)
             self.cluster.kill([server])
 
     def revive(self):
@@ -333,5 +340,6 @@ class Faults(Operations):
 NAMES = [
     "kill_leader", "pause_leader", "kill_half_then_the_other", "lose_majority", "kill_all", "wipe", "roll_back",
     "corrupt", "leave_one_holder", "wipe_then_rely_on_them", "kill_all_and_damage", "lose_a_set",
-    "revoke_behind_their_backs", "rolling_restart", "replace_machines", "add_and_drain_a_set", FIRST,
+    "revoke_behind_their_backs", "rolling_restart", "replace_machines", "add_and_drain_a_set", "strike_the_packers",
+    *OPENING,
 ]  # fmt: skip

@@ -3,6 +3,7 @@
 import copy
 import unittest
 
+import aimed_checks
 import bulk_checks
 import checks
 import feature_checks
@@ -13,7 +14,7 @@ from values import digest, value
 
 SIZE = 100
 EXPIRY = {"prefix": "brief/", "seconds": 4}
-FEATURES = [check.__name__ for check in (*feature_checks.CHECKS, *bulk_checks.CHECKS)]
+FEATURES = [check.__name__ for check in (*feature_checks.CHECKS, *bulk_checks.CHECKS, *aimed_checks.CHECKS)]
 
 
 class Story:
