@@ -45,6 +45,16 @@ Uniform reads of 1 GiB with caches of 4 MB, on a busy machine, in µs of the ser
 | always asking the home | 595 / 616 | 661 / 705 |
 | asking while it pays | 522 / 559 / 557 | 545 / 580 / 514 |
 
+## With packers
+
+[Packers](packers.md) make larger packs, so we expected homes to have stopped paying. They have not, since a value that is written under light load still lies in many
+fragments. These are alternating runs on a busy machine, in the servers' CPU-seconds for each GB read:
+
+| | with homes | without |
+|---|---|---|
+| `get-64k` | 3.3 / 3.1 / 3.1 | 3.6 / 3.5 / 3.7 |
+| uniform reads of 512 MiB that eight clients wrote | 4.3 / 4.9 / 4.6 | 6.2 / 7.1 / 6.6 |
+
 ## What else the profile showed
 
 We expected to gain from huge pages, since page faults had been 17%. The allocator already asks for them,

@@ -36,6 +36,42 @@ At 1 Gbit/s there was no difference either. None was kept: the usual wait is lea
 presumably grows by itself until few do. Our first two pairs of runs had shown 14 and 25% fewer bytes, and we nearly believed them. In
 both, the old code ran first, on a machine that was busy or had just been.
 
+Since then, a late gateway is raced against the holders, and its waits count towards the usual wait. That gave gateways and homes one piece of code. We did not
+time it by itself.
+
+## A value that is read once
+
+The figures in this section and the next are from a busy, shared 32-core machine, in alternating runs.
+
+Every value that a server fetched went into its cache, though under `live` and the 64 KiB mix almost none is asked of the same server again. A value is now
+cached at its second miss, as was already so for values with a home. The first read also passes the fragments on without joining them.
+
+| 64 KiB mix, 5,000 writes a second | CPU-seconds a GB | peak memory of a server, last run |
+|---|---|---|
+| new values are cached at once | 48.1 / 53.3 / 51.9 / 46.3 | 419 MiB |
+| at the second miss | 47.7 / 47.6 / 48.2 / 43.4 | 179 MiB |
+| at the second miss, and the gateway is never asked | 50.7 / 53.5 / 47.4 | |
+
+With [packers](packers.md), a 64 KiB value lies in one or two fragments, so asking its gateway gains little there. It stays for the sake of segments. `live` at 400 MB/s
+took 42.1 / 38.7 / 31.2 CPU-seconds a GB with it and 45.3 / 43.8 / 42.8 without, and 128 / 117 / 110 messages a write against 155 / 155 / 171. With eight servers down it also
+spares the decoding: in one pair of runs behind slow links, the median GET took 5.6 ms with it and 10.9 ms without. Older values are still decoded as before.
+
+## Streaming a large segment
+
+A 4 MiB segment was fetched whole, checked, and then sent. A new value of over 1 MiB is now asked of its gateway in chunks of 512 KiB, all at once, and each is passed on as it comes.
+The index has one checksum for the whole value. So the gateway sends a checksum for each chunk, and the reader believes those only if they combine to the one in the index.
+If the gateway stops, the whole value is read from its fragments and checked, and the rest of it is sent.
+
+| `scripts/slow-links 2500 live --rate 150` | largest segments, p50 in ms | their p99 | all segments, p99 |
+|---|---|---|---|
+| whole | 37.6 / 36.9 / 37.1 | 102 / 141 / 128 | 52 / 58 / 57 |
+| streamed | 23.0 / 23.4 / 25.1 | 72 / 98 / 103 | 39 / 42 / 46 |
+
+Over loopback at 400 MB/s we saw no gain, and two of three pairs were worse: the largest segments' p99 was 116 / 99 / 117 ms whole and 148 / 352 / 60 ms streamed. The writes' p99 moved in
+the same way in those runs, so we put that down to the machine's other load.
+
+A value that is read from its fragments is not streamed. They come from K servers at once, and only the whole can be checked against the index.
+
 ## Not waiting twice
 
 A read needs a read index and the bytes. Nearly always the server's own, possibly stale, index

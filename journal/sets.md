@@ -34,7 +34,7 @@ records before they send them on; cuts come after that.
 - **A subscriber's old disk is noticed by its count of appends.** A new incarnation at every start would have been
   simpler, but would fail every large upload that a restart overlapped.
 - **A new value is read straight from its writer,** in any set. Always going through one counterpart in each set would bound
-  connections best, but sends 11.2 bytes for each byte of `live`, not 8.2. So that is done only beyond 256 contacts.
+  connections best, but sends 11.2 bytes for each byte of `live`, not 8.2. So that is done only beyond 256 contacts ([now 1,024](ten-sets.md)).
 - **Nothing about the sets' health is replicated.** A gateway asks a few other sets, and only while its own is unsound.
 
 ## Four sets on separate machines
