@@ -106,6 +106,10 @@ pub trait Service: Send + Sync + 'static {
 /// A value on its way in. Dropping it before [`Upload::finish`] stores nothing.
 #[async_trait]
 pub trait Upload: Send {
+    /// Says that this write is one of many whose latency matters to nobody. It then yields to other
+    /// writes, and waits instead of being shed. Values larger than a pack do so in any case.
+    fn mark_bulk(&mut self) {}
+
     /// Adds the next bytes. Waits while earlier ones are dispersed, so memory stays bounded.
     async fn push(&mut self, bytes: Bytes) -> Result<()>;
 

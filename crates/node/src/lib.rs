@@ -11,9 +11,8 @@
 //! reaches time, disk and network only through `shardwright_host`, so the simulator runs it as is.
 
 mod addresses;
-mod backlog;
+mod admission;
 mod boot;
-mod budget;
 mod chores;
 mod compactor;
 mod context;

@@ -70,6 +70,8 @@ pub struct Settings {
     /// While the requests under way would take longer than this to clear, new ones wait for as
     /// long again at most, and then get `SlowDown`.
     pub backlog_ms: u64,
+    /// Bulk writes are slowed while the set's other writes take longer than this.
+    pub bulk_yield_ms: u64,
 
     /// How many servers of other sets are read from directly. Values on any others take one more trip.
     pub foreign_contacts: u64,
@@ -146,6 +148,7 @@ impl Default for Settings {
             cache_bytes: 192 * MIB,
             recent_bytes: 96 * MIB,
             backlog_ms: 250,
+            bulk_yield_ms: 100,
             foreign_contacts: 1024,
             foreign_idle_ms: 600_000,
             feed_rows: 32_768,
@@ -188,6 +191,8 @@ impl Settings {
             ("write_memory_bytes", self.write_memory_bytes, self.pack_bytes, u32::MAX.into()),
             ("read_memory_bytes", self.read_memory_bytes, self.pack_bytes, u32::MAX.into()),
             ("ballast_bytes", self.ballast_bytes, 0, 128 * MIB),
+            ("backlog_ms", self.backlog_ms, 1, 3_600_000),
+            ("bulk_yield_ms", self.bulk_yield_ms, 1, 3_600_000),
             ("segment_bytes", self.segment_bytes, 1024, 1024 * MIB),
             ("repair_window_bytes", self.repair_window_bytes, 1, 1024 * MIB),
             ("compaction_calm_ms", self.compaction_calm_ms, 0, 3_600_000),
@@ -213,6 +218,10 @@ impl Settings {
 
     pub(crate) fn request_timeout(&self) -> Duration {
         Duration::from_millis(self.request_timeout_ms)
+    }
+
+    pub(crate) fn backlog(&self) -> Duration {
+        Duration::from_millis(self.backlog_ms)
     }
 
     pub(crate) fn ping_interval(&self) -> Duration {

@@ -35,13 +35,16 @@ pub(crate) async fn report(server: Arc<Server>) {
         }
         report.status.waits_for_room = context.room_waits.gravest();
         let lag = context.peers.round_trip().max(server.holder.disk_lag());
-        report.lag_us = lag.as_micros().try_into().unwrap_or(u32::MAX);
+        report.lag_us = micros(lag);
         report.status.strained =
             strain.judge(context.seat.shape, context.host.now(), lag, &peers_lags(context));
         report.demand = server.gateway.measure_demand();
+        let admission = server.gateway.admission();
+        report.write_latency_us = admission.take_foreground_latency().map(micros);
         *report.tally = window.advance(context.host.now(), context.meter.read());
         let index_room = report.index;
         context.peers.ping_in_turn(report, turn);
+        admission.pace(context.peers.write_latencies());
         events.look(&server);
         // Keys go on arriving until the others know that there is no room for them.
         let interval = context.settings.ping_interval();
@@ -52,6 +55,10 @@ pub(crate) async fn report(server: Arc<Server>) {
             None => context.host.tick(interval).await,
         }
     }
+}
+
+fn micros(time: Duration) -> u32 {
+    time.as_micros().try_into().unwrap_or(u32::MAX)
 }
 
 fn peers_lags(context: &Context) -> Vec<(Duration, bool)> {

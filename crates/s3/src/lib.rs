@@ -18,6 +18,7 @@ mod body;
 mod brake;
 mod bucket;
 mod budget;
+mod bulk;
 mod connections;
 mod dispatch;
 mod encoder;

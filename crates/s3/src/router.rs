@@ -31,7 +31,7 @@ use crate::reply::error;
 use crate::reply::{self, Reply};
 use crate::request::{self, Request};
 use crate::supported::Operation;
-use crate::{Limits, Options, hosts, query};
+use crate::{Limits, Options, bulk, hosts, query};
 
 pub struct Router {
     service: Arc<dyn Service>,
@@ -107,6 +107,9 @@ impl Router {
         // A browser that guessed the type could run an upload as a script or a style sheet.
         reply.headers_mut().insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
         counted.answered(&reply, wire.sent_bytes());
+        if wire.sent_bytes() >= bulk::LEAST_BYTES {
+            connection.streak.lock().end(Instant::now());
+        }
         if !wire.drain().await || self.is_closing.load(Ordering::Relaxed) {
             reply.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }

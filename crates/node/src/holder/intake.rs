@@ -13,7 +13,7 @@ use shardwright_store::{Delivery, StoreError};
 use tokio::sync::Notify;
 
 use super::Holder;
-use crate::budget::{Budget, Reservation};
+use crate::admission::{Budget, Reservation};
 use crate::context::{Context, Stop};
 use crate::message::{Purpose, Reply, Room};
 

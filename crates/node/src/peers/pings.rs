@@ -143,6 +143,14 @@ impl Peers {
             .sum()
     }
 
+    /// What the set's live servers have reported as the latencies of their foreground writes.
+    pub(crate) fn write_latencies(&self) -> Vec<Duration> {
+        let latency = |report: &Report, alive: bool| report.write_latency_us.filter(|_| alive);
+        let servers = self.seat.set().servers(self.seat.shape);
+        let latencies_us = servers.filter_map(|server| self.look(server, latency)?);
+        latencies_us.map(|us| Duration::from_micros(us.into())).collect()
+    }
+
     /// One of the peers that pass a test, such as [`Peers::is_fit`], at random.
     pub(crate) fn any(&self, passes: fn(&Peers, ServerId) -> bool) -> Option<ServerId> {
         let found: Vec<_> = self.seat.peers().filter(|&peer| passes(self, peer)).collect();

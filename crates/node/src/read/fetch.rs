@@ -27,8 +27,7 @@ use super::home::HitRate;
 use super::recent::Chunks;
 use super::shelf::{Claim, Shelf};
 use super::strip::{self, Strip};
-use crate::backlog::Backlog;
-use crate::budget::{Budget, Reservation};
+use crate::admission::{Budget, Limiter, Reservation};
 use crate::context::Context;
 use crate::message::Reply;
 use crate::order::Order;
@@ -48,7 +47,7 @@ pub(crate) struct Reader {
     pub(super) order: Order,
     pub(super) cache: Cache,
     pub(super) homes: HitRate,
-    pub(super) backlog: Arc<Backlog>,
+    pub(super) limiter: Arc<Limiter>,
     pub(crate) shelf: Arc<Shelf>,
     rebuilds: Budget,
     pub(super) decodes: Budget,
@@ -73,7 +72,11 @@ impl Reader {
         Reader {
             cache: Cache::new(context.settings.cache_bytes),
             homes: HitRate::default(),
-            backlog: Backlog::new(context.host.clone(), context.settings.backlog_ms),
+            limiter: Limiter::new(
+                &context.host,
+                context.settings.backlog(),
+                context.settings.read_memory_bytes,
+            ),
             shelf: Shelf::new(&context),
             rebuilds: Budget::new(context.host.clone(), REBUILD_BYTES),
             decodes: Budget::new(context.host.clone(), DECODE_BYTES),
@@ -122,8 +125,7 @@ impl Reader {
         memory: Reservation,
     ) -> Result<Option<Claim>> {
         let len = range.len();
-        self.backlog.admit(len, || false).await?;
-        let queued = self.backlog.enter(len);
+        let permit = self.limiter.admit(len).await?.start();
         let pieces = match source {
             Source::Portion => self.fetch_from_set(extent, range).await?,
             Source::Value { gateway } if self.is_worth_caching(extent, gateway) => {
@@ -133,7 +135,7 @@ impl Reader {
             Source::Value { gateway: Some(gateway) }
                 if self.is_worth_streaming(extent, gateway) =>
             {
-                return self.stream(Chunks::ask(self, extent, gateway), memory, queued).await;
+                return self.stream(Chunks::ask(self, extent, gateway), memory, permit).await;
             }
             Source::Value { gateway } => self.fetch_value(extent, gateway).await?,
         };

@@ -88,14 +88,13 @@ impl Reader {
         if let Some(bytes) = self.cache.get(&extent) {
             return responder.reply(Reply::Extent { bytes: bytes.slice(range), was_cached: true });
         }
-        let memory = self.backlog.has_room().then_some(());
-        let Some(memory) = memory.and_then(|()| self.shelf.memory.try_reserve(range.len() as u64))
-        else {
+        let memory = self.shelf.memory.try_reserve(range.len() as u64);
+        let Some((memory, permit)) = memory.zip(self.limiter.try_admit(range.len())) else {
             return responder.reply(Reply::Busy);
         };
-        let (reader, queued) = (self.clone(), self.backlog.enter(range.len()));
+        let reader = self.clone();
         self.context.host.spawn(async move {
-            let (_admitted, context) = ((memory, queued), &reader.context);
+            let (_admitted, context) = ((memory, permit.start()), &reader.context);
             let is_kept = range.len() == extent.len as usize
                 && (reader.is_scattered(&extent) || reader.cache.was_missed_lately(&extent));
             let fetch = reader.fetch_from_set(&extent, range);

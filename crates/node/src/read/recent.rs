@@ -19,8 +19,8 @@ use shardwright_host::Lane;
 
 use super::Reader;
 use super::shelf::Claim;
-use crate::backlog::Queued;
-use crate::budget::Reservation;
+use crate::admission::Permit;
+use crate::admission::Reservation;
 use crate::message::{Reply, Request};
 
 /// A value that fills a pack is streamed in this many chunks.
@@ -87,7 +87,7 @@ impl Reader {
         self: &Arc<Self>,
         mut chunks: Chunks,
         mut memory: Reservation,
-        queued: Queued,
+        permit: Permit,
     ) -> Result<Option<Claim>> {
         let mut left_bytes = chunks.extent.len as usize;
         let first = self.shelve_next(&mut chunks, &mut left_bytes, &mut memory).await?;
@@ -104,7 +104,7 @@ impl Reader {
                 Some(())
             };
             reader.context.host.timeout(reader.context.settings.request_timeout(), rest).await;
-            drop(queued);
+            drop(permit);
         });
         Ok(Some(first))
     }

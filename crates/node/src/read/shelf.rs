@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use shardwright_api::Result;
 use tokio::sync::oneshot;
 
-use crate::budget::{Budget, Reservation};
+use crate::admission::{Budget, Reservation};
 use crate::context::Context;
 
 /// The size of a copy. A connection that has stalled holds two at most, which no budget counts.

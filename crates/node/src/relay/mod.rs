@@ -21,7 +21,7 @@ use tokio::sync::Semaphore;
 
 pub(crate) use self::backlist::Backlist;
 pub(crate) use self::message::{Errand, Follow, Loaded, News, Relayed, Standing, Update};
-use crate::budget::Budget;
+use crate::admission::Budget;
 use crate::context::Context;
 use crate::divergence;
 use crate::message::{Reply, Room};

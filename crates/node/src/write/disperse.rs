@@ -18,7 +18,7 @@ use shardwright_core::set::Excerpt;
 use shardwright_host::Lane;
 
 use super::{Gateway, Loans, RETRY_WAIT, WRITE_OVERHEAD_BYTES};
-use crate::budget::Reservation;
+use crate::admission::Reservation;
 use crate::message::{Purpose, Reply, Request};
 use crate::peers::Responder;
 

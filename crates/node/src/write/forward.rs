@@ -18,8 +18,7 @@ use shardwright_host::{Lane, Moment};
 use super::pack::Parcel;
 use super::packer::Receipt;
 use super::{Gateway, WRITE_OVERHEAD_BYTES};
-use crate::backlog::Queued;
-use crate::budget::Reservation;
+use crate::admission::Reservation;
 use crate::message::{Reply, Request};
 
 /// A packer has this long, and twice the usual time, before its gateway packs the value too.
@@ -65,16 +64,15 @@ impl Gateway {
         &self,
         parcel: Parcel,
         memory: Reservation,
-        queued: Queued,
     ) -> Result<Receipt> {
         let (host, bytes) = (&self.context.host, parcel.value.len() as u64);
         if bytes > self.context.settings.forward_bytes {
-            return self.values.write(parcel, memory, Some(queued)).await;
+            return self.values.write(parcel, memory).await;
         }
         let began = host.now();
         let receipt = match self.next_packer() {
-            Some(packer) => self.forward(packer, parcel, memory, queued).await,
-            None => self.values.write(parcel, memory, Some(queued)).await,
+            Some(packer) => self.forward(packer, parcel, memory).await,
+            None => self.values.write(parcel, memory).await,
         };
         let mut state = self.forwarding.0.lock();
         state.bytes += bytes;
@@ -87,11 +85,10 @@ impl Gateway {
         packer: ServerId,
         mut parcel: Parcel,
         memory: Reservation,
-        queued: Queued,
     ) -> Result<Receipt> {
         let (host, peers) = (&self.context.host, &self.context.peers);
         let Some(ticket) = self.sessions.ticket(self.context.seat.set()).await else {
-            return self.values.write(parcel, memory, Some(queued)).await;
+            return self.values.write(parcel, memory).await;
         };
         let origin = ticket.origin();
         parcel.origin = Some(origin);
@@ -111,7 +108,7 @@ impl Gateway {
                 tokio::select! {
                     biased;
                     Reply::Pack(receipt) = reply, if failure.is_none() => receipt,
-                    packed = self.values.write(parcel, memory, Some(queued)) => match packed {
+                    packed = self.values.write(parcel, memory) => match packed {
                         Ok(receipt) => receipt,
                         Err(error @ Error::Unavailable(_)) => return Err(error),
                         Err(error) => self.cancel(origin).await?.ok_or(error)?,
@@ -132,7 +129,7 @@ impl Gateway {
         let refusal = Parcel { origin: Some(origin), ..Parcel::bare(Action::NoRoom) };
         let unknown = |error: Error| Error::Unavailable(error.to_string());
         let memory = self.bare_memory.reserve(WRITE_OVERHEAD_BYTES).await.map_err(unknown)?;
-        let receipt = self.bare.write(refusal, memory, None).await.map_err(unknown)?;
+        let receipt = self.bare.write(refusal, memory).await.map_err(unknown)?;
         Ok(Some(receipt).filter(|receipt| receipt.result != Err(Refusal::IndexFull)))
     }
 

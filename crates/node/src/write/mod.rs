@@ -39,15 +39,14 @@ use self::forward::Forwarding;
 pub(crate) use self::lending::Loans;
 use self::pack::Packed;
 pub(crate) use self::pack::Parcel;
+use self::packer::Packer;
 pub(crate) use self::packer::Receipt;
-use self::packer::{Packer, Permits};
 use self::placement::Placement;
 pub(crate) use self::recent::RECENT;
 use self::recent::Recent;
 use self::session::{Sessions, Ticket};
 use self::upload::Incoming;
-use crate::backlog::{Backlog, Queued};
-use crate::budget::{Budget, Reservation};
+use crate::admission::{Budget, Reservation, WriteAdmission};
 use crate::context::Context;
 use crate::message::Purpose;
 use crate::order::Order;
@@ -75,8 +74,7 @@ pub(crate) struct Gateway {
     placement: Placement,
     sessions: Arc<Sessions>,
     memory: Budget,
-    /// The values that are not yet covered and ordered.
-    backlog: Arc<Backlog>,
+    admission: WriteAdmission,
     recent: Recent,
     /// What other gateways have lent this server, and the memory for what it borrows.
     loans: Recent,
@@ -102,7 +100,7 @@ impl Gateway {
             placement: Placement::new(),
             sessions: Sessions::start(context, order),
             memory: Budget::new(context.host.clone(), settings.write_memory_bytes),
-            backlog: Backlog::new(context.host.clone(), settings.backlog_ms),
+            admission: WriteAdmission::new(&context.host, settings),
             recent: Recent::new(settings.recent_bytes),
             loans: Recent::new(lending::LOAN_BYTES),
             borrowed: Budget::new(context.host.clone(), lending::BORROWED_BYTES),
@@ -125,6 +123,10 @@ impl Gateway {
         self.sessions.ready().await;
     }
 
+    pub(crate) fn admission(&self) -> &WriteAdmission {
+        &self.admission
+    }
+
     pub(crate) fn memory_bytes(&self) -> u64 {
         self.memory.used_bytes()
     }
@@ -140,15 +142,9 @@ impl Gateway {
     }
 
     /// Performs a write whose value fits in a pack, and keeps the value for its first readers.
-    async fn write(
-        &self,
-        command: Command,
-        value: Bytes,
-        memory: Reservation,
-        queued: Queued,
-    ) -> Result<Position> {
+    async fn write(&self, command: Command, value: Bytes, memory: Reservation) -> Result<Position> {
         let parcel = Parcel::new(Action::Client(command), value.clone());
-        let Receipt { result, pack, offset } = self.pack_somewhere(parcel, memory, queued).await?;
+        let Receipt { result, pack, offset } = self.pack_somewhere(parcel, memory).await?;
         let position = result?;
         self.recent.add(pack, offset, value, self.context.host.now());
         Ok(position)
@@ -156,7 +152,7 @@ impl Gateway {
 
     /// Performs a write that has no value.
     async fn write_bare(&self, command: Command, memory: Reservation) -> Result<Position> {
-        Ok(self.bare.write(Parcel::bare(Action::Client(command)), memory, None).await?.result?)
+        Ok(self.bare.write(Parcel::bare(Action::Client(command)), memory).await?.result?)
     }
 
     pub(crate) async fn execute(&self, command: Command) -> Result<Position> {
@@ -217,7 +213,7 @@ impl Gateway {
         &self,
         Packed { bytes, writes }: Packed,
         purpose: Purpose,
-        mut permits: Option<Permits>,
+        mut window: Option<Reservation>,
     ) -> Result<(PackId, Arc<[Result<Position, Refusal>]>)> {
         let commit = async {
             loop {
@@ -226,16 +222,16 @@ impl Gateway {
                     false => self.place(purpose).await,
                 };
                 let Some(ticket) = self.ticket(set).await else { continue };
-                let (mut packs, mut queued) = (Vec::new(), Vec::new());
+                let mut packs = Vec::new();
                 let id = PackId { batch: ticket.id, number: 0 };
                 if !bytes.is_empty() {
                     let Ok(pack) = self.cover(set, id, &bytes, purpose).await? else { continue };
                     packs.push(pack);
-                    queued = permits.take().map(Permits::covered).unwrap_or_default();
+                    drop(window.take());
                 }
-                // Raft's rounds slow down with load, but an election is not overload.
-                let order = self.order(&ticket, packs, writes.clone());
-                if let Outcome::Applied(results) = self.backlog.linger(queued, order).await? {
+                if let Outcome::Applied(results) =
+                    self.order(&ticket, packs, writes.clone()).await?
+                {
                     return Ok((id, results));
                 }
             }

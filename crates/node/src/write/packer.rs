@@ -19,8 +19,7 @@ use tokio::sync::{Notify, oneshot};
 
 use super::pack::{Packed, Parcel};
 use super::{Gateway, WRITE_OVERHEAD_BYTES};
-use crate::backlog::Queued;
-use crate::budget::Reservation;
+use crate::admission::Reservation;
 use crate::message::{Purpose, Reply};
 use crate::peers::Responder;
 use crate::status;
@@ -36,19 +35,6 @@ pub(crate) struct Receipt {
     pub(super) offset: u32,
 }
 
-/// What a pack holds until it is covered: room to disperse it, and its places in the backlog.
-pub(super) struct Permits {
-    _window: Option<Reservation>,
-    queued: Vec<Queued>,
-}
-
-impl Permits {
-    /// Gives back the room, and returns the places in the backlog.
-    pub(super) fn covered(self) -> Vec<Queued> {
-        self.queued
-    }
-}
-
 #[derive(Default)]
 pub(super) struct Packer {
     waiting: Mutex<VecDeque<Waiting>>,
@@ -57,7 +43,6 @@ pub(super) struct Packer {
 
 struct Waiting {
     parcel: Parcel,
-    queued: Option<Queued>,
     sender: Sender,
     memory: Reservation,
 }
@@ -70,14 +55,9 @@ enum Sender {
 
 impl Packer {
     /// Performs a write of one of this server's own clients.
-    pub(super) async fn write(
-        &self,
-        parcel: Parcel,
-        memory: Reservation,
-        queued: Option<Queued>,
-    ) -> Result<Receipt> {
+    pub(super) async fn write(&self, parcel: Parcel, memory: Reservation) -> Result<Receipt> {
         let (sender, receipt) = oneshot::channel();
-        self.push(Waiting { parcel, queued, sender: Sender::Client(sender), memory });
+        self.push(Waiting { parcel, sender: Sender::Client(sender), memory });
         receipt.await.unwrap_or_else(|_| Err(status::stopping()))
     }
 
@@ -116,7 +96,7 @@ impl Gateway {
         match self.forwarded.try_reserve(len + WRITE_OVERHEAD_BYTES).filter(|_| is_sound) {
             Some(memory) => {
                 let sender = Sender::Gateway(responder);
-                self.values.push(Waiting { parcel, queued: None, sender, memory });
+                self.values.push(Waiting { parcel, sender, memory });
             }
             None => responder.reply(Reply::Refused),
         }
@@ -160,15 +140,13 @@ pub(super) async fn run(gateway: Arc<Gateway>, which: fn(&Gateway) -> &Packer) {
 }
 
 /// Commits writes as one batch, and gives each its receipt.
-async fn commit(gateway: &Gateway, mut writes: Vec<Waiting>, window: Option<Reservation>) {
-    let queued = writes.iter_mut().filter_map(|write| write.queued.take()).collect();
+async fn commit(gateway: &Gateway, writes: Vec<Waiting>, window: Option<Reservation>) {
     let split = |write: Waiting| {
         let len = write.parcel.value.len() as u32;
         (write.parcel, (write.sender, len, write.memory))
     };
     let (parcels, senders): (Vec<_>, Vec<_>) = writes.into_iter().map(split).unzip();
-    let permits = Permits { _window: window, queued };
-    let committed = gateway.commit(Packed::new(parcels), Purpose::Write, Some(permits)).await;
+    let committed = gateway.commit(Packed::new(parcels), Purpose::Write, window).await;
     let mut offset = 0;
     for (at, (sender, len, _memory)) in senders.into_iter().enumerate() {
         let receipt =

@@ -80,7 +80,11 @@ impl<'a> Payload<'a> {
         self.check_size()?;
         let connection = self.connection().clone();
         let mut arriving = Arriving::begin(&connection)?;
+        let is_bulk = connection.streak.lock().begin(Instant::now(), self.declared_bytes);
         let mut upload = service.upload(self.declared_bytes).await.map_err(from_service)?;
+        if is_bulk {
+            upload.mark_bulk();
+        }
         let mut timer = pin!(sleep(FIRST_DAWDLE));
         loop {
             let mut next = pin!(self.next());

@@ -21,6 +21,7 @@ use tokio::time::timeout;
 use crate::Limits;
 use crate::auth::caller::Caller;
 use crate::body::checksum::{Algorithm, Checksums, Verified};
+use crate::bulk;
 use crate::multipart::Slot;
 use crate::object::conditions::{self, Read};
 use crate::object::stored;
@@ -191,6 +192,9 @@ async fn transfer(
         Target::Part(slot) => slot.algorithm,
     });
     let mut upload = service.upload(Some(range.end - range.start)).await.map_err(from_service)?;
+    if range.end - range.start >= bulk::LEAST_BYTES {
+        upload.mark_bulk();
+    }
     while let Some(bytes) = body.try_next().await.map_err(source_failed)? {
         checksums.update(&bytes);
         upload.push(bytes).await.map_err(from_service)?;

@@ -9,6 +9,7 @@ use shardwright_host::Host;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 const WAIT: Duration = Duration::from_millis(1000);
+const RECHECK: Duration = Duration::from_millis(5);
 
 /// Memory that is given back when this is dropped.
 pub(crate) type Reservation = OwnedSemaphorePermit;
@@ -42,9 +43,16 @@ impl Budget {
         self.total_bytes - self.free.available_permits() as u64
     }
 
-    /// Whether less than a third is left.
-    pub(crate) fn is_low(&self) -> bool {
-        (self.free.available_permits() as u64) < self.total_bytes / 3
+    /// Whether more than `percent` of it is in use.
+    pub(crate) fn is_over(&self, percent: u64) -> bool {
+        self.used_bytes() * 100 > self.total_bytes * percent
+    }
+
+    /// It does not join the queue for memory, so it holds up none of those who need more to finish.
+    pub(crate) async fn until_within(&self, percent: u64) {
+        while self.is_over(percent) {
+            self.host.sleep(RECHECK).await;
+        }
     }
 
     pub(crate) fn try_reserve(&self, bytes: u64) -> Option<Reservation> {

@@ -1,0 +1,100 @@
+//! Admission control: which requests start now, which wait, and which get `SlowDown`.
+//!
+//! - A [`Budget`] bounds memory.
+//! - A [`Limiter`] bounds the bytes in flight to what the cluster completes within `backlog_ms`.
+//!   The rest queue. Reads and writes are shed if they have queued for that long again.
+//! - Bulk writes, such as an import's, have a limiter of their own. They queue for as long as it
+//!   takes, with their bodies unread, so that their clients see backpressure and no errors.
+//! - Every gateway's bulk writes go to the same disks and links. So a [`Pacer`] also slows them
+//!   whenever other writes are being delayed anywhere in the set.
+
+mod budget;
+mod limiter;
+mod pacer;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use shardwright_api::{Error, Result};
+use shardwright_host::Host;
+
+pub(crate) use self::budget::{Budget, Reservation};
+pub(crate) use self::limiter::{Limiter, Permit};
+use self::pacer::Pacer;
+use crate::Settings;
+
+/// While more than this much of the memory for writes is in use, slow uploads give theirs back.
+pub(crate) const SCARCE_PERCENT: u64 = 50;
+/// Beyond this, no bulk write is admitted.
+const BULK_PERCENT: u64 = 58;
+/// Beyond this, no upload begins. Uploads reserve as they grow, so if new ones could take the last of
+/// the memory, all would wait for each other with half a value each.
+pub(crate) const LOW_PERCENT: u64 = 67;
+/// How long a bulk write may queue. The pacer lets it through in half of this, so it is reached only
+/// if the cluster has stalled. Most S3 clients wait longer.
+const BULK_TIMEOUT: Duration = Duration::from_secs(25);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Priority {
+    /// Somebody is waiting for this write, as for a live segment.
+    Foreground,
+    /// Only the throughput of many such writes matters.
+    Bulk,
+}
+
+/// Admission control for one gateway's values.
+pub(crate) struct WriteAdmission {
+    host: Host,
+    foreground: Arc<Limiter>,
+    bulk: Arc<Limiter>,
+    pacer: Pacer,
+}
+
+impl WriteAdmission {
+    pub(crate) fn new(host: &Host, settings: &Settings) -> WriteAdmission {
+        let memory_bytes = settings.write_memory_bytes;
+        WriteAdmission {
+            host: host.clone(),
+            foreground: Limiter::new(host, settings.backlog(), memory_bytes / 2),
+            bulk: Limiter::new(host, settings.backlog(), memory_bytes / 3),
+            pacer: Pacer::new(host, Duration::from_millis(settings.bulk_yield_ms)),
+        }
+    }
+
+    /// Waits until `bytes` of a value may be taken into `memory`.
+    pub(crate) async fn admit(
+        &self,
+        priority: Priority,
+        bytes: usize,
+        memory: &Budget,
+    ) -> Result<Permit> {
+        if priority == Priority::Foreground {
+            return self.foreground.admit(bytes).await;
+        }
+        let admit = async {
+            // Only the first in the pacer's queue goes on, so bulk writes are served in order.
+            let _turn = self.pacer.turn(bytes).await;
+            memory.until_within(BULK_PERCENT).await;
+            self.bulk.wait_for(bytes).await
+        };
+        self.host.timeout(BULK_TIMEOUT, admit).await.ok_or(Error::Overloaded)
+    }
+
+    /// A permit for bytes that were admitted earlier, but came too slowly to keep theirs.
+    pub(crate) fn readmit(&self, priority: Priority, bytes: usize) -> Permit {
+        match priority {
+            Priority::Foreground => self.foreground.force(bytes),
+            Priority::Bulk => self.bulk.force(bytes),
+        }
+    }
+
+    /// The latency of the slowest foreground write since the last call, if there was one.
+    pub(crate) fn take_foreground_latency(&self) -> Option<Duration> {
+        self.foreground.take_slowest()
+    }
+
+    /// Adjusts the pace of bulk writes to what each of the set's gateways last reported as that latency.
+    pub(crate) fn pace(&self, latencies: Vec<Duration>) {
+        self.pacer.adjust(latencies);
+    }
+}
