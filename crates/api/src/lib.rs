@@ -123,3 +123,10 @@ pub trait Upload: Send {
     /// Orders `command` (a put, an append or a part) with the bytes pushed so far as its value.
     async fn finish(self: Box<Self>, command: Command) -> Result<Position>;
 }
+
+/// Whether the variable `SHARDWRIGHT_OFF` names a mechanism, for measuring what that gains.
+pub fn is_off(mechanism: &str) -> bool {
+    static OFF: std::sync::LazyLock<String> =
+        std::sync::LazyLock::new(|| std::env::var("SHARDWRIGHT_OFF").unwrap_or_default());
+    OFF.split(',').any(|name| name == mechanism)
+}

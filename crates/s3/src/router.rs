@@ -113,7 +113,7 @@ impl Router {
         if !wire.drain().await || self.is_closing.load(Ordering::Relaxed) {
             reply.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
-        if is_held_back {
+        if is_held_back && !shardwright_api::is_off("brake") {
             sleep_until(began + self.limits.brake_time).await;
         }
         reply

@@ -82,7 +82,7 @@ impl<'a> Payload<'a> {
         let mut arriving = Arriving::begin(&connection)?;
         let is_bulk = connection.streak.lock().begin(Instant::now(), self.declared_bytes);
         let mut upload = service.upload(self.declared_bytes).await.map_err(from_service)?;
-        if is_bulk {
+        if is_bulk && !shardwright_api::is_off("streak") {
             upload.mark_bulk();
         }
         let mut timer = pin!(sleep(FIRST_DAWDLE));
