@@ -226,6 +226,35 @@ async fn uploads_that_are_declared_and_never_sent_do_not_block_other_writes() {
 }
 
 #[tokio::test]
+async fn bursts_of_uploads_that_are_never_sent_get_no_other_write_refused() {
+    let cluster = target().await;
+    let before_bytes = peak_memory_bytes(&cluster);
+    let server = cluster.at(0);
+    // The second size makes bulk writes, which have a queue of their own.
+    for size in [4 * MIB, 8 * MIB] {
+        let head = presigned(&cluster, &format!("PUT /{BUCKET}/never"), size);
+        let unsent = [head.as_bytes(), b"x"];
+        let attack = async {
+            loop {
+                let _open = join_all((0..1000).map(|_| begin(cluster.endpoint(0), &unsent))).await;
+                sleep(Duration::from_millis(900)).await;
+            }
+        };
+        let honest = async {
+            for _ in 0..40 {
+                server.put(BUCKET, "honest", Value::fresh(size / 2 + KIB).bytes()).await.unwrap();
+                sleep(Duration::from_millis(100)).await;
+            }
+        };
+        tokio::select! {
+            () = attack => unreachable!("the attack never ends"),
+            () = honest => {}
+        }
+    }
+    assert_memory_is_bounded(&cluster, before_bytes);
+}
+
+#[tokio::test]
 async fn forged_requests_do_not_keep_the_memory_for_held_bodies() {
     let cluster = target().await;
     let (address, line) = (cluster.endpoint(0), format!("PUT /{BUCKET}/key"));

@@ -1,6 +1,7 @@
 //! The bugs that seeds have found, each told as a script. A seed stops meaning the same run as soon
 //! as the servers change; a story does not.
 
+mod admission;
 mod downloads;
 mod expiry;
 mod found_disks;
