@@ -83,7 +83,7 @@ impl Limiter {
         permit
     }
 
-    /// Counts a request whether or not there is room.
+    /// Counts a request that was admitted earlier and gave its permit back, even if there is no room.
     pub(super) fn force(self: &Arc<Self>, bytes: usize) -> Permit {
         self.enter(&mut self.state.lock(), bytes)
     }

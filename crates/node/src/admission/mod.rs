@@ -7,8 +7,10 @@
 //!   takes, with their bodies unread, so that their clients see backpressure and no errors.
 //! - Every gateway's bulk writes go to the same disks and links. So a [`Pacer`] also slows them
 //!   whenever other writes are being delayed anywhere in the set.
+//! - A [`Buffer`] applies all this to one value as it arrives.
 
 mod budget;
+mod buffer;
 mod limiter;
 mod pacer;
 
@@ -19,23 +21,24 @@ use shardwright_api::{Error, Result};
 use shardwright_host::Host;
 
 pub(crate) use self::budget::{Budget, Reservation};
+pub(crate) use self::buffer::{Buffer, WRITE_OVERHEAD_BYTES};
 pub(crate) use self::limiter::{Limiter, Permit};
 use self::pacer::Pacer;
 use crate::Settings;
 
 /// While more than this much of the memory for writes is in use, slow uploads give theirs back.
-pub(crate) const SCARCE_PERCENT: u64 = 50;
+const SCARCE_PERCENT: u64 = 50;
 /// Beyond this, no bulk write is admitted.
 const BULK_PERCENT: u64 = 58;
 /// Beyond this, no upload begins. Uploads reserve as they grow, so if new ones could take the last of
 /// the memory, all would wait for each other with half a value each.
-pub(crate) const LOW_PERCENT: u64 = 67;
+const LOW_PERCENT: u64 = 67;
 /// How long a bulk write may queue. The pacer lets it through in half of this, so it is reached only
 /// if the cluster has stalled. Most S3 clients wait longer.
 const BULK_TIMEOUT: Duration = Duration::from_secs(25);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Priority {
+enum Priority {
     /// Somebody is waiting for this write, as for a live segment.
     Foreground,
     /// Only the throughput of many such writes matters.
@@ -45,46 +48,50 @@ pub(crate) enum Priority {
 /// Admission control for one gateway's values.
 pub(crate) struct WriteAdmission {
     host: Host,
+    pack_bytes: u64,
+    queue_timeout: Duration,
+    memory: Budget,
     foreground: Arc<Limiter>,
     bulk: Arc<Limiter>,
     pacer: Pacer,
 }
 
 impl WriteAdmission {
-    pub(crate) fn new(host: &Host, settings: &Settings) -> WriteAdmission {
+    pub(crate) fn new(host: &Host, settings: &Settings) -> Arc<WriteAdmission> {
         let memory_bytes = settings.write_memory_bytes;
-        WriteAdmission {
+        Arc::new(WriteAdmission {
             host: host.clone(),
+            pack_bytes: settings.pack_bytes,
+            queue_timeout: settings.backlog(),
+            memory: Budget::new(host.clone(), memory_bytes),
             foreground: Limiter::new(host, settings.backlog(), memory_bytes / 2),
             bulk: Limiter::new(host, settings.backlog(), memory_bytes / 3),
             pacer: Pacer::new(host, Duration::from_millis(settings.bulk_yield_ms)),
-        }
+        })
     }
 
-    /// Waits until `bytes` of a value may be taken into `memory`.
-    pub(crate) async fn admit(
-        &self,
-        priority: Priority,
-        bytes: usize,
-        memory: &Budget,
-    ) -> Result<Permit> {
+    pub(crate) fn memory_bytes(&self) -> u64 {
+        self.memory.used_bytes()
+    }
+
+    /// Waits until `bytes` of a value may be taken in.
+    async fn admit(&self, priority: Priority, bytes: usize) -> Result<Permit> {
         if priority == Priority::Foreground {
             return self.foreground.admit(bytes).await;
         }
         let admit = async {
             // Only the first in the pacer's queue goes on, so bulk writes are served in order.
             let _turn = self.pacer.turn(bytes).await;
-            memory.until_within(BULK_PERCENT).await;
+            self.memory.until_within(BULK_PERCENT).await;
             self.bulk.wait_for(bytes).await
         };
         self.host.timeout(BULK_TIMEOUT, admit).await.ok_or(Error::Overloaded)
     }
 
-    /// A permit for bytes that were admitted earlier, but came too slowly to keep theirs.
-    pub(crate) fn readmit(&self, priority: Priority, bytes: usize) -> Permit {
+    fn limiter(&self, priority: Priority) -> &Arc<Limiter> {
         match priority {
-            Priority::Foreground => self.foreground.force(bytes),
-            Priority::Bulk => self.bulk.force(bytes),
+            Priority::Foreground => &self.foreground,
+            Priority::Bulk => &self.bulk,
         }
     }
 

@@ -46,15 +46,13 @@ pub(crate) use self::recent::RECENT;
 use self::recent::Recent;
 use self::session::{Sessions, Ticket};
 use self::upload::Incoming;
-use crate::admission::{Budget, Reservation, WriteAdmission};
+use crate::admission::{Budget, Reservation, WRITE_OVERHEAD_BYTES, WriteAdmission};
 use crate::context::Context;
 use crate::message::Purpose;
 use crate::order::Order;
 use crate::status;
 
 const RETRY_WAIT: Duration = Duration::from_millis(50);
-/// What a write is taken to cost in memory, apart from its value.
-const WRITE_OVERHEAD_BYTES: u64 = 2048;
 /// The memory for writes without a value.
 const BARE_BYTES: u64 = 32 << 20;
 /// The values and packs that this server may be storing for other gateways at once.
@@ -73,8 +71,7 @@ pub(crate) struct Gateway {
     order: Order,
     placement: Placement,
     sessions: Arc<Sessions>,
-    memory: Budget,
-    admission: WriteAdmission,
+    admission: Arc<WriteAdmission>,
     recent: Recent,
     /// What other gateways have lent this server, and the memory for what it borrows.
     loans: Recent,
@@ -99,7 +96,6 @@ impl Gateway {
             order: order.clone(),
             placement: Placement::new(),
             sessions: Sessions::start(context, order),
-            memory: Budget::new(context.host.clone(), settings.write_memory_bytes),
             admission: WriteAdmission::new(&context.host, settings),
             recent: Recent::new(settings.recent_bytes),
             loans: Recent::new(lending::LOAN_BYTES),
@@ -128,7 +124,7 @@ impl Gateway {
     }
 
     pub(crate) fn memory_bytes(&self) -> u64 {
-        self.memory.used_bytes()
+        self.admission.memory_bytes()
     }
 
     /// Some bytes of a pack that this server has lately written, or been lent.

@@ -2,13 +2,9 @@
 //! becomes a batch of its own, whose packs are dispersed as they fill and ordered by one record.
 //!
 //! So does a value that comes slowly while memory is scarce: it *spills* what it has as a short pack.
-//!
-//! Declaring a size costs a client nothing, so it earns neither memory nor a permit. The buffer grows
-//! in a few large steps as bytes arrive, and all of its capacity is reserved.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -16,42 +12,23 @@ use shardwright_api::{Command, Error, Position, Result, Upload};
 use shardwright_core::ids::{PackId, SetId};
 use shardwright_core::record::{Action, NewPack, Slice, Write};
 use shardwright_core::session::Outcome;
-use shardwright_host::Moment;
 use tokio::sync::oneshot;
 
 use super::session::Ticket;
 use super::{Gateway, Miss, WRITE_OVERHEAD_BYTES};
-use crate::admission::{LOW_PERCENT, Permit, Priority, Reservation, SCARCE_PERCENT};
+use crate::admission::Buffer;
 use crate::message::Purpose;
 use crate::status;
 
 /// How many of a large value's packs may be on their way while the next one fills.
 const PACKS_IN_FLIGHT: usize = 2;
-/// A prompt upload's buffer grows by this factor, so little is copied.
-const GROWTH: usize = 16;
-/// An upload is prompt until it has been filling one pack for this long.
-const PROMPT: Duration = Duration::from_millis(200);
-/// After this long it is slow.
-const SLOW: Duration = Duration::from_secs(1);
 /// A spill is at least one such part of a full pack, and one more for each time that its value has
 /// this many packs. That keeps a value of 5 GiB to about 3,200 extents.
 const SPILL_PARTS: usize = 64;
 
 pub(crate) struct Incoming {
     gateway: Arc<Gateway>,
-    size: Option<u64>,
-    priority: Priority,
-    received_bytes: u64,
-    /// How much of the value has been admitted. That happens a pack at a time.
-    admitted_bytes: u64,
-    /// It is given back early if the client is not prompt.
-    permit: Option<Permit>,
-    /// The capacity of `buffer`, and the overhead of a write.
-    memory: Reservation,
-    /// What has not been sent yet: never more than a pack. It is a copy, since the pieces that
-    /// arrive are slices of much larger buffers.
-    buffer: Vec<u8>,
-    filling_since: Moment,
+    buffer: Buffer,
     large: Option<Large>,
     /// A push has failed or been abandoned, so bytes may be missing.
     is_broken: bool,
@@ -65,27 +42,8 @@ struct Large {
 
 impl Incoming {
     pub(super) async fn new(gateway: Arc<Gateway>, size: Option<u64>) -> Result<Incoming> {
-        let (host, settings) = (&gateway.context.host, &gateway.context.settings);
-        let is_large = size.is_some_and(|size| size > settings.pack_bytes);
-        // A large upload waits for memory when it is admitted, and is not shed.
-        if gateway.memory.is_over(LOW_PERCENT) && !is_large {
-            let relieved =
-                host.timeout(settings.backlog(), gateway.memory.until_within(LOW_PERCENT));
-            relieved.await.ok_or(Error::Overloaded)?;
-        }
-        Ok(Incoming {
-            size,
-            priority: if is_large { Priority::Bulk } else { Priority::Foreground },
-            received_bytes: 0,
-            admitted_bytes: 0,
-            permit: None,
-            memory: gateway.memory.reserve(WRITE_OVERHEAD_BYTES).await?,
-            buffer: Vec::new(),
-            filling_since: host.now(),
-            large: None,
-            is_broken: false,
-            gateway,
-        })
+        let buffer = Buffer::new(gateway.admission.clone(), size).await?;
+        Ok(Incoming { gateway, buffer, large: None, is_broken: false })
     }
 
     async fn take_in(&mut self, mut bytes: &[u8]) -> Result<()> {
@@ -97,82 +55,9 @@ impl Incoming {
             }
             let piece;
             (piece, bytes) = bytes.split_at(bytes.len().min(pack_bytes - self.buffer.len()));
-            self.received_bytes += piece.len() as u64;
-            if self.received_bytes > pack_bytes as u64 {
-                self.priority = Priority::Bulk;
-            }
-            let needed = self.buffer.len() + piece.len();
-            let expected = self.expected_bytes(needed);
-            // Bulk uploads queue for long, so they do it with less in memory.
-            let proof = if self.priority == Priority::Bulk { GROWTH * GROWTH } else { GROWTH };
-            if needed > expected / proof {
-                self.admit(expected, expected - needed).await?;
-            }
-            if needed > self.buffer.capacity() {
-                self.grow(needed, expected).await?;
-            }
-            self.buffer.extend_from_slice(piece);
+            self.buffer.append(piece).await?;
         }
         Ok(())
-    }
-
-    /// The most that the pack being filled will hold, given that `arrived` bytes of it are here.
-    fn expected_bytes(&self, arrived: usize) -> usize {
-        let missing = self.size.unwrap_or(u64::MAX).saturating_sub(self.received_bytes);
-        missing.saturating_add(arrived as u64).min(self.gateway.context.settings.pack_bytes)
-            as usize
-    }
-
-    /// Waits for a permit for a pack of `bytes`, of which `missing` have yet to arrive, unless what
-    /// has arrived was admitted already.
-    async fn admit(&mut self, bytes: usize, missing: usize) -> Result<()> {
-        if self.received_bytes <= self.admitted_bytes {
-            return Ok(());
-        }
-        let (gateway, host) = (&self.gateway, &self.gateway.context.host);
-        let filling_time = host.since(self.filling_since);
-        self.permit = None;
-        self.permit = Some(gateway.admission.admit(self.priority, bytes, &gateway.memory).await?);
-        self.admitted_bytes = self.received_bytes + missing as u64;
-        // The wait was not the client's doing.
-        self.filling_since = host.now() - filling_time;
-        Ok(())
-    }
-
-    async fn grow(&mut self, needed: usize, expected: usize) -> Result<()> {
-        let memory = &self.gateway.memory;
-        // Without a declared size, large steps would leave spare room in a value that is kept as recent.
-        let is_trusted = self.size.is_some() || self.large.is_some();
-        let has_room = self.permit.is_some() || !memory.is_over(SCARCE_PERCENT);
-        let mut capacity = expected;
-        if is_trusted && has_room && self.filling_time() < PROMPT {
-            while capacity / GROWTH >= needed {
-                capacity /= GROWTH;
-            }
-        } else {
-            capacity = (self.buffer.len() * 3 / 2).clamp(needed, expected);
-        }
-        self.memory.merge(memory.reserve((capacity - self.buffer.capacity()) as u64).await?);
-        self.buffer.reserve_exact(capacity - self.buffer.len());
-        Ok(())
-    }
-
-    fn filling_time(&self) -> Duration {
-        self.gateway.context.host.since(self.filling_since)
-    }
-
-    /// Gives back the buffer's spare room.
-    fn shrink(&mut self) {
-        self.buffer.shrink_to_fit();
-        let needed = self.buffer.capacity() + WRITE_OVERHEAD_BYTES as usize;
-        drop(self.memory.split(self.memory.num_permits().saturating_sub(needed)));
-    }
-
-    /// The permit for what is in the buffer, whose time now depends on the cluster alone.
-    async fn start(&mut self) -> Result<Permit> {
-        self.admit(self.buffer.len(), 0).await?;
-        let readmit = || self.gateway.admission.readmit(self.priority, self.buffer.len());
-        Ok(self.permit.take().unwrap_or_else(readmit).start())
     }
 
     fn has_enough_to_spill(&self) -> bool {
@@ -196,16 +81,13 @@ impl Incoming {
             }
         };
         large.settle(PACKS_IN_FLIGHT - 1).await?;
+        let permit = self.buffer.start().await?;
+        let window = gateway.enter_window(self.buffer.len()).await;
         let number = large.packs() as u32;
         let (set, id) = (large.ticket.set, PackId { batch: large.ticket.id, number });
+        let pack = self.buffer.take_pack();
         let (done, covered) = oneshot::channel();
         large.dispersing.push_back(covered);
-        let permit = self.start().await?;
-        // From here on the window accounts for the pack's memory.
-        let window = gateway.enter_window(self.buffer.len()).await;
-        let pack = Bytes::from(std::mem::take(&mut self.buffer));
-        self.shrink();
-        self.filling_since = gateway.context.host.now();
         self.gateway.context.host.spawn(async move {
             let _ = done.send(gateway.in_time(gateway.cover_in(set, id, &pack)).await);
             drop((window, permit));
@@ -215,25 +97,23 @@ impl Incoming {
 
     async fn commit(mut self, command: Command) -> Result<Position> {
         let gateway = self.gateway.clone();
-        if self.large.is_none() {
-            assert_eq!(
-                self.buffer.len() as u64,
-                self.received_bytes,
-                "a small value is all in memory"
-            );
-            if self.buffer.is_empty() {
-                return gateway.write_bare(command, self.memory).await;
-            }
-            let _permit = self.start().await?;
-            return gateway.write(command, self.buffer.into(), self.memory).await;
+        let received_bytes = self.buffer.received_bytes();
+        if received_bytes == 0 {
+            return gateway.write_bare(command, self.buffer.into_value().1).await;
         }
-        if !self.buffer.is_empty() {
+        if self.large.is_none() {
+            let _permit = self.buffer.start().await?;
+            let (value, memory) = self.buffer.into_value();
+            assert_eq!(value.len() as u64, received_bytes, "a small value is all in memory");
+            return gateway.write(command, value, memory).await;
+        }
+        if self.buffer.len() > 0 {
             self.send_pack().await?;
         }
         let mut large = self.large.expect("a pack has been sent");
         large.settle(0).await?;
         let covered_bytes: u64 = large.covered.iter().map(|pack| u64::from(pack.len)).sum();
-        assert_eq!(covered_bytes, self.received_bytes, "every byte is covered before it is ordered");
+        assert_eq!(covered_bytes, received_bytes, "every byte is covered before it is ordered");
         let whole = |(pack, number): (&NewPack, u32)| Slice {
             number,
             offset: 0,
@@ -294,7 +174,7 @@ impl Large {
 #[async_trait]
 impl Upload for Incoming {
     fn mark_bulk(&mut self) {
-        self.priority = Priority::Bulk;
+        self.buffer.mark_bulk();
     }
 
     async fn push(&mut self, bytes: Bytes) -> Result<()> {
@@ -307,23 +187,14 @@ impl Upload for Incoming {
 
     async fn dawdle(&mut self) -> Result<usize> {
         self.check()?;
-        let gateway = self.gateway.clone();
-        let is_scarce = gateway.memory.is_over(SCARCE_PERCENT);
-        let is_slow = self.filling_time() >= SLOW;
-        let is_admitted = self.received_bytes <= self.admitted_bytes;
-        if self.filling_time() >= PROMPT {
-            self.permit = None;
-        }
-        if is_scarce && (is_slow || !is_admitted) {
-            self.shrink();
-        }
-        if !is_slow {
+        if !self.buffer.dawdle() {
             return Ok(0);
         }
-        if is_scarce && self.has_enough_to_spill() {
+        if self.buffer.is_memory_scarce() && self.has_enough_to_spill() {
             tracing::debug!("a slow upload spilled a short pack");
             self.is_broken = true;
-            gateway.in_time(self.send_pack()).await?;
+            self.buffer.admit().await?;
+            self.gateway.clone().in_time(self.send_pack()).await?;
             self.is_broken = false;
         }
         let kept_bytes = if self.has_enough_to_spill() { 0 } else { self.buffer.len() };
@@ -333,7 +204,7 @@ impl Upload for Incoming {
     async fn finish(mut self: Box<Self>, command: Command) -> Result<Position> {
         self.check()?;
         // Before the request's time starts to run, since a bulk write may queue for longer.
-        self.admit(self.buffer.len(), 0).await?;
+        self.buffer.admit().await?;
         self.gateway.clone().in_time(self.commit(command)).await
     }
 }

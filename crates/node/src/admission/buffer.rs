@@ -1,0 +1,183 @@
+//! The part of a value that has arrived and has not been sent on, with its memory and its permit.
+//!
+//! Declaring a size costs a client nothing, so that earns neither. The buffer grows in a few large
+//! steps as bytes arrive, and all of its capacity is reserved. It asks for a permit just before the
+//! last step, when most of the body is still unread.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use shardwright_api::{Error, Result};
+use shardwright_host::Moment;
+
+use super::{LOW_PERCENT, Permit, Priority, Reservation, SCARCE_PERCENT, WriteAdmission};
+
+/// What a write is taken to cost in memory, apart from its value.
+pub(crate) const WRITE_OVERHEAD_BYTES: u64 = 2048;
+/// The buffer of a prompt upload grows by this factor, so little is copied.
+const GROWTH: usize = 16;
+/// An upload is prompt until it has been filling one pack for this long.
+const PROMPT: Duration = Duration::from_millis(200);
+/// After this long it is slow.
+const SLOW: Duration = Duration::from_secs(1);
+
+pub(crate) struct Buffer {
+    admission: Arc<WriteAdmission>,
+    size: Option<u64>,
+    priority: Priority,
+    /// Never more than a pack. It is a copy, since the pieces that arrive are slices of larger buffers.
+    bytes: Vec<u8>,
+    /// The capacity of `bytes`, and the overhead of a write.
+    memory: Reservation,
+    /// The length of the value so far.
+    received_bytes: u64,
+    /// How much of the value has been admitted, which happens a pack at a time.
+    admitted_bytes: u64,
+    /// It is given back early if the client is not prompt.
+    permit: Option<Permit>,
+    filling_since: Moment,
+}
+
+impl Buffer {
+    /// An empty buffer for a value, whose `size` the client may have declared.
+    pub(crate) async fn new(admission: Arc<WriteAdmission>, size: Option<u64>) -> Result<Buffer> {
+        let WriteAdmission { host, memory, .. } = &*admission;
+        let is_large = size.is_some_and(|size| size > admission.pack_bytes);
+        // A large value is not shed. It waits for memory when it is admitted.
+        if memory.is_over(LOW_PERCENT) && !is_large {
+            let relieved = host.timeout(admission.queue_timeout, memory.until_within(LOW_PERCENT));
+            relieved.await.ok_or(Error::Overloaded)?;
+        }
+        Ok(Buffer {
+            size,
+            priority: if is_large { Priority::Bulk } else { Priority::Foreground },
+            bytes: Vec::new(),
+            memory: memory.reserve(WRITE_OVERHEAD_BYTES).await?,
+            received_bytes: 0,
+            admitted_bytes: 0,
+            permit: None,
+            filling_since: host.now(),
+            admission,
+        })
+    }
+
+    pub(crate) fn len(&self) -> usize {
+        self.bytes.len()
+    }
+
+    pub(crate) fn received_bytes(&self) -> u64 {
+        self.received_bytes
+    }
+
+    pub(crate) fn mark_bulk(&mut self) {
+        self.priority = Priority::Bulk;
+    }
+
+    /// Adds bytes, which must fit in the pack that is being filled. Waits for admission and memory.
+    pub(crate) async fn append(&mut self, piece: &[u8]) -> Result<()> {
+        self.received_bytes += piece.len() as u64;
+        if self.received_bytes > self.admission.pack_bytes {
+            self.mark_bulk();
+        }
+        let needed = self.len() + piece.len();
+        let unsent = self.size.unwrap_or(u64::MAX).saturating_sub(self.received_bytes);
+        let expected = unsent.saturating_add(needed as u64).min(self.admission.pack_bytes) as usize;
+        // Bulk writes can queue for long and in great numbers, so they ask one step earlier.
+        let part = if self.priority == Priority::Bulk { GROWTH * GROWTH } else { GROWTH };
+        if needed > expected / part {
+            self.admit_with(needed, expected - needed).await?;
+        }
+        if needed > self.bytes.capacity() {
+            let capacity = self.next_capacity(needed, expected);
+            let growth = capacity - self.bytes.capacity();
+            self.memory.merge(self.admission.memory.reserve(growth as u64).await?);
+            self.bytes.reserve_exact(capacity - self.len());
+        }
+        self.bytes.extend_from_slice(piece);
+        Ok(())
+    }
+
+    /// Waits until all that has arrived is admitted.
+    pub(crate) async fn admit(&mut self) -> Result<()> {
+        self.admit_with(self.len(), 0).await
+    }
+
+    /// The same, for a pack of which some bytes have `arrived` and some are `missing`.
+    async fn admit_with(&mut self, arrived: usize, missing: usize) -> Result<()> {
+        if self.is_admitted() {
+            return Ok(());
+        }
+        let filling_time = self.filling_time();
+        self.permit = None;
+        self.permit = Some(self.admission.admit(self.priority, arrived + missing).await?);
+        self.admitted_bytes = self.received_bytes + missing as u64;
+        // The wait was not the client's doing.
+        self.filling_since = self.admission.host.now() - filling_time;
+        Ok(())
+    }
+
+    fn is_admitted(&self) -> bool {
+        self.received_bytes <= self.admitted_bytes
+    }
+
+    fn next_capacity(&self, needed: usize, expected: usize) -> usize {
+        // A short value of undeclared size would keep its spare room for as long as it is recent.
+        let will_fill = self.size.is_some() || self.received_bytes > self.admission.pack_bytes;
+        let has_room = self.permit.is_some() || !self.is_memory_scarce();
+        if !will_fill || !has_room || self.filling_time() >= PROMPT {
+            return (self.len() * 3 / 2).clamp(needed, expected);
+        }
+        let mut capacity = expected;
+        while capacity / GROWTH >= needed {
+            capacity /= GROWTH;
+        }
+        capacity
+    }
+
+    /// Gives back what a client that keeps us waiting should not have. Says whether it is slow.
+    pub(crate) fn dawdle(&mut self) -> bool {
+        let is_slow = self.filling_time() >= SLOW;
+        if self.filling_time() >= PROMPT {
+            self.permit = None;
+        }
+        if self.is_memory_scarce() && (is_slow || !self.is_admitted()) {
+            self.bytes.shrink_to_fit();
+            self.release_spare_memory();
+        }
+        is_slow
+    }
+
+    pub(crate) fn is_memory_scarce(&self) -> bool {
+        self.admission.memory.is_over(SCARCE_PERCENT)
+    }
+
+    /// The permit for what has arrived, whose time from now on depends on the cluster alone.
+    pub(crate) async fn start(&mut self) -> Result<Permit> {
+        self.admit().await?;
+        let permit = self.permit.take();
+        let readmit = || self.admission.limiter(self.priority).force(self.len());
+        Ok(permit.unwrap_or_else(readmit).start())
+    }
+
+    /// Takes out a pack of a large value. From then on the caller accounts for its memory.
+    pub(crate) fn take_pack(&mut self) -> Bytes {
+        let pack = std::mem::take(&mut self.bytes);
+        self.release_spare_memory();
+        self.filling_since = self.admission.host.now();
+        pack.into()
+    }
+
+    pub(crate) fn into_value(self) -> (Bytes, Reservation) {
+        (self.bytes.into(), self.memory)
+    }
+
+    fn filling_time(&self) -> Duration {
+        self.admission.host.since(self.filling_since)
+    }
+
+    fn release_spare_memory(&mut self) {
+        let needed = self.bytes.capacity() + WRITE_OVERHEAD_BYTES as usize;
+        drop(self.memory.split(self.memory.num_permits().saturating_sub(needed)));
+    }
+}
