@@ -10,7 +10,8 @@ use tokio::time::Instant;
 
 /// Smaller writes are never bulk.
 pub const LEAST_BYTES: u64 = 768 << 10;
-/// An upload that begins this soon after the last one ended follows it back to back.
+/// An upload follows the last back to back if the rest between them exceeds by less than this the
+/// time that the last waited for the server.
 const GAP: Duration = Duration::from_millis(250);
 /// A connection is bulk after this many such uploads, which is more than an encoder has to catch up on.
 const STREAK: u8 = 6;
@@ -20,33 +21,35 @@ const STREAK: u8 = 6;
 pub struct Streak {
     /// It rises with each large upload that follows back to back, and falls with each that does not.
     score: u8,
-    /// When the last upload began and ended.
-    last: Option<(Instant, Instant)>,
+    /// When the last large upload was answered, and how long it had waited for the server.
+    last: Option<(Instant, Duration)>,
+    /// When the upload under way would have begun, had its client taken no time to send it.
+    waiting_since: Option<Instant>,
 }
 
 impl Streak {
     /// Notes that an upload begins, and says whether it is bulk. One of unknown size is not, since
     /// an encoder may send a segment while it makes it, and so never rest.
     pub fn begin(&mut self, now: Instant, size: Option<u64>) -> bool {
-        let follows = self.last.is_some_and(|(began, ended)| {
-            // An importer that spreads its writes over servers rests longer when it has been slowed.
-            let gap = if self.score >= STREAK { GAP + 2 * (ended - began) } else { GAP };
-            now < ended + gap
-        });
+        // An importer that takes servers in turn rests longer on each once it has been slowed.
+        let factor = if self.score >= STREAK { 3 } else { 1 };
+        let follows = self.last.is_some_and(|(at, waited)| now < at + GAP + factor * waited);
         self.score = match size {
             Some(LEAST_BYTES..) if follows => (self.score + 1).min(2 * STREAK),
             Some(LEAST_BYTES..) => self.score.saturating_sub(1),
             _ => 0,
         };
-        self.last = Some((now, now));
         self.score >= STREAK
     }
 
-    /// Notes that a large upload has been answered.
-    pub fn end(&mut self, now: Instant) {
-        if let Some((_, ended)) = &mut self.last {
-            *ended = now;
-        }
+    /// Notes that some of the body has been taken in, and that it has so far `waited` this long for the server.
+    pub fn received(&mut self, now: Instant, waited: Duration) {
+        self.waiting_since = Some(now - waited);
+    }
+
+    /// Notes that a request with a large body has been answered.
+    pub fn answered(&mut self, now: Instant) {
+        self.last = Some((now, self.waiting_since.take().map_or(Duration::ZERO, |at| now - at)));
     }
 }
 
@@ -63,8 +66,9 @@ mod tests {
             is_bulk = false;
             for &size in sizes {
                 is_bulk |= streak.begin(now, size);
+                streak.received(now, Duration::ZERO);
                 now += Duration::from_millis(100);
-                streak.end(now);
+                streak.answered(now);
             }
             now += Duration::from_millis(rest_ms);
         }

@@ -108,7 +108,7 @@ impl Router {
         reply.headers_mut().insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
         counted.answered(&reply, wire.sent_bytes());
         if wire.sent_bytes() >= bulk::LEAST_BYTES {
-            connection.streak.lock().end(Instant::now());
+            connection.streak.lock().answered(Instant::now());
         }
         if !wire.drain().await || self.is_closing.load(Ordering::Relaxed) {
             reply.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));

@@ -34,6 +34,8 @@ struct State {
     /// The bytes of all the requests that have ever been started and have ended.
     delivered_bytes: u64,
     slowest: Option<Duration>,
+    /// When a request was last shed.
+    shed_at: Option<Moment>,
     /// Oldest first.
     queue: BTreeMap<u64, Waiter>,
     next_id: u64,
@@ -65,8 +67,12 @@ impl Limiter {
         if let Some(permit) = self.try_admit(bytes) {
             return Ok(permit);
         }
-        let target = self.state.lock().target;
-        self.host.timeout(target, self.wait_for(bytes)).await.ok_or(Error::Overloaded)
+        let timeout = self.state.lock().queue_timeout(self.host.now());
+        let permit = self.host.timeout(timeout, self.wait_for(bytes)).await;
+        permit.ok_or_else(|| {
+            self.state.lock().shed_at = Some(self.host.now());
+            Error::Overloaded
+        })
     }
 
     pub(crate) fn try_admit(self: &Arc<Self>, bytes: usize) -> Option<Permit> {
@@ -137,6 +143,7 @@ impl State {
             in_flight_bytes: 0,
             delivered_bytes: 0,
             slowest: None,
+            shed_at: None,
             queue: BTreeMap::new(),
             next_id: 0,
         }
@@ -145,6 +152,15 @@ impl State {
     /// The last request may overshoot the limit, so that large ones are not starved by small ones.
     fn has_room(&self) -> bool {
         self.in_flight_bytes < self.limit_bytes
+    }
+
+    fn queue_timeout(&self, now: Moment) -> Duration {
+        let is_overloaded = self.shed_at.is_some_and(|at| now < at + self.target);
+        if is_overloaded && !shardwright_api::is_off("codel") {
+            self.target / 10
+        } else {
+            self.target
+        }
     }
 
     fn enqueue(&mut self, waiter: Waiter) -> u64 {

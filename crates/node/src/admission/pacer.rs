@@ -69,6 +69,8 @@ impl Pacer {
         self.waiting.fetch_add(1, Ordering::Relaxed);
         let _waiting = Waiting(&self.waiting);
         let head = self.queue.lock().await;
+        // Gateways that kept in step would all send at once.
+        let bytes = bytes / 2 + self.host.random() as usize % (bytes + 1);
         loop {
             let waiting = self.waiting.load(Ordering::Relaxed);
             let wait = self.state.lock().try_pass(self.host.now(), bytes, waiting);

@@ -85,6 +85,7 @@ impl<'a> Payload<'a> {
         if is_bulk && !shardwright_api::is_off("streak") {
             upload.mark_bulk();
         }
+        let mut waited = Duration::ZERO;
         let mut timer = pin!(sleep(FIRST_DAWDLE));
         loop {
             let mut next = pin!(self.next());
@@ -97,7 +98,12 @@ impl<'a> Payload<'a> {
                 timer.as_mut().reset(Instant::now() + DAWDLE);
             };
             let Some(bytes) = bytes else { break };
-            upload.push(bytes).await.map_err(from_service)?;
+            let pushed_at = Instant::now();
+            let pushed = upload.push(bytes).await;
+            let now = Instant::now();
+            waited += now - pushed_at;
+            connection.streak.lock().received(now, waited);
+            pushed.map_err(from_service)?;
         }
         Ok((upload, self.verify()?))
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join_all, select};
 use shardwright_api::{Command, Condition, Error, Key, Position, Result, Service};
 use shardwright_node::Settings;
 
@@ -66,11 +66,7 @@ fn an_import_yields_to_the_writes_of_another_gateway_for_as_long_as_they_last() 
             cluster.sleep(Duration::from_secs(3)).await;
             import(&cluster).await
         };
-        let beside = tokio::select! {
-            biased;
-            () = foreground => unreachable!("it never ends"),
-            beside = beside => beside,
-        };
+        let beside = select(Box::pin(beside), Box::pin(foreground)).await.factor_first().0;
         cluster.sleep(Duration::from_secs(4)).await;
         let alone = import(&cluster).await;
         assert!(beside > Duration::from_secs(3), "beside other writes it took {beside:?}");
