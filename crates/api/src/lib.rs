@@ -39,6 +39,12 @@ pub trait Service: Send + Sync + 'static {
     /// server refuses early. `size` is the value's length, if the client declared one.
     async fn upload(&self, size: Option<u64>) -> Result<Box<dyn Upload>>;
 
+    /// The same for one of many writes whose latency matters to nobody. It yields to other writes, and
+    /// waits instead of being shed. Values larger than a pack do so in any case.
+    async fn upload_bulk(&self, size: Option<u64>) -> Result<Box<dyn Upload>> {
+        self.upload(size).await
+    }
+
     /// Performs a write that carries no value.
     async fn execute(&self, command: Command) -> Result<Position>;
 
@@ -106,10 +112,6 @@ pub trait Service: Send + Sync + 'static {
 /// A value on its way in. Dropping it before [`Upload::finish`] stores nothing.
 #[async_trait]
 pub trait Upload: Send {
-    /// Says that this write is one of many whose latency matters to nobody. It then yields to other
-    /// writes, and waits instead of being shed. Values larger than a pack do so in any case.
-    fn mark_bulk(&mut self) {}
-
     /// Adds the next bytes. Waits while earlier ones are dispersed, so memory stays bounded.
     async fn push(&mut self, bytes: Bytes) -> Result<()>;
 
@@ -122,11 +124,4 @@ pub trait Upload: Send {
 
     /// Orders `command` (a put, an append or a part) with the bytes pushed so far as its value.
     async fn finish(self: Box<Self>, command: Command) -> Result<Position>;
-}
-
-/// Whether the variable `SHARDWRIGHT_OFF` names a mechanism, for measuring what that gains.
-pub fn is_off(mechanism: &str) -> bool {
-    static OFF: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("SHARDWRIGHT_OFF").unwrap_or_default());
-    OFF.split(',').any(|name| name == mechanism)
 }

@@ -13,6 +13,7 @@ use shardwright_api::{
 };
 use shardwright_core::record::Action;
 
+use crate::admission::Priority;
 use crate::server::Server;
 use crate::{Node, status, survey};
 
@@ -52,7 +53,11 @@ impl Node {
 #[async_trait]
 impl Service for Node {
     async fn upload(&self, size: Option<u64>) -> Result<Box<dyn Upload>> {
-        self.serve(async |server| Ok(Box::new(server.gateway.upload(size).await?) as _)).await
+        self.serve(async |server| server.gateway.upload(size, Priority::Foreground).await).await
+    }
+
+    async fn upload_bulk(&self, size: Option<u64>) -> Result<Box<dyn Upload>> {
+        self.serve(async |server| server.gateway.upload(size, Priority::Bulk).await).await
     }
 
     async fn execute(&self, command: Command) -> Result<Position> {

@@ -148,7 +148,7 @@ impl Default for Settings {
             cache_bytes: 192 * MIB,
             recent_bytes: 96 * MIB,
             backlog_ms: 250,
-            bulk_yield_ms: 100,
+            bulk_yield_ms: 125,
             foreign_contacts: 1024,
             foreign_idle_ms: 600_000,
             feed_rows: 32_768,

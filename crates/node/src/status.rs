@@ -37,17 +37,14 @@ pub(crate) async fn report(server: Arc<Server>) {
         let lag = context.peers.round_trip().max(server.holder.disk_lag());
         report.lag_us = micros(lag);
         report.status.strained =
-            strain.judge(context.seat.shape, context.host.now(), lag, &peers_lags(context))
-                && !shardwright_api::is_off("strain");
+            strain.judge(context.seat.shape, context.host.now(), lag, &peers_lags(context));
         report.demand = server.gateway.measure_demand();
         let admission = server.gateway.admission();
         report.write_latency_us = admission.take_foreground_latency().map(micros);
         *report.tally = window.advance(context.host.now(), context.meter.read());
         let index_room = report.index;
         context.peers.ping_in_turn(report, turn);
-        if !shardwright_api::is_off("pacer") {
-            admission.pace(context.peers.write_latencies());
-        }
+        admission.pace(context.peers.write_latencies());
         events.look(&server);
         // Keys go on arriving until the others know that there is no room for them.
         let interval = context.settings.ping_interval();

@@ -15,7 +15,6 @@
 
 mod auth;
 mod body;
-mod brake;
 mod bucket;
 mod budget;
 mod bulk;
@@ -75,9 +74,6 @@ pub struct Limits {
     pub stall_timeout: Duration,
     /// How long to go on discarding a refused request, so that its sender sees the answer.
     pub drain_timeout: Duration,
-    /// How long `SlowDown` is held back in a storm of retries. It is under the second after which
-    /// impatient clients hang up and send again anyway.
-    pub brake_time: Duration,
     /// A copy that takes longer than this is answered with 200, and a space as often, until it ends.
     pub keep_alive_time: Duration,
     /// The size of a value or of a part.
@@ -96,7 +92,6 @@ impl Default for Limits {
             header_timeout: Duration::from_secs(60),
             stall_timeout: Duration::from_secs(30),
             drain_timeout: Duration::from_secs(10),
-            brake_time: Duration::from_millis(700),
             keep_alive_time: Duration::from_secs(5),
             value_bytes: 5 << 30,
             held_body_bytes: 64 << 20,

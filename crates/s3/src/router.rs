@@ -10,18 +10,18 @@ use hyper::Method;
 use hyper::body::Incoming;
 use hyper::header::{AUTHORIZATION, CONNECTION, HeaderValue, X_CONTENT_TYPE_OPTIONS};
 use hyper::http::request::Parts;
-use s3s::{S3ErrorCode, S3Result, s3_error};
+use s3s::{S3Result, s3_error};
 use serde_json::json;
 use shardwright_api::Service;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::Instant;
 
 use crate::auth::access;
 use crate::auth::caller::{Identified, Identifier};
 use crate::body::payload::Payload;
 use crate::body::wire::Wire;
-use crate::brake::Brake;
 use crate::bucket::config;
 use crate::budget::documents::{self, STATUS_BYTES};
+use crate::bulk::Streak;
 use crate::connections::Connection;
 use crate::dispatch::Dispatcher;
 use crate::encoder::Encoders;
@@ -39,7 +39,6 @@ pub struct Router {
     identifier: Identifier,
     dispatcher: Dispatcher,
     encoders: Encoders,
-    brake: Brake,
     monitor: Monitor,
     pub requests: Requests,
     is_closing: Arc<AtomicBool>,
@@ -58,7 +57,6 @@ impl Router {
             identifier,
             dispatcher,
             encoders: Encoders::default(),
-            brake: Brake::new(),
             monitor: options.monitor,
             requests: Requests::new(),
             is_closing,
@@ -89,16 +87,6 @@ impl Router {
         let began = Instant::now();
         let mut counted = self.requests.begin(self.service.meter(), began);
         let outcome = self.route(&mut head, &mut wire, &mut counted.kind).await;
-        let is_held_back = match &outcome {
-            Ok(_) => {
-                self.brake.note_served(wire.sent_bytes());
-                false
-            }
-            Err(failure) => {
-                *failure.code() == S3ErrorCode::SlowDown
-                    && self.brake.note_refused(wire.sent_bytes())
-            }
-        };
         let mut reply = outcome.unwrap_or_else(|failure| {
             counted.refused(&failure);
             error::answer(&head, failure)
@@ -109,12 +97,11 @@ impl Router {
         counted.answered(&reply, wire.sent_bytes());
         if wire.sent_bytes() >= bulk::LEAST_BYTES {
             connection.streak.lock().answered(Instant::now());
+        } else if head.method == Method::GET {
+            *connection.streak.lock() = Streak::default();
         }
         if !wire.drain().await || self.is_closing.load(Ordering::Relaxed) {
             reply.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
-        }
-        if is_held_back && !shardwright_api::is_off("brake") {
-            sleep_until(began + self.limits.brake_time).await;
         }
         reply
     }

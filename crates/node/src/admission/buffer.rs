@@ -8,10 +8,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use shardwright_api::{Error, Result};
+use shardwright_api::Result;
 use shardwright_host::Moment;
 
-use super::{LOW_PERCENT, Permit, Priority, Reservation, SCARCE_PERCENT, WriteAdmission};
+use super::{Permit, Priority, Reservation, SCARCE_PERCENT, WriteAdmission};
 
 /// What a write is taken to cost in memory, apart from its value.
 pub(crate) const WRITE_OVERHEAD_BYTES: u64 = 2048;
@@ -41,17 +41,20 @@ pub(crate) struct Buffer {
 
 impl Buffer {
     /// An empty buffer for a value, whose `size` the client may have declared.
-    pub(crate) async fn new(admission: Arc<WriteAdmission>, size: Option<u64>) -> Result<Buffer> {
+    pub(crate) async fn new(
+        admission: Arc<WriteAdmission>,
+        size: Option<u64>,
+        priority: Priority,
+    ) -> Result<Buffer> {
         let WriteAdmission { host, memory, .. } = &*admission;
         let is_large = size.is_some_and(|size| size > admission.pack_bytes);
-        // A large value is not shed. It waits for memory when it is admitted.
-        if memory.is_over(LOW_PERCENT) && !is_large {
-            let relieved = host.timeout(admission.queue_timeout, memory.until_within(LOW_PERCENT));
-            relieved.await.ok_or(Error::Overloaded)?;
+        let priority = if is_large { Priority::Bulk } else { priority };
+        if priority == Priority::Foreground {
+            admission.shed_if_overloaded().await?;
         }
         Ok(Buffer {
             size,
-            priority: if is_large { Priority::Bulk } else { Priority::Foreground },
+            priority,
             bytes: Vec::new(),
             memory: memory.reserve(WRITE_OVERHEAD_BYTES).await?,
             received_bytes: 0,
@@ -70,15 +73,11 @@ impl Buffer {
         self.received_bytes
     }
 
-    pub(crate) fn mark_bulk(&mut self) {
-        self.priority = Priority::Bulk;
-    }
-
     /// Adds bytes, which must fit in the pack that is being filled. Waits for admission and memory.
     pub(crate) async fn append(&mut self, piece: &[u8]) -> Result<()> {
         self.received_bytes += piece.len() as u64;
         if self.received_bytes > self.admission.pack_bytes {
-            self.mark_bulk();
+            self.priority = Priority::Bulk;
         }
         let needed = self.len() + piece.len();
         let unsent = self.size.unwrap_or(u64::MAX).saturating_sub(self.received_bytes);

@@ -4,8 +4,8 @@
 //! request takes longer than the target, the limit becomes what was delivered in the target's time
 //! (Little's law). Requests that are quicker raise it again, so it binds only under overload.
 //!
-//! The queue is first in, first out while it is short, which is fair to a burst. Once it stands, the
-//! newest go first: the oldest are about to be shed, and their clients may have given up.
+//! A request may queue for the target's time, which absorbs a burst. Once one has been shed, the queue
+//! only adds delay, so others wait a tenth as long until the shedding stops (as in CoDel).
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -42,7 +42,6 @@ struct State {
 }
 
 struct Waiter {
-    since: Moment,
     bytes: u64,
     admitted: oneshot::Sender<()>,
 }
@@ -62,7 +61,7 @@ impl Limiter {
         Arc::new(Limiter { host: host.clone(), state: Mutex::new(State::new(target, most_bytes)) })
     }
 
-    /// Admits a request, or sheds it once it has queued for the target's time.
+    /// Admits a request, or sheds it once it has queued for too long.
     pub(crate) async fn admit(self: &Arc<Self>, bytes: usize) -> Result<Permit> {
         if let Some(permit) = self.try_admit(bytes) {
             return Ok(permit);
@@ -81,9 +80,12 @@ impl Limiter {
     }
 
     pub(super) async fn wait_for(self: &Arc<Self>, bytes: usize) -> Permit {
+        if let Some(permit) = self.try_admit(bytes) {
+            return permit;
+        }
         let (admitted, is_admitted) = oneshot::channel();
         let bytes = weight(bytes);
-        let id = self.state.lock().enqueue(Waiter { since: self.host.now(), bytes, admitted });
+        let id = self.state.lock().enqueue(Waiter { bytes, admitted });
         let permit = Permit { limiter: self.clone(), id: Some(id), bytes, start: None };
         is_admitted.await.expect("a waiter leaves the queue only with its permit or an answer");
         permit
@@ -129,7 +131,7 @@ impl Drop for Permit {
             state.adjust(self.bytes, now.saturating_sub(started_at), delivered_before);
         }
         state.in_flight_bytes -= self.bytes;
-        state.admit_waiters(now);
+        state.admit_waiters();
     }
 }
 
@@ -156,28 +158,20 @@ impl State {
 
     fn queue_timeout(&self, now: Moment) -> Duration {
         let is_overloaded = self.shed_at.is_some_and(|at| now < at + self.target);
-        if is_overloaded && !shardwright_api::is_off("codel") {
-            self.target / 10
-        } else {
-            self.target
-        }
+        if is_overloaded { self.target / 10 } else { self.target }
     }
 
     fn enqueue(&mut self, waiter: Waiter) -> u64 {
-        let now = waiter.since;
         self.next_id += 1;
         self.queue.insert(self.next_id, waiter);
-        self.admit_waiters(now);
+        self.admit_waiters();
         self.next_id
     }
 
-    fn admit_waiters(&mut self, now: Moment) {
+    fn admit_waiters(&mut self) {
         while self.has_room()
-            && let Some((_, oldest)) = self.queue.first_key_value()
+            && let Some((_, waiter)) = self.queue.pop_first()
         {
-            let is_standing = now > oldest.since + self.target / 2;
-            let next = if is_standing { self.queue.pop_last() } else { self.queue.pop_first() };
-            let (_, waiter) = next.expect("the queue is not empty");
             self.in_flight_bytes += waiter.bytes;
             // If it has just given up, dropping its permit takes the bytes out again.
             waiter.admitted.send(()).ok();
@@ -231,7 +225,7 @@ mod tests {
                 if let Some((arrived_at, started_at, delivered_before)) = in_flight.pop_front() {
                     state.adjust(BYTES, now - started_at, delivered_before);
                     state.in_flight_bytes -= BYTES;
-                    state.admit_waiters(now);
+                    state.admit_waiters();
                     outcome.completed += 1;
                     outcome.slowest = outcome.slowest.max(now - arrived_at);
                 }
@@ -239,13 +233,14 @@ mod tests {
                 while due >= 1.0 {
                     due -= 1.0;
                     let (admitted, is_admitted) = oneshot::channel();
-                    let id = state.enqueue(Waiter { since: now, bytes: BYTES, admitted });
-                    waiting.push((id, now, is_admitted));
+                    let id = state.enqueue(Waiter { bytes: BYTES, admitted });
+                    waiting.push((id, now, now + state.queue_timeout(now), is_admitted));
                 }
-                waiting.retain_mut(|(id, arrived_at, is_admitted)| {
+                waiting.retain_mut(|(id, arrived_at, deadline, is_admitted)| {
                     if is_admitted.try_recv().is_ok() {
                         in_flight.push_back((*arrived_at, now, state.delivered_bytes));
-                    } else if now >= *arrived_at + TARGET {
+                    } else if now >= *deadline {
+                        state.shed_at = Some(now);
                         state.queue.remove(id);
                         outcome.shed += 1;
                     }

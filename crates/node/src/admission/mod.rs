@@ -38,7 +38,7 @@ const LOW_PERCENT: u64 = 67;
 const BULK_TIMEOUT: Duration = Duration::from_secs(25);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Priority {
+pub(crate) enum Priority {
     /// Somebody is waiting for this write, as for a live segment.
     Foreground,
     /// Only the throughput of many such writes matters.
@@ -49,7 +49,7 @@ enum Priority {
 pub(crate) struct WriteAdmission {
     host: Host,
     pack_bytes: u64,
-    queue_timeout: Duration,
+    backlog: Duration,
     memory: Budget,
     foreground: Arc<Limiter>,
     bulk: Arc<Limiter>,
@@ -62,7 +62,7 @@ impl WriteAdmission {
         Arc::new(WriteAdmission {
             host: host.clone(),
             pack_bytes: settings.pack_bytes,
-            queue_timeout: settings.backlog(),
+            backlog: settings.backlog(),
             memory: Budget::new(host.clone(), memory_bytes),
             foreground: Limiter::new(host, settings.backlog(), memory_bytes / 2),
             bulk: Limiter::new(host, settings.backlog(), memory_bytes / 3),
@@ -74,10 +74,22 @@ impl WriteAdmission {
         self.memory.used_bytes()
     }
 
-    /// Waits until `bytes` of a value may be taken in.
+    /// Waits until a foreground write may begin, or sheds it before any of its body has been read.
+    /// It keeps no place, since its client may never send anything.
+    async fn shed_if_overloaded(&self) -> Result<()> {
+        if self.memory.is_over(LOW_PERCENT) {
+            let relieved = self.memory.until_within(LOW_PERCENT);
+            self.host.timeout(self.backlog, relieved).await.ok_or(Error::Overloaded)?;
+        }
+        self.foreground.admit(0).await.map(drop)
+    }
+
+    /// Waits until `bytes` of a value that has begun to arrive may be taken in.
     async fn admit(&self, priority: Priority, bytes: usize) -> Result<Permit> {
         if priority == Priority::Foreground {
-            return self.foreground.admit(bytes).await;
+            // This outlasts the permits of clients that have stalled.
+            let admit = self.host.timeout(2 * self.backlog, self.foreground.wait_for(bytes));
+            return admit.await.ok_or(Error::Overloaded);
         }
         let admit = async {
             // Only the first in the pacer's queue goes on, so bulk writes are served in order.

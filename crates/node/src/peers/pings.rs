@@ -128,9 +128,7 @@ impl Peers {
 
     /// Whether a server is likely to answer a request, and has not asked to be spared.
     pub(crate) fn is_fit(&self, server: ServerId) -> bool {
-        let is_spared = |report: &Report| {
-            report.status.strained && !shardwright_api::is_off("sparing") || report.leaving
-        };
+        let is_spared = |report: &Report| report.status.strained || report.leaving;
         self.look(server, |report, alive| alive && report.serving && !is_spared(report))
             == Some(true)
     }

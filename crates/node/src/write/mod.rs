@@ -27,7 +27,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use shardwright_api::{Command, Error, Name, Position, Refusal, Result};
+use shardwright_api::{Command, Error, Name, Position, Refusal, Result, Upload};
 use shardwright_core::effect::Effect;
 use shardwright_core::ids::{PackId, SetId};
 use shardwright_core::record::{Action, Batch, NewPack, Record, Write};
@@ -46,7 +46,7 @@ pub(crate) use self::recent::RECENT;
 use self::recent::Recent;
 use self::session::{Sessions, Ticket};
 use self::upload::Incoming;
-use crate::admission::{Budget, Reservation, WRITE_OVERHEAD_BYTES, WriteAdmission};
+use crate::admission::{Budget, Priority, Reservation, WRITE_OVERHEAD_BYTES, WriteAdmission};
 use crate::context::Context;
 use crate::message::Purpose;
 use crate::order::Order;
@@ -132,9 +132,13 @@ impl Gateway {
         self.recent.get(pack, &range).or_else(|| self.loans.get(pack, &range))
     }
 
-    pub(crate) async fn upload(self: &Arc<Self>, size: Option<u64>) -> Result<Incoming> {
+    pub(crate) async fn upload(
+        self: &Arc<Self>,
+        size: Option<u64>,
+        priority: Priority,
+    ) -> Result<Box<dyn Upload>> {
         self.order.room().check_write(true)?;
-        Incoming::new(self.clone(), size).await
+        Ok(Box::new(Incoming::new(self.clone(), size, priority).await?))
     }
 
     /// Performs a write whose value fits in a pack, and keeps the value for its first readers.

@@ -16,7 +16,7 @@ use tokio::sync::oneshot;
 
 use super::session::Ticket;
 use super::{Gateway, Miss, WRITE_OVERHEAD_BYTES};
-use crate::admission::Buffer;
+use crate::admission::{Buffer, Priority};
 use crate::message::Purpose;
 use crate::status;
 
@@ -41,8 +41,12 @@ struct Large {
 }
 
 impl Incoming {
-    pub(super) async fn new(gateway: Arc<Gateway>, size: Option<u64>) -> Result<Incoming> {
-        let buffer = Buffer::new(gateway.admission.clone(), size).await?;
+    pub(super) async fn new(
+        gateway: Arc<Gateway>,
+        size: Option<u64>,
+        priority: Priority,
+    ) -> Result<Incoming> {
+        let buffer = Buffer::new(gateway.admission.clone(), size, priority).await?;
         Ok(Incoming { gateway, buffer, large: None, is_broken: false })
     }
 
@@ -173,10 +177,6 @@ impl Large {
 
 #[async_trait]
 impl Upload for Incoming {
-    fn mark_bulk(&mut self) {
-        self.buffer.mark_bulk();
-    }
-
     async fn push(&mut self, bytes: Bytes) -> Result<()> {
         self.check()?;
         self.is_broken = true;

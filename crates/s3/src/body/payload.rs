@@ -20,6 +20,7 @@ use crate::body::chunked::Decoder;
 use crate::body::wire::Wire;
 use crate::budget::pool::{Reservation, UNCOUNTED_BYTES};
 use crate::budget::slow_uploads::Arriving;
+use crate::bulk;
 use crate::connections::Connection;
 use crate::reply::error::{custom, from_service};
 use crate::request::header;
@@ -80,12 +81,13 @@ impl<'a> Payload<'a> {
         self.check_size()?;
         let connection = self.connection().clone();
         let mut arriving = Arriving::begin(&connection)?;
-        let is_bulk = connection.streak.lock().begin(Instant::now(), self.declared_bytes);
-        let mut upload = service.upload(self.declared_bytes).await.map_err(from_service)?;
-        if is_bulk && !shardwright_api::is_off("streak") {
-            upload.mark_bulk();
+        let began = Instant::now();
+        let mut upload = match bulk::begin(&connection, self.declared_bytes) {
+            true => service.upload_bulk(self.declared_bytes).await,
+            false => service.upload(self.declared_bytes).await,
         }
-        let mut waited = Duration::ZERO;
+        .map_err(from_service)?;
+        let mut waited = began.elapsed();
         let mut timer = pin!(sleep(FIRST_DAWDLE));
         loop {
             let mut next = pin!(self.next());

@@ -13,7 +13,7 @@ use std::net::IpAddr;
 use tokio::time::Instant;
 
 /// Hashes of a credential, a presigned URL and an address. Either of the first two may be `NONE`.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Client([u64; 3]);
 
 const NONE: u64 = 0;

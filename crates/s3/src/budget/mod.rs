@@ -15,6 +15,7 @@ use std::sync::Arc;
 use self::pool::Pool;
 use self::slow_uploads::SlowUploads;
 use crate::Limits;
+use crate::bulk::Importers;
 
 const DOCUMENT_BYTES: usize = 128 << 20;
 const MONITORING_BYTES: usize = 32 << 20;
@@ -29,6 +30,7 @@ pub struct Budgets {
     /// anyone can send them.
     pub held_bodies: Arc<Pool>,
     pub slow_uploads: SlowUploads,
+    pub importers: Importers,
 }
 
 impl Budgets {
@@ -38,6 +40,7 @@ impl Budgets {
             monitoring: Pool::new(MONITORING_BYTES),
             held_bodies: Pool::new(4 * limits.held_body_bytes),
             slow_uploads: SlowUploads::new(limits.write_memory_bytes),
+            importers: Importers::default(),
         }
     }
 }

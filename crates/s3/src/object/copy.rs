@@ -191,10 +191,11 @@ async fn transfer(
         Target::Object { algorithm, .. } => *algorithm,
         Target::Part(slot) => slot.algorithm,
     });
-    let mut upload = service.upload(Some(range.end - range.start)).await.map_err(from_service)?;
-    if range.end - range.start >= bulk::LEAST_BYTES {
-        upload.mark_bulk();
+    let mut upload = match range.end - range.start {
+        size @ bulk::LEAST_BYTES.. => service.upload_bulk(Some(size)).await,
+        size => service.upload(Some(size)).await,
     }
+    .map_err(from_service)?;
     while let Some(bytes) = body.try_next().await.map_err(source_failed)? {
         checksums.update(&bytes);
         upload.push(bytes).await.map_err(from_service)?;

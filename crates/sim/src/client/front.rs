@@ -71,10 +71,9 @@ pub(super) async fn upload(
     world: World,
 ) -> Result<Position> {
     let mut dice = world.roll(Dice::fork);
-    let mut upload = service.upload(dice.chance(0.7).then_some(rest.len() as u64)).await?;
-    if dice.chance(0.1) {
-        upload.mark_bulk();
-    }
+    let size = dice.chance(0.7).then_some(rest.len() as u64);
+    let is_bulk = rest.len() % 10 == 1;
+    let mut upload = if is_bulk { service.upload_bulk(size) } else { service.upload(size) }.await?;
     while !rest.is_empty() {
         let len = if dice.chance(0.5) { rest.len() } else { 1 + dice.below(rest.len()) };
         upload.push(rest.split_to(len)).await?;

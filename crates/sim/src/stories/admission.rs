@@ -15,10 +15,8 @@ use crate::history::Value;
 
 async fn put(cluster: &Cluster, gateway: usize, value: Value, is_bulk: bool) -> Result<Position> {
     let node = cluster.process(gateway).expect("it runs").1;
-    let mut upload = node.upload(Some(value.size)).await?;
-    if is_bulk {
-        upload.mark_bulk();
-    }
+    let size = Some(value.size);
+    let mut upload = if is_bulk { node.upload_bulk(size) } else { node.upload(size) }.await?;
     upload.push(value.bytes()).await?;
     let key = Key { bucket: STEADY_BUCKET.into(), key: value.seed.to_string() };
     let attributes = value.attributes();
