@@ -25,7 +25,7 @@ The baseline is commit `d21590e`. Later versions are compared with [its figures]
 - [The slowest server owns the tail](strain.md), and [giving up on stragglers sooner](stragglers.md)
 - [Fewer rounds and fewer syncs](rounds-and-syncs.md), then [one beat for writes and reads](beat.md)
 - [CPU for each request](cpu-per-request.md) and [memory](memory.md)
-- [Shedding load](overload.md), and [slow clients](slow-clients.md)
+- [Admission control, and imports beside live video](admission.md), which replaced the first way of [shedding load](overload.md); and [slow clients](slow-clients.md)
 - [Clients that try to exhaust a server](exhaustion.md)
 
 ## Disk and network

@@ -345,3 +345,6 @@ keep before its snapshot came. It now measures when it leads. This was found by 
 **A subscriber on a former incarnation's disk said that it was up.** It looked for a successor only in updates, and not in the state
 that it had loaded at its start, so it ran until the next record was ordered.
 Test: `a_subscriber_on_the_disk_of_a_former_incarnation_never_says_that_it_is_up`.
+
+**An import crowded out live video, and was itself refused,** since both shared one queue. Bulk writes now [wait and yield](admission.md).
+Tests: `bulk_writes_queue_where_others_are_shed`, `an_import_yields_to_the_writes_of_another_gateway_for_as_long_as_they_last`.

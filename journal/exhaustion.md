@@ -76,7 +76,7 @@ In the first row, "before" is the code with the limits above.
 
 ## What is left
 
-- A burst of hundreds of new uploads still gets others refused for a moment, as the last row shows.
+- A burst of hundreds of new uploads still got others refused for a moment, as the last row shows. That was [mended later](admission.md).
 - There is no rate limit, and admission control for writes does not know who is asking.
 - A reader of the log who may see little of it has the server scan all of it, a page at a time, in one request.
 - The index keeps every table open, so a voter with more than about 5,000 tables needs a limit on open files above 24,576.

@@ -68,3 +68,22 @@ percentile. A write waits for four of those in a row, and for the 23rd fastest o
 
 The simulator then found a server that talked and could not hear. Its pings made it look alive, so
 reads waited for it every time. A ping now counts only if it echoes a recent one of ours.
+
+## On and off, with one server really slow
+
+The gain above was within the noise, so we measured again with `scripts/slow-server`, meaning to take strain out. 25 servers on tmpfs ran `live`
+at 60 or 80 MB/s, with the variants side by side on a shared machine at a load of 70 to 220. A starved server shares one core with 24 busy
+processes, and a slow disk takes 200 ms more for each sync. Times are in ms, and the runs of a row are in the same order.
+
+| | | strain | only handing over the lead | none |
+|---|---|---|---|---|
+| a starved follower | put p99 | 540, 823, 444, 224 | 766, 733, 1,019, 622 | 663, 643, 909, 458 |
+| | get p99 | 378, 350, 419, 141 | 700, 622, 888, 516 | 827, 909, 839, 346 |
+| a starved leader | put p50 | 27, 81, 22 | 28, 75, 29 | 215, 63, 301 |
+| | get p99 | 212, 505, 389 | 659, 639, 606 | 741, 639, 1,531 |
+| one slow disk, a follower's | put p50 and p99 | 19, 113 | 19, 98 | 21, 107 |
+| one slow disk, the leader's | put p50 and p99 | 23, 104 | 20, 118 | 19, 105 |
+| three slow disks | put p50 | 14, 18 | | 49, 60 |
+
+So it stays. Sparing a starved server lowered the p99 of reads in all seven runs, and handing over the lead cut the median
+write to an eighth or less in two of three. One slow disk is hidden by the slack; three are more than it hides, and then strain cuts the median to under a third.
