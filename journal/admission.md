@@ -64,8 +64,9 @@ Bursts of 1,000 uploads that declare 4 or 8 MiB and send one byte now get none o
   permit is longer. The runs above were made before this change.
 - We took an importer's connections to be never idle. One that takes 25 servers in turn rests on each, and once half of its writers have been
   slowed the others rest for longer. With 256 writers of 2 MiB, `live` had a put p99 of 1,769 ms with no rule for connections, and 2,097 and 905 with two
-  versions of one. So a connection with a streak now gives away its client's others.
-SMALL
+  versions of one. So a connection with a streak now gives away its client's others. With that, and the default of 125 ms, `live` at 200 MB/s had a put p99 of
+  144 ms beside 1,163 MB/s of that import, and of 130 ms beside 721 MB/s of 32 MiB objects. Nobody got `SlowDown`. Those are single runs on a shared
+  machine and at a lower rate, so they do not compare with the others.
 
 ## What is left
 
