@@ -54,7 +54,7 @@ The servers kept 27 to 28 cores busy throughout, so the limit is the processors.
 - The first run on a fresh machine was bad both times: 588 MB/s of 700, and 504 of 560 with 29,003 `SlowDown` answers. We suspect memory that the
   host had yet to provide, and have not confirmed it.
 
-Bursts of 1,000 uploads that declare 4 or 8 MiB and send one byte now get none of 80 honest PUTs refused
+Bursts of 1,000 uploads that declare 4 or 8 MiB and send one byte now get none of 80 honest PUTs refused, and peak memory grew by 101 MiB
 (`bursts_of_uploads_that_are_never_sent_get_no_other_write_refused`).
 
 ## Wrong guesses
@@ -67,10 +67,13 @@ Bursts of 1,000 uploads that declare 4 or 8 MiB and send one byte now get none o
   versions of one. So a connection with a streak now gives away its client's others. With that, and the default of 125 ms, `live` at 200 MB/s had a put p99 of
   144 ms beside 1,163 MB/s of that import, and of 130 ms beside 721 MB/s of 32 MiB objects. Nobody got `SlowDown`. Those are single runs on a shared
   machine and at a lower rate, so they do not compare with the others.
+- An import of 1 MiB objects then yielded to itself, since its newest connections counted as foreground: 768 writers alone got 452 and 394 MB/s, and
+  `put-1m` 1,422. A gateway now reports its latency only if it has had a small write, and they got 2,477 and 2,151 (shared machine). The 768 writers met 46
+  `SlowDown` answers in 4 s, presumably on connections not yet recognised, and the p99 of their writes was 0.9 s.
 
 ## What is left
 
 - An import of objects under 768 KiB is not recognised. Nor is one of up to 4 MiB whose connections all rest.
 - An encoder that sends seven large segments back to back on one connection, with no playlist between them, is taken for an importer.
-- Only the delay of writes is watched, so an import does not yield to a load of reads alone.
+- Only the delay of writes is watched, so an import does not yield to a load of reads alone, nor to one of large writes alone.
 - Outside the first set a peer's report can be a second old. We have not measured the pacer there, or on separate machines.

@@ -84,7 +84,7 @@ pub(crate) struct Report {
     pub(crate) settled_at: Option<u64>,
     /// The small values that its clients are writing.
     pub(crate) demand: Demand,
-    /// The latency of its slowest foreground write since its last report, if it had any.
+    /// The latency of its slowest foreground write since its last report, if any was small.
     pub(crate) write_latency_us: Option<u32>,
     /// What it has answered lately. Boxed, since every message is as large as the largest.
     pub(crate) tally: Box<Tally>,

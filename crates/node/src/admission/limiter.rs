@@ -33,7 +33,8 @@ struct State {
     in_flight_bytes: u64,
     /// The bytes of all the requests that have ever been started and have ended.
     delivered_bytes: u64,
-    slowest: Option<Duration>,
+    /// Of the requests that have ended lately, the longest latency and the least bytes.
+    extremes: Option<(Duration, u64)>,
     /// When a request was last shed.
     shed_at: Option<Moment>,
     /// Oldest first.
@@ -96,9 +97,9 @@ impl Limiter {
         self.enter(&mut self.state.lock(), bytes)
     }
 
-    /// The latency of the slowest request that has ended since the last call.
-    pub(super) fn take_slowest(&self) -> Option<Duration> {
-        self.state.lock().slowest.take()
+    /// The longest latency and the least bytes of the requests that have ended since the last call.
+    pub(super) fn take_extremes(&self) -> Option<(Duration, u64)> {
+        self.state.lock().extremes.take()
     }
 
     fn enter(self: &Arc<Self>, state: &mut State, bytes: usize) -> Permit {
@@ -144,7 +145,7 @@ impl State {
             most_bytes,
             in_flight_bytes: 0,
             delivered_bytes: 0,
-            slowest: None,
+            extremes: None,
             shed_at: None,
             queue: BTreeMap::new(),
             next_id: 0,
@@ -181,7 +182,8 @@ impl State {
     /// Learns from a request that has ended.
     fn adjust(&mut self, bytes: u64, latency: Duration, delivered_before: u64) {
         self.delivered_bytes += bytes;
-        self.slowest = self.slowest.max(Some(latency));
+        let (slowest, smallest) = self.extremes.unwrap_or((latency, bytes));
+        self.extremes = Some((slowest.max(latency), smallest.min(bytes)));
         let lateness = latency.div_duration_f64(self.target);
         let limit_bytes = if lateness > 1.0 {
             (self.delivered_bytes - delivered_before) as f64 / lateness

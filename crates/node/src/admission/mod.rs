@@ -33,6 +33,8 @@ const BULK_PERCENT: u64 = 58;
 /// Beyond this, no upload begins. Uploads reserve as they grow, so if new ones could take the last of
 /// the memory, all would wait for each other with half a value each.
 const LOW_PERCENT: u64 = 67;
+/// A write under this size is never taken for part of an import.
+const SMALL_BYTES: u64 = 768 << 10;
 /// How long a bulk write may queue. The pacer lets it through in half of this, so it is reached only
 /// if the cluster has stalled. Most S3 clients wait longer.
 const BULK_TIMEOUT: Duration = Duration::from_secs(25);
@@ -107,9 +109,11 @@ impl WriteAdmission {
         }
     }
 
-    /// The latency of the slowest foreground write since the last call, if there was one.
+    /// The latency of the slowest foreground write since the last call, if any was small. Large ones
+    /// alone may belong to an import that has not been recognised yet, and it must not yield to itself.
     pub(crate) fn take_foreground_latency(&self) -> Option<Duration> {
-        self.foreground.take_slowest()
+        let (slowest, smallest_bytes) = self.foreground.take_extremes()?;
+        (smallest_bytes < SMALL_BYTES).then_some(slowest)
     }
 
     /// Adjusts the pace of bulk writes to what each of the set's gateways last reported as that latency.
