@@ -44,9 +44,9 @@ const USUAL: Plan =
 struct Fork {
     cluster: Cluster,
     proxy: Proxy,
-    /// What was acknowledged in the first history alone.
+    /// What was acknowledged before the histories parted, in the first alone, and in the second alone.
+    earlier: Values,
     first: Values,
-    /// What was acknowledged in the second, or before they parted.
     second: Values,
 }
 
@@ -65,7 +65,7 @@ impl Fork {
         let proxy = Proxy::new(&cluster).await;
         cluster.open().await;
         let mut first = Values::default();
-        let second = Values::write(&cluster.client(), SIZES).await;
+        let earlier = Values::write(&cluster.client(), SIZES).await;
         cluster.settled().await;
 
         // If the leader is among those that go, the harmed server forgets an election too, and
@@ -84,7 +84,7 @@ impl Fork {
         prepared.inflict(&cluster);
 
         cluster.start(&SECOND_SIDE);
-        Fork { cluster, proxy, first, second }
+        Fork { cluster, proxy, earlier, first, second: Values::default() }
     }
 
     fn meet(&mut self) {
@@ -147,6 +147,7 @@ impl Fork {
 
     async fn assert_nothing_is_lost(&mut self) {
         self.cluster.settled().await;
+        self.earlier.check(&self.cluster.client()).await;
         self.first.check(&self.cluster.client()).await;
         self.second.check(&self.cluster.client()).await;
     }
@@ -154,10 +155,14 @@ impl Fork {
 
 async fn is_reported_and_both_histories_are_kept(plan: Plan) {
     let mut fork = Fork::prepare(plan).await;
-    let all = fork.cluster.all();
     write_in_turn(&fork.cluster, AWAY[0], &mut fork.second, plan.writes[1]).await;
     fork.cluster.start(&fork.cluster.all_but(&fork.cluster.set(0)));
     fork.meet();
+    assert_reported_and_kept(fork).await;
+}
+
+async fn assert_reported_and_kept(mut fork: Fork) {
+    let all = fork.cluster.all();
     fork.assert_reported().await;
 
     // Each side remembers it by itself.
@@ -174,12 +179,15 @@ async fn is_reported_and_both_histories_are_kept(plan: Plan) {
     fork.cluster.kill(&AWAY);
     fork.second.write_more(&fork.cluster.client(), SIZES).await;
     fork.second.check(&fork.cluster.client()).await;
+    fork.earlier.check(&fork.cluster.client()).await;
 
     // The holders are one short of a majority. The voter that helps has none of their shares.
     fork.cluster.kill(&fork.cluster.running());
     all.iter().for_each(|&id| fork.cluster.restore(id));
     fork.keep(&HOLDERS, Some(AWAY[0])).await;
+    fork.cluster.settled().await;
     fork.first.check(&fork.cluster.client()).await;
+    fork.earlier.check(&fork.cluster.client()).await;
 }
 
 /// The format shows that a file has been cut short, so this fork is prevented.
@@ -202,7 +210,7 @@ async fn a_fork_from_a_zeroed_tail_is_prevented_or_reported() {
     };
     let status = fork.cluster.until(HOLDERS[0], "the sides to meet", has_concluded).await;
     match has_taken_a_write && has_diverged(&status) {
-        true => fork.assert_reported().await,
+        true => assert_reported_and_kept(fork).await,
         false => fork.assert_nothing_is_lost().await,
     }
 }
