@@ -16,7 +16,8 @@ a 1 KiB playlist too, paid that in full, and a larger cluster paid it more often
 With the last, a gateway that has waited for 60 ms and twice the usual time simply packs the value itself. The state machine applies the first copy and
 gives the other the same result. The gateway, not the packer, keeps the value in memory for its first readers, so reads stay spread over all servers.
 
-The simulator found one flaw in this: the gateway's own copy could be refused for lack of room while the packer's took effect.
+The simulator found one flaw in this: the gateway's own copy could be refused for lack of room while the packer's took effect. The fuzzer of
+frames found another: a damaged receipt became the client's answer. Receipts now have a checksum that ties them to their write.
 
 ## Who packs
 
@@ -25,7 +26,11 @@ the wall clock, for turns of 100 ms. Disagreement only makes more packs. Packers
 and a server's do not grow with the cluster. Packing across sets would save more at a low load for each set, but would need connections between all of them.
 
 A rate cannot say when to start forwarding: one client that waits for each answer has a high rate and nobody to share with. The number of writes under way
-can, so forwarding starts at four, and a short pack waits half a millisecond for each.
+can, so forwarding starts at two, and a short pack waits half a millisecond for each. We began with four, and then ten sets at 2,500 writes a second
+forwarded nothing, and made 25 syncs for each write.
+
+The pings are a quarter of a second old. When 20,000 writes a second began at once on separate machines, all went to one packer for that long, and
+nearly all had to be packed again. So a gateway now has at most 1.5 MiB at packers, and packs the rest itself.
 
 ## On and off
 

@@ -233,7 +233,8 @@ pub(crate) enum Reply {
     Refused,
     /// There is no room on disk.
     Full,
-    Pack(Receipt),
+    /// With its checksum.
+    Pack(Receipt, u32),
     Disperse(Cover),
     /// The level that is now on disk.
     Store(Option<Level>),

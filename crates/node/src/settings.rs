@@ -136,7 +136,7 @@ impl Default for Settings {
             pack_bytes: 4 * MIB,
             pack_wait_ms: 20,
             forward_bytes: 640 << 10,
-            forward_from_writes: 4,
+            forward_from_writes: 2,
             packer_bytes_per_s: 128 * MIB,
             dispersal_bytes: 80 * MIB,
             lending_bytes: 4 * MIB,

@@ -8,6 +8,7 @@
 use std::pin::pin;
 use std::time::Duration;
 
+use futures::FutureExt;
 use parking_lot::{Mutex, MutexGuard};
 use shardwright_api::{Error, Refusal, Result};
 use shardwright_core::ids::ServerId;
@@ -21,6 +22,9 @@ use super::{Gateway, WRITE_OVERHEAD_BYTES};
 use crate::admission::Reservation;
 use crate::message::{Reply, Request};
 
+/// A gateway has at most this much at packers. With more under way it fills packs well enough alone.
+/// That also protects a packer from a sudden load, which the pings have not reported yet.
+pub(super) const WINDOW_BYTES: u64 = 1536 << 10;
 /// A packer has this long, and twice the usual time, before its gateway packs the value too.
 const LEAST_PATIENCE: Duration = Duration::from_millis(60);
 /// A packer that has failed to answer in time gets no values for this long. By then its missing
@@ -69,14 +73,14 @@ impl Gateway {
         if bytes > self.context.settings.forward_bytes {
             return self.values.write(parcel, memory).await;
         }
+        // Counted on arrival, or a set that has fallen behind would seem to need fewer packers.
+        self.forwarding.0.lock().bytes += bytes;
         let began = host.now();
-        let receipt = match self.next_packer() {
-            Some(packer) => self.forward(packer, parcel, memory).await,
+        let receipt = match self.next_packer().zip(self.forwarding_window.try_reserve(bytes)) {
+            Some((packer, _window)) => self.forward(packer, parcel, memory).await,
             None => self.values.write(parcel, memory).await,
         };
-        let mut state = self.forwarding.0.lock();
-        state.bytes += bytes;
-        state.busy += host.since(began);
+        self.forwarding.0.lock().busy += host.since(began);
         receipt
     }
 
@@ -94,20 +98,23 @@ impl Gateway {
         parcel.origin = Some(origin);
         let (began, patience) =
             (host.now(), LEAST_PATIENCE + 2 * self.forwarding.0.lock().usual_wait);
-        let mut reply =
-            pin!(peers.call(packer, Lane::Write, Request::Pack(Box::new(parcel.clone()))));
+        let reply = peers.call(packer, Lane::Write, Request::Pack(Box::new(parcel.clone())));
+        let mut reply = pin!(reply.map(|reply| match reply {
+            Reply::Pack(receipt, sum) if sum == receipt.checksum(origin) => Some(receipt),
+            _ => None,
+        }));
         let answer = host.timeout(patience, &mut reply).await;
         self.note_wait(packer, host.since(began), answer.is_none());
         self.context.counters.forwarded_writes.inc();
 
         let receipt = match answer {
-            Some(Reply::Pack(receipt)) => receipt,
+            Some(Some(receipt)) => receipt,
             failure => {
                 tracing::debug!("a packer has refused a value or is late, so its gateway packs it");
                 self.context.counters.repacked_writes.inc();
                 tokio::select! {
                     biased;
-                    Reply::Pack(receipt) = reply, if failure.is_none() => receipt,
+                    Some(receipt) = reply, if failure.is_none() => receipt,
                     packed = self.values.write(parcel, memory) => match packed {
                         Ok(receipt) => receipt,
                         Err(error @ Error::Unavailable(_)) => return Err(error),

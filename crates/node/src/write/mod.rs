@@ -84,6 +84,7 @@ pub(crate) struct Gateway {
     window: Budget,
     forwarded: Budget,
     forwarding: Forwarding,
+    forwarding_window: Budget,
     /// A moving average of the time that another set takes to cover a pack.
     foreign_wait: Mutex<Duration>,
 }
@@ -104,6 +105,7 @@ impl Gateway {
             bare: Packer::default(),
             window: Budget::new(context.host.clone(), settings.dispersal_bytes),
             forwarding: Forwarding::default(),
+            forwarding_window: Budget::new(context.host.clone(), forward::WINDOW_BYTES),
             foreign_wait: Mutex::default(),
             bare_memory: Budget::new(context.host.clone(), BARE_BYTES),
             forwarded: Budget::new(context.host.clone(), FORWARDED_BYTES),

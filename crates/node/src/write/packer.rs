@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use shardwright_api::{Position, Refusal, Result};
 use shardwright_core::ids::PackId;
-use shardwright_core::record::Action;
+use shardwright_core::record::{Action, Origin};
 use shardwright_core::seal::checksum;
 use shardwright_host::Moment;
 use tokio::sync::{Notify, oneshot};
@@ -35,6 +35,14 @@ pub(crate) struct Receipt {
     pub(super) offset: u32,
 }
 
+impl Receipt {
+    /// Ties a receipt to its write. The gateway passes the result on to its client unread, so this is
+    /// all that keeps a damaged receipt, or another write's, from becoming a wrong answer.
+    pub(super) fn checksum(&self, origin: Origin) -> u32 {
+        checksum(&postcard::to_stdvec(&(self, origin)).expect("a receipt serializes"))
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Packer {
     waiting: Mutex<VecDeque<Waiting>>,
@@ -50,7 +58,7 @@ struct Waiting {
 /// Who waits for a write's receipt.
 enum Sender {
     Client(oneshot::Sender<Result<Receipt>>),
-    Gateway(Responder),
+    Gateway(Responder, Origin),
 }
 
 impl Packer {
@@ -89,13 +97,16 @@ impl Gateway {
     /// Takes a write that another gateway has forwarded. If it is refused, that one packs it itself.
     pub(crate) fn pack_for(&self, parcel: Parcel, responder: Responder) {
         let (len, seat) = (parcel.value.len() as u64, self.context.seat);
-        let is_sound = parcel.origin.is_some_and(|origin| origin.set == seat.set())
-            && matches!(parcel.action, Action::Client(_))
-            && (1..=self.context.settings.pack_bytes).contains(&len)
-            && checksum(&parcel.value) == parcel.checksum;
-        match self.forwarded.try_reserve(len + WRITE_OVERHEAD_BYTES).filter(|_| is_sound) {
-            Some(memory) => {
-                let sender = Sender::Gateway(responder);
+        let is_sound = |origin: &Origin| {
+            origin.set == seat.set()
+                && matches!(parcel.action, Action::Client(_))
+                && (1..=self.context.settings.pack_bytes).contains(&len)
+                && checksum(&parcel.value) == parcel.checksum
+        };
+        let memory = self.forwarded.try_reserve(len + WRITE_OVERHEAD_BYTES);
+        match parcel.origin.filter(is_sound).zip(memory) {
+            Some((origin, memory)) => {
+                let sender = Sender::Gateway(responder, origin);
                 self.values.push(Waiting { parcel, sender, memory });
             }
             None => responder.reply(Reply::Refused),
@@ -154,7 +165,10 @@ async fn commit(gateway: &Gateway, writes: Vec<Waiting>, window: Option<Reservat
         offset += len;
         match sender {
             Sender::Client(client) => drop(client.send(receipt)),
-            Sender::Gateway(gateway) => gateway.reply(receipt.map_or(Reply::Refused, Reply::Pack)),
+            Sender::Gateway(gateway, origin) => {
+                let reply = |receipt: Receipt| Reply::Pack(receipt, receipt.checksum(origin));
+                gateway.reply(receipt.map_or(Reply::Refused, reply));
+            }
         }
     }
 }
