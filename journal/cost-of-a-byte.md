@@ -12,7 +12,7 @@ priority, but equal runs still differed by 10% and sometimes more.
 ## Where the time goes
 
 Bytes are the smaller part. `put-4m` costs 9 to 11 core-seconds a GB, and `live` costs 35 to 45. These are the shares
-of the servers' time in `live` at 400 MB/s, with the change below and Raft's rounds on a beat, once
+of the servers' time in `live` at 400 MB/s, with TLS records in place (see below) and Raft's rounds on a beat, once
 memory had stopped growing:
 
 | | % |
@@ -35,11 +35,11 @@ The rest is spread over hundreds of functions, few of which reach 1%.
 grew to 350 MiB in about 12 s, as its caches filled, and then stayed there. After that page faults took 0.3 to 2.2%. So
 pools of buffers were not built. Short runs overstate the cost of a GB for the same reason.
 
-## TLS records, in place
+## TLS records in place: built, and taken out
 
 `rustls` allocated for every record and copied each received byte twice before we saw it. In version 0.23 its
-unbuffered interface encrypts only from one slice, so it would have added a copy to sending; it was not built. Now
-`rustls` does the handshake and hands over the keys, as it would to the kernel's TLS. `crates/net/src/records.rs`
+unbuffered interface encrypts only from one slice, so it would have added a copy to sending; it was not built. In `8f1ecd9`,
+`rustls` does the handshake and hands over the keys, as it would to the kernel's TLS. Our own code then
 decrypts in the buffer that the socket filled, and encrypts straight from a share into the buffer that is sent.
 
 Microseconds a frame in the `echo` example, sending and receiving on one core, two alternating runs each:
@@ -64,14 +64,13 @@ That is a small part of a server. Core-seconds a GB, with user time in brackets:
 \* These two binaries also differed by some unrelated commits.
 
 User time fell in `live` by 4 to 18%, and rose in no pair. The totals fell by a few percent, which is within the
-noise; in the last row they rose, which we did not explain. The price is about 240 lines of our own that security depends on. Tests exchange
-records with `rustls`, and try altered, repeated and missing ones. Keys are not updated; instead the end that dialled
-closes the connection, without loss, after 2²³ records. A link whose queue is never empty for another 2²³ is cut off.
+noise; in the last row they rose, which we did not explain. The price was about 240 lines of our own that security would depend on,
+and a redial in place of TLS's key updates. That is too much for a gain within the noise, so we took it out again.
 
 ## Waking less often: built, and taken out
 
 A worker thread whose idle spells were short looked for new work only once in an interval, as a network card moderates
-its interrupts. The commit is "Let a busy worker look for work once in each interval", and the next one removes it.
+its interrupts. The commit is `e244883`, and the next one removes it.
 One run each:
 
 | interval | none | 1 ms | 2 ms |

@@ -42,8 +42,7 @@ The allocator mattered as much. `rustls` allocates for every record, and with gl
 page faults stood high in the profile: 128 KiB frames moved at 1,367 MB/s. Servers use mimalloc.
 
 A received byte is still copied three times in user space, two of them for `rustls`'s buffered
-interface. Copying was 10% of that profile and AES-GCM 12%. Those two copies [have since gone](cost-of-a-byte.md),
-and with them `rustls`'s buffers, which this entry describes as they were.
+interface. Copying was 10% of that profile and AES-GCM 12%. The unbuffered interface was not tried.
 
 With a stand-in for the server that only pings, a process with all 96 connections had 13.4 MB of
 anonymous memory, against 9.1 MB for one with none (and more threads).

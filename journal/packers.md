@@ -56,7 +56,7 @@ the time is spent on bytes. 300 KB and 640 KiB are level in CPU; we kept the lar
 
 ## Tiny values in the record
 
-The commit "Experiment: carry tiny values in their records" keeps objects of up to 2 KiB in the Raft log and the index. On top of packers, in the same setting:
+The commit `0747318` keeps objects of up to 2 KiB in the Raft log and the index. On top of packers, in the same setting:
 
 | `live` at 400 MB/s | CPU-seconds a GB | sends a segment | playlist put p99, ms |
 |---|---|---|---|

@@ -1,17 +1,16 @@
 //! One task drives a connection in both directions, and spends as few system calls as it can.
 //!
-//! Whatever is queued when the task runs leaves in one write, so batches grow with load and an
-//! idle link adds no wait. Reads and writes go through a large buffer that belongs to the thread,
-//! so a connection that is idle holds none.
+//! Whatever is queued when the task runs leaves in one `writev`, so batches grow with load and an
+//! idle link adds no wait. Reads go through a large buffer that belongs to the thread, so a
+//! connection that is idle holds none.
 
 use std::cell::RefCell;
 use std::future::poll_fn;
-use std::io::{self, IoSlice};
+use std::io::{self, BufRead, IoSlice, Write};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
-use bytes::Bytes;
 use shardwright_core::ids::ServerId;
 use shardwright_host::Inbox;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
@@ -20,7 +19,6 @@ use tracing::debug;
 
 use crate::framing::{Decoder, Encoder, FAREWELL, Outgoing};
 use crate::link::{Link, Serial, Standing};
-use crate::records::{Content, Decrypter, Encrypter};
 use crate::tenures::Tenure;
 use crate::tls::{self, Secured};
 
@@ -32,7 +30,7 @@ const BATCH_BYTES: usize = 256 << 10;
 const BATCHES_PER_TURN: usize = 4;
 
 thread_local! {
-    static BUFFER: RefCell<Box<[u8]>> = RefCell::new(vec![0; BATCH_BYTES].into());
+    static READ_BUFFER: RefCell<Box<[u8]>> = RefCell::new(vec![0; BATCH_BYTES].into());
 }
 
 pub(crate) struct Connection {
@@ -41,13 +39,7 @@ pub(crate) struct Connection {
     serial: Serial,
     inbox: Arc<dyn Inbox>,
     socket: TcpStream,
-    encrypter: Encrypter,
-    decrypter: Decrypter,
-    /// The end that dialled closes after this many records either way. It is sure to be able to
-    /// dial again, should a request be crossing its farewell.
-    most_records: Option<u64>,
-    /// Records that the socket has not taken yet.
-    unsent: Bytes,
+    tls: rustls::Connection,
     tenure: Tenure,
     encoder: Encoder,
     decoder: Decoder,
@@ -59,15 +51,10 @@ pub(crate) struct Connection {
 
 impl Connection {
     /// Becomes the link's carrier.
-    pub fn new(
-        me: ServerId,
-        link: Arc<Link>,
-        secured: Secured,
-        inbox: Arc<dyn Inbox>,
-        most_records: u64,
-    ) -> Self {
-        let Secured { socket, encrypter, decrypter, tenure, dialled_here } = secured;
-        let serial = link.adopt(dialled_here);
+    pub fn new(me: ServerId, link: Arc<Link>, secured: Secured, inbox: Arc<dyn Inbox>) -> Self {
+        let Secured { socket, mut tls, tenure } = secured;
+        let serial = link.adopt(matches!(tls, rustls::Connection::Client(_)));
+        tls.set_buffer_limit(Some(BATCH_BYTES));
         let (encoder, decoder) = (Encoder::default(), Decoder::default());
         let (left, peer_left) = (false, false);
         Connection {
@@ -76,10 +63,7 @@ impl Connection {
             serial,
             inbox,
             socket,
-            encrypter,
-            decrypter,
-            most_records: dialled_here.then_some(most_records),
-            unsent: Bytes::new(),
+            tls,
             tenure,
             encoder,
             decoder,
@@ -91,7 +75,7 @@ impl Connection {
     /// Runs until the connection breaks or both ends have left it.
     pub async fn run(mut self) {
         let (peer, lane) = (self.link.peer, self.link.lane);
-        if let Err(error) = poll_fn(|cx| self.poll_turn(cx)).await {
+        if let Err(error) = self.exchange().await {
             debug!(%peer, ?lane, %error, "a connection broke");
         }
         self.link.release(self.encoder.frames.iter().map(Outgoing::memory_bytes).sum());
@@ -100,13 +84,19 @@ impl Connection {
         }
     }
 
+    async fn exchange(&mut self) -> io::Result<()> {
+        // Frames may have come in with the end of the handshake.
+        self.deliver()?;
+        poll_fn(|cx| self.poll_turn(cx)).await
+    }
+
     fn poll_turn(&mut self, cx: &mut Context) -> Poll<io::Result<()>> {
         if self.tenure.is_over() {
             return Poll::Ready(Err(tls::replaced()));
         }
         for _ in 0..BATCHES_PER_TURN {
             let (received, sent) = (self.receive(cx)?, self.send(cx)?);
-            if self.left && self.peer_left && self.unsent.is_empty() {
+            if self.left && self.peer_left && !self.tls.wants_write() {
                 return Poll::Ready(Ok(()));
             }
             if !received && !sent {
@@ -122,101 +112,115 @@ impl Connection {
         if self.peer_left {
             return Ok(false);
         }
-        BUFFER.with_borrow_mut(|buffer| {
-            let partial_bytes = self.decrypter.partial.len();
-            let mut arrived = ReadBuf::new(&mut buffer[partial_bytes..]);
-            if Pin::new(&mut self.socket).poll_read(cx, &mut arrived)?.is_pending() {
+        READ_BUFFER.with_borrow_mut(|buffer| {
+            let mut buffer = ReadBuf::new(buffer);
+            if Pin::new(&mut self.socket).poll_read(cx, &mut buffer)?.is_pending() {
                 return Ok(false);
             }
-            let end = partial_bytes + arrived.filled().len();
-            if end == partial_bytes {
+            let mut records = buffer.filled();
+            if records.is_empty() {
                 return Err(io::ErrorKind::UnexpectedEof.into());
             }
-            buffer[..partial_bytes].copy_from_slice(&self.decrypter.partial);
-            self.deliver(&mut buffer[..end])?;
+            while !records.is_empty() && !self.peer_left {
+                self.tls.read_tls(&mut records)?;
+                self.deliver()?;
+            }
+            // rustls shrinks its buffer only before a read, and the next may be far off.
+            self.tls.read_tls(&mut Nothing).ok();
             self.link.heard();
             Ok(true)
         })
     }
 
-    /// Decrypts the whole records, hands over the frames that they complete, and keeps the rest.
-    fn deliver(&mut self, mut records: &mut [u8]) -> io::Result<()> {
-        let link = &self.link;
-        while !self.peer_left {
-            let content = self.decrypter.next(&mut records);
-            let content = content.inspect_err(|error| self.tenure.note_failure(error));
-            match content.map_err(io::Error::other)? {
-                None => break,
-                Some(Content::CloseNotify) => self.peer_left = true,
-                Some(Content::Data(data)) => self
-                    .decoder
-                    .feed(data, |frame| self.inbox.receive(link.peer, link.lane, frame))?,
-            }
+    /// Decrypts the whole records that have been read, and hands over the frames they complete.
+    fn deliver(&mut self) -> io::Result<()> {
+        let state = self.tls.process_new_packets();
+        let state = state.inspect_err(|error| self.tenure.note_failure(error));
+        let state = state.map_err(io::Error::other)?;
+        let mut unread_bytes = state.plaintext_bytes_to_read();
+        let mut reader = self.tls.reader();
+        while unread_bytes > 0 {
+            let plain = reader.fill_buf()?;
+            let (link, len) = (&self.link, plain.len());
+            self.decoder.feed(plain, |frame| self.inbox.receive(link.peer, link.lane, frame))?;
+            reader.consume(len);
+            unread_bytes -= len;
         }
-        self.decrypter.partial = records.to_vec();
         if self.decoder.heard_farewell {
-            link.close(self.serial);
+            self.link.close(self.serial);
         }
-        if self.peer_left {
-            link.peer_left(self.serial, self.me);
+        if state.peer_has_closed() {
+            self.peer_left = true;
+            self.link.peer_left(self.serial, self.me);
         }
         Ok(())
     }
 
     /// Writes once. Returns `false` if it could not, and the task will be woken.
     fn send(&mut self, cx: &mut Context) -> io::Result<bool> {
-        if !self.unsent.is_empty() {
-            let sent_bytes = write(&mut self.socket, &self.unsent, cx)?;
-            // An empty slice lets go of the buffer.
-            self.unsent = self.unsent.slice(sent_bytes..);
-            return Ok(sent_bytes > 0);
+        if !self.tls.wants_write() && !self.left {
+            self.encrypt_batch(cx)?;
         }
-        if self.left {
+        if !self.tls.wants_write() {
             return Ok(false);
         }
-        BUFFER.with_borrow_mut(|buffer| {
-            let records = self.encrypt_batch(buffer, cx)?;
-            let sent_bytes = write(&mut self.socket, records, cx)?;
-            self.unsent = Bytes::copy_from_slice(&records[sent_bytes..]);
-            Ok(sent_bytes > 0)
-        })
+        match self.tls.write_tls(&mut Polled { socket: &mut self.socket, cx }) {
+            Ok(_) => Ok(true),
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => Ok(false),
+            Err(error) => Err(error),
+        }
     }
 
-    fn encrypt_batch<'a>(&mut self, buffer: &'a mut [u8], cx: &Context) -> io::Result<&'a [u8]> {
-        let records = self.encrypter.records().max(self.decrypter.records());
-        if self.most_records.is_some_and(|most| records >= most) {
-            self.link.close(self.serial);
-        }
+    fn encrypt_batch(&mut self, cx: &mut Context) -> io::Result<()> {
         let frames = &mut self.encoder.frames;
         let standing = if frames.is_empty() {
             self.link.take(self.serial, BATCH_BYTES, frames, cx.waker())
         } else {
             Standing::Carrier
         };
-        let mut writer = self.encrypter.writer(buffer);
         if standing == Standing::Closed {
-            writer.write(&mut [IoSlice::new(&FAREWELL)])?;
+            self.tls.writer().write_all(&FAREWELL)?;
         }
         if standing != Standing::Carrier {
             self.left = true;
-            writer.close_notify()?;
+            self.tls.send_close_notify();
         } else if frames.is_empty() {
             frames.shrink_to(64);
         } else {
-            self.link.release(self.encoder.write_with(|slices| writer.write(slices))?);
+            self.link.release(self.encoder.write_to(&mut self.tls.writer())?);
         }
-        Ok(writer.finish())
+        Ok(())
     }
 }
 
-/// Returns how many bytes the socket took. If it is full, the task will be woken.
-fn write(socket: &mut TcpStream, bytes: &[u8], cx: &mut Context) -> io::Result<usize> {
-    if bytes.is_empty() {
-        return Ok(0);
+/// A reader that has no bytes yet. One that had ended would be taken for the peer's hanging up.
+struct Nothing;
+
+impl io::Read for Nothing {
+    fn read(&mut self, _: &mut [u8]) -> io::Result<usize> {
+        Err(io::ErrorKind::WouldBlock.into())
     }
-    match Pin::new(socket).poll_write(cx, bytes) {
-        Poll::Ready(Ok(0)) => Err(io::ErrorKind::WriteZero.into()),
-        Poll::Ready(result) => result,
-        Poll::Pending => Ok(0),
+}
+
+/// A Tokio socket as the non-blocking writer that rustls wants.
+struct Polled<'a, 'b> {
+    socket: &'a mut TcpStream,
+    cx: &'a mut Context<'b>,
+}
+
+impl io::Write for Polled<'_, '_> {
+    fn write_vectored(&mut self, slices: &[IoSlice]) -> io::Result<usize> {
+        match Pin::new(&mut *self.socket).poll_write_vectored(self.cx, slices) {
+            Poll::Ready(result) => result,
+            Poll::Pending => Err(io::ErrorKind::WouldBlock.into()),
+        }
+    }
+
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.write_vectored(&[IoSlice::new(bytes)])
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }

@@ -15,7 +15,6 @@ mod framing;
 mod link;
 mod links;
 mod mesh;
-mod records;
 mod tenures;
 mod tls;
 

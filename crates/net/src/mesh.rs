@@ -22,7 +22,6 @@ use crate::delay::Delay;
 use crate::framing::Outgoing;
 use crate::link::Link;
 use crate::links::Links;
-use crate::records::MAX_RECORDS;
 use crate::tls::{Refusal, Secured, Tls};
 use crate::{Credentials, Error};
 
@@ -45,7 +44,7 @@ const KEEPALIVE_IDLE: Duration = Duration::from_secs(10);
 /// Anyone can claim another version, so callers that do get one line in the log this often.
 const COMPLAINT_PAUSE: Duration = Duration::from_secs(10);
 
-/// What a server spends on connections. The first two limits spare those to [`Options::peers`].
+/// What a server spends on connections to others than [`Options::peers`].
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
     /// Beyond this many, the least recently used is closed.
@@ -55,19 +54,11 @@ pub struct Limits {
     /// Unfinished handshakes. Beyond this many, the address that has the most loses its oldest.
     /// Refusing the newest would let a stranger lock the peers out with idle sockets.
     pub handshakes: usize,
-    /// A connection that this server dialled is closed after this many TLS records in either
-    /// direction, so that the next one has fresh keys. At twice the default it would be cut off.
-    pub records: u64,
 }
 
 impl Default for Limits {
     fn default() -> Limits {
-        Limits {
-            connections: 2048,
-            idle: Duration::from_secs(600),
-            handshakes: 256,
-            records: MAX_RECORDS / 2,
-        }
+        Limits { connections: 2048, idle: Duration::from_secs(600), handshakes: 256 }
     }
 }
 
@@ -85,7 +76,7 @@ pub struct Options {
     pub credentials: Credentials,
     /// An artificial round trip. Each frame sent waits for half of it.
     pub delay: Duration,
-    /// The bounds on connections.
+    /// The bounds on connections to all other servers.
     pub limits: Limits,
 }
 
@@ -351,9 +342,7 @@ impl Shared {
         inbox: Arc<dyn Inbox>,
     ) {
         self.links.peer_is_back(peer);
-        let carry = |link: &Arc<Link>| {
-            Connection::new(self.me, link.clone(), secured, inbox, self.limits.records)
-        };
+        let carry = |link: &Arc<Link>| Connection::new(self.me, link.clone(), secured, inbox);
         let connection = self.with_link(peer, lane, carry);
         self.links.trim(self.limits.connections);
         self.spawn(connection.run());

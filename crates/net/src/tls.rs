@@ -10,15 +10,14 @@ use rustls::client::{Resumption, WebPkiServerVerifier};
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
-use rustls::server::{Accepted, AcceptedAlert, Acceptor, WebPkiClientVerifier};
-use rustls::{AlertDescription, ClientConfig, ClientConnection, RootCertStore, ServerConfig};
+use rustls::server::{Acceptor, WebPkiClientVerifier};
+use rustls::{AlertDescription, ClientConfig, RootCertStore, ServerConfig};
 use shardwright_core::ids::ServerId;
 use shardwright_host::Lane;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio_rustls::{LazyConfigAcceptor, TlsConnector};
 
 use crate::authority::{certified, certified_name};
-use crate::records::{self, Decrypter, Encrypter};
 use crate::tenures::{Doorkeeper, Tenure, Tenures};
 use crate::{Credentials, Error};
 
@@ -42,15 +41,13 @@ pub(crate) enum Refusal {
 /// A socket whose handshake is done.
 pub(crate) struct Secured {
     pub socket: TcpStream,
-    pub encrypter: Encrypter,
-    pub decrypter: Decrypter,
+    pub tls: rustls::Connection,
     pub tenure: Tenure,
-    pub dialled_here: bool,
 }
 
 /// Both ends of the handshake, for one server.
 pub(crate) struct Tls {
-    client: Arc<ClientConfig>,
+    connector: TlsConnector,
     server: Arc<ServerConfig>,
     /// This server's own.
     pub tenure: u64,
@@ -89,7 +86,6 @@ impl Tls {
             .with_client_auth_cert(vec![cert.clone()], key.clone_key())
             .map_err(bad("the server's key"))?;
         client.resumption = Resumption::disabled();
-        client.enable_secret_extraction = true;
 
         let mut server = ServerConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&rustls::version::TLS13])
@@ -99,115 +95,50 @@ impl Tls {
             .map_err(bad("the server's key"))?;
         server.alpn_protocols = LANES.map(protocol).into();
         server.send_tls13_tickets = 0;
-        server.enable_secret_extraction = true;
 
-        Ok(Tls { client: Arc::new(client), server: Arc::new(server), tenure, tenures })
+        Ok(Tls { connector: Arc::new(client).into(), server: Arc::new(server), tenure, tenures })
     }
 
     /// Succeeds only if `peer` itself answers.
     pub async fn connect(
         &self,
-        mut socket: TcpStream,
+        socket: TcpStream,
         peer: ServerId,
         lane: Lane,
     ) -> Result<Secured, Refusal> {
-        let (config, protocols) = (self.client.clone(), vec![protocol(lane)]);
-        let tls = ClientConnection::new_with_alpn(config, server_name(peer), protocols);
-        let mut tls = tls.map_err(io::Error::other)?.into();
-        shake_hands(&mut socket, &mut tls).await.map_err(|error| {
+        let connector = self.connector.with_alpn(vec![protocol(lane)]);
+        let stream = connector.connect(server_name(peer), socket).await.map_err(|error| {
             let alert = rustls::Error::AlertReceived(AlertDescription::NoApplicationProtocol);
             let cause = error.get_ref().and_then(|cause| cause.downcast_ref());
             if cause == Some(&alert) { Refusal::OurVersion } else { error.into() }
-        })?;
+        });
+        let (socket, tls) = stream?.into_inner();
         agreed_lane(&tls)?;
-        Ok(self.secure(socket, tls)?)
+        Ok(self.secure(socket, tls.into())?)
     }
 
     /// Succeeds only if a server of this cluster is calling, and says which.
-    pub async fn accept(
-        &self,
-        mut socket: TcpStream,
-    ) -> Result<(ServerId, Lane, Secured), Refusal> {
-        let hello = read_hello(&mut socket).await?;
+    pub async fn accept(&self, socket: TcpStream) -> Result<(ServerId, Lane, Secured), Refusal> {
+        let hello = LazyConfigAcceptor::new(Acceptor::default(), socket).await?;
         let offered = hello.client_hello().alpn().into_iter().flatten().filter_map(version);
         let nearest = offered.min_by_key(|offered| offered.abs_diff(VERSION));
-        let mut tls = match hello.into_connection(self.server.clone()) {
-            Ok(tls) => tls.into(),
-            Err(failure) => {
-                let error = refuse(&mut socket, failure).await;
-                let other_version = nearest.filter(|&theirs| theirs != VERSION);
-                return Err(other_version.map_or(error.into(), Refusal::TheirVersion));
-            }
-        };
-        shake_hands(&mut socket, &mut tls).await?;
-        let (lane, secured) = (agreed_lane(&tls)?, self.secure(socket, tls)?);
+        let stream = hello.into_stream(self.server.clone()).await.map_err(|error| match nearest {
+            Some(theirs) if theirs != VERSION => Refusal::TheirVersion(theirs),
+            _ => error.into(),
+        });
+        let (socket, tls) = stream?.into_inner();
+        let (lane, secured) = (agreed_lane(&tls)?, self.secure(socket, tls.into())?);
         Ok((secured.tenure.server, lane, secured))
     }
 
     /// Reads the certificate that the handshake has verified.
     fn secure(&self, socket: TcpStream, tls: rustls::Connection) -> io::Result<Secured> {
         let cert = tls.peer_certificates().and_then(<[_]>::first);
-        let tenure = self.tenures.admit(cert.expect("the verifiers demand a certificate"));
-        let tenure = tenure.ok_or_else(|| io::Error::other("the certificate names no server"))?;
-        if tenure.is_over() {
-            return Err(replaced());
+        match self.tenures.admit(cert.expect("the verifiers demand a certificate")) {
+            None => Err(io::Error::other("the certificate names no server")),
+            Some(tenure) if tenure.is_over() => Err(replaced()),
+            Some(tenure) => Ok(Secured { socket, tls, tenure }),
         }
-        let dialled_here = matches!(tls, rustls::Connection::Client(_));
-        let (encrypter, decrypter) = records::take_over(tls).map_err(io::Error::other)?;
-        Ok(Secured { socket, encrypter, decrypter, tenure, dialled_here })
-    }
-}
-
-/// Reads exactly one record, so that whatever follows the handshake stays in the socket.
-async fn read_record(socket: &mut TcpStream) -> io::Result<Vec<u8>> {
-    let mut header = [0; records::HEADER_BYTES];
-    socket.read_exact(&mut header).await?;
-    let mut record = header.to_vec();
-    record.resize(records::record_len(&header).map_err(io::Error::other)?, 0);
-    socket.read_exact(&mut record[header.len()..]).await?;
-    Ok(record)
-}
-
-async fn read_hello(socket: &mut TcpStream) -> io::Result<Accepted> {
-    let mut acceptor = Acceptor::default();
-    loop {
-        let record = read_record(socket).await?;
-        let mut unread = &record[..];
-        while !unread.is_empty() && acceptor.read_tls(&mut unread)? > 0 {}
-        match acceptor.accept() {
-            Ok(None) => {}
-            Ok(Some(hello)) => return Ok(hello),
-            Err(failure) => return Err(refuse(socket, failure).await),
-        }
-    }
-}
-
-/// Tells a caller why its hello is refused, if it is still there.
-async fn refuse(
-    socket: &mut TcpStream,
-    (error, mut alert): (rustls::Error, AcceptedAlert),
-) -> io::Error {
-    let mut bytes = Vec::new();
-    alert.write_all(&mut bytes).ok();
-    socket.write_all(&bytes).await.ok();
-    io::Error::other(error)
-}
-
-async fn shake_hands(socket: &mut TcpStream, tls: &mut rustls::Connection) -> io::Result<()> {
-    loop {
-        let processed = tls.process_new_packets().map_err(io::Error::other);
-        // After a failure, this is the alert that tells the peer why.
-        let mut answer = Vec::new();
-        while tls.wants_write() {
-            tls.write_tls(&mut answer)?;
-        }
-        processed.and(socket.write_all(&answer).await)?;
-        if !tls.is_handshaking() {
-            return Ok(());
-        }
-        let record = read_record(socket).await?;
-        let mut unread = &record[..];
-        while !unread.is_empty() && tls.read_tls(&mut unread)? > 0 {}
     }
 }
 
@@ -240,8 +171,12 @@ fn server_name(server: ServerId) -> ServerName<'static> {
 }
 
 fn provider() -> CryptoProvider {
-    // Every TLS 1.3 has this suite. AES-128 takes ten rounds where the default, AES-256, takes fourteen.
-    let cipher_suites = vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256];
+    // AES-128 takes ten rounds where the default, AES-256, takes fourteen.
+    let cipher_suites = vec![
+        aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256,
+        aws_lc_rs::cipher_suite::TLS13_AES_256_GCM_SHA384,
+        aws_lc_rs::cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
+    ];
     CryptoProvider { cipher_suites, ..aws_lc_rs::default_provider() }
 }
 
