@@ -89,6 +89,7 @@ impl Reader {
         mut memory: Reservation,
         permit: Permit,
     ) -> Result<Option<Claim>> {
+        tracing::debug!("streaming a value from its gateway");
         let mut left_bytes = chunks.extent.len as usize;
         let first = self.shelve_next(&mut chunks, &mut left_bytes, &mut memory).await?;
         let Some(mut first) = first else { return Ok(None) };

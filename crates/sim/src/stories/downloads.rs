@@ -11,11 +11,11 @@ use shardwright_host::Lane;
 use shardwright_node::{Node, Settings};
 
 use super::lasting::tell;
-use crate::check;
 use crate::client::{Client, STEADY_BUCKET};
 use crate::cluster::Cluster;
 use crate::history::{Request, Value};
 use crate::network::Link;
+use crate::{check, trace};
 
 const PACK_BYTES: u64 = 1024;
 
@@ -163,6 +163,7 @@ fn a_streamed_value_is_completed_from_its_fragments_when_its_gateway_stalls() {
     tell(3, Settings { pack_bytes: PACK_BYTES, ..Settings::default() }, |cluster| async move {
         check::recovers(&cluster).await;
         put(&cluster, SEGMENT).await;
+        trace::begin(false);
         let (mut body, mut received) =
             (open(&cluster.process(1).expect("it runs").1).await, Vec::new());
         cluster.wires.stall(&[Link { from: 0, to: 1, lane: Lane::Read }]);
@@ -170,6 +171,8 @@ fn a_streamed_value_is_completed_from_its_fragments_when_its_gateway_stalls() {
         assert_eq!(received.len() as u64, PACK_BYTES / 8, "the first chunk comes by itself");
         receive(&mut body, &mut received, SEGMENT.size as usize).await;
         assert_eq!(received, SEGMENT.bytes());
+        let fallback = "server: a gateway stopped streaming a value, so its fragments were read";
+        assert_eq!(trace::finish().get(fallback), Some(&1));
         assert_eq!(body.try_next().await.expect("the download ends"), None);
     });
 }
