@@ -1,6 +1,8 @@
 //! Looking keys up through the relay: one message for all that are waiting.
 //!
 //! The relay gets a read index after the message arrives, and so after each of its reads began.
+//! Only one message is in flight. Under load an answer takes a beat or two, and the lookups that
+//! arrive meanwhile share the next message.
 
 use std::sync::Arc;
 
@@ -8,13 +10,11 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use shardwright_core::question::AnyQuestion;
 use shardwright_host::Lane;
-use tokio::sync::{Notify, Semaphore, oneshot};
+use tokio::sync::{Notify, oneshot};
 
 use super::Subscriber;
 use crate::relay::{Errand, Relayed};
 
-/// With one message in flight a read would wait for half a round more; with many, none is shared.
-const IN_FLIGHT: usize = 3;
 const MOST_LOOKUPS: usize = 1024;
 
 /// Callers that one task serves together.
@@ -73,14 +73,8 @@ impl Subscriber {
 }
 
 pub(super) async fn run(subscriber: Arc<Subscriber>) {
-    let turns = Arc::new(Semaphore::new(IN_FLIGHT));
     loop {
         subscriber.lookups.arrived.notified().await;
-        let turn = turns.clone().acquire_owned().await;
-        let (asker, lookups) = (subscriber.clone(), subscriber.lookups.take());
-        subscriber.context.host.spawn(async move {
-            asker.ask_together(lookups).await;
-            drop(turn);
-        });
+        subscriber.ask_together(subscriber.lookups.take()).await;
     }
 }

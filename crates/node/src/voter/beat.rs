@@ -32,6 +32,11 @@ impl Beat {
         self.next = (requests as u64 >= self.loaded_requests).then(|| now + self.period);
     }
 
+    /// Lets the next round begin at once.
+    pub(super) fn skip(&mut self) {
+        self.next = None;
+    }
+
     /// Whether a round may begin now.
     pub(super) fn allows(&mut self, now: Moment) -> bool {
         self.next.take_if(|next| *next <= now);

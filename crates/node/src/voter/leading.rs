@@ -28,6 +28,9 @@ use crate::message::{Commit, Notice, Reply, Room};
 const ROUNDS_IN_FLIGHT: usize = 2;
 /// A round of reads alone writes nothing and asks fewer voters, so its beat is this many times shorter.
 const READ_BEAT_DIVISOR: u32 = 10;
+/// This many writes make a round cheap for each, so they do not wait for the beat. Otherwise it
+/// would cap the rate of clients that wait for each answer.
+const FULL_ROUND_WRITES: usize = 200;
 /// A proposal is dropped while this much is uncommitted, or waiting to enter the log. Its proposer
 /// sends it again, as if the network had lost it.
 const MAX_UNCOMMITTED_BYTES: u64 = 16 << 20;
@@ -48,6 +51,7 @@ pub(super) struct Leading {
     led_in: u64,
     proposals: VecDeque<Proposal>,
     proposal_bytes: u64,
+    proposal_writes: usize,
     /// The last index of each uncommitted round, and the servers that wait for it.
     rounds: VecDeque<(u64, BTreeSet<ServerId>)>,
     /// Spaces all rounds while there are many writes, so that reads share the writes' rounds.
@@ -78,6 +82,7 @@ impl Leading {
             led_in: 0,
             proposals: VecDeque::new(),
             proposal_bytes: 0,
+            proposal_writes: 0,
             rounds: VecDeque::new(),
             write_beat: beat(period),
             read_beat: beat(period / READ_BEAT_DIVISOR),
@@ -97,12 +102,17 @@ impl Leading {
             return;
         }
         self.proposal_bytes += cost(&proposal.data);
+        self.proposal_writes += proposal.writes;
         self.proposals.push_back(proposal);
+        if self.proposal_writes >= FULL_ROUND_WRITES {
+            self.write_beat.skip();
+        }
     }
 
     pub(super) fn drop_proposals(&mut self) {
         self.proposals.clear();
         self.proposal_bytes = 0;
+        self.proposal_writes = 0;
     }
 
     pub(super) fn tick(&mut self) {
@@ -213,6 +223,7 @@ impl Leading {
         let _ =
             node.step(Message { msg_type, from, entries: entries.into(), ..Message::default() });
         self.rounds.push_back((node.raft.raft_log.last_index(), waiters));
+        self.proposal_writes -= writes;
         self.write_beat.begin(now, writes);
     }
 
