@@ -348,3 +348,6 @@ Test: `a_subscriber_on_the_disk_of_a_former_incarnation_never_says_that_it_is_up
 
 **An import crowded out live video, and was itself refused,** since both shared one queue. Bulk writes now [wait and yield](admission.md).
 Tests: `bulk_writes_queue_where_others_are_shed`, `an_import_yields_to_the_writes_of_another_gateway_for_as_long_as_they_last`.
+**A wiped server never finished recovering while another voter had no room for a snapshot** (1 of 1,000 seeds). That voter took shares,
+so repair counted on it and fetched one layer too few. But it could not follow the pack table, so it vouched for nothing and the floors
+never fell. It now counts as absent. Test: the simulator's ending with full voters; it has no story of its own.

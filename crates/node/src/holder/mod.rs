@@ -14,7 +14,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use shardwright_api::{NodeState, NodeStatus};
 use shardwright_code::Level;
-use shardwright_core::ids::{Incarnation, PackId};
+use shardwright_core::ids::{Incarnation, PackId, ServerId};
 use shardwright_core::index;
 use shardwright_core::ledger::{Contradiction, Ledger, Shelf};
 use shardwright_core::rows::Pack;
@@ -195,11 +195,14 @@ impl Holder {
         Report { status, serving: true, room, settled_at, ..Report::default() }
     }
 
-    /// How many of the set's servers seem unable to hold anything.
+    /// How many of the set's servers seem unable to hold anything. A voter that has no room for a
+    /// snapshot may take shares, but it cannot follow the pack table, and so vouches for none.
     fn absent(&self) -> Level {
         let peers = &self.context.peers;
-        self.context.seat.peers().filter(|&peer| !peers.takes_shares(peer, Purpose::Upkeep)).count()
-            as Level
+        let is_absent = |&peer: &ServerId| {
+            !peers.takes_shares(peer, Purpose::Upkeep) || peers.waits_for_snapshot_room(peer)
+        };
+        self.context.seat.peers().filter(is_absent).count() as Level
     }
 
     /// Whether background work can take what it needs without anyone noticing.

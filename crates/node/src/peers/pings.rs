@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use shardwright_api::NodeState;
+use shardwright_api::{NodeState, RoomFor};
 use shardwright_core::ids::ServerId;
 use shardwright_core::packers::Demand;
 use shardwright_core::recovery::attendance::Stage;
@@ -164,6 +164,12 @@ impl Peers {
             all.values().filter_map(|heard| heard.at.and(heard.round_trip)).collect();
         times.sort_unstable();
         times.get(times.len() / 2).copied().unwrap_or_default()
+    }
+
+    /// Whether a voter has fallen behind the log, and has no room for the snapshot that it needs.
+    pub(crate) fn waits_for_snapshot_room(&self, server: ServerId) -> bool {
+        let wait = self.look(server, |report, _| report.status.waits_for_room);
+        wait.flatten() == Some(RoomFor::Snapshot)
     }
 
     /// Whether a server is likely to store a share.
