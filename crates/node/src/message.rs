@@ -7,7 +7,6 @@ use shardwright_code::Level;
 use shardwright_core::effect::Effect;
 use shardwright_core::ids::{Incarnation, PackId};
 use shardwright_core::index::Row;
-use shardwright_core::membership::{Membership, RaftId};
 use shardwright_core::packers::Demand;
 use shardwright_core::placement::Fitness;
 use shardwright_core::record::{Cover, Record, Rejoin};
@@ -187,10 +186,6 @@ pub(crate) enum Request {
     Rebuild { id: PackId, pack: Pack, first_layer: Level, level: Level },
     /// To the leader: how far must a reader have applied?
     ReadIndex,
-    /// To a voter: which term is it in?
-    Term,
-    /// To the leader: how far has it committed? It does not confirm that it still leads.
-    CommitIndex,
     /// The rows from this key on, of the snapshot that the asker calls `transfer`.
     Snapshot { transfer: u64, from: Bytes },
     /// To a voter: propose this for a server that has no incarnation.
@@ -250,12 +245,6 @@ pub(crate) enum Reply {
     Share(Vec<Sealed>),
     Rebuild(Vec<Sealed>),
     ReadIndex(Commit),
-    Term(RaftId, u64),
-    CommitIndex {
-        commit: Commit,
-        leader: RaftId,
-        membership: Membership,
-    },
     /// Each page names its state, so that a late repeat of a first request cannot mix two.
     Snapshot {
         applied: u64,

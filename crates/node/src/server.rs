@@ -160,10 +160,6 @@ impl Handler for Server {
             Request::ReadIndex if let Some(voter) = self.order.voter() => {
                 voter.confirm_read(responder)
             }
-            Request::Term if let Some(voter) = self.order.voter() => voter.report_term(responder),
-            Request::CommitIndex if let Some(voter) = self.order.voter() => {
-                voter.report_commit_index(responder)
-            }
             Request::Snapshot { transfer, from } if let Some(voter) = self.order.voter() => {
                 voter.serve_snapshot(transfer, from, responder)
             }

@@ -29,7 +29,7 @@ use super::wire::Received;
 use super::writer::Job;
 use super::{Leadership, RaftMessage, Voter, wire};
 use crate::context::Stop;
-use crate::message::{Commit, Notice, Reply, Room};
+use crate::message::{Commit, Notice, Room};
 use crate::order;
 use crate::peers::Responder;
 
@@ -58,8 +58,6 @@ pub(super) enum Event {
     Propose(Proposal),
     Committed(Commit),
     ReadIndex(Responder),
-    Term(Responder),
-    CommitIndex(Responder),
     Lost(ServerId),
     /// This many more of the writer's jobs are durable.
     Persisted(usize),
@@ -176,22 +174,6 @@ impl Driver {
                 }
             }
             Event::ReadIndex(responder) => self.confirmation.read(responder),
-            Event::Term(responder) => {
-                responder.reply(Reply::Term(self.raft.raft.id, self.raft.raft.term))
-            }
-            Event::CommitIndex(responder) => {
-                let raft = &self.raft.raft;
-                responder.reply(
-                    match raft.state == StateRole::Leader && raft.commit_to_current_term() {
-                        true => Reply::CommitIndex {
-                            commit: Commit { index: raft.raft_log.committed, term: raft.term },
-                            leader: raft.id,
-                            membership: wire::membership(raft.prs().conf().to_conf_state()),
-                        },
-                        false => Reply::Refused,
-                    },
-                );
-            }
             Event::Lost(peer) => self.election.lost(&mut self.raft.raft, peer),
             Event::Persisted(jobs) => {
                 self.wrote_at = self.ticks;

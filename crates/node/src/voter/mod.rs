@@ -14,7 +14,6 @@ mod history;
 mod leading;
 mod log;
 mod pacing;
-mod quorum_read;
 mod reads;
 mod room;
 mod snapshot;
@@ -71,11 +70,6 @@ const LAST_RETRY: Duration = Duration::from_secs(4);
 
 /// How many rows of the pack table are read at a time.
 const PAGE_ROWS: usize = 4096;
-
-/// A switch for an experiment, from the environment.
-fn switch(name: &str) -> u64 {
-    std::env::var(name).ok().and_then(|value| value.parse().ok()).unwrap_or(0)
-}
 
 /// A voter's part of the data directory.
 pub(crate) struct Durable {
@@ -179,10 +173,6 @@ pub(crate) struct Voter {
     checkpoint: Watch<Arc<Head>>,
     leadership: Watch<Leadership>,
     reads: Reads,
-    /// An experiment: records that go to the leader together.
-    outbox: Mutex<Vec<(ServerId, Record)>>,
-    posted: tokio::sync::Notify,
-    join: Duration,
     pub(crate) backlist: Mutex<Backlist>,
     transfers: Transfers,
     log_disk_bytes: AtomicU64,
@@ -213,9 +203,6 @@ impl Voter {
             state: Watch::new(state),
             leadership: Watch::new(Leadership::default()),
             reads: Reads::default(),
-            outbox: Mutex::default(),
-            posted: tokio::sync::Notify::new(),
-            join: Duration::from_millis(switch("JOIN_PROPOSALS_MS")),
             transfers: Transfers::default(),
             log_disk_bytes: AtomicU64::new(log.disk_bytes()),
             is_superseded: AtomicBool::new(false),
@@ -228,7 +215,6 @@ impl Voter {
         context.spawn_vital(driver.run(inbox));
         context.host.spawn(room::run(voter.clone()));
         context.host.spawn(reads::run(voter.clone()));
-        context.host.spawn(voter.clone().send_posted());
         let reader = voter.clone();
         context.host.spawn(async move {
             reader.current().await;
@@ -309,28 +295,7 @@ impl Voter {
     /// Sends a record to the leader once, for those who will notice by themselves if it is lost.
     pub(crate) fn suggest(&self, record: Record) {
         if let Some(leader) = self.leader() {
-            self.post(leader, record);
-        }
-    }
-
-    fn post(&self, leader: ServerId, record: Record) {
-        if self.join.is_zero() {
             self.context.peers.notify(leader, Notice::Propose(record));
-        } else {
-            self.outbox.lock().push((leader, record));
-            self.posted.notify_one();
-        }
-    }
-
-    /// The link joins the frames that are sent at one moment into one write.
-    async fn send_posted(self: Arc<Self>) {
-        loop {
-            self.posted.notified().await;
-            let posted = std::mem::take(&mut *self.outbox.lock());
-            for (leader, record) in posted {
-                self.context.peers.notify(leader, Notice::Propose(record));
-            }
-            self.context.host.sleep(self.join).await;
         }
     }
 
@@ -338,7 +303,7 @@ impl Voter {
         let mut retry = FIRST_RETRY;
         loop {
             let (leader, deposed) = self.await_leader().await;
-            self.post(leader, record.clone());
+            self.context.peers.notify(leader, Notice::Propose(record.clone()));
             retry = match self.context.host.timeout(retry, deposed).await {
                 Some(()) => FIRST_RETRY,
                 None => LAST_RETRY.min(retry * 2),
@@ -399,14 +364,6 @@ impl Voter {
     /// Answers with a read index, if this server leads.
     pub(crate) fn confirm_read(&self, responder: Responder) {
         self.offer(Event::ReadIndex(responder));
-    }
-
-    pub(crate) fn report_term(&self, responder: Responder) {
-        self.offer(Event::Term(responder));
-    }
-
-    pub(crate) fn report_commit_index(&self, responder: Responder) {
-        self.offer(Event::CommitIndex(responder));
     }
 
     pub(crate) fn step(&self, from: ServerId, message: RaftMessage) {

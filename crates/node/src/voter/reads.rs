@@ -19,10 +19,6 @@ use crate::message::{Reply, Request};
 const ANSWER_WAIT: Duration = Duration::from_millis(500);
 const REFUSAL_WAIT: Duration = Duration::from_millis(20);
 
-/// 0 is off, 1 is on, and more is also the least time between two quorum reads.
-static QUORUM: std::sync::LazyLock<u64> =
-    std::sync::LazyLock::new(|| super::switch("QUORUM_READ_MS"));
-
 #[derive(Default)]
 pub(super) struct Reads {
     waiting: Mutex<Vec<oneshot::Sender<State>>>,
@@ -43,14 +39,6 @@ impl Voter {
     }
 
     async fn read_index(&self) -> Option<u64> {
-        if *QUORUM > 0
-            && let Some(commit) = self.quorum_read().await
-        {
-            if self.state().head.applied < commit.index {
-                self.learn(commit);
-            }
-            return Some(commit.index);
-        }
         let (leader, deposed) = self.await_leader().await;
         let reply = self.context.peers.call(leader, Lane::Order, Request::ReadIndex);
         tokio::select! {
@@ -88,9 +76,6 @@ pub(super) async fn run(voter: Arc<Voter>) {
             None if had_leader => longest.min(wait * 2),
             _ => ANSWER_WAIT,
         };
-        if *QUORUM > 1 {
-            host.sleep(Duration::from_millis(*QUORUM).saturating_sub(host.since(asked_at))).await;
-        }
     }
 }
 
