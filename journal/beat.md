@@ -10,7 +10,7 @@ took 6 ms against a limit of 250 ms at p99, so there was time to spend.
 ## What we built
 
 - **A beat** (`node/src/voter/beat.rs`). After a round with eight writes or more, the next round begins no sooner than 20 ms later, and
-  reads wait for it too. With many reads and few writes the period is 2 ms. After any other round, the next begins at once.
+  reads wait for it too. With many reads and few writes the period is 2 ms. After any other round, or once 200 writes wait, the next begins at once.
 - **Appends confirm reads** (`voter/confirmation.rs`). Every append and heartbeat carries the number of the leader's latest round of
   reads, and the answers echo it. This replaces the library's read index, which can only send a heartbeat to everyone.
 - **A round of reads alone asks 14 followers,** the quickest of the last round. If it is still unconfirmed after 20 to 40 ms, all are asked.
@@ -34,7 +34,11 @@ run with rests was also the machine's first.
 | 19 ms | 33.0 / 33.7 / 31.9 | 58 / 58 / 57 | 13 / 13 / 13 | 36 / 36 / 36 | 100 / 108 / 78 |
 
 We chose 20 ms. The price is the median: a read waits for its server's previous request and then for a round, nearly two beats in all.
-A client that waits for each answer pays that in throughput, so `beat_ms` can be lowered.
+A few dozen clients that wait for each answer pay that in throughput, so `beat_ms` can be lowered.
+
+Our first version also capped larger closed loops. On the quiet machine, 512 writers of 64 KiB got 13,288 / 13,272 / 13,515 writes/s, against
+14,810 / 17,025 / 18,545 with no beat. So a round with 200 writes no longer waits. On a shared machine that gave 12,952 / 14,869 / 14,340
+against 10,883 / 12,769 without it. All other figures here are from before that change.
 
 **The beat does not raise the peak.** The 64 KiB mix at 9,000 writes/s saturated that machine, and then rounds are slow and full by
 themselves. It served 5,939 / 7,231 / 7,867 writes/s with rests, and 8,014 / 7,168 / 8,123 with a beat of 12 ms.
@@ -50,4 +54,66 @@ Counts are steady there and times are not. With a beat of 12 ms, `live` had a pu
 | a beat of 2 ms, asking all 24 | 6.2 / 6.3 | 10.0 / 10.2 | 3.6 / 3.9 |
 | **a beat of 2 ms, asking 14** | 5.4 / 5.4 | 8.5 / 9.5 | 3.4 / 3.9 |
 
-With `--delay 2` and 100 requests a second, the median write took 8.8 ms and the median read 5.3 ms, as it did with rests.
+With `--delay 2` and 100 requests a second, the median write took 8.8 / 8.3 ms and the median read 5.3 / 5.4 ms (5.3 with rests).
+
+We killed the leader, or paused it for 3 s, under `live` at 500 MB/s. No request failed.
+
+| slowest write, s | killed | paused |
+|---|---|---|
+| a beat of 12 ms | 0.31 | 1.12 |
+| a beat of 20 ms | 0.46 | 1.65 |
+
+## A read index against a quorum read
+
+[The first quorum read](read-path.md#through-the-leader-or-a-quorum-read) was unsafe, so we built a safe one (the commit "Experiment with
+safe quorum reads, and with joining proposals"). The reader asks the leader for its commit index and configuration, and at the
+same time asks 13 other voters for their terms. If a majority of that configuration has no later term, no later leader was elected before the
+read began. It never waits for an uncommitted entry. An old disk cannot understate a term, since a restarted voter answers only after it has
+learned its peers' terms. In any doubt the reader falls back on the read index. Under load each server asked at most once a beat.
+
+| | read index | quorum read |
+|---|---|---|
+| `--delay 2`, 100 reads/s: p50, ms | 5.3 | 3.3 |
+| 8,000 reads/s: messages a read; CPU-seconds a GB | 5.4; 9.5 | 24.9; 16.5 |
+| `live`, a beat of 12 ms: messages a write; get p50, ms | 108; 25 | 166; 15 |
+| the mix at 9,000 writes/s: messages a write; writes/s served | 19.4; 7,926 | 22.7; 7,181 |
+
+Each is one run. The quorum read saves a round trip, but every server pays for a majority of its own where a read index shares one.
+Latency has room and processors do not, so the read index stays.
+
+## Joining on the way to the leader
+
+Both trials are from the quiet machine, with a beat of 20 ms. In each, the first run of the upper row fell in the noisiest turn.
+
+| `live` at 400 MB/s | CPU-seconds a GB | messages a write |
+|---|---|---|
+| a voter sends its proposals, and its subscribers', every 10 ms | 67.5 / 34.8 / 33.1 | 113 / 62 / 63 |
+| **it sends each at once** | 34.9 / 32.8 / 31.6 | 63 / 63 / 62 |
+
+A server has too few proposals for joining to matter. On the shared machine it had looked like a gain of a fifth in three runs of five,
+and we nearly believed it. One run on ten sets there showed no fewer messages either (55.5 against 55.3).
+
+| ten sets, the mix at 3,000 writes/s | CPU-seconds a GB | messages a write | get p50, ms | get p99, ms |
+|---|---|---|---|---|
+| a subscriber has three messages of lookups in flight | 132 / 133 / 105 | 39 / 47 / 37 | 52 / 48 / 40 | 508 / 205 / 68 |
+| **it has one** | 109 / 112 / 98 | 34 / 37 / 34 | 63 / 64 / 62 | 94 / 104 / 90 |
+
+One in flight was cheaper in every turn, though the ranges overlap, and it is less code. It costs a subscriber's reads one more beat.
+
+## Applying
+
+We profiled six followers, with call graphs. On one set, applying took 4% of a server's CPU under `live` and 7% under the mix. Within that 7%,
+looking up the old value was 1.8%, the ledger 0.7%, the memtable 0.4%, and sessions, with each forwarded write's origin, 0.4%. The driver, with
+the check of histories, took 1% or less. Waking threads and putting them to sleep took 2 to 6%, for the share store as well as for Raft.
+None of these could repay a new mechanism, so the driver, the writer and the applier are as they were.
+
+On ten sets the voters apply for 250 servers, and applying was 33% of their CPU, with flushes and compaction 8% more. Two parts grew with
+the number of servers:
+
+- Watermarks took 7.3%. Each one had all 25 servers' watermarks searched again for every run of packs. It is now one sweep.
+- Copying sessions for readers took 2.5%. A session's outcomes are now a sorted vector, and a release that adds nothing returns at once.
+
+In one profile afterwards, watermarks took 1.1% and sessions 2.1%, so only the first is a clear gain. Applying as a whole took 23%.
+
+We did not drop Raft's periodic heartbeats under load. By calculation they are 480 messages a second, 1% of those of `live`, and they keep a
+leader in office, and so reads alive, while a majority's disks are stuck.
