@@ -78,9 +78,12 @@ fn every_relative_link_leads_to_a_file_and_its_heading() {
 
 #[test]
 fn every_test_that_a_document_names_exists() {
-    let sources: String =
-        files("rs").iter().map(|path| fs::read_to_string(path).unwrap()).collect();
-    // Not only functions, since macros make some tests.
+    let sources: String = [files("rs"), files("py")]
+        .concat()
+        .iter()
+        .map(|path| fs::read_to_string(path).unwrap())
+        .collect();
+    // Not only functions, since macros make some tests, and the audit names its faults in Python.
     let words: BTreeSet<_> = sources.split(|c: char| !c.is_alphanumeric() && c != '_').collect();
     let mut missing = Vec::new();
     // The tests in that one are ceph's.

@@ -1,8 +1,9 @@
 //! Room for one test's servers: a directory, ports, and a share of the machine.
 
+use std::cell::RefCell;
 use std::net::{Ipv4Addr, TcpListener};
 use std::path::{Path, PathBuf};
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock, Weak};
 use std::{fs, thread};
 
 use tempfile::TempDir;
@@ -27,6 +28,12 @@ const FIRST_CLAIM: u16 = FIRST_PORT + BLOCKS * BLOCK_PORTS;
 
 static MACHINE: LazyLock<Semaphore> = LazyLock::new(|| Semaphore::new(machine_servers()));
 
+thread_local! {
+    /// The share that this thread's test holds. A test with two clusters waits only once: if it
+    /// queued again behind a test that needs the whole machine, each would wait for the other.
+    static TESTS_SHARE: RefCell<Weak<SemaphorePermit<'static>>> = RefCell::default();
+}
+
 fn machine_servers() -> usize {
     let cores = thread::available_parallelism().map_or(1, usize::from);
     USUAL_CLUSTER.max(SERVERS_PER_CORE * cores)
@@ -37,13 +44,19 @@ pub struct Site {
     first_port: u16,
     /// A port for each block. Holding it keeps other tests, in any process, out of that block.
     claims: Vec<TcpListener>,
-    _share: SemaphorePermit<'static>,
+    _share: Arc<SemaphorePermit<'static>>,
 }
 
 impl Site {
     /// Waits until the machine has room for this many more servers.
     pub async fn new(servers: usize) -> Site {
-        let _share = MACHINE.acquire_many(servers.min(machine_servers()) as u32).await.unwrap();
+        let _share = match TESTS_SHARE.with_borrow(Weak::upgrade) {
+            Some(share) => share,
+            None => {
+                Arc::new(MACHINE.acquire_many(servers.min(machine_servers()) as u32).await.unwrap())
+            }
+        };
+        TESTS_SHARE.set(Arc::downgrade(&_share));
         // Not the system's temporary directory, which is often in memory.
         let dir = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
         let (start, count) =
