@@ -115,8 +115,9 @@ Another voter's index would usually be harmless, since it is a prefix of the sam
 real owner is missing it. An older copy of the server's own is used if the Raft log still reaches back to it, and otherwise the
 server rejoins. A stale table needed no new defence, since the manifest holds the checksum of each table's contents.
 
-Keeping the replaced index costs room for two, as any snapshot does. Removing it when the disk fills would heal more cases
-without an operator, but would destroy what may be the last copy on the evidence of a full disk.
+Keeping the replaced index costs room for two, as any snapshot does. We first kept it even when the disk was full, since it may be
+the last copy. But then a full voter that had been left behind never recovered, in about one simulated run in a thousand: it could not apply the
+deletes that would have made room. After 10 s it now rejoins and removes its old index, provided that F+1 other voters have their seats.
 
 ## What is left
 

@@ -29,7 +29,8 @@ pub(crate) async fn report(server: Arc<Server>) {
             report.index = voter.index_room();
             report.status.index_full = report.index.room >= Room::Reserve;
             report.is_seated = voter.is_seated(raft_id(context.seat.me, server.incarnation));
-            if !report.is_seated || context.peers.is_halted() {
+            let is_stranded = context.room_waits.gravest() == Some(RoomFor::Snapshot);
+            if !report.is_seated || is_stranded || context.peers.is_halted() {
                 (report.status.state, report.settled_at) = (NodeState::Recovering, None);
             }
         }

@@ -7,7 +7,7 @@ use parking_lot::{Mutex, MutexGuard};
 use shardwright_api::{NodeState, NodeStatus, Service};
 use shardwright_code::Shape;
 use shardwright_core::ids::{Owner, ServerId};
-use shardwright_host::{Host, MemoryDisk};
+use shardwright_host::{Disk, Host, MemoryDisk};
 use shardwright_node::{IndexDir, LsmDir, Node, Seat, Settings, Stop, Surroundings};
 use shardwright_store::IndexSizes;
 
@@ -287,6 +287,14 @@ impl Cluster {
         let seems_old = self.set_of(id) > 0 && self.server(id).missed_shares;
         let may_rejoin = seems_old || self.server(id).may_rejoin;
         let (justified, what, max_delay_ms) = match stop {
+            Stop::Restart(ref why) if why.contains("no room for a snapshot") => {
+                let index_bytes = self.members(0).map(|voter| self.table_bytes(voter)).max();
+                let free_bytes = self.disk(id).space().map_or(0, |space| space.free_bytes);
+                let is_cramped = Some(free_bytes) < index_bytes;
+                // Its request to rejoin may commit only after it has taken its old files back.
+                self.server(id).may_rejoin = true;
+                (is_cramped, "stop: to make room for a snapshot", 20)
+            }
             Stop::Restart(_) => (self.is_harmed(id) || may_rejoin, "stop: to rejoin", 20),
             Stop::Fatal(_) | Stop::Full => (self.server(id).may_stop, "stop: fatal", 1000),
             Stop::Removed => return self.retire(id),
@@ -296,6 +304,12 @@ impl Cluster {
         assert!(justified, "stopped: nothing was done to server {id} to cause {stop:?}");
         count(what);
         self.restart(id, End::Kill, max_delay_ms);
+    }
+
+    /// The size of a server's index.
+    pub fn table_bytes(&self, id: usize) -> u64 {
+        let files = self.disk(id).files().into_iter();
+        files.filter(|(path, _)| path.ends_with(".table")).map(|(_, bytes)| bytes).sum()
     }
 
     /// A server has left with its set, and its machine is put to other uses.

@@ -21,12 +21,14 @@ use shardwright_core::index::{IndexError, Row, Staged};
 use shardwright_core::membership::server_of;
 use shardwright_core::query::State;
 use shardwright_core::recovery::lineage::Lineage;
+use shardwright_core::recovery::startup::should_retire;
 use shardwright_core::snapshot::Incoming;
 use shardwright_host::{Lane, Moment};
 use shardwright_store::Base;
 
 use super::driver::Event;
 use super::{Voter, wire};
+use crate::context::Stop;
 use crate::message::{Reply, Request};
 use crate::peers::Responder;
 
@@ -34,6 +36,8 @@ const PAGE_WAIT: Duration = Duration::from_secs(1);
 const PAGE_ATTEMPTS: u32 = 4;
 /// How long a server that has no room for a snapshot waits before it tries again.
 const ROOM_WAIT: Duration = Duration::from_secs(2);
+/// How long it waits before it gives up its own index for the snapshot's sake.
+const ROOM_PATIENCE: Duration = Duration::from_secs(10);
 /// How long after its last page a transfer is remembered: time to install it and ask for the log.
 const LINGER: Duration = Duration::from_secs(15);
 
@@ -108,7 +112,7 @@ impl Voter {
 pub(super) fn fetch(voter: &Arc<Voter>, offer: Message) {
     let voter = voter.clone();
     voter.context.host.clone().spawn(async move {
-        let mut wait = None;
+        let (mut wait, began) = (None, voter.context.host.now());
         let fetched = loop {
             match pull(&voter, offer.clone()).await {
                 Ok(fetched) => break Some(fetched),
@@ -122,12 +126,35 @@ pub(super) fn fetch(voter: &Arc<Voter>, offer: Message) {
                     if voter.term() > offer.term || voter.state().head.applied >= offer.index {
                         break None;
                     }
+                    if voter.context.host.since(began) >= ROOM_PATIENCE {
+                        let cramped = voter.clone();
+                        let made =
+                            voter.context.host.blocking(move || make_room(&cramped, needed_bytes));
+                        made.await.unwrap_or_else(|stop| voter.context.stop(stop));
+                    }
                 }
             }
         };
         drop(wait);
         voter.tell(Event::Fetched(fetched.map(Box::new))).await;
     });
+}
+
+/// A voter that has been left behind cannot apply the deletes that would shrink its index. If only that
+/// index is in the way of a snapshot, the voter rejoins, and then removes it. Nothing is lost by that:
+/// the other voters commit the rejoin record without this one, and so hold all that came before it.
+fn make_room(voter: &Voter, needed_bytes: u64) -> Result<(), Stop> {
+    let context = &voter.context;
+    if !should_retire(context.seat.shape, context.peers.seated_peers()) {
+        return Ok(());
+    }
+    voter.index.remove_replaced()?;
+    let free_bytes = context.disk.space()?.free_bytes;
+    let would_fit = (free_bytes + 1..=free_bytes + voter.disk_bytes()).contains(&needed_bytes);
+    if would_fit && voter.state().head.applied > 0 {
+        return Err(Stop::Restart("its outdated index leaves no room for a snapshot".into()));
+    }
+    Ok(())
 }
 
 async fn pull(voter: &Voter, mut offer: Message) -> Result<Fetched, Failure> {

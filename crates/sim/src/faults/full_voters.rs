@@ -172,7 +172,7 @@ async fn fill_during_a_snapshot(cluster: &Arc<Cluster>, servers: &[usize], keys:
     replace_disk(cluster, id, &DiskImage::default());
     cluster.start(id);
     let deadline = cluster.world.now() + LIMIT;
-    while !disk.files().iter().any(|(path, _)| is_table(path)) {
+    while !disk.files().iter().any(|(path, _)| path.ends_with(".table")) {
         assert!(cluster.world.now() < deadline, "wedged: server {id} is sent no snapshot");
         cluster.sleep(Duration::from_micros(200)).await;
     }
@@ -207,8 +207,7 @@ async fn reads_go_on(cluster: &Arc<Cluster>, servers: &[usize], keys: &[Key]) {
 fn is_stranded(cluster: &Cluster, id: usize) -> bool {
     let Some(leader) = cluster.leader() else { return false };
     let log = |id| RaftLog::open(cluster.disk(id).copy().shared(), owner(id)).expect("a log").1;
-    let files = cluster.disk(leader).files().into_iter();
-    let index_bytes: u64 = files.filter(|(path, _)| is_table(path)).map(|(_, bytes)| bytes).sum();
+    let index_bytes = cluster.table_bytes(leader);
     let own = log(id);
     own.base.index + (own.entries.len() as u64) < log(leader).base.index
         && cluster.disk(id).space().expect("the disk works").free_bytes < index_bytes
@@ -217,10 +216,6 @@ fn is_stranded(cluster: &Cluster, id: usize) -> bool {
 fn says_it_waits_for_a_snapshot(cluster: &Cluster, id: usize) -> bool {
     let problem = status(cluster, id).and_then(|status| status.problem);
     problem.is_some_and(|problem| problem.ends_with(&RoomFor::Snapshot.to_string()))
-}
-
-fn is_table(path: &str) -> bool {
-    path.ends_with(".table")
 }
 
 fn history_bytes(cluster: &Cluster) -> u64 {
