@@ -22,11 +22,11 @@ pub enum Error {
     /// Too many voters have only their reserve left, whatever room the other sets have. Nothing
     /// happened; delete something.
     #[error(
-        "the voters have no room on their disks for more keys: delete objects or add space to set 0"
+        "the voters have no room for more keys on their disks: delete objects or add space to set 0"
     )]
     IndexFull,
     /// Too many voters have no room even to record a delete. Nothing happened; reads go on.
-    #[error("the voters have no room on their disks even to record a delete: add space to set 0")]
+    #[error("the voters have no room even to record a delete on their disks: add space to set 0")]
     LogFull,
     /// No answer could be had, for the reason given. A write may have happened, at most once.
     #[error("{0}")]
@@ -89,6 +89,6 @@ pub enum Refusal {
     BucketHasOtherAcl,
     #[error("the key that signed the request has been revoked")]
     Revoked,
-    #[error("the voters have no room on their disks for more keys")]
+    #[error("the voters have no room for more keys on their disks")]
     IndexFull,
 }
