@@ -446,3 +446,64 @@ After the fixes, 172 seeds with `--fill` passed, of which 127 reached the ending
 Three servers were also run on tmpfs mounts of 24 MiB, before these fixes. They took 13,854 empty objects with keys of 1,000 bytes,
 and then answered 507. Every server served reads, also after all were killed, and twice more when another file had taken the last byte.
 With that file gone, every delete succeeded. After another restart each disk had 19 MiB free, and writes succeeded.
+
+## The audit at the fault bound
+
+Random faults had missed every loss in recovery, so the audit now deals [five aimed faults](../audit/PROMISES.md#aimed-faults)
+before its deck. It also kills and pauses servers while small writes are being forwarded, and tries the monitor token.
+The promises were listed afresh by someone who wrote none of the server. One older check changed: a server may stop
+while its shares are unreadable, if it gives that reason, as the runbook says it does. No server did so in the runs below.
+
+### The aimed faults against the old server
+
+Each fault was dealt by itself to five servers built from `cc99681`, with seeds 1301 to 1306.
+
+| fault | result |
+|---|---|
+| `restore_an_old_disk` | The first run, in which the sound holders started at once, lost nothing. In a second they started a second later, and were not back in service after 60 s. That run was stopped before its record was checked. |
+| `rot_the_end_of_a_log` | Acknowledged writes were lost: `durable`, `linearizable` and `at_the_bound` were among the checks violated. |
+| `start_without_indexes` | The cluster did not serve again. |
+| `forbid_all_shares` | Values could not be read afterwards: `durable` and `survives` were among the checks violated. |
+| `find_a_lost_disk` | The cluster did not serve again. |
+
+### The runs
+
+Each run was made once, on one busy machine, with the data in memory and `--uncached --mb-per-s 25 --whole-deck`.
+None found a violation, and no server logged a panic or an error. The last two ran side by side. To save time, the third left out
+five faults of the deck: `wipe`, `roll_back`, `leave_one_holder`, `wipe_then_rely_on_them` and `kill_all_and_damage`.
+It left out `revoke_behind_their_backs` too, so its rights were withdrawn only by the ordinary load.
+
+| | first | second | third | fourth |
+|---|---|---|---|---|
+| commit | `a1b1b64` | `a1dd6db` | `a5da2a6` | `a5da2a6` |
+| servers, seed | 25, 1311 | 3 × 5, 1312 | 25, 1321 | 3 × 5, 1322 |
+| checks passed | 27 of 27 | 27 of 27 | 27 of 27 | 27 of 27 |
+| requests | 666,760 | 920,801 | 442,455 | 837,111 |
+| writes acknowledged | 221,135 | 329,922 | 145,853 | 310,529 |
+| writes in doubt; of those, took effect | 6,934; 637 | 3,776; 485 | 4,910; 434 | 3,410; 379 |
+| live values read at the end | 26,145 | 38,246 | 18,824 | 35,625 |
+| log entries compared | 2,730,629 | 4,382,555 | 1,865,717 | 3,737,480 |
+| requests that reached a server without a majority | 2,327 | 608 | 2,205 | 622 |
+| disk / live | 2.27 | 1.84 | 2.26 | 1.85 |
+| writes acknowledged after the old disk was copied | 54 | 215 | 134 | 30 |
+| writes acknowledged just before a log's end rotted | 39 | 219 | 127 | 233 |
+| shares that could not be read while they had mode 0 | 75,863 | 29,433 | 65,730 | 28,794 |
+| writes forwarded after a kill; after a pause | 8,947; 6,581 | 3,021; 1,773 | 11,436; 6,107 | 11,184; 1,793 |
+| writes that their gateway packed again | 518 | 233 | 430 | 160 |
+
+These runs had no partitions, power cuts, I/O errors, full disks or diverged histories, and measured the disks only with every
+server up. Each dealt each aimed fault once, which is too few to rule out a rare race.
+
+### Replaced tests, by a second reader
+
+- **A truncated log.** The test now demands that no second history is written and that nothing is lost. That is stricter than
+  demanding a report.
+- **A zeroed tail.** The replacement was weaker than the test before it. Once the fork was reported, it did not check that a restart
+  remembers it or that both histories can be read. That is the usual outcome: a zeroed tail made a fork in three tries of three.
+- **The minority's history, read by the runbook.** The method is sound, and covers two sets as well. But the test no longer read
+  the values from before the fork on that side, nor waited for it to settle.
+- **The frame fuzzer.** A voter that lies about its history is outside the promises, so the change is sound, and it now shows that
+  another set cannot halt a voter. Those mutants now stop at the check of their sender, so they no longer reach the comparison of histories.
+
+Both weaknesses had been mended by `a5da2a6`, and the second reader read that change too. They hid no bug that we know of: at `a1b1b64`,
+in four forks of five servers made by a separate script, the runbook gave back every value of either side, the earlier ones included.
