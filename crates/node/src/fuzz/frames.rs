@@ -75,6 +75,9 @@ pub(super) fn start(
     )
 }
 
+/// The end of a frame that has all its bytes inside the envelope: an empty list of lengths.
+const NO_BULK: [u8; 1] = [0];
+
 #[derive(Default)]
 struct Meddler {
     resting: AtomicBool,
@@ -113,8 +116,8 @@ impl Meddler {
         for example in examples {
             let stamp_bytes = postcard::to_stdvec(&stamp).unwrap();
             let frame = Bytes::from(match random.random_range(0..8) {
-                0 => mutate(random, &[stamp_bytes, example].concat()),
-                _ => [stamp_bytes, mutate(random, &example)].concat(),
+                0 => mutate(random, &[stamp_bytes, example, NO_BULK.into()].concat()),
+                _ => [stamp_bytes, mutate(random, &example), NO_BULK.into()].concat(),
             });
             let mutant = Envelope::decode(&frame);
             let from = match &mutant {
@@ -157,7 +160,8 @@ impl Meddler {
 /// The requests that a healthy cluster never makes, about the pack that is being dispersed.
 fn rare_requests(body: &Body) -> impl Iterator<Item = Body> + use<> {
     let mut requests = Vec::new();
-    if let Body::Request(_, Request::Disperse { pack: id, bytes }) = body {
+    if let Body::Request(_, Request::Store { pack: id, layers, .. }) = body {
+        let bytes = &layers[0].bytes;
         let (len, checksum) = (bytes.len() as u32, shardwright_core::seal::checksum(bytes));
         let pack = Pack { serial: 1, len, checksum, level: 1, live_bytes: len };
         requests = vec![
