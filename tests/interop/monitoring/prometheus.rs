@@ -113,7 +113,8 @@ async fn prometheus_counts_right_draws_the_dashboard_and_alerts_when_servers_die
         ("sum(shardwright_received_bytes_total)", 300 * KIB),
         ("sum(shardwright_sent_bytes_total)", 150 * KIB),
         (r#"sum(shardwright_write_stage_seconds_count{stage="cover"})"#, 6),
-        (r#"sum(shardwright_cache_lookups_total{result="hit"})"#, 2),
+        // A value is cached at its second miss.
+        (r#"sum(shardwright_cache_lookups_total{result="hit"})"#, 1),
         ("sum(max by (set) (shardwright_set_live_bytes))", 50 * KIB),
         ("sum(shardwright_is_leader)", 1),
         ("count(shardwright_term) + 10 * count(shardwright_relay)", 33),

@@ -89,6 +89,7 @@ async fn fill_with_keys(cluster: &Arc<Cluster>) -> Vec<Key> {
     count("fault: voters filled with keys");
     let put_until_refused = async || {
         let (mut client, mut keys) = (Client::new(cluster), Vec::new());
+        let mut answered_at = cluster.world.now();
         loop {
             let (server, key) = (any_server(cluster), long_key(cluster));
             let value = cluster.world.roll(|dice| Value { seed: dice.bits(), size: 0 });
@@ -97,8 +98,14 @@ async fn fill_with_keys(cluster: &Arc<Cluster>) -> Vec<Key> {
             match client.ask(server, Request::Write(put), PATIENCE).await {
                 Answer::Declined if is_refusing(cluster, server, &Error::IndexFull) => return keys,
                 Answer::Declined => cluster.sleep(Duration::from_millis(100)).await,
-                _ => keys.push(key),
+                answer => {
+                    keys.push(key);
+                    if answer != Answer::Unknown {
+                        answered_at = cluster.world.now();
+                    }
+                }
             }
+            assert!(cluster.world.now() < answered_at + LIMIT, "wedged: no put gets an answer");
             let is_wedged = is_refusing(cluster, server, &Error::LogFull);
             assert!(!is_wedged, "wedged: keys have taken the room that deletes need");
             assert!(keys.len() * KEY_BYTES < 2 * FREE_BYTES as usize, "wedged: no key is refused");
