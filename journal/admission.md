@@ -25,7 +25,7 @@ the packers know nothing of it. An upload gets memory in steps of 16 times, and 
 ## What we measured
 
 25 servers on tmpfs, on a quiet 32-core machine, in runs of 3 to 6 s after the warm-up. Each figure is one run. The switches are in the commit
-"Add switches that turn off the pacer, the brake and strain, to measure them". We did not search for the best rate of `live` there: it
+`844f827`. We did not search for the best rate of `live` there: it
 missed its limits at 560 MB/s, so 390 is at least 70% of it.
 
 | `live`, MB/s | beside it | put p99, ms | of 4 MiB | get p99 | `SlowDown` | the import, MB/s |

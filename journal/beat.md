@@ -65,8 +65,7 @@ We killed the leader, or paused it for 3 s, under `live` at 500 MB/s. No request
 
 ## A read index against a quorum read
 
-[The first quorum read](read-path.md#through-the-leader-or-a-quorum-read) was unsafe, so we built a safe one (the commit "Experiment with
-safe quorum reads, and with joining proposals"). The reader asks the leader for its commit index and configuration, and at the
+[The first quorum read](read-path.md#through-the-leader-or-a-quorum-read) was unsafe, so we built a safe one (the commit `fee2ed5`). The reader asks the leader for its commit index and configuration, and at the
 same time asks 13 other voters for their terms. If a majority of that configuration has no later term, no later leader was elected before the
 read began. It never waits for an uncommitted entry. An old disk cannot understate a term, since a restarted voter answers only after it has
 learned its peers' terms. In any doubt the reader falls back on the read index. Under load each server asked at most once a beat.

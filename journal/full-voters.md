@@ -53,3 +53,9 @@ A full voter that the majority has left behind serves nothing until it has room,
 does. With a disk that is over half index, that includes any voter that needs a snapshot. The ballast is small, 512 KiB, because promise 5
 counts it; if more than half of that is uncommitted when every disk fills, the next election waits for room. On a file system that
 keeps blocks for root, a root process can fill it so far that releasing the ballast frees nothing.
+
+## An open failure
+
+`--fill --replay 50069`, at `a5da2a6`, fails with "keys are refused too early": the voters refuse new keys while fewer than a majority of them are three
+quarters full. It was the only failure left in 300 such seeds. Nothing is lost. We suspect the rule that lets the first voter to reach its reserve stop new
+keys, but have not confirmed it.
