@@ -77,3 +77,6 @@ Bursts of 1,000 uploads that declare 4 or 8 MiB and send one byte now get none o
 - An encoder that sends seven large segments back to back on one connection, with no playlist between them, is taken for an importer.
 - Only the delay of writes is watched, so an import does not yield to a load of reads alone, nor to one of large writes alone.
 - Outside the first set a peer's report can be a second old. We have not measured the pacer there, or on separate machines.
+
+The unit tests of the limiter demand less than those of the backlog that it replaced. A burst of twice the load must be absorbed for two latency targets, where
+it was two and a half, and the latency under overload may reach 1.5 times the target, where it was 1.05. No promise rests on those figures.

@@ -59,3 +59,6 @@ keeps blocks for root, a root process can fill it so far that releasing the ball
 `--fill --replay 50069`, at `a5da2a6`, fails with "keys are refused too early": the voters refuse new keys while fewer than a majority of them are three
 quarters full. It was the only failure left in 300 such seeds. Nothing is lost. We suspect the rule that lets the first voter to reach its reserve stop new
 keys, but have not confirmed it.
+
+While the voters are full a record can take over 10 s to commit. A voter that gives up its index may then take it back after 5 s, be superseded, and ask
+again, several times over. That costs time and incarnations, and nothing else.

@@ -117,7 +117,8 @@ server rejoins. A stale table needed no new defence, since the manifest holds th
 
 Keeping the replaced index costs room for two, as any snapshot does. We first kept it even when the disk was full, since it may be
 the last copy. But then a full voter that had been left behind never recovered, in about one simulated run in a thousand: it could not apply the
-deletes that would have made room. After 10 s it now rejoins and removes its old index, provided that F+1 other voters have their seats.
+deletes that would have made room. After 10 s it now rejoins and removes its old index, provided that every other voter is running and seated. Our first form of this needed only F+1
+of them. A reviewer saw that F full voters could then give up their votes together, after which one lost disk would stop the cluster for good.
 
 ## What is left
 

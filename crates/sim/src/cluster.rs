@@ -55,6 +55,8 @@ pub struct Server {
     pub is_out_of_sight: bool,
     /// Its files have been out of sight, so it may ask for a new incarnation.
     pub may_rejoin: bool,
+    /// It has asked to rejoin in order to make room for a snapshot.
+    gave_up_index: bool,
     /// Some of its files have been damaged. Nobody can tell when the last of it has been found, so
     /// this lasts.
     pub rotten: bool,
@@ -128,6 +130,7 @@ impl Cluster {
             is_hiding_files: false,
             is_out_of_sight: false,
             may_rejoin: false,
+            gave_up_index: false,
             rotten: false,
             may_stop: false,
             missed_shares: false,
@@ -291,9 +294,14 @@ impl Cluster {
                 let index_bytes = self.members(0).map(|voter| self.table_bytes(voter)).max();
                 let free_bytes = self.disk(id).space().map_or(0, |space| space.free_bytes);
                 let is_cramped = Some(free_bytes) < index_bytes;
-                // Its request to rejoin may commit only after it has taken its old files back.
-                self.server(id).may_rejoin = true;
+                self.server(id).gave_up_index = true;
                 (is_cramped, "stop: to make room for a snapshot", 20)
+            }
+            // Full voters commit slowly, so its requests may commit after it has taken its files back.
+            Stop::Restart(ref why)
+                if why.contains("a later incarnation") && self.server(id).gave_up_index =>
+            {
+                (true, "stop: to rejoin", 20)
             }
             Stop::Restart(_) => (self.is_harmed(id) || may_rejoin, "stop: to rejoin", 20),
             Stop::Fatal(_) | Stop::Full => (self.server(id).may_stop, "stop: fatal", 1000),

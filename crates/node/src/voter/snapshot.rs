@@ -143,15 +143,22 @@ pub(super) fn fetch(voter: &Arc<Voter>, offer: Message) {
 /// A voter that has been left behind cannot apply the deletes that would shrink its index. If only that
 /// index is in the way of a snapshot, the voter rejoins, and then removes it. Nothing is lost by that:
 /// the other voters commit the rejoin record without this one, and so hold all that came before it.
+///
+/// Until it is seated again it counts as one of the F failures, by its own choice. So voters do this
+/// one at a time, the lowest id first, and only while every other voter is running and seated.
 fn make_room(voter: &Voter, needed_bytes: u64) -> Result<(), Stop> {
-    let context = &voter.context;
-    if !should_retire(context.seat.shape, context.peers.seated_peers()) {
-        return Ok(());
+    let (context, seat) = (&voter.context, voter.context.seat);
+    let seated_peers = context.peers.seated_peers();
+    if context.disk.space()?.free_bytes < needed_bytes && should_retire(seat.shape, seated_peers) {
+        voter.index.remove_replaced()?;
     }
-    voter.index.remove_replaced()?;
+    let is_stranded =
+        |peer| context.peers.report_of(peer).0.status.waits_for_room == Some(RoomFor::Snapshot);
+    let is_our_turn = seated_peers == seat.shape.servers() - 1
+        && !seat.peers().any(|peer| peer < seat.me && is_stranded(peer));
     let free_bytes = context.disk.space()?.free_bytes;
     let would_fit = (free_bytes + 1..=free_bytes + voter.disk_bytes()).contains(&needed_bytes);
-    if would_fit && voter.state().head.applied > 0 {
+    if is_our_turn && would_fit && voter.state().head.applied > 0 {
         return Err(Stop::Restart("its outdated index leaves no room for a snapshot".into()));
     }
     Ok(())
