@@ -4,8 +4,8 @@ import contextlib
 import random
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
 
+import background
 import readback
 from client import Client
 from recorder import note
@@ -143,14 +143,8 @@ class Aimed:
                     key = f"burst/{random.randrange(SMALL_KEYS)}"
                     recorder.put(random.choice(endpoints), key, random.randint(MIN_BYTES, 4096))
 
-        with ThreadPoolExecutor(SMALL_WRITERS) as pool:
-            jobs = [pool.submit(write) for _ in range(SMALL_WRITERS)]
-            try:
-                yield
-            finally:
-                stop.set()
-        for job in jobs:
-            job.result()
+        with background.running([write] * SMALL_WRITERS, stop):
+            yield
 
     def counts(self, metric, servers):
         """A counter's value on each of the servers that give it."""

@@ -7,8 +7,9 @@ import contextlib
 import random
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
+import background
 from readback import Reader, live_entries
 from recorder import note
 
@@ -32,14 +33,8 @@ def writing(target, directory, endpoints):
                 most = max(most, lent())
         note(directory, "lent", endpoint=endpoint, packs=int(most - before))
 
-    with ThreadPoolExecutor(len(endpoints)) as pool:
-        jobs = [pool.submit(write, endpoint) for endpoint in endpoints]
-        try:
-            yield
-        finally:
-            stop.set()
-    for job in jobs:
-        job.result()
+    with background.running([partial(write, endpoint) for endpoint in endpoints], stop):
+        yield
 
 
 def read_back(target, directory, endpoints, seconds=40):
