@@ -54,7 +54,7 @@ on a socket, answers to clients included. The first run of `cc99681` was the fir
 We had guessed that packers alone would take a third off. They took an eighth: the extra hop costs about what a pack does at 1 MB, and over half of
 the time is spent on bytes. 300 KB and 640 KiB are level in CPU; we kept the larger for its fewer syncs, which are free only on tmpfs.
 
-On [separate small machines](../docs/performance.md#separate-machines-second-round) the result is mixed. There the links are the limit, and the extra hop is
+On [separate small machines](../docs/performance.md#separate-machines-second-round) the result is mixed. There the links appear to be the limit, and the extra hop is
 not free. With 9,000 writes of 64 KiB a second and their reads, the p99 was 180 ms on `cc99681` and 257 to 362 with packers, in single runs. But it was also 330
 with forwarding off, so the hop alone does not explain it. This is the first thing to look at next.
 

@@ -172,7 +172,7 @@ pub(crate) enum Request {
     },
     /// Keep this run of a pack in memory, for others to borrow.
     Lend { pack: PackId, start: u32, bytes: Bytes },
-    /// Borrow this pack, and put a share of the top level on disk. The reply is that of `Store`.
+    /// Borrow this pack, and store a share of the level in `loans`. The reply is that of `Store`.
     Borrow { to: Incarnation, purpose: Purpose, pack: PackId, loans: Loans },
     /// The blocks of layer 0 that hold these bytes.
     Fragment { pack: PackId, start: u32, end: u32 },
