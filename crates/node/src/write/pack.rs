@@ -6,7 +6,7 @@ use shardwright_core::record::{Action, Origin, Slice, Write};
 use shardwright_core::seal::checksum;
 
 /// Keeps a record, and the time to apply it, small.
-const MAX_WRITES: usize = 256;
+pub(super) const MAX_WRITES: usize = 256;
 
 /// One write and its value, on their way into a pack.
 #[derive(Clone, Debug, Serialize, Deserialize)]

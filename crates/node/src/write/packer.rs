@@ -17,7 +17,7 @@ use shardwright_core::seal::checksum;
 use shardwright_host::Moment;
 use tokio::sync::{Notify, oneshot};
 
-use super::pack::{Packed, Parcel};
+use super::pack::{MAX_WRITES, Packed, Parcel};
 use super::{Gateway, WRITE_OVERHEAD_BYTES};
 use crate::admission::Reservation;
 use crate::message::{Purpose, Reply};
@@ -45,8 +45,15 @@ impl Receipt {
 
 #[derive(Default)]
 pub(super) struct Packer {
-    waiting: Mutex<VecDeque<Waiting>>,
+    waiting: Mutex<Queue>,
     arrived: Notify,
+}
+
+#[derive(Default)]
+struct Queue {
+    writes: VecDeque<Waiting>,
+    /// The total size of their values.
+    bytes: usize,
 }
 
 struct Waiting {
@@ -61,6 +68,35 @@ enum Sender {
     Gateway(Responder, Origin),
 }
 
+impl Queue {
+    fn push(&mut self, write: Waiting) {
+        self.bytes += write.parcel.value.len();
+        self.writes.push_back(write);
+    }
+
+    fn take(&mut self, count: usize) -> Vec<Waiting> {
+        let taken = self.writes.drain(..count);
+        taken.inspect(|write| self.bytes -= write.parcel.value.len()).collect()
+    }
+
+    /// Drops the writes whose clients have gone.
+    fn drop_abandoned(&mut self) {
+        self.writes.retain(|write| {
+            let is_abandoned = matches!(&write.sender, Sender::Client(to) if to.is_closed());
+            if is_abandoned {
+                self.bytes -= write.parcel.value.len();
+            }
+            !is_abandoned
+        });
+    }
+
+    /// Whether the values have `enough_bytes`, or more writes wait than fit in a pack.
+    fn is_filled(&self, enough_bytes: usize, pack_bytes: usize) -> bool {
+        let count = self.writes.len();
+        self.bytes >= enough_bytes || count > MAX_WRITES || count > 1 && self.bytes > pack_bytes
+    }
+}
+
 impl Packer {
     /// Performs a write of one of this server's own clients.
     pub(super) async fn write(&self, parcel: Parcel, memory: Reservation) -> Result<Receipt> {
@@ -70,25 +106,31 @@ impl Packer {
     }
 
     fn push(&self, write: Waiting) {
-        self.waiting.lock().push_back(write);
+        self.waiting.lock().push(write);
         self.arrived.notify_one();
     }
 
-    /// How many of the waiting writes fit in a pack, their values' bytes, and whether any are left.
-    fn next_size(&self, gateway: &Gateway) -> (usize, usize, bool) {
+    /// How many of the waiting writes fit in a pack, and their values' bytes.
+    fn next_size(&self, gateway: &Gateway) -> (usize, usize) {
         let mut waiting = self.waiting.lock();
-        waiting.retain(|write| !matches!(&write.sender, Sender::Client(to) if to.is_closed()));
-        let lens = waiting.iter().map(|write| write.parcel.value.len());
+        waiting.drop_abandoned();
+        let lens = waiting.writes.iter().map(|write| write.parcel.value.len());
         let count = gateway.fitting(lens.clone());
-        (count, lens.take(count).sum(), count < waiting.len())
+        (count, lens.take(count).sum())
     }
 
     /// Returns once the waiting values have this many bytes, or more writes wait than fit in a pack.
     async fn filled(&self, gateway: &Gateway, enough_bytes: usize) {
-        while let (_, bytes, false) = self.next_size(gateway)
-            && bytes < enough_bytes
-        {
-            self.arrived.notified().await;
+        let pack_bytes = gateway.context.settings.pack_bytes as usize;
+        let is_filled = || self.waiting.lock().is_filled(enough_bytes, pack_bytes);
+        loop {
+            while !is_filled() {
+                self.arrived.notified().await;
+            }
+            self.waiting.lock().drop_abandoned();
+            if is_filled() {
+                return;
+            }
         }
     }
 }
@@ -129,9 +171,9 @@ pub(super) async fn run(gateway: Arc<Gateway>, which: fn(&Gateway) -> &Packer) {
         if !beat.is_zero() {
             host.timeout(beat, packer.filled(&gateway, AMPLE_BYTES)).await;
         }
-        let (count @ 1.., bytes, _) = packer.next_size(&gateway) else { continue };
+        let (count @ 1.., bytes) = packer.next_size(&gateway) else { continue };
         let window = if bytes > 0 { Some(gateway.enter_window(bytes).await) } else { None };
-        let writes = packer.waiting.lock().drain(..count).collect();
+        let writes = packer.waiting.lock().take(count);
         gathering_since = host.now();
         let (done, is_done) = oneshot::channel::<()>();
         let committing = gateway.clone();
