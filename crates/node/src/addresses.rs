@@ -11,7 +11,6 @@ use std::time::Duration;
 use shardwright_core::catalog::Address;
 use shardwright_core::ids::{ServerId, SetId};
 use shardwright_core::record::Record;
-use shardwright_store::{StoreError, note};
 
 use crate::boot;
 use crate::context::{Context, Stop};
@@ -51,12 +50,9 @@ pub(crate) async fn learn(server: Arc<Server>, mut saved: Moves) -> Result<(), S
             }
         }
         if moves != saved {
-            let owner = context.seat.owner();
-            let (disk, copy) = (context.disk.clone(), moves.clone());
-            match context.host.blocking(move || note::save(&*disk, owner, MOVES, &copy)).await {
-                Ok(()) => saved = moves.clone(),
-                Err(StoreError::Full) => context.host.sleep(INTERVAL).await,
-                Err(error) => return Err(error.into()),
+            match boot::save_note(context, MOVES, moves.clone()).await? {
+                true => saved = moves.clone(),
+                false => context.host.sleep(INTERVAL).await,
             }
         }
         known = (moves == saved).then_some(catalog.changed_at);

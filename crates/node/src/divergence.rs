@@ -12,9 +12,8 @@ use serde::{Deserialize, Serialize};
 use shardwright_core::flaws::Flaw;
 use shardwright_core::ids::ServerId;
 use shardwright_core::recovery::lineage::{Lineage, Relation};
-use shardwright_store::{StoreError, note};
 
-use crate::boot::{self, on_disk};
+use crate::boot;
 use crate::context::{Context, Stop};
 
 pub(crate) const DIVERGED: &str = "diverged";
@@ -65,15 +64,7 @@ pub(crate) async fn publish(context: Arc<Context>) -> Result<(), Stop> {
     loop {
         context.peers.show_divergence(&divergence);
         if !is_saved {
-            let copy = divergence.clone();
-            let save = move |context: &Context| {
-                note::save(&*context.disk, context.seat.owner(), DIVERGED, &copy)
-            };
-            match on_disk(&context, save).await {
-                Ok(()) => is_saved = true,
-                Err(StoreError::Full) => {}
-                Err(error) => return Err(error.into()),
-            }
+            is_saved = boot::save_note(&context, DIVERGED, Divergence::clone(&divergence)).await?;
             context.has_recorded_divergence.set(true);
         }
         context.host.sleep(INTERVAL).await;

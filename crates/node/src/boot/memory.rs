@@ -7,9 +7,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use shardwright_core::recovery::lineage::Lineage;
 use shardwright_core::recovery::witness::Witness;
-use shardwright_store::{StoreError, note};
 
-use super::on_disk;
+use super::save_note;
 use crate::context::{Context, Stop};
 
 pub(super) const MEMORY: &str = "witness";
@@ -30,17 +29,8 @@ pub(super) async fn keep(context: Arc<Context>) -> Result<(), Stop> {
         context.host.tick(INTERVAL).await;
         let followed = context.followed.lock().clone();
         let memory = Memory { witness: context.peers.witnessed(), followed };
-        if memory == saved {
-            continue;
-        }
-        let copy = memory.clone();
-        let save = move |context: &Context| {
-            note::save(&*context.disk, context.seat.owner(), MEMORY, &copy)
-        };
-        match on_disk(&context, save).await {
-            Ok(()) => saved = memory,
-            Err(StoreError::Full) => {}
-            Err(error) => return Err(error.into()),
+        if memory != saved && save_note(&context, MEMORY, memory.clone()).await? {
+            saved = memory;
         }
     }
 }

@@ -7,6 +7,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use serde::Serialize;
 use shardwright_api::{NodeState, NodeStatus, RoomFor};
 use shardwright_core::effect::Effect;
 use shardwright_core::ids::{Incarnation, ServerId, SetId};
@@ -15,6 +16,7 @@ use shardwright_core::recovery::attendance::{Attendance, Stage};
 use shardwright_core::recovery::startup::{Action, Event, Startup};
 use shardwright_core::recovery::witness::Stamp;
 use shardwright_host::Lane;
+use shardwright_store::{StoreError, note};
 
 pub(crate) use self::directory::{Contents, mark_as_doubtful, recall};
 pub use self::directory::{abandon_history, format};
@@ -298,4 +300,19 @@ pub(crate) async fn on_disk<T: Send + 'static>(
 ) -> T {
     let shared = context.clone();
     context.host.blocking(move || work(&shared)).await
+}
+
+/// Saves a note that can wait. Returns `false` if the disk has no room for it.
+pub(crate) async fn save_note<T: Serialize + Send + 'static>(
+    context: &Arc<Context>,
+    name: &'static str,
+    value: T,
+) -> Result<bool, Stop> {
+    let save =
+        move |context: &Context| note::save(&*context.disk, context.seat.owner(), name, &value);
+    match on_disk(context, save).await {
+        Ok(()) => Ok(true),
+        Err(StoreError::Full) => Ok(false),
+        Err(error) => Err(error.into()),
+    }
 }
