@@ -507,3 +507,10 @@ server up. Each dealt each aimed fault once, which is too few to rule out a rare
 
 Both weaknesses had been mended by `a5da2a6`, and the second reader read that change too. They hid no bug that we know of: at `a1b1b64`,
 in four forks of five servers made by a separate script, the runbook gave back every value of either side, the earlier ones included.
+
+## The forgotten vote's slow write
+
+`a_vote_that_an_old_disk_has_forgotten_does_not_elect_a_leader` failed on seeds 107, 237 and 258 of the first 300, because its write
+outlasted 3 s. The servers were not at fault. The simulator's client stops after one piece of an upload in twenty, and on those seeds it stopped for 6.6,
+4.0 and 3.3 s, before the gateway could begin to disperse the value. That write now comes from a client that does not stop. The limit of 3 s and every
+assertion are as they were. The story then passed 1,000 seeds, and with the comparison of runs taken out it still failed with `it was elected`.

@@ -15,11 +15,12 @@ pub(super) async fn serve(
     service: Arc<dyn Service>,
     request: Request,
     slowness: f64,
+    may_dawdle: bool,
     world: World,
 ) -> Result<Answer> {
     Ok(match request {
         Request::Write(command) => Answer::Written(match Value::carried_by(&command) {
-            Some(value) => upload(&*service, command, value.bytes(), world).await?,
+            Some(value) => upload(&*service, command, value.bytes(), may_dawdle, world).await?,
             None => service.execute(command).await?,
         }),
         Request::Head(name) => Answer::Described(version(&service.head(&name).await?)),
@@ -68,6 +69,7 @@ pub(super) async fn upload(
     service: &dyn Service,
     command: Command,
     mut rest: Bytes,
+    may_dawdle: bool,
     world: World,
 ) -> Result<Position> {
     let mut dice = world.roll(Dice::fork);
@@ -78,7 +80,8 @@ pub(super) async fn upload(
         let len = if dice.chance(0.5) { rest.len() } else { 1 + dice.below(rest.len()) };
         upload.push(rest.split_to(len)).await?;
         // A slow sender leaves covered packs waiting to be ordered, while disks come and go.
-        if dice.chance(0.05) {
+        if dice.chance(0.05) && may_dawdle {
+            count("client: slow upload");
             world.sleep(Pid::HARNESS, dice.millis(100..=8000)).await;
             upload.dawdle().await?;
         }

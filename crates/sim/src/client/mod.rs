@@ -35,6 +35,8 @@ pub struct Client {
     position: Position,
     /// The chance that it stops for a while in the middle of a download.
     slowness: f64,
+    /// Whether it sometimes stops for up to eight seconds in the middle of a put.
+    may_dawdle: bool,
 }
 
 impl Client {
@@ -44,7 +46,14 @@ impl Client {
             dice: cluster.world.roll(Dice::fork),
             position: 0,
             slowness: 0.0,
+            may_dawdle: true,
         }
+    }
+
+    /// A client that sends its values without a pause, so that a put's time is all the servers'.
+    #[cfg(test)]
+    pub fn prompt(cluster: &Arc<Cluster>) -> Client {
+        Client { may_dawdle: false, ..Client::new(cluster) }
     }
 
     /// It may belong to a set that has been removed, as long as it has not noticed.
@@ -83,10 +92,13 @@ impl Client {
             self.cluster.sleep(Duration::from_millis(5)).await;
             return Answer::Declined;
         }
-        let (world, slowness) = (self.cluster.world.clone(), self.slowness);
+        let (world, slowness, may_dawdle) =
+            (self.cluster.world.clone(), self.slowness, self.may_dawdle);
         let (called, asked) = (world.turns(), request.clone());
         say(format_args!("client asks s{server} ({called}): {request:?}"));
-        let answer = self.call(server, patience, |node| serve(node, asked, slowness, world)).await;
+        let answer = self
+            .call(server, patience, |node| serve(node, asked, slowness, may_dawdle, world))
+            .await;
         self.record(request, called, answer.clone());
         answer
     }

@@ -92,7 +92,7 @@ impl Client {
         let (server, world) = (self.any_server(), self.cluster.world.clone());
         let work = async move |service: Arc<dyn Service>| {
             Ok(Answer::Written(match part {
-                Some(bytes) => upload(&*service, command, bytes, world).await?,
+                Some(bytes) => upload(&*service, command, bytes, true, world).await?,
                 None => service.execute(command).await?,
             }))
         };

@@ -72,7 +72,7 @@ fn a_vote_that_an_old_disk_has_forgotten_does_not_elect_a_leader() {
         cluster.world.resume(process(leader).0);
         let put = check::put(&cluster);
         let Request::Write(Command::Put { key, .. }) = put.clone() else { unreachable!() };
-        let answer = Client::new(&cluster).ask(leader, put, Duration::from_secs(3)).await;
+        let answer = Client::prompt(&cluster).ask(leader, put, Duration::from_secs(3)).await;
         assert!(matches!(answer, Answer::Written(_)), "the write got {answer:?}");
 
         // The request arrives, and the candidate has three votes from logs that lack the write.
