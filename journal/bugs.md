@@ -351,3 +351,7 @@ Tests: `bulk_writes_queue_where_others_are_shed`, `an_import_yields_to_the_write
 **A wiped server never finished recovering while another voter had no room for a snapshot** (1 of 1,000 seeds). That voter took shares,
 so repair counted on it and fetched one layer too few. But it could not follow the pack table, so it vouched for nothing and the floors
 never fell. It now counts as absent. Test: the simulator's ending with full voters; it has no story of its own.
+
+**One voter's index grew a third larger than another's, and so keys were refused early** (`--fill`, seed 50069). On a very small disk a table of one long
+key did not count as small, so compaction never joined such tables ([more](full-voters.md#keys-that-were-refused-too-early)).
+Test: `long_keys_that_come_one_at_a_time_do_not_each_keep_a_table_on_a_small_disk`.

@@ -54,11 +54,22 @@ does. With a disk that is over half index, that includes any voter that needs a 
 counts it; if more than half of that is uncommitted when every disk fills, the next election waits for room. On a file system that
 keeps blocks for root, a root process can fill it so far that releasing the ballast frees nothing.
 
-## An open failure
+## Keys that were refused too early
 
-`--fill --replay 50069`, at `a5da2a6`, fails with "keys are refused too early": the voters refuse new keys while fewer than a majority of them are three
-quarters full. It was the only failure left in 300 such seeds. Nothing is lost. We suspect the rule that lets the first voter to reach its reserve stop new
-keys, but have not confirmed it.
+`--fill --replay 50069`, at `a5da2a6`, failed with "keys are refused too early". We suspected the rule that lets the first voter to reach its reserve stop new
+keys. That rule did as it should: one voter really was full. It held the same rows in 478,660 bytes and 238 tables that another held in 352,987 bytes and 103.
+
+A key that falls between two tables gets a table of its own, and compaction joins that to its neighbours only if it counts as small. With the simulator's sizes
+a table of one long key did not, for two reasons. Its file repeats the key three times, and so was over a quarter of the largest file on so small a disk.
+And it was measured against `table_bytes`, although no table ends by that setting before its first chapter does. Each such table made more gaps for the next keys to fall in.
+A table is now judged by what it holds, against the size that tables really reach. The seed then took 698 keys, where it had taken 504. By our reckoning the default
+sizes were affected only on disks of a few MiB.
+
+## Open failures
+
+Of the `--fill` seeds below 1,500, six fail with `no progress`, both before that fix and after it: 906, 915, 961, 1079, 1203 and 1337. In each, other programs
+have filled every voter's disk, and one voter then answers no read for a minute. In 961 no leader is known. Before the fix 1041 failed in the same way, and in 206 a voter
+gave up its index although the check found room for a snapshot. The fix only changed the course of those two.
 
 While the voters are full a record can take over 10 s to commit. A voter that gives up its index may then take it back after 5 s, be superseded, and ask
 again, several times over. That costs time and incarnations, and nothing else.

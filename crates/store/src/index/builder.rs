@@ -80,10 +80,14 @@ impl RunBuilder {
         if is_full { self.end_table() } else { Ok(()) }
     }
 
-    /// Whether a table is far smaller than those that this makes.
+    /// Whether a table holds far less than those that this makes. Its file may not show that, since
+    /// even a table of one entry repeats the key three times.
     pub fn is_small(&self, table: &Table) -> bool {
-        table.weight_bytes() < self.shelf.sizes.table_bytes / 4
-            && table.file_bytes() < self.most_file_bytes / 4
+        let IndexSizes { table_bytes, block_bytes, chapter_blocks, .. } = self.shelf.sizes;
+        // `table_bytes` ends a table only where a chapter ends.
+        let full_bytes = table_bytes.max((block_bytes * chapter_blocks) as u64);
+        table.weight_bytes() < full_bytes / 4
+            && table.file_bytes().min(table.contents.raw_bytes) < self.most_file_bytes / 4
     }
 
     /// Whether a table has been begun and not yet ended.

@@ -321,6 +321,24 @@ fn empty_a_full_index(sizes: IndexSizes) {
 }
 
 #[test]
+fn long_keys_that_come_one_at_a_time_do_not_each_keep_a_table_on_a_small_disk() {
+    let sizes = IndexSizes { block_bytes: 1000, ..TINY };
+    let (disk, rng) = (MemoryDisk::new(0), &mut SmallRng::seed_from_u64(0));
+    disk.set_capacity(Some(512 << 10));
+    let index = LsmIndex::create(disk.shared(), TEST_OWNER, sizes).unwrap();
+    let mut model = Model::new();
+    for _ in 0..300 {
+        write(&index, &mut model, [((0..300).map(|_| rng.random()).collect(), Some(vec![]))]);
+        checkpoint(&index);
+        settle(&index);
+    }
+    let grown_bytes = index.stored_bytes();
+    replace(&index, &model).unwrap();
+    let least_bytes = index.stored_bytes();
+    assert!(grown_bytes < least_bytes + least_bytes / 4, "{grown_bytes} bytes for {least_bytes}");
+}
+
+#[test]
 fn garbage_goes_by_itself() {
     let disk = MemoryDisk::new(0);
     let (index, mut model) = (create(&disk), Model::new());
