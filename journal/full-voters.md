@@ -68,7 +68,14 @@ sizes were affected only on disks of a few MiB.
 ## Open failures
 
 Of the `--fill` seeds below 1,500, six fail with `no progress`, both before that fix and after it: 906, 915, 961, 1079, 1203 and 1337. In each, other programs
-have filled every voter's disk, and one voter then answers no read for a minute. In 961 no leader is known. Before the fix 1041 failed in the same way, and in 206 a voter
+have filled every voter's disk, and one voter then answers no read for a minute.
+
+- In 906, 915, 1079 and 1203 a follower that cannot checkpoint has over four times `log_keep_bytes` in memory, so it takes no more entries and stays a few behind.
+  The check excuses that only at one moment, and only by counting its own deletes. We have not settled whether the server or the check should change.
+- In 961 all three voters remain pre-candidates after the power cut, although two have the same complete log. We do not know why.
+- In 1337 a voter has been left behind with no room for a snapshot, and giving up its index does not make enough.
+
+Before the fix 1041 failed in the same way, and in 206 a voter
 gave up its index although the check found room for a snapshot. The fix only changed the course of those two.
 
 While the voters are full a record can take over 10 s to commit. A voter that gives up its index may then take it back after 5 s, be superseded, and ask
