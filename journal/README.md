@@ -20,6 +20,7 @@ The baseline is commit `d21590e`. Later versions are compared with [its figures]
 
 - [Who codes, and what a pack is](who-disperses.md)
 - [Packers on a beat](packers.md)
+- [What limits 25 small machines](small-machines.md)
 - [Writing with twelve down](lending.md)
 - [The way of a read](read-path.md), and [a home for each small value](homes.md)
 - [The slowest server owns the tail](strain.md), and [giving up on stragglers sooner](stragglers.md)

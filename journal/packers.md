@@ -56,7 +56,7 @@ the time is spent on bytes. 300 KB and 640 KiB are level in CPU; we kept the lar
 
 On [separate small machines](../docs/performance.md#separate-machines-second-round) the result is mixed. There the links appear to be the limit, and the extra hop is
 not free. With 9,000 writes of 64 KiB a second and their reads, the p99 was 180 ms on `cc99681` and 257 to 362 with packers, in single runs. But it was also 330
-with forwarding off, so the hop alone does not explain it. This is the first thing to look at next.
+with forwarding off. [Alternating runs](small-machines.md#two-settings) later showed that the hop does explain it.
 
 ## Tiny values in the record
 
