@@ -12,7 +12,7 @@ use crate::marks::Marks;
 use crate::rows::MAX_PACK_BYTES;
 use crate::session::Release;
 
-const VERSION: u8 = 4;
+const VERSION: u8 = 5;
 
 /// One entry of the Raft log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -30,7 +30,7 @@ pub const HEAD: &[u8] = b"z";
 /// No pack is longer than this, whatever the settings of the gateway that made it.
 pub const MAX_PACK_BYTES: u32 = 8 << 20;
 
-const VERSION: u8 = 4;
+const VERSION: u8 = 5;
 
 /// An object, an appended value or a part.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -49,7 +49,7 @@ fn records_and_rows_are_encoded_as_they_always_were() {
     let index: Vec<u8> = rows.into_iter().flat_map(|(key, value)| [key, value].concat()).collect();
     assert_eq!(
         [(log.len(), checksum(&log)), (index.len(), checksum(&index))],
-        [(291, 1138706121), (611, 1140432515)]
+        [(291, 2496376274), (611, 2758962107)]
     );
 }
 

@@ -22,7 +22,7 @@ use crate::{IndexDir, Seat};
 
 const IDENTITY: &str = "identity";
 /// What a directory's contents mean. It is raised whenever any stored format or rule changes.
-const VERSION: u8 = 5;
+const VERSION: u8 = 6;
 /// Holds [`VERSION`] by itself, since shares outlive an identity.
 const VERSION_NOTE: &str = "version";
 /// This empty file says that the last run stopped because it met damage.
