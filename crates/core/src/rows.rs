@@ -177,7 +177,8 @@ impl ByKey {
     }
 }
 
-pub(crate) fn object(key: &Key) -> Vec<u8> {
+/// The key of an object's row.
+pub fn object(key: &Key) -> Vec<u8> {
     ByKey::Objects.start(&key.bucket, &key.key)
 }
 
@@ -247,7 +248,8 @@ pub(crate) fn after_all(prefix: &[u8]) -> Vec<u8> {
     [&prefix[..last], &[prefix[last] + 1]].concat()
 }
 
-pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
+/// The value of a row.
+pub fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_extend(value, Vec::with_capacity(96)).expect("a row serializes")
 }
 

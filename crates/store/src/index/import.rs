@@ -1,0 +1,58 @@
+//! Filling an index from rows that are already sorted, on all cores. Benchmarks make their large
+//! states with this. A server never does, so it is the one place in this crate that starts threads.
+
+use std::num::NonZero;
+use std::thread;
+
+use parking_lot::Mutex;
+use shardwright_core::index::{self, Row};
+
+use super::LsmIndex;
+use super::builder::RunBuilder;
+use super::shared::State;
+use super::tree::{LEVELS, Run, Tree};
+use crate::Result;
+
+/// Rows in the order of their keys, which one thread writes.
+pub type Stretch<'a> = Box<dyn Iterator<Item = Row> + Send + 'a>;
+
+impl LsmIndex {
+    /// Replaces all rows with those of `levels`, which are given from the bottom up. Within a level, the
+    /// keys ascend from each stretch to the next.
+    pub fn import(&self, levels: Vec<Vec<Stretch<'_>>>) -> index::Result<()> {
+        assert!(levels.len() <= LEVELS, "an index has {LEVELS} levels");
+        let runs = levels.into_iter().map(|stretches| self.write_run(stretches));
+        let runs = runs.collect::<Result<Vec<_>>>()?;
+        let place = |tree: &mut Tree, nothing| {
+            tree.replace(nothing);
+            tree.levels.iter_mut().rev().zip(runs).for_each(|(level, run)| *level = run);
+        };
+        let mut builder = RunBuilder::new(&self.shared.shelf);
+        Ok(self.shared.commit(None, &mut builder, place, State::begin_epoch)?)
+    }
+
+    fn write_run(&self, stretches: Vec<Stretch<'_>>) -> Result<Run> {
+        let (queue, tables) = (Mutex::new(stretches.into_iter()), Mutex::new(Vec::new()));
+        let next = || queue.lock().next();
+        let work = || -> Result<()> {
+            while let Some(mut stretch) = next() {
+                let mut builder = RunBuilder::new(&self.shared.shelf);
+                stretch.try_for_each(|(key, value)| builder.add((key, Some(value)), 0))?;
+                let run = builder.finish()?;
+                builder.adopt();
+                tables.lock().extend(run.0);
+            }
+            Ok(())
+        };
+        thread::scope(|scope| {
+            let cores = thread::available_parallelism().map_or(1, NonZero::get);
+            let workers: Vec<_> = (0..cores).map(|_| scope.spawn(work)).collect();
+            workers.into_iter().try_for_each(|worker| worker.join().expect("a worker panicked"))
+        })?;
+        let mut tables = tables.into_inner();
+        tables.sort_by(|a, b| a.first_key().cmp(b.first_key()));
+        let are_apart = tables.is_sorted_by(|a, b| a.last_key() < b.first_key());
+        assert!(are_apart, "the stretches of a level do not overlap");
+        Ok(Run(tables))
+    }
+}
