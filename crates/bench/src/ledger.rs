@@ -94,6 +94,13 @@ impl Ledger {
         self.possible.retain(|write| write.version != version);
     }
 
+    /// The latest put that a read may return, or else a version that no put has. An empty value does
+    /// not say which put made it, so it is taken for this one's.
+    pub fn last_put(&self) -> u64 {
+        let put = self.possible.iter().rfind(|write| write.change == Change::Put);
+        put.map_or(0, |put| put.version)
+    }
+
     /// Judges what a read found, given a copy of this ledger from `before` it was sent.
     pub fn judge(&mut self, before: &Ledger, found: State) -> Result<(), String> {
         let since = before.next_version..self.next_version;

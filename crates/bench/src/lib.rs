@@ -47,6 +47,7 @@ pub fn run(target: &Target, workload: &Workload) -> Result<Report> {
         Workload::LiveSearch(options) => workload::search::live(target, options),
         Workload::LiveImport(options) => workload::import::run(target, options),
         Workload::Mix(options) => workload::mix::run(target, options),
+        Workload::Order(options) => workload::order::run(target, options),
         Workload::MixSearch(options) => workload::search::mix(target, options),
     }
 }

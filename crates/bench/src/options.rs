@@ -27,6 +27,23 @@ pub enum Workload {
     Mix(Mix),
     /// Find the highest `mix` rate that meets the latency limits.
     MixSearch(Search),
+    /// Put empty objects and delete them again, which loads the order and stores no value.
+    Order(Order),
+}
+
+#[derive(Clone, Debug, Args)]
+#[command(args_override_self = true)]
+pub struct Order {
+    /// Once there are this many objects, every other request deletes the oldest.
+    #[arg(long, default_value_t = 100_000)]
+    pub keys: usize,
+    /// How many objects to read back afterwards, and how many deleted ones.
+    #[arg(long, default_value_t = 1000)]
+    pub sample: usize,
+    #[command(flatten)]
+    pub load: Load,
+    #[command(flatten)]
+    pub common: Common,
 }
 
 #[derive(Clone, Debug, Args)]

@@ -150,8 +150,13 @@ impl Report {
     /// The workload's figure. A search that found no good rate scores nothing.
     fn main_rates(&self) -> (f64, f64) {
         let found_none = !self.trials.is_empty() && !self.missed_limits().is_empty();
-        let served = self.tally.classes.get(&self.main_class()).filter(|_| !found_none);
-        served.map_or((0.0, 0.0), |served| self.rates(served))
+        let rates = |class| {
+            let served = self.tally.classes.get(&class).filter(|_| !found_none);
+            served.map_or((0.0, 0.0), |served| self.rates(served))
+        };
+        let (per_s, mb_per_s) = rates(self.main_class());
+        let deletes_per_s = if self.workload == "order" { rates(Class::Delete).0 } else { 0.0 };
+        (per_s + deletes_per_s, mb_per_s)
     }
 
     fn import_mb_per_s(&self, import: &Imported) -> f64 {

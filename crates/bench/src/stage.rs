@@ -7,7 +7,7 @@ use std::convert::Infallible;
 use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use std::{mem, panic, thread};
@@ -41,6 +41,8 @@ pub struct Bench {
     pub shard: Part,
     /// Makes this run's keys and content unlike any other's.
     id: u64,
+    /// The highest position in the log that any write has been told.
+    pub last_position: AtomicU64,
 }
 
 /// When a stage runs, and how hard its requests try.
@@ -141,7 +143,13 @@ impl Bench {
         let mut target = target.clone();
         target.config.sign_payloads = common.sign_payloads;
         let shard = common.shard.unwrap_or(Part::WHOLE);
-        let bench = Bench { target, common: common.clone(), shard, id: rand::random() };
+        let bench = Bench {
+            target,
+            common: common.clone(),
+            shard,
+            id: rand::random(),
+            last_position: AtomicU64::new(0),
+        };
         chores::ensure_bucket(&bench)?;
         Ok(Arc::new(bench))
     }

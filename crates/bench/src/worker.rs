@@ -2,6 +2,7 @@
 
 use std::rc::Rc;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -123,10 +124,12 @@ impl Worker {
         let attempt = async |client: &SingleClient| {
             let (version, value) = unspent.take().unwrap_or_else(|| draft(object, change));
             let (bucket, key) = (&self.bench.common.bucket, &object.key);
+            let earlier = self.bench.last_position.load(Ordering::Acquire);
             let result = match change {
-                Change::Put => client.put(bucket, key, value.clone()).await.map(drop),
-                Change::Delete => client.delete(bucket, key).await.map(drop),
+                Change::Put => client.put(bucket, key, value.clone()).await.map(|put| put.position),
+                Change::Delete => client.delete(bucket, key).await,
             };
+            let result = result.map(|position| self.check_position(key, position, earlier));
             match &result {
                 Ok(()) => object.ledger.lock().confirm(version),
                 Err(error) if error.may_have_happened() => {}
@@ -144,6 +147,17 @@ impl Worker {
         let server = outcome.as_ref().ok().map(|(server, ())| *server);
         self.record(class, object, due, outcome.map(|_| bytes));
         server
+    }
+
+    /// A write must come after all that were acknowledged before it was sent. Other stores give no
+    /// positions.
+    fn check_position(&self, key: &str, position: Option<u64>, earlier: u64) {
+        let Some(position) = position else { return };
+        self.bench.last_position.fetch_max(position, Ordering::AcqRel);
+        if position <= earlier {
+            let example = format!("a write to {key} got position {position}, after {earlier}");
+            self.enter(true, |tally| tally.note_wrong(&example));
+        }
     }
 
     async fn read(&self, client: &SingleClient, object: &Object) -> Result<Verdict, Error> {
@@ -165,6 +179,7 @@ impl Worker {
             }
         }
         let version = checker.finish(object.size);
+        let version = version.map(|named| if object.size > 0 { named } else { before.last_put() });
         Ok(version.and_then(|version| judge(State::Version(version))).map(|()| object.size))
     }
 
@@ -246,7 +261,7 @@ impl Worker {
 fn draft(object: &Object, change: Change) -> (u64, Bytes) {
     let version = object.ledger.lock().begin(change);
     match change {
-        Change::Put => (version, generate(object.seed, version, object.size)),
-        Change::Delete => (version, Bytes::new()),
+        Change::Put if object.size > 0 => (version, generate(object.seed, version, object.size)),
+        Change::Put | Change::Delete => (version, Bytes::new()),
     }
 }

@@ -65,6 +65,16 @@ fn every_workload_checks_what_it_reads() {
 }
 
 #[test]
+fn the_order_workload_checks_its_puts_its_deletes_and_their_positions() {
+    let order = "order --keys 20 --rate 200 --warmup 0 --duration 1";
+    let report = run(&Store::start(&[Honest]), order);
+    assert!(report.is_correct() && report.read_back > 20, "{report}");
+    assert_caught(Forgetful, order, "false 404");
+    assert_caught(Hoarding, order, "stale");
+    assert_caught(Stuck, order, "position 7");
+}
+
+#[test]
 fn values_that_cannot_be_read_back_miss_the_limits() {
     let arguments = "overwrite --keys 20 --size 1K --turnover 1 --reads 0";
     let report = run(&Store::start(&[Secretive]), arguments);

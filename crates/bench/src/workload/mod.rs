@@ -5,5 +5,6 @@ pub mod keyed;
 mod lineup;
 pub mod live;
 pub mod mix;
+pub mod order;
 pub mod put;
 pub mod search;

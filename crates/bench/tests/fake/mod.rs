@@ -34,6 +34,8 @@ pub enum Manner {
     ForgetsItsOwn,
     /// Acknowledges deletes without doing them.
     Hoarding,
+    /// Gives every write the same position.
+    Stuck,
     /// Refuses every read.
     Secretive,
     /// Takes 50 ms over every answer.
@@ -169,13 +171,17 @@ async fn answer(
     if manner == Manner::SlowWhenLarge && request_bytes.max(body.len()) >= LARGE_BYTES {
         tokio::time::sleep(Duration::from_millis(300)).await;
     }
-    Ok(Response::builder().status(status).body(Full::new(body)).unwrap())
+    let mut response = Response::builder().status(status);
+    if manner == Manner::Stuck {
+        response = response.header("x-shardwright-position", 7);
+    }
+    Ok(response.body(Full::new(body)).unwrap())
 }
 
 fn read(values: &Values, key: &str, manner: Manner) -> Option<Bytes> {
     let values = values.lock();
     let (latest, earlier) = values.get(key)?.split_last()?;
-    let (last_byte, rest) = latest.split_last()?;
+    let (last_byte, rest) = latest.split_last().unwrap_or((&0, &[]));
     let flipped = || [rest, &[last_byte ^ 1]].concat().into();
     match manner {
         Manner::Stale => Some(earlier.last().unwrap_or(latest).clone()),
