@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::Args;
-use shardwright_client::{Flow, NodeState, NodeStatus, Phase, SetStatus};
+use shardwright_client::{Flow, NodeState, NodeStatus, Phase, SetStatus, SnapshotProgress};
 
 use super::connect::Connect;
 use super::survey::survey;
@@ -149,6 +149,7 @@ impl Overview<'_> {
                 node.waits_for_room.is_some(),
                 node.waits_for_room.map(|what| what.to_string()).unwrap_or_default(),
             ),
+            (node.snapshot.is_some(), node.snapshot.map(copying).unwrap_or_default()),
             (node.strained, "strained".to_owned()),
             (node.incarnation > 1, format!("incarnation {}", node.incarnation)),
             (node.damaged_shares > 0, format!("{} damaged shares found", node.damaged_shares)),
@@ -210,6 +211,11 @@ impl Overview<'_> {
         }
         writeln!(f)
     }
+}
+
+fn copying(SnapshotProgress { source, copied_bytes, total_bytes }: SnapshotProgress) -> String {
+    let (copied, total) = (bytes(copied_bytes), bytes(total_bytes));
+    format!("has copied {copied} of {total} of index from server {source}")
 }
 
 fn is_unwell(node: &NodeStatus) -> bool {

@@ -88,6 +88,9 @@ pub struct NodeStatus {
     pub index_full: bool,
     /// What it cannot do until its disk has more room, if anything.
     pub waits_for_room: Option<RoomFor>,
+    /// How far it has got with a snapshot, if it is copying one.
+    #[serde(default)]
+    pub snapshot: Option<SnapshotProgress>,
     /// It is much slower than the others, and is being spared work that they can do instead.
     pub strained: bool,
     /// Packs of which it holds too little.
@@ -109,6 +112,17 @@ pub struct NodeStatus {
     /// Files of shares that it cannot read at present, and keeps in case they are needed.
     #[serde(default)]
     pub unreadable_files: u64,
+}
+
+/// A voter's copy of another's index.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SnapshotProgress {
+    /// The server that it copies from.
+    pub source: u16,
+    /// How much it has of that server's checkpoint.
+    pub copied_bytes: u64,
+    /// The size of the checkpoint.
+    pub total_bytes: u64,
 }
 
 /// Whether a server can be counted on.

@@ -43,7 +43,8 @@ mod trust;
 
 pub use shardwright_api::{
     CredentialKind, Flow, Grant, IssuedCredential, ListedCredential, NewCredential, NodeState,
-    NodeStatus, Phase, Position, Right, RoomFor, SetStatus, Span, Status, Traffic,
+    NodeStatus, Phase, Position, Right, RoomFor, SetStatus, SnapshotProgress, Span, Status,
+    Traffic,
 };
 
 pub use buckets::Expiry;

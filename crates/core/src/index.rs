@@ -6,6 +6,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::ids::ServerId;
 
 /// A key and its value.
 pub type Row = (Bytes, Bytes);
@@ -77,8 +80,15 @@ pub trait Index: Send + Sync {
     /// the server has caught up, since until then they may hold the last copy of something.
     fn remove_replaced(&self) -> Result<()>;
 
-    /// Starts building a replacement, out of sight. A crash, or dropping it, leaves no trace.
-    fn stage(&self) -> Result<Box<dyn Staged>>;
+    /// The last durable checkpoint, as tables for another server to copy.
+    fn export(&self) -> Result<Arc<dyn Exported>>;
+
+    /// Starts copying a replacement, out of sight. It begins with the tables that earlier
+    /// replacements finished, whether those were dropped or ended in a crash.
+    fn stage(&self) -> Arc<dyn Staged>;
+
+    /// Removes the tables of such earlier replacements.
+    fn discard_copies(&self);
 
     /// Reads about `bytes` more of the stored files and checks them, going round for ever.
     fn scrub(&self, bytes: u64) -> Result<()>;
@@ -90,16 +100,66 @@ pub trait Index: Send + Sync {
     fn stored_bytes(&self) -> u64;
 }
 
-/// A replacement for the whole index, filled from a snapshot.
-pub trait Staged: Send {
-    /// Adds rows. Keys ascend, within a call and from one call to the next.
-    fn extend(&mut self, rows: Vec<Row>) -> Result<()>;
+/// One table of a checkpoint. Its bytes never change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Listed {
+    /// The sorted run that it is part of. Rows in a higher run hide those in a lower one.
+    pub run: u32,
+    /// Its number at its source.
+    pub id: u64,
+    /// How much there is to copy.
+    pub bytes: u64,
+    /// How many of the last bytes are its table of contents, from which all the rest is verified.
+    pub contents_bytes: u32,
+    /// Their checksum.
+    pub sum: u32,
+}
 
-    /// Writes out the last rows. If this or [`Staged::extend`] fails, the replacement is of no use.
-    fn finish(&mut self) -> Result<()>;
+/// A checkpoint that is being copied. Its tables stay on disk for as long as this is kept.
+pub trait Exported: Send + Sync {
+    /// Its rows.
+    fn view(&self) -> Arc<dyn View>;
 
-    /// Replaces the index, atomically and durably. Views taken earlier stay readable, and
-    /// checkpoints marked earlier are forgotten. If a replacement that was finished gets
-    /// [`IndexError::Full`], nothing has changed, and this may be tried again.
-    fn install(&mut self) -> Result<()>;
+    /// Its tables, by run and then by key.
+    fn tables(&self) -> &[Listed];
+
+    /// Some bytes of the table at this place in that list. They are not verified.
+    fn read(&self, table: usize, offset: u64, len: usize) -> Result<Vec<u8>>;
+
+    /// The size of those of its tables that the index has replaced since.
+    fn replaced_bytes(&self) -> u64;
+}
+
+/// A replacement for the whole index, copied from the checkpoints of another server.
+pub trait Staged: Send + Sync {
+    /// Whose tables it holds, if any, and their size.
+    fn held(&self) -> Option<(ServerId, u64)>;
+
+    /// Aims at the checkpoint that has these tables, and removes the copies of any others. Returns
+    /// the places in the list of those that it lacks.
+    fn plan(&self, source: ServerId, tables: &[Listed]) -> Vec<usize>;
+
+    /// Begins the copy of one of those.
+    fn receive(&self, source: ServerId, table: &Listed) -> Result<Box<dyn Arriving>>;
+
+    /// The rows of the checkpoint, once all its tables are here.
+    fn view(&self) -> Result<Arc<dyn View>>;
+
+    /// Replaces the index with that checkpoint, atomically and durably. Views taken earlier stay
+    /// readable, and checkpoints marked earlier are forgotten. After [`IndexError::Full`] nothing
+    /// has changed, and this may be tried again.
+    fn install(&self) -> Result<()>;
+}
+
+/// Whether a key may have this value, or this tombstone.
+pub type RowCheck = fn(&[u8], Option<&[u8]>) -> bool;
+
+/// A table that is being copied. Dropping it, or any failure, leaves no trace of it.
+pub trait Arriving: Send {
+    /// Adds its next bytes.
+    fn append(&mut self, bytes: &[u8]) -> Result<()>;
+
+    /// Verifies all of it and makes it durable. It is [`IndexError::Damaged`] if it fails a checksum
+    /// or is no table, and [`IndexError::Invalid`] if a row is not sound.
+    fn finish(self: Box<Self>, is_sound: RowCheck) -> Result<()>;
 }

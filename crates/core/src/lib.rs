@@ -6,7 +6,7 @@
 //! - [`record`], [`machine`]: what Raft orders, and what applying it does to the [`head`] and the
 //!   [`index`]; [`query`] reads the result, and [`effect`] finds in it what came of a record;
 //! - [`set`], [`catalog`], [`question`]: what a server without an index follows, and asks;
-//! - [`snapshot`]: whether the rows that a peer sends can be a whole state;
+//! - [`snapshot`]: whether the tables that a peer sends can be a whole state;
 //! - [`packers`]: which servers join a set's small values into packs, and when;
 //! - [`placement`]: when a gateway writes to another set than its own;
 //! - [`session`]: exactly-once application, and the fences that make an orphan safe to drop;

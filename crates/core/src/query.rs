@@ -139,22 +139,10 @@ impl State {
         Ok(found.into_iter().flatten().collect())
     }
 
-    /// The next page of a snapshot: about `bytes` of rows from the key `from` on. The last page
-    /// ends with the head's row.
-    pub fn snapshot_rows(&self, from: &[u8], bytes: usize) -> Result<Vec<Row>> {
-        let (mut page, mut size) = (Vec::new(), 0);
-        if from < rows::HEAD {
-            for row in self.view.scan(from, rows::HEAD) {
-                let (key, value) = row?;
-                size += key.len() + value.len();
-                page.push((key, value));
-                if size >= bytes {
-                    return Ok(page);
-                }
-            }
-        }
-        page.push((rows::HEAD.into(), rows::encode_head(&self.head).into()));
-        Ok(page)
+    /// Every row, ending with the head's. It is for comparing small states.
+    pub fn all_rows(&self) -> Result<Vec<Row>> {
+        let head = (rows::HEAD.into(), rows::encode_head(&self.head).into());
+        self.view.scan(&[], rows::HEAD).chain([Ok(head)]).collect()
     }
 
     pub(crate) fn get(&self, key: &[u8]) -> Result<Option<Value>> {

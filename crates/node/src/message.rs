@@ -6,7 +6,7 @@ use shardwright_api::{Error, NodeStatus, Tally};
 use shardwright_code::Level;
 use shardwright_core::effect::Effect;
 use shardwright_core::ids::{Incarnation, PackId};
-use shardwright_core::index::Row;
+use shardwright_core::index::Listed;
 use shardwright_core::packers::Demand;
 use shardwright_core::placement::Fitness;
 use shardwright_core::record::{Cover, Record, Rejoin};
@@ -15,6 +15,7 @@ use shardwright_core::recovery::lineage::Lineage;
 use shardwright_core::recovery::witness::Stamp;
 use shardwright_core::rows::{Extent, MAX_PACK_BYTES, Pack};
 use shardwright_core::seal::Sealed;
+use shardwright_core::snapshot::Summary;
 use shardwright_host::{Frame, MAX_FRAME_BYTES};
 
 use crate::relay::{Errand, Relayed};
@@ -186,8 +187,8 @@ pub(crate) enum Request {
     Rebuild { id: PackId, pack: Pack, first_layer: Level, level: Level },
     /// To the leader: how far must a reader have applied?
     ReadIndex,
-    /// The rows from this key on, of the snapshot that the asker calls `transfer`.
-    Snapshot { transfer: u64, from: Bytes },
+    /// To a voter: something of the checkpoint that it keeps for this pass of the asker's copy.
+    Snapshot { pass: u64, request: SnapshotRequest },
     /// To a voter: propose this for a server that has no incarnation.
     Rejoin(Rejoin),
     /// To a server of the extent's set: these bytes of the extent, through its cache.
@@ -218,6 +219,17 @@ impl Request {
     }
 }
 
+/// What a voter that copies a snapshot wants of its source.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum SnapshotRequest {
+    /// A page of the list of tables. The first page begins the pass.
+    Tables { from: u32 },
+    /// Some bytes of the table at this place in the list.
+    Chunk { table: u32, offset: u64, len: u32 },
+    /// The pass is over.
+    Release,
+}
+
 /// Why a share is being stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Purpose {
@@ -245,12 +257,13 @@ pub(crate) enum Reply {
     Share(Vec<Sealed>),
     Rebuild(Vec<Sealed>),
     ReadIndex(Commit),
-    /// Each page names its state, so that a late repeat of a first request cannot mix two.
-    Snapshot {
-        applied: u64,
-        /// About how much room the whole snapshot needs.
-        bytes: u64,
-        rows: Vec<Row>,
+    Tables {
+        summary: Summary,
+        tables: Vec<Listed>,
+    },
+    Chunk {
+        bytes: Bytes,
+        sum: u32,
     },
     Rejoin(Effect),
     Extent {
@@ -290,7 +303,7 @@ impl Envelope {
         match &mut self.body {
             Body::Request(_, Request::Pack(parcel)) => vec![&mut parcel.value],
             Body::Request(_, Request::Disperse { bytes, .. } | Request::Lend { bytes, .. })
-            | Body::Reply(_, Reply::Extent { bytes, .. })
+            | Body::Reply(_, Reply::Extent { bytes, .. } | Reply::Chunk { bytes, .. })
             | Body::Reply(_, Reply::Fragment(Sealed { bytes, .. }) | Reply::Recent(bytes)) => {
                 vec![bytes]
             }

@@ -160,8 +160,8 @@ impl Handler for Server {
             Request::ReadIndex if let Some(voter) = self.order.voter() => {
                 voter.confirm_read(responder)
             }
-            Request::Snapshot { transfer, from } if let Some(voter) = self.order.voter() => {
-                voter.serve_snapshot(transfer, from, responder)
+            Request::Snapshot { pass, request } if let Some(voter) = self.order.voter() => {
+                voter.serve_snapshot(pass, request, responder)
             }
             Request::Relay(errand) if let Some(relay) = &self.relay => relay.run(errand, responder),
             Request::Rejoin(rejoin) if rejoin.server == responder.asker => {

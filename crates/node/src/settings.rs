@@ -8,6 +8,7 @@ use shardwright_core::rows::MAX_PACK_BYTES;
 use shardwright_store::ShareOptions;
 
 const MIB: u64 = 1 << 20;
+pub(crate) const MAX_SNAPSHOT_PAGE_BYTES: u64 = 8 * MIB;
 /// On a small file system the reserve shrinks to this fraction of it, and segments with it.
 const RESERVE_DIVISOR: u64 = 8;
 const SEGMENTS_IN_RESERVE: u64 = 4;
@@ -115,8 +116,17 @@ pub struct Settings {
     /// How much of the Raft log is kept at most. It is all in memory too. It is never taken to be
     /// more than a sixty-fourth of the file system.
     pub log_keep_bytes: u64,
-    /// The size of one page of a snapshot.
+    /// The most that one message of a snapshot carries: of a table, or of the list of tables.
     pub snapshot_page_bytes: u64,
+    /// How fast a voter copies a snapshot, at most.
+    pub snapshot_bytes_per_s: u64,
+    /// After a pass of a snapshot that took no longer than this, the rest is left to the log.
+    pub snapshot_pass_ms: u64,
+    /// How much of the tables that compaction has replaced a voter keeps for those who copy from it.
+    /// It is never taken to be more than a quarter of the free space.
+    pub snapshot_pin_bytes: u64,
+    /// How long it keeps them for one pass of a copy, at most.
+    pub snapshot_pin_ms: u64,
     /// The cap on history: the log's lines other than appends. The leader's setting counts. It is
     /// never taken to be more than an eighth of the leader's file system.
     pub history_bytes: u64,
@@ -167,6 +177,10 @@ impl Default for Settings {
             log_keep_ms: 30_000,
             log_keep_bytes: 64 * MIB,
             snapshot_page_bytes: MIB,
+            snapshot_bytes_per_s: 128 * MIB,
+            snapshot_pass_ms: 5000,
+            snapshot_pin_bytes: 65_536 * MIB,
+            snapshot_pin_ms: 3_600_000,
             history_bytes: 1024 * MIB,
             idempotency_keys: 1_000_000,
         }
@@ -201,7 +215,9 @@ impl Settings {
             ("read_spares", self.read_spares, 0, 1000),
             ("feed_rows", self.feed_rows, 1, 1 << 18),
             ("log_keep_bytes", self.log_keep_bytes, 1, 4096 * MIB),
-            ("snapshot_page_bytes", self.snapshot_page_bytes, 1, 8 * MIB),
+            ("snapshot_page_bytes", self.snapshot_page_bytes, 1, MAX_SNAPSHOT_PAGE_BYTES),
+            ("snapshot_bytes_per_s", self.snapshot_bytes_per_s, 1024, u64::MAX),
+            ("snapshot_pin_ms", self.snapshot_pin_ms, 1000, u64::MAX),
         ];
         match limits.into_iter().find(|&(_, value, min, max)| !(min..=max).contains(&value)) {
             Some((name, value, min, max)) => {

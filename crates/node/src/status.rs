@@ -28,6 +28,7 @@ pub(crate) async fn report(server: Arc<Server>) {
             report.status.disk_bytes += voter.disk_bytes();
             report.index = voter.index_room();
             report.status.index_full = report.index.room >= Room::Reserve;
+            report.status.snapshot = voter.snapshot_progress();
             report.is_seated = voter.is_seated(raft_id(context.seat.me, server.incarnation));
             let is_stranded = context.room_waits.gravest() == Some(RoomFor::Snapshot);
             if !report.is_seated || is_stranded || context.peers.is_halted() {

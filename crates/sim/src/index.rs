@@ -10,7 +10,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use shardwright_core::index::{Change, Index, Result, Row, Staged, View};
+use shardwright_core::ids::ServerId;
+use shardwright_core::index::{
+    Arriving, Change, Exported, Index, Listed, Result, Row, Staged, View,
+};
 use shardwright_core::rows;
 use shardwright_node::{IndexDir, LsmDir};
 use shardwright_store::IndexSizes;
@@ -129,9 +132,16 @@ impl Index for ObservedIndex {
         self.real.remove_replaced()
     }
 
-    fn stage(&self) -> Result<Box<dyn Staged>> {
-        let real = self.real.stage()?;
-        Ok(Box::new(ObservedReplacement { real, rows: Rows::default(), index: self.clone() }))
+    fn export(&self) -> Result<Arc<dyn Exported>> {
+        self.real.export()
+    }
+
+    fn stage(&self) -> Arc<dyn Staged> {
+        Arc::new(ObservedReplacement { real: self.real.stage(), index: self.clone() })
+    }
+
+    fn discard_copies(&self) {
+        self.real.discard_copies();
     }
 
     fn scrub(&self, bytes: u64) -> Result<()> {
@@ -148,24 +158,31 @@ impl Index for ObservedIndex {
 }
 
 struct ObservedReplacement {
-    real: Box<dyn Staged>,
-    rows: Rows,
+    real: Arc<dyn Staged>,
     index: ObservedIndex,
 }
 
 impl Staged for ObservedReplacement {
-    fn extend(&mut self, rows: Vec<Row>) -> Result<()> {
-        self.rows.0.extend(rows.iter().cloned());
-        self.real.extend(rows)
+    fn held(&self) -> Option<(ServerId, u64)> {
+        self.real.held()
     }
 
-    fn finish(&mut self) -> Result<()> {
-        self.real.finish()
+    fn plan(&self, source: ServerId, tables: &[Listed]) -> Vec<usize> {
+        self.real.plan(source, tables)
     }
 
-    fn install(&mut self) -> Result<()> {
-        let ObservedReplacement { real, rows, index } = self;
-        let rows = Arc::new(rows.clone());
+    fn receive(&self, source: ServerId, table: &Listed) -> Result<Box<dyn Arriving>> {
+        self.real.receive(source, table)
+    }
+
+    fn view(&self) -> Result<Arc<dyn View>> {
+        self.real.view()
+    }
+
+    /// The copied tables must add up to the very rows that their source had at that checkpoint.
+    fn install(&self) -> Result<()> {
+        let ObservedReplacement { real, index } = self;
+        let rows = Arc::new(Rows(real.view()?.scan(b"", b"\xff").collect::<Result<_>>()?));
         // The oracle comes first, since an install that fails may have reached the disk.
         index.oracle.lock().observe_snapshot(&rows);
         real.install()?;

@@ -45,7 +45,7 @@ fn records_and_rows_are_encoded_as_they_always_were() {
     ];
     let log: Vec<u8> = records.iter().flat_map(Record::encode).collect();
     records.into_iter().for_each(|record| story.apply(record));
-    let rows = story.state.snapshot_rows(b"", usize::MAX).unwrap();
+    let rows = story.state.all_rows().unwrap();
     let index: Vec<u8> = rows.into_iter().flat_map(|(key, value)| [key, value].concat()).collect();
     assert_eq!(
         [(log.len(), checksum(&log)), (index.len(), checksum(&index))],

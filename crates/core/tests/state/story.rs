@@ -8,7 +8,7 @@ use bytes::Bytes;
 use shardwright_api::{Attributes, Command, Condition, Etag, Key, Position, Refusal, Step};
 use shardwright_code::{Level, Shape};
 use shardwright_core::ids::{BatchId, PackId, ServerId, SessionId, SetId};
-use shardwright_core::index::{Change, Index, Result, Row, Staged, View};
+use shardwright_core::index::{Change, Exported, Index, Result, Row, Staged, View};
 use shardwright_core::machine::{Machine, PackChanges, Payload};
 use shardwright_core::query::State;
 use shardwright_core::record::{Action, Batch, Cover, NewPack, Record, Slice, Write};
@@ -73,9 +73,15 @@ impl Index for Map {
         Ok(())
     }
 
-    fn stage(&self) -> Result<Box<dyn Staged>> {
+    fn export(&self) -> Result<Arc<dyn Exported>> {
+        unreachable!("the state machine never exports")
+    }
+
+    fn stage(&self) -> Arc<dyn Staged> {
         unreachable!("the state machine never stages")
     }
+
+    fn discard_copies(&self) {}
 
     fn scrub(&self, _: u64) -> Result<()> {
         Ok(())

@@ -56,7 +56,7 @@ impl Story {
     }
 
     fn tables(&self) -> String {
-        let rows = self.state.snapshot_rows(b"", usize::MAX).unwrap();
+        let rows = self.state.all_rows().unwrap();
         let mut tables: Vec<char> = rows.iter().map(|(key, _)| key[0].into()).collect();
         tables.dedup();
         tables.into_iter().collect()

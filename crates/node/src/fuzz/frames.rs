@@ -24,7 +24,7 @@ use shardwright_host::{Frame, Host, Inbox, Lane, MemoryDisk, Network, TokioRunti
 use tokio::sync::mpsc;
 
 use super::{assert_no_wild_allocation, mutate, scaled};
-use crate::message::{Body, Envelope, Notice, Purpose, Request};
+use crate::message::{Body, Envelope, Notice, Purpose, Request, SnapshotRequest};
 use crate::relay::{Errand, Follow, Loaded};
 use crate::write::Loans;
 use crate::{LsmDir, Node, Seat, Settings, Surroundings, format};
@@ -192,7 +192,11 @@ fn rare_requests(body: &Body) -> impl Iterator<Item = Body> + use<> {
             })),
             Request::Extent { extent: pack.extent(Default::default(), *id), start: 0, end: len },
             Request::Rebuild { id: *id, pack, first_layer: 0, level: 1 },
-            Request::Snapshot { transfer: 1, from: Bytes::new() },
+            Request::Snapshot { pass: 1, request: SnapshotRequest::Tables { from: 0 } },
+            Request::Snapshot {
+                pass: 1,
+                request: SnapshotRequest::Chunk { table: 0, offset: 0, len },
+            },
             Request::Rejoin(Rejoin { server: STRANGER, nonce: 1, replaces: Default::default() }),
         ];
     }

@@ -1,6 +1,6 @@
 //! A follower that needs a snapshot, and is first sent every kind of senseless one.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,23 +9,23 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use shardwright_code::Shape;
 use shardwright_core::head::Head;
-use shardwright_core::ids::ServerId;
-use shardwright_core::index::Row;
+use shardwright_core::ids::{Owner, ServerId};
+use shardwright_core::index::{Index, Listed, Row};
+use shardwright_core::query::State;
 use shardwright_core::rows;
-use shardwright_host::Inbox;
+use shardwright_core::snapshot::{self, Summary};
+use shardwright_host::{Inbox, MemoryDisk};
+use shardwright_store::{IndexSizes, LsmIndex};
 use tokio::sync::mpsc;
 
 use super::frames::{PATIENCE, Sent, round_trip, start};
-use crate::message::{Body, Envelope, Reply, Request};
+use crate::message::{Body, Envelope, Reply, Request, SnapshotRequest};
 use crate::{Node, Settings};
 
-/// Each spoils a snapshot that fits in one page.
-const LIES: [fn(&mut Vec<Row>); 17] = [
-    |rows| rows.swap(0, 1),
-    |rows| rows.insert(0, rows[0].clone()),
-    |rows| rows.push(rows[0].clone()),
+/// Each spoils the rows of a snapshot, which are then put in tables with sound checksums.
+const LIES: [fn(&mut Vec<Row>); 14] = [
     |rows| rows.push((Bytes::from("zz"), Bytes::new())),
-    |rows| rows.clear(),
+    |rows| drop(rows.pop()),
     |rows| rows.insert(0, (Bytes::new(), Bytes::new())),
     |rows| rows[0].0 = [&rows[0].0, &[0; 1 << 20][..]].concat().into(),
     |rows| rows[0].1.truncate(3),
@@ -52,29 +52,96 @@ fn change_head(rows: &mut [Row], change: fn(&mut Head)) {
     *row = rows::encode_head(&head).into();
 }
 
+/// Each spoils the list of a snapshot that is sound otherwise, and has several tables in one run.
+const FALSE_LISTS: [fn(&mut Vec<Listed>); 5] = [
+    |tables| tables.swap(0, 1),
+    |tables| tables.insert(0, tables[0]),
+    |tables| tables.push(Listed { id: u64::MAX, ..tables[0] }),
+    |tables| tables.clear(),
+    |tables| tables[0].sum ^= 1,
+];
+
+const FORGERIES: usize = LIES.len() + FALSE_LISTS.len();
+
+/// A checkpoint that no voter has.
+struct Forgery {
+    applied: u64,
+    tables: Vec<Listed>,
+    /// The bytes of the tables, by their checksums.
+    files: BTreeMap<u32, Vec<u8>>,
+}
+
+impl Forgery {
+    fn new(state: &State, number: usize) -> Forgery {
+        let mut rows = state.all_rows().unwrap();
+        LIES.get(number).inspect(|lie| lie(&mut rows));
+        let owner = Owner { cluster: 1, server: ServerId(0) };
+        let sizes = IndexSizes {
+            block_bytes: 500,
+            chapter_blocks: 2,
+            table_bytes: 1000,
+            ..IndexSizes::default()
+        };
+        let index = LsmIndex::create(MemoryDisk::new(1).shared(), owner, sizes).unwrap();
+        index.import(vec![vec![Box::new(rows.into_iter())]]).unwrap();
+        let export = index.export().unwrap();
+        let mut tables = export.tables().to_vec();
+        let read = |at: usize| export.read(at, 0, tables[at].bytes as usize).unwrap();
+        let mut files: BTreeMap<_, _> =
+            (0..tables.len()).map(|at| (tables[at].sum, read(at))).collect();
+        files.insert(tables[0].sum ^ 1, read(0));
+        number.checked_sub(LIES.len()).inspect(|&at| FALSE_LISTS[at](&mut tables));
+        Forgery { applied: state.head.applied, tables, files }
+    }
+
+    fn answer(&self, request: SnapshotRequest) -> Reply {
+        match request {
+            SnapshotRequest::Tables { .. } => {
+                let summary = Summary::of(self.applied, &self.tables);
+                Reply::Tables { summary, tables: self.tables.clone() }
+            }
+            SnapshotRequest::Chunk { table, offset, len } => {
+                let table = self.tables[table as usize];
+                let bytes = &self.files[&table.sum][offset as usize..][..len as usize];
+                let sum = snapshot::chunk_sum(table.id, offset, bytes);
+                Reply::Chunk { bytes: Bytes::copy_from_slice(bytes), sum }
+            }
+            SnapshotRequest::Release => Reply::Refused,
+        }
+    }
+}
+
 #[derive(Default)]
 struct Liar {
     nodes: Mutex<Vec<Arc<Node>>>,
-    /// The transfers that have been asked for. The first ones get one lie each.
-    transfers: Mutex<BTreeSet<u64>>,
+    /// The passes that have been asked for. The first ones get one forgery each.
+    passes: Mutex<BTreeMap<u64, Option<Forgery>>>,
 }
 
 impl Liar {
     async fn carry(self: Arc<Self>, mut wire: mpsc::UnboundedReceiver<Sent>) {
+        let mut answers = BTreeMap::new();
         while let Some(Sent { from, to, lane, frame }) = wire.recv().await {
+            let Some(node) = self.nodes.lock().get(usize::from(to.0)).cloned() else { continue };
             let mut envelope = Envelope::decode(&frame).unwrap();
             match &mut envelope.body {
-                Body::Request(_, Request::Snapshot { transfer, .. }) => {
-                    self.transfers.lock().insert(*transfer);
+                &mut Body::Request(id, Request::Snapshot { pass, request }) => {
+                    let mut passes = self.passes.lock();
+                    let number = passes.len();
+                    let forgery = passes.entry(pass).or_insert_with(|| {
+                        let state = node.server.get().unwrap().order.voter().unwrap().state();
+                        (number < FORGERIES).then(|| Forgery::new(&state, number))
+                    });
+                    answers.extend(forgery.as_ref().map(|it| ((from, id), it.answer(request))));
                 }
-                Body::Reply(_, Reply::Snapshot { rows, .. }) => {
-                    LIES.get(self.transfers.lock().len() - 1).inspect(|lie| lie(rows));
+                Body::Reply(id, reply) => {
+                    if let Some(answer) = answers.remove(&(to, *id)) {
+                        *reply = answer;
+                    }
                 }
                 _ => {}
             }
-            if let Some(node) = self.nodes.lock().get(usize::from(to.0)) {
-                node.receive(from, lane, envelope.encode().concat().into());
-            }
+            node.receive(from, lane, envelope.encode().concat().into());
         }
     }
 }
@@ -104,6 +171,6 @@ async fn a_senseless_snapshot_is_refused_and_a_sound_one_is_fetched() {
         }
     };
     tokio::time::timeout(PATIENCE, story).await.expect("the follower does not catch up");
-    let transfers = liar.transfers.lock().len();
-    assert!(transfers > LIES.len(), "the follower caught up after {transfers} transfers");
+    let passes = liar.passes.lock().len();
+    assert!(passes > FORGERIES, "the follower caught up after {passes} passes");
 }

@@ -22,7 +22,7 @@ use shardwright_core::record::{
 use shardwright_core::rows;
 use shardwright_core::session::Release;
 use shardwright_core::set::Size;
-use shardwright_core::snapshot::Incoming;
+use shardwright_core::snapshot;
 use shardwright_host::MemoryDisk;
 
 use super::{assert_no_wild_allocation, mutate, scaled};
@@ -243,9 +243,7 @@ fn any_record_that_decodes_can_be_applied_and_leaves_a_sound_state() {
             assert_eq!(size, Size { packs: packs.len() as u64, live_bytes }, "seed {seed}");
         }
         assert_eq!(rows::decode_head(&rows::encode_head(&state.head)).unwrap(), *state.head);
-        let snapshot = state.snapshot_rows(b"", usize::MAX).unwrap();
-        let checked = Incoming::new(state.head.shape).check(state.head.applied, &snapshot);
-        assert_eq!(checked.map(|head| head.is_some()), Ok(true), "seed {seed}");
+        assert!(is_accepted(&state, &state.all_rows().unwrap()), "seed {seed}");
     }
     println!("{mutants} mutated records were applied");
     assert!(mutants > 10_000, "only {mutants} mutated records decoded");
@@ -271,7 +269,7 @@ fn the_state_does_not_depend_on_where_rounds_end_or_voters_restart() {
                 _ => {}
             }
         }
-        let rows = |state: &State| state.snapshot_rows(b"", usize::MAX).unwrap();
+        let rows = |state: &State| state.all_rows().unwrap();
         assert!(rows(&state) == rows(&machine.publish().0), "seed {seed}");
     }
 }
@@ -282,7 +280,7 @@ fn a_mutated_row_is_read_or_called_damaged() {
     for seed in 0..scaled(50) {
         let (index, mut random) = (empty_index(), StdRng::seed_from_u64(seed));
         let (state, ..) = live_through(&mut random, &index);
-        let rows = state.snapshot_rows(b"", usize::MAX).unwrap();
+        let rows = state.all_rows().unwrap();
         for _ in 0..200 {
             let (key, sound) = &rows[random.random_range(0..rows.len())];
             index.write(vec![(key.to_vec(), Some(mutate(&mut random, sound)))]);
@@ -295,6 +293,14 @@ fn a_mutated_row_is_read_or_called_damaged() {
     assert_no_wild_allocation();
 }
 
+/// Whether a voter would take a table of these rows for a snapshot of `state`.
+fn is_accepted(state: &State, table: &[shardwright_core::index::Row]) -> bool {
+    let head = table.iter().find(|(key, _)| key == rows::HEAD).map(|(_, row)| &row[..]);
+    table.is_sorted_by(|a, b| a.0 < b.0)
+        && table.iter().all(|(key, row)| snapshot::is_sound_row(key, Some(row)))
+        && snapshot::check_head(state.head.shape, state.head.applied, head).is_ok()
+}
+
 /// A snapshot is checked only for its form, so its rows may still contradict each other.
 #[test]
 fn records_that_follow_a_mutated_snapshot_are_applied_or_give_an_error() {
@@ -302,17 +308,14 @@ fn records_that_follow_a_mutated_snapshot_are_applied_or_give_an_error() {
     for seed in 0..scaled(50) {
         let mut random = StdRng::seed_from_u64(seed);
         let (state, ..) = live_through(&mut random, &empty_index());
-        let sound = state.snapshot_rows(b"", usize::MAX).unwrap();
+        let sound = state.all_rows().unwrap();
         for _ in 0..200 {
             let mut rows = sound.clone();
             let head_or_any = [rows.len() - 1, random.random_range(0..rows.len())];
             let (key, value) = &mut rows[head_or_any[random.random_range(0..2)]];
             let part = if random.random_ratio(1, 5) { key } else { value };
             *part = mutate(&mut random, part).into();
-            if !matches!(
-                Incoming::new(state.head.shape).check(state.head.applied, &rows),
-                Ok(Some(_))
-            ) {
+            if !is_accepted(&state, &rows) {
                 continue;
             }
             accepted += 1;

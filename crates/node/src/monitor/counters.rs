@@ -26,6 +26,8 @@ pub(crate) struct Counters {
     pub(crate) column_decodes: IntCounter,
     pub(crate) share_decodes: IntCounter,
     pub(crate) elections: IntCounter,
+    pub(crate) snapshot_bytes_sent: IntCounter,
+    pub(crate) snapshot_bytes_received: IntCounter,
     pub(crate) errands: IntCounter,
     pub(crate) relay_changes: IntCounter,
 }
@@ -86,6 +88,10 @@ impl Counters {
             share_decodes: decodes.with_label_values(&["shares"]),
             elections: all
                 .counter("elections_total", "Times that this voter has come to know a leader."),
+            snapshot_bytes_sent: all
+                .counter("snapshot_sent_bytes_total", "Bytes of tables sent to other voters."),
+            snapshot_bytes_received: all
+                .counter("snapshot_received_bytes_total", "Bytes of tables copied from them."),
             errands: all.counter("relay_errands_total", "Errands taken on for subscribers."),
             relay_changes: all
                 .counter("relay_changes_total", "Times this subscriber turned to another relay."),

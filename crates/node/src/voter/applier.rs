@@ -38,7 +38,7 @@ const COMPACTION_PAUSE: Duration = Duration::from_secs(1);
 
 pub(super) enum Apply {
     Entries(Vec<Committed>),
-    Snapshot { staged: Box<dyn Staged>, done: oneshot::Sender<()> },
+    Snapshot { staged: Arc<dyn Staged>, done: oneshot::Sender<()> },
 }
 
 pub(super) struct Committed {
@@ -122,7 +122,7 @@ impl Applier {
                 Apply::Entries(entries) => {
                     entries.into_iter().try_for_each(|entry| self.apply(entry))?
                 }
-                Apply::Snapshot { mut staged, done } => {
+                Apply::Snapshot { staged, done } => {
                     match staged.install() {
                         Err(IndexError::Full) => {
                             self.work.push_front(Apply::Snapshot { staged, done });

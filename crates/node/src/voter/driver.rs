@@ -22,7 +22,7 @@ use super::history::History;
 use super::leading::{Leading, Proposal};
 use super::log::Log;
 use super::pacing::Pacing;
-use super::snapshot::{self, Fetched};
+use super::snapshot::Fetched;
 use super::unpersisted::{Held, Unpersisted};
 use super::votes::Votes;
 use super::wire::Received;
@@ -63,8 +63,8 @@ pub(super) enum Event {
     Persisted(usize),
     /// The index is durable up to here.
     Checkpointed(u64),
-    /// The snapshot that was being fetched has arrived, or will not.
-    Fetched(Option<Box<Fetched>>),
+    /// A snapshot has arrived. The sender is told when Raft has taken it or declined it.
+    Fetched(Box<Fetched>, oneshot::Sender<()>),
 }
 
 pub(super) struct Driver {
@@ -86,7 +86,6 @@ pub(super) struct Driver {
     wrote_at: u64,
     /// The last tick at which the log was not overdrawn.
     fitted_at: u64,
-    is_fetching: bool,
     /// The last commit index given to the writer, and the tick at which it was.
     saved_commit: (u64, u64),
 }
@@ -127,7 +126,6 @@ impl Driver {
             ticks: 0,
             wrote_at: 0,
             fitted_at: 0,
-            is_fetching: false,
             saved_commit,
             voter,
         }
@@ -188,11 +186,10 @@ impl Driver {
                     self.compact_log();
                 }
             }
-            Event::Fetched(fetched) => {
-                self.is_fetching = false;
-                if let Some(fetched) = fetched {
-                    self.install(*fetched)?;
-                }
+            Event::Fetched(fetched, done) => {
+                self.voter.offered.set(None);
+                self.install(*fetched)?;
+                let _ = done.send(());
             }
         }
         Ok(())
@@ -201,7 +198,7 @@ impl Driver {
     /// Raft decides whether a snapshot is still of use. If so it shows up in the very next `Ready`.
     fn install(&mut self, fetched: Fetched) -> Result<(), Stop> {
         self.history.follow(&self.raft.raft.raft_log);
-        if !self.history.admits(server_of(fetched.message.from), &fetched.history) {
+        if !self.history.admits(fetched.source, &fetched.history) {
             return Ok(());
         }
         let _ = self.raft.step(fetched.message.clone());
@@ -337,8 +334,8 @@ impl Driver {
                 let _ = self.raft.step(message);
             }
             MessageType::MsgSnapshot if message.index > raft.raft_log.committed => {
-                if message.term >= raft.term && !std::mem::replace(&mut self.is_fetching, true) {
-                    snapshot::fetch(&self.voter, message);
+                if message.term >= raft.term {
+                    self.voter.offered.set(Some(message));
                 }
             }
             // An offer that is not needed has no membership, so Raft only says how far it has got.
@@ -511,7 +508,7 @@ impl Driver {
         let (limit, keep) = (voter.limits().log_bytes, Duration::from_millis(settings.log_keep_ms));
         // Whoever leads next must have all that a follower which kept pace may lack.
         let least_bytes = if voter.is_cramped() { 2 * voter.limits().backlog_bytes() } else { 0 };
-        let pinned = voter.transfers.oldest(host.now());
+        let pinned = voter.exports.oldest(host.now());
         let snapshot_bytes = voter.index.stored_bytes();
         let now = host.now();
         let base = self.raft.mut_store().compact(|index, arrived, bytes| {

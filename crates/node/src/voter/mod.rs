@@ -28,7 +28,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use shardwright_api::{Error, Name};
+use shardwright_api::{Error, Name, SnapshotProgress};
 use shardwright_core::catalog::Catalog;
 use shardwright_core::flaws::Flaw;
 use shardwright_core::head::Head;
@@ -52,7 +52,7 @@ use self::leading::Proposal;
 use self::reads::Reads;
 use self::room::Gauge;
 pub(crate) use self::room::Limits;
-use self::snapshot::Transfers;
+use self::snapshot::source::Exports;
 pub(crate) use self::wire::RaftMessage;
 use crate::context::{Context, Stop};
 use crate::message::{Commit, Notice, Room};
@@ -174,7 +174,10 @@ pub(crate) struct Voter {
     leadership: Watch<Leadership>,
     reads: Reads,
     pub(crate) backlist: Mutex<Backlist>,
-    transfers: Transfers,
+    exports: Exports,
+    /// A leader's latest offer of a snapshot, until the driver has been given one.
+    offered: Watch<Option<raft::eraftpb::Message>>,
+    copying: Watch<Option<SnapshotProgress>>,
     log_disk_bytes: AtomicU64,
     /// Its seat has passed to a later incarnation.
     is_superseded: AtomicBool,
@@ -203,7 +206,9 @@ impl Voter {
             state: Watch::new(state),
             leadership: Watch::new(Leadership::default()),
             reads: Reads::default(),
-            transfers: Transfers::default(),
+            exports: Exports::default(),
+            offered: Watch::new(None),
+            copying: Watch::new(None),
             log_disk_bytes: AtomicU64::new(log.disk_bytes()),
             is_superseded: AtomicBool::new(false),
             gauge: Gauge::new(limits),
@@ -213,6 +218,8 @@ impl Voter {
         let id = raft_id(context.seat.me, incarnation);
         let driver = Driver::new(voter.clone(), id, recovered, attendance, writes, applies);
         context.spawn_vital(driver.run(inbox));
+        context.spawn_vital(snapshot::run(voter.clone()));
+        context.host.spawn(snapshot::source::run(voter.clone()));
         context.host.spawn(room::run(voter.clone()));
         context.host.spawn(reads::run(voter.clone()));
         let reader = voter.clone();

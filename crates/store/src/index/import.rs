@@ -23,10 +23,7 @@ impl LsmIndex {
         assert!(levels.len() <= LEVELS, "an index has {LEVELS} levels");
         let runs = levels.into_iter().map(|stretches| self.write_run(stretches));
         let runs = runs.collect::<Result<Vec<_>>>()?;
-        let place = |tree: &mut Tree, nothing| {
-            tree.replace(nothing);
-            tree.levels.iter_mut().rev().zip(runs).for_each(|(level, run)| *level = run);
-        };
+        let place = |tree: &mut Tree, _| tree.replace(runs);
         let mut builder = RunBuilder::new(&self.shared.shelf);
         Ok(self.shared.commit(None, &mut builder, place, State::begin_epoch)?)
     }

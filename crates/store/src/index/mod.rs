@@ -23,6 +23,7 @@ mod shared;
 mod table;
 #[cfg(test)]
 mod tests;
+mod transfer;
 mod tree;
 mod view;
 
@@ -33,7 +34,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use shardwright_core::ids::Owner;
-use shardwright_core::index::{self, Change, Index, IndexError, Row, Staged, View};
+use shardwright_core::index::{self, Change, Exported, Index, IndexError, Staged, View};
 use shardwright_host::Disk;
 
 use self::builder::RunBuilder;
@@ -41,8 +42,9 @@ use self::compact::Compactor;
 use self::files::{Directory, Numbered};
 pub use self::import::Stretch;
 use self::merge::Merge;
-use self::shared::{Shared, State};
+use self::shared::Shared;
 use self::table::Shelf;
+use self::transfer::{Copies, Export, Replacement};
 use self::tree::Tree;
 use crate::{Result, StoreError};
 
@@ -103,6 +105,8 @@ pub struct LsmIndex {
     orphans: Mutex<Vec<Numbered>>,
     /// The files of the indexes that this one has replaced.
     replaced: Mutex<Vec<Numbered>>,
+    /// What has been copied of a snapshot that is not under way at present.
+    copies: Arc<Copies>,
     flushing: Mutex<()>,
     compactor: Mutex<Compactor>,
     /// The table and chapter to scrub next, unless a round is about to begin.
@@ -132,10 +136,16 @@ impl LsmIndex {
             orphans: Mutex::new(orphans),
             replaced: Mutex::new(replaced),
             shared: Arc::new(Shared::new(shelf, tree)),
+            copies: Arc::default(),
             flushing: Mutex::default(),
             compactor: Mutex::default(),
             scrubbed: Mutex::default(),
         }
+    }
+
+    /// Finds the orphans that are finished copies of a snapshot's tables, if that has not been done.
+    fn recover_copies(&self) {
+        self.copies.recover(&self.shared.shelf, &self.orphans);
     }
 
     /// Backpressure: compacts for as long as there are too many fresh runs. It gives up when the
@@ -233,6 +243,7 @@ impl Index for LsmIndex {
     }
 
     fn compact(&self) -> index::Result<bool> {
+        self.recover_copies();
         let orphans = mem::take(&mut *self.orphans.lock());
         self.shared.remove_found(&orphans)?;
         Ok(self.compactor.lock().step(&self.shared)?)
@@ -243,9 +254,18 @@ impl Index for LsmIndex {
         Ok(self.shared.remove_found(&replaced)?)
     }
 
-    fn stage(&self) -> index::Result<Box<dyn Staged>> {
-        let builder = RunBuilder::new(&self.shared.shelf);
-        Ok(Box::new(Replacement { shared: self.shared.clone(), builder, fault: None }))
+    fn export(&self) -> index::Result<Arc<dyn Exported>> {
+        Ok(Arc::new(Export::new(&self.shared)?))
+    }
+
+    fn stage(&self) -> Arc<dyn Staged> {
+        self.recover_copies();
+        Arc::new(Replacement::new(&self.shared, &self.copies))
+    }
+
+    fn discard_copies(&self) {
+        self.recover_copies();
+        self.copies.discard(&self.shared.shelf);
     }
 
     fn scrub(&self, bytes: u64) -> index::Result<()> {
@@ -263,36 +283,6 @@ impl Index for LsmIndex {
     fn stored_bytes(&self) -> u64 {
         let tree = self.shared.state.lock().tree.clone();
         tree.tables().map(|table| table.file_bytes()).sum()
-    }
-}
-
-/// Tables that no manifest names yet.
-struct Replacement {
-    shared: Arc<Shared>,
-    builder: RunBuilder,
-    /// Once rows have been lost, the rest must never be installed.
-    fault: Option<StoreError>,
-}
-
-impl Staged for Replacement {
-    fn extend(&mut self, rows: Vec<Row>) -> index::Result<()> {
-        if self.fault.is_none() {
-            let mut entries = rows.into_iter().map(|(key, value)| (key, Some(value)));
-            self.fault = entries.try_for_each(|entry| self.builder.add(entry, 0)).err();
-        }
-        self.fault.clone().map_or(Ok(()), |fault| Err(fault.into()))
-    }
-
-    fn finish(&mut self) -> index::Result<()> {
-        if self.fault.is_none() {
-            self.fault = self.builder.finish().err();
-        }
-        self.fault.clone().map_or(Ok(()), |fault| Err(fault.into()))
-    }
-
-    fn install(&mut self) -> index::Result<()> {
-        self.finish()?;
-        Ok(self.shared.commit(None, &mut self.builder, Tree::replace, State::begin_epoch)?)
     }
 }
 

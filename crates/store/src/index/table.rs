@@ -18,6 +18,7 @@ use quick_cache::Weighter;
 use quick_cache::sync::DefaultLifecycle;
 use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
+use shardwright_core::index::RowCheck;
 use shardwright_core::seal::checksum;
 use shardwright_host::File;
 
@@ -248,6 +249,40 @@ impl Table {
         blocks.chain(others.map(Ok)).map(|pointer| Ok(self.read(pointer?)?.len() as u64)).sum()
     }
 
+    /// Checks every byte of a table that another server built, and all that a read takes for
+    /// granted of its form. Returns whether every entry `is_sound`.
+    pub fn verify(&self, is_sound: RowCheck) -> Result<bool> {
+        let require = |holds| if holds { Ok(()) } else { Err(self.damaged(self.label.contents)) };
+        let inside = |pointer: Pointer| {
+            let end = pointer.offset.saturating_add(pointer.len.into());
+            require(pointer.len > 0 && end <= self.file_bytes()).map(|()| pointer)
+        };
+        let mut last_key = None::<Bytes>;
+        for chapter in &self.contents.chapters {
+            self.read(inside(chapter.filter)?)?;
+            let directory = self.block(inside(chapter.directory)?, Reading::Once)?;
+            for at in 0..directory.len() {
+                let block = self.block(inside(self.listed(&directory, at)?)?, Reading::Once)?;
+                for (key, value) in (0..block.len()).map(|at| block.entry(at)) {
+                    require(last_key.map_or(key == self.first_key(), |last| last < key))?;
+                    if !is_sound(&key, value.as_deref()) {
+                        return Ok(false);
+                    }
+                    last_key = Some(key);
+                }
+                require(block.len() > 0 && directory.key(at) == last_key.as_deref())?;
+            }
+            require(directory.len() > 0 && last_key.as_ref() == Some(&chapter.last_key))?;
+        }
+        require(last_key.is_some()).map(|()| true)
+    }
+
+    /// Some of its stored bytes, for another server to verify.
+    pub fn read_unchecked(&self, offset: u64, len: usize) -> Result<Vec<u8>> {
+        let bytes = self.file.read_at(offset, len);
+        bytes.map_err(|error| StoreError::io(&table_path(self.id()), error))
+    }
+
     fn listed(&self, directory: &Block, at: usize) -> Result<Pointer> {
         let pointer = directory.value(at).and_then(|value| postcard::from_bytes(&value).ok());
         pointer.ok_or_else(|| self.damaged(self.label.contents))
@@ -265,8 +300,7 @@ impl Table {
     }
 
     fn read(&self, pointer: Pointer) -> Result<Vec<u8>> {
-        let bytes = self.file.read_at(pointer.offset, pointer.len as usize);
-        let bytes = bytes.map_err(|error| StoreError::io(&table_path(self.id()), error))?;
+        let bytes = self.read_unchecked(pointer.offset, pointer.len as usize)?;
         if checksum(&bytes) == pointer.sum { Ok(bytes) } else { Err(self.damaged(pointer)) }
     }
 

@@ -81,11 +81,11 @@ pub struct Tree {
 }
 
 impl Tree {
-    /// Puts one run in the place of all.
-    pub fn replace(&mut self, run: Run) {
-        self.fresh.clear();
-        self.levels = Default::default();
-        self.levels[LEVELS - 1] = run;
+    /// Puts these runs in the place of all. They come from the bottom up, and may be empty.
+    pub fn replace(&mut self, runs: Vec<Run>) {
+        let mut runs = runs.into_iter();
+        self.levels.iter_mut().rev().for_each(|level| *level = runs.next().unwrap_or_default());
+        self.fresh = runs.rev().collect();
     }
 
     /// Saves an empty tree. Returns it, and the files of the index that it replaces, which all stay.
@@ -165,7 +165,7 @@ impl Tree {
     }
 
     /// Every run, newest first.
-    pub fn runs(&self) -> impl Iterator<Item = &Run> {
+    pub fn runs(&self) -> impl DoubleEndedIterator<Item = &Run> {
         self.fresh.iter().chain(&self.levels)
     }
 

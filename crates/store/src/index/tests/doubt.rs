@@ -133,9 +133,7 @@ fn tables_that_were_written_while_the_directory_was_away_are_not_committed() {
     let (disk, index, model) = sample();
     let own = files(&disk);
     mount(&disk, &Files::new());
-    let mut staged = index.stage().unwrap();
-    // These fill one table exactly, so that none is still being written.
-    staged.extend((0..3).map(|n| (key(n).into(), vec![0; 1000].into())).collect()).unwrap();
+    let staged = stage(&index, &model).unwrap();
     mount(&disk, &own);
     assert!(staged.install().is_err());
     assert_eq!(stored(&disk), Ok(model));

@@ -1,6 +1,7 @@
 //! The index against a plain map, and through crashes and rot.
 
 mod doubt;
+mod transfer;
 
 use std::collections::BTreeMap;
 use std::thread;
@@ -10,6 +11,7 @@ use rand::{Rng, SeedableRng};
 use shardwright_core::seal::checksum;
 use shardwright_host::MemoryDisk;
 
+use self::transfer::{replace, stage};
 use super::*;
 use crate::TEST_OWNER;
 
@@ -91,11 +93,9 @@ fn beside_compaction(index: &LsmIndex, work: impl FnOnce() + Send) {
     });
 }
 
-fn replace(index: &LsmIndex, rows: &Model) -> index::Result<()> {
-    let mut staged = index.stage()?;
-    let rows: Vec<_> = rows.clone().into_iter().collect();
-    rows.chunks(50).try_for_each(|rows| staged.extend(rows.to_vec()))?;
-    staged.install()
+/// Makes the index one run of these rows.
+fn fill(index: &LsmIndex, rows: &Model) {
+    index.import(vec![vec![Box::new(rows.clone().into_iter())]]).unwrap();
 }
 
 fn assert_shows(view: &dyn View, model: &Model, rng: &mut SmallRng) {
@@ -236,24 +236,6 @@ fn flushed_memtables_are_freed_without_the_compactor() {
 }
 
 #[test]
-fn a_replacement_that_is_dropped_or_has_lost_rows_leaves_no_trace() {
-    let disk = MemoryDisk::new(0);
-    let index = create(&disk);
-    let files = disk.files();
-    let rows = |start| (start..start + 500).map(|n| (key(n).into(), key(n).into())).collect();
-    index.stage().unwrap().extend(rows(0)).unwrap();
-    assert_eq!(disk.files(), files);
-
-    let mut staged = index.stage().unwrap();
-    disk.set_capacity(Some(0));
-    assert!(staged.extend(rows(0)).is_err());
-    disk.set_capacity(None);
-    assert!(staged.extend(rows(500)).is_err() && staged.install().is_err());
-    drop(staged);
-    assert_eq!(disk.files(), files);
-}
-
-#[test]
 fn a_full_disk_loses_nothing_and_is_recovered_from() {
     let (disk, rng) = (MemoryDisk::new(0), &mut SmallRng::seed_from_u64(0));
     let (index, mut model) = (create(&disk), Model::new());
@@ -282,9 +264,7 @@ fn an_install_that_found_no_room_can_be_repeated() {
     let disk = MemoryDisk::new(0);
     let index = create(&disk);
     let model: Model = (0..500).map(|n| (key(n).into(), key(n).into())).collect();
-    let mut staged = index.stage().unwrap();
-    staged.extend(model.clone().into_iter().collect()).unwrap();
-    staged.finish().unwrap();
+    let staged = stage(&index, &model).unwrap();
     disk.set_capacity(Some(disk.used_bytes()));
     assert_eq!(staged.install(), Err(IndexError::Full));
     assert_eq!(stored(&disk.copy()), Ok(Model::new()));
@@ -306,7 +286,7 @@ fn empty_a_full_index(sizes: IndexSizes) {
     let (disk, rng) = (MemoryDisk::new(0), &mut SmallRng::seed_from_u64(0));
     let index = LsmIndex::create(disk.shared(), TEST_OWNER, sizes).unwrap();
     let mut model: Model = (0..2000).map(|n| (key(n).into(), key(rng.random()).into())).collect();
-    replace(&index, &model).unwrap();
+    fill(&index, &model);
     let full_bytes = disk.used_bytes();
     disk.set_capacity(Some(full_bytes + full_bytes / 8));
     for first in 0..40 {
@@ -333,7 +313,7 @@ fn long_keys_that_come_one_at_a_time_do_not_each_keep_a_table_on_a_small_disk() 
         settle(&index);
     }
     let grown_bytes = index.stored_bytes();
-    replace(&index, &model).unwrap();
+    fill(&index, &model);
     let least_bytes = index.stored_bytes();
     assert!(grown_bytes < least_bytes + least_bytes / 4, "{grown_bytes} bytes for {least_bytes}");
 }
@@ -364,7 +344,7 @@ fn garbage_goes_by_itself() {
 fn sample() -> (MemoryDisk, LsmIndex, Model) {
     let disk = MemoryDisk::new(0);
     let (index, mut model) = (create(&disk), Model::new());
-    replace(&index, &(0..100).map(|n| (key(n).into(), key(n * 77).into())).collect()).unwrap();
+    fill(&index, &(0..100).map(|n| (key(n).into(), key(n * 77).into())).collect());
     model.extend(rows(&*index.view()).unwrap());
     write(&index, &mut model, [(key(3), None), (key(70), Some(vec![9])), (key(99), None)]);
     checkpoint(&index);

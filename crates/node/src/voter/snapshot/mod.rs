@@ -1,0 +1,254 @@
+//! Catching up a voter that the log no longer reaches.
+//!
+//! Raft only makes the offer. The voter then copies the table files of a checkpoint from a peer, its
+//! [`source`], which is the leader only if no follower will do. The copy goes in passes, and each
+//! [`pass`] fetches only the tables that the voter lacks. When little is left to gain from another,
+//! the tables are installed in answer to whoever leads by then, and the log is replayed from there.
+//!
+//! Finished tables outlast a change of leader, and a restart of either side. They are of no use
+//! with another source, whose files differ, so a source that falls silent is waited for at first.
+//!
+//! The voter keeps its old index until the new one is whole. If there is no room for both, it
+//! drops what it has copied, says that it is waiting, and begins again with a newer checkpoint.
+
+mod pass;
+pub(super) mod source;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use raft::eraftpb::Message;
+use shardwright_api::{RoomFor, SnapshotProgress};
+use shardwright_core::head::Head;
+use shardwright_core::ids::ServerId;
+use shardwright_core::index::Staged;
+use shardwright_core::recovery::lineage::Lineage;
+use shardwright_core::recovery::startup::should_retire;
+use shardwright_core::snapshot::{self, Offer};
+use shardwright_host::Moment;
+use shardwright_store::Base;
+use tokio::sync::oneshot;
+
+use self::pass::{Failure, Pass};
+use super::driver::Event;
+use super::{Voter, wire};
+use crate::context::Stop;
+
+/// The rest before a pass, if the one before it was of no use.
+const RETRY_WAIT: Duration = Duration::from_millis(100);
+/// A source that is running takes a new checkpoint within this time.
+const CHECKPOINT_WAIT: Duration = Duration::from_secs(6);
+/// A source with one rotten table still gives new ones at every pass, and so never seems overdue. It
+/// is given up after this many such passes. One alone may be the fault of this server's own disk.
+const UNSOUND_PASSES: u32 = 3;
+/// How long a server that has no room for a snapshot waits before it tries again.
+const ROOM_WAIT: Duration = Duration::from_secs(2);
+/// How long it waits before it gives up its own index for the snapshot's sake.
+const ROOM_PATIENCE: Duration = Duration::from_secs(10);
+
+/// A snapshot that has arrived, and the message with which to show it to Raft.
+pub(super) struct Fetched {
+    pub(super) message: Message,
+    pub(super) source: ServerId,
+    pub(super) history: Lineage,
+    pub(super) staged: Arc<dyn Staged>,
+}
+
+impl Voter {
+    /// How far this voter has got with copying a snapshot, if it is copying one.
+    pub(crate) fn snapshot_progress(&self) -> Option<SnapshotProgress> {
+        self.copying.get()
+    }
+
+    /// The latest offer of a snapshot, unless this voter has got that far without one.
+    fn unmet_offer(&self) -> Option<Message> {
+        let applied = self.state.peek(|state| state.head.applied);
+        self.offered.get().filter(|offer| offer.index > applied)
+    }
+}
+
+/// Takes up the leaders' offers, and hands what it copies to the driver.
+pub(super) async fn run(voter: Arc<Voter>) -> Result<(), Stop> {
+    let host = &voter.context.host;
+    let offered = || voter.offered.wait(|offer| offer.as_ref().map(drop));
+    loop {
+        // Tables from an earlier attempt are kept until it is certain that none is needed.
+        let is_current = tokio::select! {
+            biased;
+            () = offered() => false,
+            _ = voter.current() => true,
+        };
+        if is_current {
+            discard_copies(&voter).await;
+            offered().await;
+        }
+        let fetched = fetch(&voter).await?;
+        voter.copying.set(None);
+        let Some(fetched) = fetched else {
+            voter.offered.set(None);
+            continue;
+        };
+        // If Raft declines it, its tables are back in the index's care before another pass begins.
+        let (done, decided) = oneshot::channel();
+        voter.tell(Event::Fetched(Box::new(fetched), done)).await;
+        let _ = decided.await;
+        host.sleep(RETRY_WAIT).await;
+    }
+}
+
+async fn stage(voter: &Voter) -> Arc<dyn Staged> {
+    let index = voter.index.clone();
+    voter.context.host.blocking(move || index.stage()).await
+}
+
+async fn discard_copies(voter: &Voter) {
+    let index = voter.index.clone();
+    voter.context.host.blocking(move || index.discard_copies()).await;
+}
+
+/// The peer that is being copied from.
+struct Source {
+    server: ServerId,
+    /// Its checkpoints before this entry were too old to copy even when it was chosen.
+    least: u64,
+    /// When it was chosen, or last gave a table.
+    useful_at: Moment,
+    /// What the last whole pass fetched from it.
+    last_pass_bytes: Option<u64>,
+    /// How many passes have met something unsound.
+    unsound_passes: u32,
+}
+
+impl Source {
+    fn new(server: ServerId, least: u64, now: Moment) -> Source {
+        Source { server, least, useful_at: now, last_pass_bytes: None, unsound_passes: 0 }
+    }
+}
+
+/// Makes passes until one meets the latest offer, or no snapshot is needed any more.
+async fn fetch(voter: &Arc<Voter>) -> Result<Option<Fetched>, Stop> {
+    let (host, settings) = (&voter.context.host, &voter.context.settings);
+    let mut staged = stage(voter).await;
+    let mut source = staged.held().map(|(server, _)| Source::new(server, 0, host.now()));
+    let (mut failures, mut room_wait, mut cramped_since) = (BTreeMap::new(), None, None);
+    while let Some(offer) = voter.unmet_offer() {
+        let from = source.get_or_insert_with(|| {
+            Source::new(choose_source(voter, &failures), offer.index, host.now())
+        });
+        let (mut pass, began) = (Pass::new(voter, &staged, from.server), host.now());
+        let outcome = pass.run(from.least, || room_wait = None).await;
+        let bytes = pass.stored_bytes;
+        if bytes > 0 {
+            from.useful_at = host.now();
+        }
+        let least_patience = match outcome {
+            Ok(head) => {
+                let (took, before) = (host.since(began), from.last_pass_bytes.replace(bytes));
+                tracing::debug!(source = %from.server, bytes, ?took, "copied a checkpoint");
+                let short_pass = Duration::from_millis(settings.snapshot_pass_ms);
+                if snapshot::is_worth_another_pass(bytes, before, took, short_pass) {
+                    continue;
+                }
+                if let Some(message) = voter.unmet_offer().and_then(|offer| accept(offer, &head)) {
+                    let (source, history) = (from.server, head.lineage);
+                    return Ok(Some(Fetched { message, source, history, staged }));
+                }
+                CHECKPOINT_WAIT
+            }
+            Err(Failure::Behind) => CHECKPOINT_WAIT,
+            Err(Failure::Source) => Duration::ZERO,
+            Err(Failure::Unsound) => {
+                from.unsound_passes += 1;
+                Duration::ZERO
+            }
+            Err(Failure::Disk | Failure::Needless) => Duration::MAX,
+            Err(Failure::NoRoom { needed_bytes }) => {
+                room_wait.get_or_insert_with(|| {
+                    tracing::warn!(needed_bytes, "there is no room for a snapshot");
+                    voter.context.room_waits.begin(RoomFor::Snapshot)
+                });
+                voter.copying.set(None);
+                drop(staged);
+                discard_copies(voter).await;
+                host.sleep(ROOM_WAIT).await;
+                let since = *cramped_since.get_or_insert(began);
+                if host.since(since) >= ROOM_PATIENCE && is_still_offered(voter) {
+                    let cramped = voter.clone();
+                    host.blocking(move || make_room(&cramped, needed_bytes)).await?;
+                }
+                (staged, source) = (stage(voter).await, None);
+                continue;
+            }
+        };
+        let held = staged.held().filter(|&(server, _)| server == from.server);
+        let held_bytes = held.map_or(0, |(_, bytes)| bytes);
+        let patience = snapshot::patience(held_bytes, settings.snapshot_bytes_per_s);
+        let is_overdue = host.since(from.useful_at) >= patience.max(least_patience);
+        if is_overdue || from.unsound_passes >= UNSOUND_PASSES {
+            if held_bytes > 0 {
+                tracing::warn!(source = %from.server, held_bytes, "gave up on a snapshot's source");
+            }
+            *failures.entry(from.server).or_default() += 1;
+            source = None;
+        }
+        host.sleep(RETRY_WAIT).await;
+    }
+    Ok(None)
+}
+
+/// Whether the snapshot is needed on the word of the present leader. A later one may have more log.
+fn is_still_offered(voter: &Voter) -> bool {
+    voter.unmet_offer().is_some_and(|offer| offer.term >= voter.term())
+}
+
+/// The message that gives Raft a state as the snapshot of an offer, if the state meets the offer.
+fn accept(mut offer: Message, head: &Head) -> Option<Message> {
+    let Message { to, term, index, .. } = offer;
+    Offer { to, term, index }.is_met_by(head).then(|| {
+        let base = Base { index: head.applied, term: head.term };
+        offer.set_snapshot(wire::snapshot(base, &head.membership));
+        offer
+    })
+}
+
+/// Prefers a follower that keeps up and has time and room to spare, and gives every voter its turn.
+fn choose_source(voter: &Voter, failures: &BTreeMap<ServerId, u32>) -> ServerId {
+    let (peers, host) = (&voter.context.peers, &voter.context.host);
+    let sources = peers.of_serving_peers(|report| report.status.snapshot.map(|copy| copy.source));
+    let rank = |&peer: &ServerId| {
+        let report = peers.report_of(peer).0;
+        let is_behind = !report.is_seated
+            || report.status.snapshot.is_some()
+            || report.status.waits_for_room.is_some();
+        let (failures, leads) = (failures.get(&peer).copied(), voter.leader() == Some(peer));
+        let copiers = sources.iter().filter(|&&source| source == Some(peer.0)).count();
+        let load = (!peers.is_fit(peer), copiers, report.index.room);
+        (!peers.is_serving(peer), failures, is_behind, leads, load, host.random())
+    };
+    voter.context.seat.peers().min_by_key(rank).expect("an offer comes from a peer")
+}
+
+/// A voter that has been left behind cannot apply the deletes that would shrink its index. If only that
+/// index is in the way of a snapshot, the voter rejoins, and then removes it. Nothing is lost by that:
+/// the other voters commit the rejoin record without this one, and so hold all that came before it.
+///
+/// Until it is seated again it counts as one of the F failures, by its own choice. So voters do this
+/// one at a time, the lowest id first, and only while every other voter is running and seated.
+fn make_room(voter: &Voter, needed_bytes: u64) -> Result<(), Stop> {
+    let (context, seat) = (&voter.context, voter.context.seat);
+    let seated_peers = context.peers.seated_peers();
+    if context.disk.space()?.free_bytes < needed_bytes && should_retire(seat.shape, seated_peers) {
+        voter.index.remove_replaced()?;
+    }
+    let is_stranded =
+        |peer| context.peers.report_of(peer).0.status.waits_for_room == Some(RoomFor::Snapshot);
+    let is_our_turn = seated_peers == seat.shape.servers() - 1
+        && !seat.peers().any(|peer| peer < seat.me && is_stranded(peer));
+    let free_bytes = context.disk.space()?.free_bytes;
+    let would_fit = (free_bytes + 1..=free_bytes + voter.disk_bytes()).contains(&needed_bytes);
+    if is_our_turn && would_fit && voter.state().head.applied > 0 {
+        return Err(Stop::Restart("its outdated index leaves no room for a snapshot".into()));
+    }
+    Ok(())
+}

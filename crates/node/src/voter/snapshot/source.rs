@@ -1,0 +1,172 @@
+//! Serving snapshots: the tables of this voter's last checkpoint, to the peers that copy them.
+//!
+//! Each pass of a copy pins one checkpoint, and with it the tables that compaction replaces
+//! meanwhile. The pin is released when those take too much room, when it is too old, or when the peer
+//! falls silent. The peer keeps what it has, and its next pass asks only for the tables that it lacks.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use shardwright_core::ids::ServerId;
+use shardwright_core::index::{self, Exported, Listed};
+use shardwright_core::rows;
+use shardwright_core::snapshot::{self, Summary};
+use shardwright_host::Moment;
+use tokio::sync::Semaphore;
+
+use crate::message::{Reply, SnapshotRequest};
+use crate::peers::Responder;
+use crate::settings::MAX_SNAPSHOT_PAGE_BYTES;
+use crate::voter::Voter;
+
+/// A pass that has asked for nothing for this long is over.
+const LINGER: Duration = Duration::from_secs(15);
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// Replaced tables may be pinned up to this part of the free space.
+const PIN_DIVISOR: u64 = 4;
+/// Requests beyond this many are dropped, and their senders repeat them.
+const REQUESTS_AT_ONCE: usize = 64;
+
+/// The checkpoints that are being copied: at most one for each peer.
+pub(in crate::voter) struct Exports {
+    pins: Mutex<BTreeMap<ServerId, Pin>>,
+    slots: Arc<Semaphore>,
+}
+
+impl Default for Exports {
+    fn default() -> Exports {
+        Exports { pins: Mutex::default(), slots: Arc::new(Semaphore::new(REQUESTS_AT_ONCE)) }
+    }
+}
+
+#[derive(Clone)]
+struct Pin {
+    pass: u64,
+    summary: Summary,
+    checkpoint: Arc<dyn Exported>,
+    began: Moment,
+    used: Moment,
+}
+
+impl Exports {
+    /// The Raft entry of the oldest checkpoint that is being copied.
+    pub(in crate::voter) fn oldest(&self, _: Moment) -> Option<u64> {
+        self.pins.lock().values().map(|pin| pin.summary.applied).min()
+    }
+
+    fn find(&self, asker: ServerId, pass: u64, now: Moment) -> Option<Pin> {
+        let mut pins = self.pins.lock();
+        let pin = pins.get_mut(&asker).filter(|pin| pin.pass == pass)?;
+        pin.used = now;
+        Some(pin.clone())
+    }
+
+    fn release(&self, asker: ServerId, pass: u64) {
+        let mut pins = self.pins.lock();
+        let released = pins.extract_if(asker..=asker, |_, pin| pin.pass == pass).next();
+        drop(pins);
+        drop(released);
+    }
+}
+
+impl Voter {
+    pub(crate) fn serve_snapshot(
+        self: &Arc<Self>,
+        pass: u64,
+        request: SnapshotRequest,
+        responder: Responder,
+    ) {
+        let Ok(slot) = self.exports.slots.clone().try_acquire_owned() else { return };
+        let voter = self.clone();
+        self.context.host.spawn_blocking(Box::new(move || {
+            match answer(&voter, responder.asker, pass, request) {
+                Ok(reply) => responder.reply(reply.unwrap_or(Reply::Refused)),
+                Err(error) => voter.context.stop(error.into()),
+            }
+            drop(slot);
+        }));
+    }
+}
+
+fn answer(
+    voter: &Arc<Voter>,
+    asker: ServerId,
+    pass: u64,
+    request: SnapshotRequest,
+) -> index::Result<Option<Reply>> {
+    let pin = match voter.exports.find(asker, pass, voter.context.host.now()) {
+        None if request == (SnapshotRequest::Tables { from: 0 }) => pin(voter, asker, pass)?,
+        found => found,
+    };
+    let Some(Pin { summary, checkpoint, .. }) = pin else { return Ok(None) };
+    match request {
+        SnapshotRequest::Tables { from } => {
+            let count =
+                (voter.context.settings.snapshot_page_bytes as usize).div_ceil(size_of::<Listed>());
+            let tables = checkpoint.tables().iter().skip(from as usize).take(count);
+            Ok(Some(Reply::Tables { summary, tables: tables.copied().collect() }))
+        }
+        SnapshotRequest::Chunk { table, offset, len } => {
+            let is_inside = |listed: &&Listed| {
+                u64::from(len) <= MAX_SNAPSHOT_PAGE_BYTES.min(listed.bytes.saturating_sub(offset))
+                    && len > 0
+            };
+            let Some(listed) = checkpoint.tables().get(table as usize).filter(is_inside) else {
+                return Ok(None);
+            };
+            let bytes = checkpoint.read(table as usize, offset, len as usize)?;
+            voter.context.counters.snapshot_bytes_sent.inc_by(len.into());
+            let sum = snapshot::chunk_sum(listed.id, offset, &bytes);
+            Ok(Some(Reply::Chunk { bytes: bytes.into(), sum }))
+        }
+        SnapshotRequest::Release => {
+            voter.exports.release(asker, pass);
+            Ok(None)
+        }
+    }
+}
+
+/// Pins the last checkpoint for a new pass, if there is a checkpoint.
+fn pin(voter: &Arc<Voter>, asker: ServerId, pass: u64) -> index::Result<Option<Pin>> {
+    let checkpoint = voter.index.export()?;
+    let Some(head) = checkpoint.view().get(rows::HEAD)? else { return Ok(None) };
+    let summary = Summary::of(rows::decode_head(&head)?.applied, checkpoint.tables());
+    let now = voter.context.host.now();
+    let pin = Pin { pass, summary, checkpoint, began: now, used: now };
+    let _dropped_outside_the_lock = voter.exports.pins.lock().insert(asker, pin.clone());
+    Ok(Some(pin))
+}
+
+/// Releases the pins that are no longer used, or that cost too much.
+pub(in crate::voter) async fn run(voter: Arc<Voter>) {
+    let host = &voter.context.host;
+    loop {
+        host.tick(CHECK_INTERVAL).await;
+        if !voter.exports.pins.lock().is_empty() {
+            let voter = voter.clone();
+            host.blocking(move || release_excess(&voter)).await;
+        }
+    }
+}
+
+fn release_excess(voter: &Voter) {
+    let (context, pins) = (&voter.context, voter.exports.pins.lock().clone());
+    let free_bytes = context.disk.space().map_or(0, |space| space.free_bytes);
+    let mut room_bytes = context.settings.snapshot_pin_bytes.min(free_bytes / PIN_DIVISOR);
+    let longest = Duration::from_millis(context.settings.snapshot_pin_ms);
+    for (asker, Pin { pass, checkpoint, began, used, .. }) in pins {
+        if context.host.since(used) >= LINGER {
+            tracing::info!(%asker, "released a snapshot whose receiver has fallen silent");
+        } else if context.host.since(began) >= longest {
+            tracing::debug!(%asker, "ended a pass of a snapshot that took too long");
+        } else if let Some(left_bytes) = room_bytes.checked_sub(checkpoint.replaced_bytes()) {
+            room_bytes = left_bytes;
+            continue;
+        } else {
+            tracing::debug!(%asker, "ended a pass of a snapshot that pinned too much");
+        }
+        voter.exports.release(asker, pass);
+    }
+}

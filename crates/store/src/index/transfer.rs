@@ -1,0 +1,290 @@
+//! Copying the tables of one server's checkpoint into another server's index.
+//!
+//! A table's bytes are copied as they are, apart from the header, which names its new owner. The
+//! list of tables carries the checksum of each one's contents, and every pointer below that carries
+//! another, so a copy is verified exactly as the original would be.
+//!
+//! ```text
+//! copied table = header | the original's chapters and contents | receipt
+//! ```
+//!
+//! The receipt is a frame that says whose table this was. It is written only after the copy has
+//! been verified and synced. So a file that no manifest names, and that ends in a receipt, is worth
+//! keeping after a crash, and no other record of the transfer is needed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use shardwright_core::ids::ServerId;
+use shardwright_core::index::{
+    self, Arriving, Exported, IndexError, Listed, RowCheck, Staged, View,
+};
+use shardwright_host::File;
+
+use super::builder::RunBuilder;
+use super::files::{Numbered, table_path};
+use super::shared::{Shared, State};
+use super::table::{Label, Pointer, Shelf, Table};
+use super::tree::{Run, Tree};
+use super::view::LsmView;
+use crate::frame::{self, Place};
+use crate::{Result, StoreError};
+
+const HEADER_BYTES: u64 = frame::HEADER_BYTES as u64;
+const RECEIPT_KIND: u8 = b'C';
+/// A receipt's body is padded to this length, so that it can be found from the end of its file.
+const RECEIPT_BODY_BYTES: usize = 48;
+
+/// A checkpoint whose tables stay readable, whatever compaction does meanwhile.
+pub struct Export {
+    shared: Arc<Shared>,
+    tree: Arc<Tree>,
+    /// The oldest run first. Its tables are the least likely to be replaced while others are copied.
+    tables: Vec<Arc<Table>>,
+    list: Vec<Listed>,
+}
+
+impl Export {
+    pub fn new(shared: &Arc<Shared>) -> Result<Export> {
+        let tree = shared.basis()?.tree;
+        let (mut tables, mut list) = (Vec::new(), Vec::new());
+        for (run, number) in tree.runs().rev().zip(0..) {
+            tables.extend(run.0.iter().cloned());
+            list.extend(run.0.iter().map(|table| listed(table.label, number)));
+        }
+        Ok(Export { shared: shared.clone(), tree, tables, list })
+    }
+}
+
+impl Exported for Export {
+    fn view(&self) -> Arc<dyn View> {
+        view_of(self.tree.clone())
+    }
+
+    fn tables(&self) -> &[Listed] {
+        &self.list
+    }
+
+    fn read(&self, table: usize, offset: u64, len: usize) -> index::Result<Vec<u8>> {
+        Ok(self.tables[table].read_unchecked(HEADER_BYTES + offset, len)?)
+    }
+
+    fn replaced_bytes(&self) -> u64 {
+        let live = self.shared.state.lock().tree.clone();
+        if Arc::ptr_eq(&live, &self.tree) {
+            return 0;
+        }
+        let live = live.ids();
+        self.list.iter().filter(|table| !live.contains(&table.id)).map(|table| table.bytes).sum()
+    }
+}
+
+fn listed(Label { id, contents }: Label, run: u32) -> Listed {
+    let bytes = contents.offset + u64::from(contents.len) - HEADER_BYTES;
+    Listed { run, id, bytes, contents_bytes: contents.len, sum: contents.sum }
+}
+
+/// The label of a copy of `table` that has this id.
+fn label(table: &Listed, id: u64) -> Label {
+    let offset = HEADER_BYTES + table.bytes - u64::from(table.contents_bytes);
+    Label { id, contents: Pointer { offset, len: table.contents_bytes, sum: table.sum } }
+}
+
+fn view_of(tree: Arc<Tree>) -> Arc<dyn View> {
+    Arc::new(LsmView { active: Arc::default(), version: 0, sealed: Vec::new(), tree })
+}
+
+/// Whose table a copy is of. Its run is left at 0, since a table may sink without being rewritten.
+type Original = (ServerId, Listed);
+
+fn original(source: ServerId, table: &Listed) -> Original {
+    (source, Listed { run: 0, ..*table })
+}
+
+/// The durable copies that no manifest names yet.
+#[derive(Default)]
+pub struct Copies(Mutex<BTreeMap<Original, Arc<Table>>>);
+
+impl Copies {
+    /// Takes over those of the files that a crash left which are whole copies.
+    pub fn recover(&self, shelf: &Shelf, orphans: &Mutex<Vec<Numbered>>) {
+        orphans.lock().retain(|file| {
+            let Some((original, table)) = reopen(shelf, file.id) else { return true };
+            self.0.lock().entry(original).or_insert(table).id() != file.id
+        });
+    }
+
+    pub fn discard(&self, shelf: &Shelf) {
+        let copies = mem::take(&mut *self.0.lock());
+        remove(shelf, copies.into_values());
+    }
+}
+
+fn remove(shelf: &Shelf, copies: impl Iterator<Item = Arc<Table>>) {
+    shelf.remove(&copies.map(|table| table.id()).collect::<Vec<_>>());
+}
+
+fn receipt_place(shelf: &Shelf, id: u64, offset: u64) -> Place {
+    Place { owner: shelf.directory.owner, file: id, offset }
+}
+
+/// A copy that cannot be read for any reason is simply fetched again.
+fn reopen(shelf: &Shelf, id: u64) -> Option<(Original, Arc<Table>)> {
+    let file = shelf.directory.open_table(id).ok()?;
+    let len = file.size().ok()?;
+    let offset = len.checked_sub(HEADER_BYTES + RECEIPT_BODY_BYTES as u64)?;
+    let receipt = frame::read(&*file, &table_path(id), len, receipt_place(shelf, id, offset));
+    let receipt = receipt.ok()?.filter(|frame| frame.kind == RECEIPT_KIND)?;
+    let original: Original = postcard::from_bytes(&receipt.body).ok()?;
+    Some((original, shelf.open(label(&original.1, id)).ok()?))
+}
+
+/// The copy of one checkpoint after another, until one is installed.
+pub struct Replacement {
+    shared: Arc<Shared>,
+    /// Where its copies go when it is dropped, so that the next attempt finds them.
+    spare: Arc<Copies>,
+    copies: Arc<Copies>,
+    plan: Mutex<Option<(ServerId, Vec<Listed>)>>,
+}
+
+impl Replacement {
+    pub fn new(shared: &Arc<Shared>, spare: &Arc<Copies>) -> Replacement {
+        let copies = Arc::new(Copies(Mutex::new(mem::take(&mut *spare.0.lock()))));
+        Replacement { shared: shared.clone(), spare: spare.clone(), copies, plan: Mutex::default() }
+    }
+
+    /// The planned checkpoint's runs, from the bottom up.
+    fn runs(&self) -> index::Result<Vec<Run>> {
+        let invalid = |why: &str| IndexError::Invalid(why.into());
+        let (plan, copies) = (self.plan.lock(), self.copies.0.lock());
+        let (source, list) = plan.as_ref().ok_or_else(|| invalid("no copy was planned"))?;
+        let mut runs = Vec::new();
+        for tables in list.chunk_by(|a, b| a.run == b.run) {
+            let run = tables.iter().map(|table| copies.get(&original(*source, table)).cloned());
+            let run: Vec<_> =
+                run.collect::<Option<_>>().ok_or_else(|| invalid("a table was not copied"))?;
+            if !run.is_sorted_by(|a, b| a.last_key() < b.first_key()) {
+                return Err(invalid("the tables of a run overlap"));
+            }
+            runs.resize_with(tables[0].run as usize, Run::default);
+            runs.push(Run(run));
+        }
+        Ok(runs)
+    }
+}
+
+impl Staged for Replacement {
+    fn held(&self) -> Option<(ServerId, u64)> {
+        let copies = self.copies.0.lock();
+        let &(source, _) = copies.keys().next()?;
+        Some((source, copies.keys().map(|(_, table)| table.bytes).sum()))
+    }
+
+    fn plan(&self, source: ServerId, tables: &[Listed]) -> Vec<usize> {
+        *self.plan.lock() = Some((source, tables.to_vec()));
+        let wanted: BTreeSet<_> = tables.iter().map(|table| original(source, table)).collect();
+        let mut copies = self.copies.0.lock();
+        let outdated: Vec<_> = copies.extract_if(.., |copy, _| !wanted.contains(copy)).collect();
+        let lacks = |&at: &usize| !copies.contains_key(&original(source, &tables[at]));
+        let missing = (0..tables.len()).filter(lacks).collect();
+        drop(copies);
+        remove(&self.shared.shelf, outdated.into_iter().map(|(_, table)| table));
+        missing
+    }
+
+    fn receive(&self, source: ServerId, table: &Listed) -> index::Result<Box<dyn Arriving>> {
+        let shelf = self.shared.shelf.clone();
+        let id = shelf.new_id();
+        let (file, header) = (shelf.directory.create_table(id)?, shelf.directory.table_header(id));
+        let (original, copies) = (original(source, table), self.copies.clone());
+        let mut copy = TableCopy { shelf, copies, original, id, file, len: 0, is_kept: false };
+        copy.append(&header)?;
+        Ok(Box::new(copy))
+    }
+
+    fn view(&self) -> index::Result<Arc<dyn View>> {
+        let mut tree = Tree::default();
+        tree.replace(self.runs()?);
+        Ok(view_of(Arc::new(tree)))
+    }
+
+    fn install(&self) -> index::Result<()> {
+        let (runs, shelf) = (self.runs()?, &self.shared.shelf);
+        if let Err(error) = self.shared.check_files() {
+            // Unless that was an I/O error, the directory is not this index's, and must be left as it was.
+            if !matches!(error, StoreError::Failed(_)) {
+                self.copies.discard(shelf);
+            }
+            return Err(error.into());
+        }
+        shelf.directory.sync_names()?;
+        // The directory may have been another one when some of them were written.
+        for table in runs.iter().flat_map(|run| &run.0) {
+            shelf.directory.open_table(table.id())?;
+        }
+        let replace = |tree: &mut Tree, _| tree.replace(runs);
+        let outcome =
+            self.shared.commit(None, &mut RunBuilder::new(shelf), replace, State::begin_epoch);
+        if outcome != Err(StoreError::Full) {
+            // Even after a failure a manifest may name them, so they must never be discarded.
+            self.copies.0.lock().clear();
+        }
+        Ok(outcome?)
+    }
+}
+
+impl Drop for Replacement {
+    fn drop(&mut self) {
+        let mut copies = mem::take(&mut *self.copies.0.lock());
+        self.spare.0.lock().append(&mut copies);
+    }
+}
+
+/// A table that is arriving. Dropping it removes its file, unless it was finished.
+struct TableCopy {
+    shelf: Shelf,
+    copies: Arc<Copies>,
+    original: Original,
+    id: u64,
+    file: Arc<dyn File>,
+    len: u64,
+    is_kept: bool,
+}
+
+impl Arriving for TableCopy {
+    fn append(&mut self, bytes: &[u8]) -> index::Result<()> {
+        let written = self.file.write_at(self.len, &[bytes]);
+        written.map_err(|error| StoreError::io(&table_path(self.id), error))?;
+        self.len += bytes.len() as u64;
+        Ok(())
+    }
+
+    fn finish(mut self: Box<Self>, is_sound: RowCheck) -> index::Result<()> {
+        assert_eq!(self.len, HEADER_BYTES + self.original.1.bytes, "a table is copied whole");
+        let table = self.shelf.open(label(&self.original.1, self.id))?;
+        if !table.verify(is_sound)? {
+            return Err(IndexError::Invalid("a row is malformed".into()));
+        }
+        self.file.sync().map_err(|error| StoreError::sync(&table_path(self.id), error))?;
+        let mut body = [0; RECEIPT_BODY_BYTES];
+        postcard::to_slice(&self.original, &mut body).expect("a receipt fits");
+        let place = receipt_place(&self.shelf, self.id, self.len);
+        // If a crash takes the receipt, that only costs a second copy of this table.
+        self.append(&frame::encode(place, RECEIPT_KIND, &body))?;
+        self.is_kept = true;
+        let twin = self.copies.0.lock().insert(self.original, table);
+        remove(&self.shelf, twin.into_iter());
+        Ok(())
+    }
+}
+
+impl Drop for TableCopy {
+    fn drop(&mut self) {
+        if !self.is_kept {
+            self.shelf.remove(&[self.id]);
+        }
+    }
+}
