@@ -65,6 +65,8 @@ struct State {
     cuts: Vec<u32>,
     /// The links whose frames are kept waiting, as on a connection that stalls and then recovers.
     stalled: Vec<Link>,
+    /// If this is given, only the frames that contain it wait there.
+    stalled_content: Option<Bytes>,
     /// The bytes that have been sent on any link.
     sent_bytes: usize,
     listeners: Vec<Option<(Pid, Arc<dyn Inbox>)>>,
@@ -79,6 +81,11 @@ impl State {
     fn cuts(&mut self, link: Link) -> &mut u32 {
         &mut self.cuts
             [(link.from * self.listeners.len() + link.to) * LANES.len() + link.lane as usize]
+    }
+
+    fn is_stalled(&self, link: Link, frame: &[u8]) -> bool {
+        let is_in_frame = |content: &Bytes| frame.windows(content.len()).any(|at| at == content);
+        self.stalled.contains(&link) && self.stalled_content.as_ref().is_none_or(is_in_frame)
     }
 
     fn delay(&mut self) -> Duration {
@@ -108,6 +115,7 @@ impl Wires {
             garbler: None,
             cuts,
             stalled: Vec::new(),
+            stalled_content: None,
             sent_bytes: 0,
             listeners: vec![None; servers],
             located: vec![BTreeSet::new(); servers],
@@ -172,7 +180,15 @@ impl Wires {
     /// Keeps frames waiting on these links, and lets go of those on any others.
     #[cfg(test)]
     pub fn stall(&self, links: &[Link]) {
-        self.state.lock().stalled = links.to_vec();
+        let state = &mut *self.state.lock();
+        (state.stalled, state.stalled_content) = (links.to_vec(), None);
+    }
+
+    /// Likewise, but only for the frames that contain these bytes.
+    #[cfg(test)]
+    pub fn stall_frames_with(&self, links: &[Link], content: Bytes) {
+        let state = &mut *self.state.lock();
+        (state.stalled, state.stalled_content) = (links.to_vec(), Some(content));
     }
 
     /// Whether any lane between two servers is cut, in either direction.
@@ -224,7 +240,7 @@ impl Wires {
     fn launch(self: &Arc<Self>, link: Link, frame: Bytes, delay: Duration) {
         let wires = self.clone();
         self.world.after(Pid::HARNESS, delay, move || {
-            if wires.state.lock().stalled.contains(&link) {
+            if wires.state.lock().is_stalled(link, &frame) {
                 return wires.launch(link, frame, Duration::from_millis(1));
             }
             let Some((pid, inbox)) = wires.state.lock().listeners[link.to].clone() else { return };

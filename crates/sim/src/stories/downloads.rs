@@ -164,9 +164,13 @@ fn a_streamed_value_is_completed_from_its_fragments_when_its_gateway_stalls() {
         check::recovers(&cluster).await;
         put(&cluster, SEGMENT).await;
         trace::begin(false);
+        // Chunks arrive in any order, so all of them might be there before the download begins.
+        let from_gateway = [Link { from: 0, to: 1, lane: Lane::Read }];
+        let end_of_value = SEGMENT.bytes().slice(SEGMENT.size as usize - 16..);
+        cluster.wires.stall_frames_with(&from_gateway, end_of_value);
         let (mut body, mut received) =
             (open(&cluster.process(1).expect("it runs").1).await, Vec::new());
-        cluster.wires.stall(&[Link { from: 0, to: 1, lane: Lane::Read }]);
+        cluster.wires.stall(&from_gateway);
         receive(&mut body, &mut received, 1).await;
         assert_eq!(received.len() as u64, PACK_BYTES / 8, "the first chunk comes by itself");
         receive(&mut body, &mut received, SEGMENT.size as usize).await;
