@@ -9,7 +9,7 @@ use shardwright_code::Level;
 
 use crate::ids::{BatchId, Incarnation, PackId, ServerId, SessionId, SetId};
 use crate::marks::Marks;
-use crate::rows::MAX_PACK_BYTES;
+use crate::rows::{MAX_PACK_BYTES, MAX_VOLUME_BYTES};
 use crate::session::Release;
 
 const VERSION: u8 = 5;
@@ -75,13 +75,15 @@ impl Batch {
     pub fn is_sound(&self) -> bool {
         let mut slices = self.writes.iter().flat_map(|write| &write.slices);
         let mut ends = vec![0; self.packs.len()];
-        self.packs.iter().all(|pack| pack.len <= MAX_PACK_BYTES)
+        self.packs.iter().all(|pack| pack.len <= MAX_VOLUME_BYTES)
             && slices.all(|slice| {
                 let (number, start) = (slice.number as usize, u64::from(slice.offset));
                 let Some(pack) = self.packs.get(number) else { return false };
                 let end = start + u64::from(slice.len);
                 let previous_end = std::mem::replace(&mut ends[number], end);
-                previous_end <= start && start < end && end <= pack.len.into()
+                previous_end <= start
+                    && (1..=MAX_PACK_BYTES).contains(&slice.len)
+                    && end <= pack.len.into()
             })
     }
 }

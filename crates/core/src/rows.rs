@@ -27,8 +27,11 @@ use crate::index::{IndexError, Result};
 /// The key of the head. It sorts after every other.
 pub const HEAD: &[u8] = b"z";
 
-/// No pack is longer than this, whatever the settings of the gateway that made it.
+/// No pack of clients' writes is longer than this, whatever the settings of the gateway that made it.
+/// Nor, therefore, is any extent of a value.
 pub const MAX_PACK_BYTES: u32 = 8 << 20;
+/// No pack at all is longer than this: 64 MiB of values, and room for their names.
+pub const MAX_VOLUME_BYTES: u32 = 72 << 20;
 
 const VERSION: u8 = 5;
 
@@ -91,7 +94,8 @@ impl Value {
             Some(layout) => layout.measure().map(|(_, bytes)| bytes),
             None => Some(self.extents.iter().map(|extent| u64::from(extent.len)).sum()),
         };
-        bytes == Some(self.info.size) && self.extents.iter().all(|extent| extent.is_sound(shape))
+        let is_sound = |extent: &Extent| extent.is_sound(shape) && extent.len <= MAX_PACK_BYTES;
+        bytes == Some(self.info.size) && self.extents.iter().all(is_sound)
     }
 }
 
@@ -102,7 +106,7 @@ impl Extent {
         self.set.exists_in(shape)
             && self.len > 0
             && end <= self.pack_len.into()
-            && self.pack_len <= MAX_PACK_BYTES
+            && self.pack_len <= MAX_VOLUME_BYTES
     }
 }
 
@@ -110,7 +114,7 @@ impl Pack {
     /// Whether a record could have put this row in the pack table.
     pub fn is_sound(&self, shape: Shape) -> bool {
         (1..=self.len).contains(&self.live_bytes)
-            && self.len <= MAX_PACK_BYTES
+            && self.len <= MAX_VOLUME_BYTES
             && self.level <= shape.faults()
     }
 

@@ -19,7 +19,7 @@ pub enum Lane {
     Write,
     /// Fragments for readers.
     Read,
-    /// Repair and snapshots.
+    /// Repair, compaction and snapshots.
     Background,
 }
 

@@ -102,6 +102,11 @@ pub struct Settings {
     pub compaction_calm_ms: u64,
     /// The dead bytes that each server leaves in its part of the packs, beyond the allowance.
     pub compaction_slack_bytes: u64,
+    /// The size of a full volume: a pack that the compactor writes.
+    pub volume_bytes: u64,
+    /// The size of the largest share of a volume. Volumes shrink to keep within it while servers are
+    /// away, and in small sets.
+    pub volume_share_bytes: u64,
 
     /// Under load, the least time between two rounds of Raft among 25 voters. Fewer voters shorten it.
     pub beat_ms: u64,
@@ -170,6 +175,8 @@ impl Default for Settings {
             repair_window_bytes: 32 * MIB,
             compaction_calm_ms: 5000,
             compaction_slack_bytes: MIB / 4,
+            volume_bytes: 64 * MIB,
+            volume_share_bytes: 8 * MIB,
             beat_ms: 20,
             beat_from_requests: 8,
             read_spares: 2,
@@ -210,6 +217,8 @@ impl Settings {
             ("segment_bytes", self.segment_bytes, 1024, 1024 * MIB),
             ("repair_window_bytes", self.repair_window_bytes, 1, 1024 * MIB),
             ("compaction_calm_ms", self.compaction_calm_ms, 0, 3_600_000),
+            ("volume_bytes", self.volume_bytes, 64, 64 * MIB),
+            ("volume_share_bytes", self.volume_share_bytes, 64, 8 * MIB),
             ("foreign_idle_ms", self.foreign_idle_ms, 1000, 86_400_000),
             ("beat_ms", self.beat_ms, 0, 100),
             ("read_spares", self.read_spares, 0, 1000),

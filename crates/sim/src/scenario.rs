@@ -186,6 +186,8 @@ fn settings(dice: &mut Dice) -> Settings {
         repair_window_bytes: dice.pick(&[1, 1 << 20]),
         compaction_calm_ms: dice.pick(&[0, 0, 500, 5000]),
         compaction_slack_bytes: dice.pick(&[0, 0, 1000]),
+        volume_bytes: pack_bytes * dice.pick(&[1, 4, 16]),
+        volume_share_bytes: pack_bytes * dice.pick(&[1, 2, 16]),
         beat_ms: dice.pick(&[20, 100]),
         beat_from_requests: dice.pick(&[1, 2, 8]),
         read_spares: dice.pick(&[0, 0, 2]),

@@ -41,7 +41,8 @@ fn limit_bytes(lane: Lane) -> usize {
         Lane::Order => 4 << 20,
         Lane::Write => 16 << 20,
         Lane::Read => 12 << 20,
-        Lane::Background => 8 << 20,
+        // Small replies must get through behind two shares of volumes.
+        Lane::Background => 24 << 20,
     }
 }
 

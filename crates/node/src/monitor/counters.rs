@@ -20,6 +20,7 @@ pub(crate) struct Counters {
     pub(crate) repacked_writes: IntCounter,
     pub(crate) lent_packs: IntCounter,
     pub(crate) guest_packs: IntCounter,
+    pub(crate) abandoned_volumes: IntCounter,
     pub(crate) cache_hits: IntCounter,
     pub(crate) cache_misses: IntCounter,
     pub(crate) hedges: IntCounter,
@@ -80,6 +81,10 @@ impl Counters {
             ),
             guest_packs: all
                 .counter("guest_packs_total", "Packs that this gateway wrote to another set."),
+            abandoned_volumes: all.counter(
+                "abandoned_volumes_total",
+                "Volumes that were given up, since too many servers failed to take their shares.",
+            ),
             cache_hits: cache.with_label_values(&["hit"]),
             cache_misses: cache.with_label_values(&["miss"]),
             hedges: all

@@ -14,7 +14,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 
 use bytes::Bytes;
 use shardwright_core::ids::ServerId;
-use shardwright_core::rows::Extent;
+use shardwright_core::rows::{Extent, MAX_PACK_BYTES};
 use shardwright_core::seal::checksum;
 use shardwright_host::Lane;
 
@@ -115,6 +115,7 @@ impl Reader {
         extent.set == seat.me.set(seat.shape)
             && !range.is_empty()
             && range.end <= extent.len
+            && extent.len <= MAX_PACK_BYTES
             && extent.is_sound(seat.shape)
     }
 }

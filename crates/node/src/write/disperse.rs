@@ -118,7 +118,7 @@ impl Gateway {
     }
 
     /// Strained servers are left out, in place of some of the slack, unless many are away anyway.
-    fn plan(&self, purpose: Purpose, may_spare: bool) -> Dispersal {
+    pub(super) fn plan(&self, purpose: Purpose, may_spare: bool) -> Dispersal {
         let (seat, peers) = (self.context.seat, &self.context.peers);
         let servers = seat.set().servers(seat.shape);
         let away: Vec<bool> =
@@ -126,7 +126,7 @@ impl Gateway {
         let spared: Vec<bool> =
             servers.zip(&away).map(|(server, &away)| away || !peers.is_fit(server)).collect();
         let count = |servers: &[bool]| servers.iter().filter(|&&out| out).count() as Level;
-        let slack = self.context.settings.slack;
+        let slack = if purpose == Purpose::Write { self.context.settings.slack } else { 0 };
         if !may_spare || count(&spared) > seat.shape.faults() / 2 {
             return Dispersal::new(seat.shape, away, slack);
         }

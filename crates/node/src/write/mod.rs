@@ -8,7 +8,7 @@
 //!    [`lending`] spares the packer most of the sending.
 //! 6. The batch's record is proposed, and its outcome read from a voter's state.
 //!
-//! [`Gateway::write`] has steps 2 and 3, and [`Gateway::commit`] the rest.
+//! [`Gateway::write`] has steps 2 and 3, and [`Gateway::commit`] the rest. The compactor's packs take a slower path, in [`volume`].
 //! Shares come first and order second, so every entry in any Raft log can already be rebuilt.
 
 mod disperse;
@@ -20,6 +20,7 @@ mod placement;
 mod recent;
 mod session;
 mod upload;
+mod volume;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -27,11 +28,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use shardwright_api::{Command, Error, Name, Position, Refusal, Result, Upload};
+use shardwright_api::{Command, Error, Position, Refusal, Result, Upload};
 use shardwright_core::effect::Effect;
 use shardwright_core::ids::{PackId, SetId};
 use shardwright_core::record::{Action, Batch, NewPack, Record, Write};
-use shardwright_core::rows::{Extent, MAX_PACK_BYTES};
+use shardwright_core::rows::MAX_PACK_BYTES;
 use shardwright_core::seal::checksum;
 use shardwright_core::session::Outcome;
 
@@ -46,6 +47,7 @@ pub(crate) use self::recent::RECENT;
 use self::recent::Recent;
 use self::session::{Sessions, Ticket};
 use self::upload::Incoming;
+use self::volume::Volumes;
 use crate::admission::{Budget, Priority, Reservation, WRITE_OVERHEAD_BYTES, WriteAdmission};
 use crate::context::Context;
 use crate::message::Purpose;
@@ -87,6 +89,7 @@ pub(crate) struct Gateway {
     forwarding_window: Budget,
     /// A moving average of the time that another set takes to cover a pack.
     foreign_wait: Mutex<Duration>,
+    volumes: Volumes,
 }
 
 impl Gateway {
@@ -107,6 +110,7 @@ impl Gateway {
             forwarding: Forwarding::default(),
             forwarding_window: Budget::new(context.host.clone(), forward::WINDOW_BYTES),
             foreign_wait: Mutex::default(),
+            volumes: Volumes::default(),
             bare_memory: Budget::new(context.host.clone(), BARE_BYTES),
             forwarded: Budget::new(context.host.clone(), FORWARDED_BYTES),
         });
@@ -163,7 +167,7 @@ impl Gateway {
         // A layout can be tens of kilobytes, and a record must not hold hundreds of those.
         if let Command::Multipart { .. } = command {
             let packed = Packed::new(vec![Parcel::bare(Action::Client(command))]);
-            return Ok(Box::pin(self.commit(packed, Purpose::Write, None)).await?.1[0]?);
+            return Ok(Box::pin(self.commit(packed, None)).await?.1[0]?);
         }
         self.write_bare(command, memory).await
     }
@@ -180,7 +184,7 @@ impl Gateway {
         let _memory =
             self.bare_memory.reserve(commands.len() as u64 * WRITE_OVERHEAD_BYTES).await?;
         let writes = commands.into_iter().map(|command| Parcel::bare(Action::Client(command)));
-        Ok(self.commit(Packed::new(writes.collect()), Purpose::Write, None).await?.1.to_vec())
+        Ok(self.commit(Packed::new(writes.collect()), None).await?.1.to_vec())
     }
 
     /// Commits an administrator's action, in a batch of its own.
@@ -188,35 +192,16 @@ impl Gateway {
         self.order.room().check_write(action.adds_rows())?;
         let _memory = self.bare_memory.reserve(WRITE_OVERHEAD_BYTES).await?;
         let packed = Packed::new(vec![Parcel::bare(action)]);
-        Ok(self.commit(packed, Purpose::Write, None).await?.1[0]?)
-    }
-
-    /// How many values of these lengths go into the next pack: at least one.
-    pub(crate) fn fitting(&self, lens: impl Iterator<Item = usize>) -> usize {
-        pack::fitting(lens, self.context.settings.pack_bytes as usize)
-    }
-
-    /// Writes extents again, in one pack, and points their values at the copies.
-    pub(crate) async fn relocate(&self, extents: Vec<(Name, Extent, Bytes)>) -> Result<()> {
-        self.order.room().check_write(false)?;
-        let as_move = |(name, Extent { pack, offset, len, .. }, bytes): (Name, Extent, Bytes)| {
-            assert_eq!(bytes.len(), len as usize, "a move copies the whole of its extent");
-            Parcel::new(Action::Move { name, pack, offset }, bytes)
-        };
-        let packed = Packed::new(extents.into_iter().map(as_move).collect());
-        if self.commit(packed, Purpose::Upkeep, None).await?.1.iter().any(|moved| moved.is_err()) {
-            tracing::debug!("a value changed while it was being moved");
-        }
-        Ok(())
+        Ok(self.commit(packed, None).await?.1[0]?)
     }
 
     /// Takes a batch of at most one pack from its bytes to its results. Returns the pack's id too.
     async fn commit(
         &self,
         Packed { bytes, writes }: Packed,
-        purpose: Purpose,
         mut window: Option<Reservation>,
     ) -> Result<(PackId, Arc<[Result<Position, Refusal>]>)> {
+        let purpose = Purpose::Write;
         let commit = async {
             loop {
                 let set = match bytes.is_empty() {

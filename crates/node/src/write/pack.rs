@@ -35,16 +35,6 @@ pub(super) struct Packed {
     pub(super) writes: Vec<Write>,
 }
 
-/// How many values of these lengths go into a pack of `pack_bytes`. The first always does.
-pub(super) fn fitting(lens: impl Iterator<Item = usize>, pack_bytes: usize) -> usize {
-    let mut total = 0;
-    let fits = |&(at, len): &(usize, usize)| {
-        total += len;
-        at == 0 || total <= pack_bytes
-    };
-    lens.take(MAX_WRITES).enumerate().take_while(fits).count()
-}
-
 impl Packed {
     pub(super) fn new(parcels: Vec<Parcel>) -> Packed {
         let bytes = match &parcels[..] {

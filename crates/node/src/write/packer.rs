@@ -20,7 +20,7 @@ use tokio::sync::{Notify, oneshot};
 use super::pack::{MAX_WRITES, Packed, Parcel};
 use super::{Gateway, WRITE_OVERHEAD_BYTES};
 use crate::admission::Reservation;
-use crate::message::{Purpose, Reply};
+use crate::message::Reply;
 use crate::peers::Responder;
 use crate::status;
 
@@ -199,7 +199,7 @@ async fn commit(gateway: &Gateway, writes: Vec<Waiting>, window: Option<Reservat
         (write.parcel, (write.sender, len, write.memory))
     };
     let (parcels, senders): (Vec<_>, Vec<_>) = writes.into_iter().map(split).unzip();
-    let committed = gateway.commit(Packed::new(parcels), Purpose::Write, window).await;
+    let committed = gateway.commit(Packed::new(parcels), window).await;
     let mut offset = 0;
     for (at, (sender, len, _memory)) in senders.into_iter().enumerate() {
         let receipt =

@@ -1,0 +1,237 @@
+//! Writing the compactor's packs, which may be volumes of 64 MiB, without getting in clients' way.
+//!
+//! **A volume may be large, but its shares may not.** A share of level L is 1/(K−L) of its pack, so the
+//! volume shrinks as servers go away. If they fail while it is being written and its shares would outgrow
+//! the limit, it is abandoned, and the next is smaller. A pack's floor never rises, so frames,
+//! queues and repairs meet no share that is much larger than that of a client's pack.
+//!
+//! Nobody waits for a volume. So it has no slack for stragglers, is coded on a blocking thread, and is sent
+//! a few shares at a time on the background lane. It takes none of the memory or admission of clients' writes.
+
+use std::ops::RangeInclusive;
+use std::sync::atomic::{AtomicU8, Ordering};
+
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use shardwright_api::{Error, Name, Phase, Result};
+use shardwright_code::Level;
+use shardwright_core::dispersal::Dispersal;
+use shardwright_core::ids::PackId;
+use shardwright_core::record::{Action, Cover, NewPack};
+use shardwright_core::rows::{Extent, MAX_PACK_BYTES, MAX_VOLUME_BYTES};
+use shardwright_core::seal::{Sealed, checksum, seal_layers};
+use shardwright_core::session::Outcome;
+use shardwright_core::set::Excerpt;
+use shardwright_host::Lane;
+
+use super::Gateway;
+use super::pack::{Packed, Parcel};
+use crate::message::{Purpose, Reply, Request};
+
+/// The most values in a volume. Their moves are one record, and clients' writes wait while it is applied.
+const MAX_MOVES: usize = 1024;
+/// The bytes of shares that are on their way at once. More would fill the links' common queue.
+const SENDING_BYTES: usize = 20 << 20;
+/// A volume may take this many times as long as a client's request.
+const TIMEOUTS: u32 = 8;
+
+#[derive(Default)]
+pub(super) struct Volumes {
+    /// One is written at a time, which bounds the memory.
+    turn: tokio::sync::Mutex<()>,
+    /// The level that an abandoned volume would have needed. Servers that seem well may keep refusing
+    /// their shares, so later volumes are sized for this level. It falls by one with each success.
+    feared_level: AtomicU8,
+}
+
+/// Some layers for the server at a place of the set.
+struct Shipment {
+    place: usize,
+    first_layer: Level,
+    layers: Vec<Sealed>,
+}
+
+impl Gateway {
+    /// How many bytes of values [`Gateway::relocate`] can put in one pack, with the servers that
+    /// are away just now. A single value may be larger.
+    pub(crate) fn volume_bytes(&self) -> u64 {
+        let (seat, settings) = (self.context.seat, &self.context.settings);
+        if self.order.excerpt().catalog.is(seat.set(), Phase::Draining) {
+            // A pack travels to another set in one frame. That set will merge it in its turn.
+            return settings.volume_bytes.min(settings.pack_bytes);
+        }
+        let level = self.plan_volume().level().max(self.feared_level());
+        settings.volume_bytes.min(self.bytes_fitting_shares(level))
+    }
+
+    /// How many values of these lengths go into the next volume: at least one.
+    pub(crate) fn fitting(&self, lens: impl Iterator<Item = usize>) -> usize {
+        let (volume_bytes, mut total) = (self.volume_bytes(), 0);
+        let fits = |&(at, len): &(usize, usize)| {
+            total += len as u64;
+            at == 0 || total <= volume_bytes
+        };
+        lens.take(MAX_MOVES).enumerate().take_while(fits).count()
+    }
+
+    /// Writes extents again, in one pack, and points their values at the copies. The bytes must have
+    /// been verified. If this fails because servers have failed, [`Gateway::volume_bytes`] has shrunk.
+    pub(crate) async fn relocate(&self, extents: Vec<(Name, Extent, Bytes)>) -> Result<()> {
+        self.order.room().check_write(false)?;
+        let (host, _turn) = (&self.context.host, self.volumes.turn.lock().await);
+        let top_level = self.top_level(&extents);
+        let as_move = |(name, extent, value): (Name, Extent, Bytes)| {
+            assert_eq!(value.len(), extent.len as usize, "a move copies the whole of its extent");
+            let action = Action::Move { name, pack: extent.pack, offset: extent.offset };
+            Parcel { action, value, checksum: extent.checksum, origin: None }
+        };
+        let packed = host.blocking(move || Packed::new(extents.into_iter().map(as_move).collect()));
+        let commit = self.commit_volume(packed.await, top_level);
+        let limit = self.context.settings.request_timeout() * TIMEOUTS;
+        host.timeout(limit, commit).await.unwrap_or_else(|| Err(abandoned("it took too long")))
+    }
+
+    /// The length of a pack whose shares of this level are as large as they should be.
+    fn bytes_fitting_shares(&self, level: Level) -> u64 {
+        let parts = self.context.seat.shape.threshold() as u64 - u64::from(level);
+        self.context.settings.volume_share_bytes * parts
+    }
+
+    /// The highest level at which these values may be covered in one pack. Shares may run a quarter
+    /// over their limit, so that one more failure seldom wastes a volume.
+    fn top_level(&self, extents: &[(Name, Extent, Bytes)]) -> Option<Level> {
+        let bytes: u64 = extents.iter().map(|(_, extent, _)| u64::from(extent.len)).sum();
+        let fits = |&level: &Level| {
+            extents.len() == 1 || bytes <= self.bytes_fitting_shares(level) * 5 / 4
+        };
+        (0..=self.context.seat.shape.faults()).rev().find(fits)
+    }
+
+    fn feared_level(&self) -> Level {
+        self.volumes.feared_level.load(Ordering::Relaxed)
+    }
+
+    /// After a failure the strained servers may be needed, so they are not spared.
+    fn plan_volume(&self) -> Dispersal {
+        self.plan(Purpose::Upkeep, self.feared_level() == 0)
+    }
+
+    async fn commit_volume(&self, packed: Packed, top_level: Option<Level>) -> Result<()> {
+        let Packed { bytes, writes } = packed;
+        assert!(
+            (1..=MAX_VOLUME_BYTES as usize).contains(&bytes.len()),
+            "a volume's length is legal"
+        );
+        loop {
+            let set = self.place(Purpose::Upkeep).await;
+            let Some(ticket) = self.ticket(set).await else { continue };
+            let id = PackId { batch: ticket.id, number: 0 };
+            let pack = if set == self.context.seat.set() {
+                self.disperse_volume(id, &bytes, top_level).await?
+            } else if bytes.len() > MAX_PACK_BYTES as usize {
+                return Err(abandoned("its set has begun to be drained"));
+            } else {
+                let Ok(pack) = self.cover(set, id, &bytes, Purpose::Upkeep).await? else {
+                    continue;
+                };
+                pack
+            };
+            let outcome = self.order(&ticket, vec![pack], writes.clone()).await?;
+            if let Outcome::Applied(results) = outcome {
+                if results.iter().any(|moved| moved.is_err()) {
+                    tracing::debug!("a value changed while it was being moved");
+                }
+                return Ok(());
+            }
+        }
+    }
+
+    /// Gets a volume covered in this server's own set. In each round, every server that is present
+    /// either stores the layers that it lacks, or counts as away and so raises the level.
+    async fn disperse_volume(
+        &self,
+        pack: PackId,
+        bytes: &Bytes,
+        top_level: Option<Level>,
+    ) -> Result<NewPack> {
+        let (context, excerpt) = (&self.context, self.order.excerpt());
+        let mut dispersal = self.plan_volume();
+        let is_viable = |dispersal: &Dispersal| {
+            !dispersal.is_hopeless() && Some(dispersal.level()) <= top_level
+        };
+        while is_viable(&dispersal) {
+            let level = dispersal.level();
+            let shipments = self.code_volume(pack, bytes, level, dispersal.sends()).await;
+            let at_once = SENDING_BYTES.div_ceil(context.code.share_len(bytes.len(), level));
+            let ship = |shipment| self.ship(pack, shipment, &excerpt);
+            let mut replies = stream::iter(shipments).map(ship).buffer_unordered(at_once);
+            while is_viable(&dispersal)
+                && let Some((place, held)) = replies.next().await
+            {
+                match held >= Some(level) {
+                    true => dispersal.acknowledged(place, Some(level)),
+                    false => dispersal.failed(place),
+                }
+            }
+            if let Some((level, absent)) = dispersal.cover() {
+                context.counters.covers[usize::from(level)].inc();
+                let feared_level = self.feared_level().saturating_sub(1);
+                self.volumes.feared_level.store(feared_level, Ordering::Relaxed);
+                let cover = Cover { level, absent, roster: excerpt.applied };
+                let stands = excerpt.set.is_covered(context.seat.shape, &cover);
+                assert!(
+                    stands,
+                    "a cover passes the voters' rule, in the state that it was made in"
+                );
+                let whole = bytes.clone();
+                let checksum = context.host.blocking(move || checksum(&whole)).await;
+                return Ok(NewPack { len: bytes.len() as u32, checksum, cover });
+            }
+        }
+        context.counters.abandoned_volumes.inc();
+        self.volumes.feared_level.store(dispersal.level(), Ordering::Relaxed);
+        Err(abandoned("too many servers are away"))
+    }
+
+    async fn code_volume(
+        &self,
+        pack: PackId,
+        bytes: &Bytes,
+        level: Level,
+        sends: Vec<(usize, RangeInclusive<Level>)>,
+    ) -> Vec<Shipment> {
+        let (context, bytes) = (self.context.clone(), bytes.clone());
+        let code = move || {
+            let (seat, shares) = (context.seat, context.code.encode(&bytes, level));
+            let seal = |(place, layers): (usize, RangeInclusive<Level>)| {
+                let owner = seat.owner_of(seat.set().server(seat.shape, place));
+                let (share, first_layer) = (&shares[pack.row(seat.shape, place)], *layers.start());
+                Shipment { place, first_layer, layers: seal_layers(pack, owner, share, layers) }
+            };
+            sends.into_iter().map(seal).collect()
+        };
+        self.context.host.blocking(code).await
+    }
+
+    /// Sends a server its layers. Returns its place, and the level that it says it has on disk.
+    async fn ship(
+        &self,
+        pack: PackId,
+        Shipment { place, first_layer, layers }: Shipment,
+        excerpt: &Excerpt,
+    ) -> (usize, Option<Level>) {
+        let (context, seat) = (&self.context, self.context.seat);
+        let server = seat.set().server(seat.shape, place);
+        let to = excerpt.member(server).incarnation;
+        let request = Request::Store { to, purpose: Purpose::Upkeep, pack, first_layer, layers };
+        let reply = context.peers.call(server, Lane::Background, request);
+        match context.host.timeout(context.settings.request_timeout() / 2, reply).await {
+            Some(Reply::Store(held)) => (place, held),
+            _ => (place, None),
+        }
+    }
+}
+
+fn abandoned(reason: &str) -> Error {
+    Error::Unavailable(format!("a volume was abandoned, because {reason}"))
+}
