@@ -337,6 +337,10 @@ append is skipped. Test: `a_follower_that_can_write_nothing_serves_reads_after_i
 **Such a follower used up the other voters' ballast.** It never saw its session open, so it asked again every four seconds, and
 each repeat was logged. A leader with no room now drops the repeats. Test: the simulator's `--fill`.
 
+**Repeated proposals piled up while the leader waited for full followers,** and all the copies entered the log when it gave up waiting.
+Six deletes then left three of seven voters behind, with no room for a snapshot. A leader whose log may not grow now keeps one copy of each.
+Test: the simulator's ending with full voters. Voters can [still be left behind](full-voters.md#open-failures) by records that differ.
+
 **The leader stopped waiting for followers as soon as a snapshot would fit on the majority's disks.** One with more garbage was
 then left behind with no room for it. There is now a margin of half the index. Test: the same.
 

@@ -52,6 +52,9 @@ pub(super) struct Leading {
     proposals: VecDeque<Proposal>,
     proposal_bytes: u64,
     proposal_writes: usize,
+    /// While the log may not grow for lack of room, the proposals that have come since. Their proposers
+    /// keep sending them, and every copy would take room in the end.
+    held_back: Option<BTreeSet<Bytes>>,
     /// The last index of each uncommitted round, and the servers that wait for it.
     rounds: VecDeque<(u64, BTreeSet<ServerId>)>,
     /// Spaces all rounds while there are many writes, so that reads share the writes' rounds.
@@ -83,6 +86,7 @@ impl Leading {
             proposals: VecDeque::new(),
             proposal_bytes: 0,
             proposal_writes: 0,
+            held_back: None,
             rounds: VecDeque::new(),
             write_beat: beat(period),
             read_beat: beat(period / READ_BEAT_DIVISOR),
@@ -101,6 +105,10 @@ impl Leading {
             tracing::debug!("dropped a proposal, since too much is uncommitted");
             return;
         }
+        if self.held_back.as_mut().is_some_and(|held| !held.insert(proposal.data.clone())) {
+            tracing::debug!("dropped a proposal, since a copy of it is waiting for room");
+            return;
+        }
         self.proposal_bytes += cost(&proposal.data);
         self.proposal_writes += proposal.writes;
         self.proposals.push_back(proposal);
@@ -111,6 +119,7 @@ impl Leading {
 
     pub(super) fn drop_proposals(&mut self) {
         self.proposals.clear();
+        self.held_back = None;
         self.proposal_bytes = 0;
         self.proposal_writes = 0;
     }
@@ -153,6 +162,7 @@ impl Leading {
         if !is_leader {
             return self.drop_proposals();
         }
+        self.held_back = (allowance_bytes == 0).then(|| self.held_back.take().unwrap_or_default());
         let (now, ticked) = (context.host.now(), std::mem::take(&mut self.ticked));
         let commit = Commit { index: node.raft.raft_log.committed, term: node.raft.term };
         let may_append = self.write_beat.allows(now);
