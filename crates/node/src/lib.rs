@@ -22,6 +22,7 @@ mod expirer;
 mod fuzz;
 mod holder;
 mod keyring;
+mod lag;
 mod leaving;
 mod message;
 mod monitor;

@@ -18,6 +18,7 @@ use shardwright_core::seal::Sealed;
 use shardwright_core::snapshot::Summary;
 use shardwright_host::{Frame, MAX_FRAME_BYTES};
 
+use crate::lag::Trail;
 use crate::relay::{Errand, Relayed};
 use crate::status::Roll;
 use crate::voter::RaftMessage;
@@ -79,6 +80,12 @@ pub(crate) struct Report {
     /// Its room for shares.
     pub(crate) room: Room,
     pub(crate) index: IndexRoom,
+    /// The Raft index of a voter's last checkpoint. The others keep their logs from there on.
+    pub(crate) checkpointed: u64,
+    /// How far it had applied the order a while ago.
+    pub(crate) trail: Trail,
+    /// It is seconds behind the others in applying the order.
+    pub(crate) is_lagging: bool,
     /// How long it makes others wait: its typical round trip, or its disk's delay if that is more.
     pub(crate) lag_us: u32,
     /// The Raft index at which it has nothing to repair, prune or reclaim, if there is one.

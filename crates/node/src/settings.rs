@@ -116,11 +116,13 @@ pub struct Settings {
     pub read_spares: u64,
     /// How much of the Raft log is applied between checkpoints of the index, at most.
     pub checkpoint_bytes: u64,
-    /// How long a Raft entry is kept at least, so that a server that was away needs no snapshot.
+    /// How long the Raft log is kept for a voter that is away, so that it needs no snapshot.
     pub log_keep_ms: u64,
-    /// How much of the Raft log is kept at most. It is all in memory too. It is never taken to be
-    /// more than a sixty-fourth of the file system.
+    /// How much of it is kept for such a voter at most.
     pub log_keep_bytes: u64,
+    /// How much of it is kept in memory, and read at a restart. It is never taken to be more than
+    /// `log_keep_bytes`, or a sixty-fourth of the file system.
+    pub log_memory_bytes: u64,
     /// The most that one message of a snapshot carries: of a table, or of the list of tables.
     pub snapshot_page_bytes: u64,
     /// How fast a voter copies a snapshot, at most.
@@ -181,8 +183,9 @@ impl Default for Settings {
             beat_from_requests: 8,
             read_spares: 2,
             checkpoint_bytes: 8 * MIB,
-            log_keep_ms: 30_000,
-            log_keep_bytes: 64 * MIB,
+            log_keep_ms: 6 * 3_600_000,
+            log_keep_bytes: 256 * 1024 * MIB,
+            log_memory_bytes: 64 * MIB,
             snapshot_page_bytes: MIB,
             snapshot_bytes_per_s: 128 * MIB,
             snapshot_pass_ms: 5000,
@@ -223,7 +226,8 @@ impl Settings {
             ("beat_ms", self.beat_ms, 0, 100),
             ("read_spares", self.read_spares, 0, 1000),
             ("feed_rows", self.feed_rows, 1, 1 << 18),
-            ("log_keep_bytes", self.log_keep_bytes, 1, 4096 * MIB),
+            ("log_keep_bytes", self.log_keep_bytes, 1, 4096 * 1024 * MIB),
+            ("log_memory_bytes", self.log_memory_bytes, 1, 4096 * MIB),
             ("snapshot_page_bytes", self.snapshot_page_bytes, 1, MAX_SNAPSHOT_PAGE_BYTES),
             ("snapshot_bytes_per_s", self.snapshot_bytes_per_s, 1024, u64::MAX),
             ("snapshot_pin_ms", self.snapshot_pin_ms, 1000, u64::MAX),
@@ -239,6 +243,11 @@ impl Settings {
     /// The largest value or part that a server with these settings may be given.
     pub fn max_value_bytes(&self) -> u64 {
         self.pack_bytes * PACKS_IN_VALUE
+    }
+
+    /// How much of the Raft log is kept in memory.
+    pub fn log_tail_bytes(&self) -> u64 {
+        self.log_memory_bytes.min(self.log_keep_bytes)
     }
 
     pub(crate) fn request_timeout(&self) -> Duration {

@@ -13,6 +13,7 @@ use shardwright_core::strain::Strain;
 
 use crate::context::Context;
 use crate::divergence;
+use crate::lag::Lag;
 use crate::message::Room;
 use crate::monitor::{Events, WINDOW, Window};
 use crate::order::Order;
@@ -22,11 +23,20 @@ use crate::space;
 pub(crate) async fn report(server: Arc<Server>) {
     let (context, mut strain) = (&server.context, Strain::default());
     let (mut window, mut events) = (Window::default(), Events::default());
+    let mut behind = Lag::default();
     for turn in 0.. {
         let mut report = server.holder.report();
+        let applied = server.order.excerpt().applied;
+        report.trail = behind.advance(context.host.now(), applied);
+        report.is_lagging =
+            behind.judge(applied, &context.peers.of_serving_peers(|peer| peer.trail));
+        if report.is_lagging {
+            (report.status.state, report.settled_at) = (NodeState::Recovering, None);
+        }
         if let Some(voter) = server.order.voter() {
             report.status.disk_bytes += voter.disk_bytes();
             report.index = voter.index_room();
+            report.checkpointed = voter.checkpointed();
             report.status.index_full = report.index.room >= Room::Reserve;
             report.status.snapshot = voter.snapshot_progress();
             report.is_seated = voter.is_seated(raft_id(context.seat.me, server.incarnation));
@@ -160,6 +170,10 @@ pub(crate) fn stopping() -> Error {
     Error::Unavailable("this server is stopping".into())
 }
 
+pub(crate) fn lagging() -> Error {
+    Error::Unavailable("this server is catching up with the others".into())
+}
+
 /// The error for a request to which another server gave an impossible answer.
 pub(crate) fn nonsense() -> Error {
     Error::Unavailable("a voter's answer made no sense".into())
@@ -175,7 +189,7 @@ pub(crate) fn timed_out(context: &Context, order: Option<&Order>) -> Error {
 }
 
 /// Why this server cannot serve, as far as it can tell without asking anyone.
-fn problem(context: &Context, order: Option<&Order>) -> Option<String> {
+pub(crate) fn problem(context: &Context, order: Option<&Order>) -> Option<String> {
     let of_set = || roll(context).problem(context.seat.shape);
     // A voter goes on without checkpoints for a while.
     let is_stuck = order.and_then(Order::voter).is_some_and(|voter| voter.own_room() == Room::None);

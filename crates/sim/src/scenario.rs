@@ -167,6 +167,8 @@ async fn doom(cluster: &Arc<Cluster>) {
 /// Sizes so small that a few seconds reach snapshots, checkpoints, reclaiming and every cap.
 fn settings(dice: &mut Dice) -> Settings {
     let pack_bytes = dice.weighted(&[(64, 3), (500, 6), (3000, 3), (40_000, 1)]);
+    let log_memory_bytes = dice.pick(&[1000, 8000, 32_000]);
+    let log_keep_bytes = log_memory_bytes * dice.pick(&[1, 4, 1000]);
     Settings {
         request_timeout_ms: dice.pick(&[1000, 3000, 8000]),
         election_timeout_ms: dice.pick(&[200, 600, 600]),
@@ -193,7 +195,8 @@ fn settings(dice: &mut Dice) -> Settings {
         read_spares: dice.pick(&[0, 0, 2]),
         checkpoint_bytes: dice.pick(&[100, 1000, 1 << 20]),
         log_keep_ms: dice.pick(&[0, 1000, 30_000]),
-        log_keep_bytes: dice.pick(&[1000, 8000, 32_000]),
+        log_keep_bytes,
+        log_memory_bytes,
         snapshot_page_bytes: dice.pick(&[100, 1000, 1 << 20]),
         snapshot_bytes_per_s: dice.pick(&[50_000, 1 << 27, 1 << 27]),
         snapshot_pass_ms: dice.pick(&[0, 5000]),

@@ -3,6 +3,7 @@
 //! Everything here is synchronous, reaches the disk only through [`shardwright_host::Disk`], and has
 //! no threads, clocks or randomness of its own, so the simulator runs it unchanged.
 
+pub mod archive;
 pub mod ballast;
 mod error;
 pub mod frame;

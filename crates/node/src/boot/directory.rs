@@ -12,7 +12,7 @@ use shardwright_core::flaws::Flaw;
 use shardwright_core::ids::Incarnation;
 use shardwright_core::index::IndexError;
 use shardwright_host::Disk;
-use shardwright_store::{Base, RaftLog, ShareStore, StoreError, note};
+use shardwright_store::{Base, RaftLog, ShareStore, StoreError, archive, note};
 
 use super::memory::MEMORY;
 use crate::context::{Context, Stop};
@@ -107,6 +107,7 @@ fn create_voter_files(
     disk: &Arc<dyn Disk>,
     index: &dyn IndexDir,
 ) -> Result<(), Stop> {
+    archive::clear(&**disk, seat.owner())?;
     RaftLog::create(disk.clone(), seat.owner(), incarnation, Base::default())?;
     remove(&**disk, OUTDATED)?;
     index.create()?;

@@ -197,6 +197,23 @@ impl Peers {
         self.look(server, |report, alive| alive && report.index.wants_pause) == Some(true)
     }
 
+    /// The oldest checkpoint that any peer has reported, and the oldest of a peer that is running and
+    /// has room to catch up. One that has never been heard may need everything.
+    pub(crate) fn oldest_checkpoints(&self) -> (u64, u64) {
+        let need = |report: &Report, alive: bool| {
+            (report.checkpointed, alive && report.status.waits_for_room.is_none())
+        };
+        let (mut of_all, mut of_running) = (u64::MAX, u64::MAX);
+        for peer in self.seat.peers() {
+            let (checkpointed, is_running) = self.look(peer, need).unwrap_or_default();
+            of_all = of_all.min(checkpointed);
+            if is_running {
+                of_running = of_running.min(checkpointed);
+            }
+        }
+        (of_all, of_running)
+    }
+
     /// One thing from the report of each peer that is serving.
     pub(crate) fn of_serving_peers<T>(&self, pick: impl Fn(&Report) -> T) -> Vec<T> {
         let pick = |report: &Report, alive: bool| (alive && report.serving).then(|| pick(report));

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
 
 use protobuf::Message as _;
 use raft::eraftpb::{self, ConfChangeV2, EntryType, Message, MessageType};
@@ -12,16 +11,19 @@ use shardwright_core::membership::{RaftId, server_of};
 use shardwright_core::recovery::attendance::{Attendance, Stage};
 use shardwright_core::recovery::lineage::Lineage;
 use shardwright_core::recovery::startup::should_retire;
+use shardwright_store::archive::ArchiveFile;
 use shardwright_store::{Ballot, Base, Entry, LogWrite, Recovered};
 use tokio::sync::{mpsc, oneshot};
 
 use super::applier::{Apply, Committed};
+use super::catch_up::{APPEND_BYTES, Feeder, Page, Throttle};
 use super::confirmation::Confirmation;
 use super::election::{self, Election, TICK};
 use super::history::History;
 use super::leading::{Leading, Proposal};
 use super::log::Log;
 use super::pacing::Pacing;
+use super::retention::{Archived, Retention, TAIL_OVERDRAFT};
 use super::snapshot::Fetched;
 use super::unpersisted::{Held, Unpersisted};
 use super::votes::Votes;
@@ -37,14 +39,10 @@ use crate::peers::Responder;
 const EVENTS_PER_ROUND: usize = 1024;
 /// Slow housekeeping is done every this many ticks.
 const HOUSEKEEPING_TICKS: u64 = 10;
-/// The log may grow to this many times its limit for a snapshot's sake, or a slow applier's.
-const LOG_OVERDRAFT: u64 = 4;
 /// A commit index gets a write of its own when the log has had none for this many ticks.
 const IDLE_TICKS: u64 = 3;
 /// A leader resigns when its disk has held it up for this many ticks on end: ten seconds.
 const STALL_TICKS: u64 = 500;
-// A log that is kept for a snapshot may use all but one part, and must still exceed its limit.
-const _: () = assert!(LOG_OVERDRAFT > 2);
 
 pub(super) enum Event {
     Tick,
@@ -63,6 +61,10 @@ pub(super) enum Event {
     Persisted(usize),
     /// The index is durable up to here.
     Checkpointed(u64),
+    /// A job on the archive is over.
+    Archived(Box<Archived>),
+    /// Archived entries have been read for a follower.
+    Page(Box<Page>),
     /// A snapshot has arrived. The sender is told when Raft has taken it or declined it.
     Fetched(Box<Fetched>, oneshot::Sender<()>),
 }
@@ -76,6 +78,9 @@ pub(super) struct Driver {
     leading: Leading,
     confirmation: Confirmation,
     pacing: Pacing,
+    retention: Retention,
+    feeder: Feeder,
+    throttle: Throttle,
     applies: mpsc::UnboundedSender<Apply>,
     unpersisted: Unpersisted,
     /// The last entry given to the applier.
@@ -95,6 +100,7 @@ impl Driver {
         voter: Arc<Voter>,
         id: RaftId,
         recovered: Recovered,
+        archived: Vec<ArchiveFile>,
         attendance: Attendance,
         writes: mpsc::UnboundedSender<Job>,
         applies: mpsc::UnboundedSender<Apply>,
@@ -103,13 +109,13 @@ impl Driver {
         let config = raft::Config {
             id,
             applied: head.applied,
-            max_size_per_msg: 1 << 20,
+            max_size_per_msg: APPEND_BYTES,
             max_inflight_msgs: 64,
             skip_bcast_commit: true,
             ..election::config(&context.settings)
         };
         let saved_commit = (recovered.ballot.commit, 0);
-        let log = Log::new(recovered, &head.membership, context.host.now());
+        let log = Log::new(recovered, archived, &head.membership, context.host.now());
         let quiet = slog::Logger::root(slog::Discard, slog::o!());
         Driver {
             raft: RawNode::new(&config, log, &quiet).expect("Raft's configuration is valid"),
@@ -119,6 +125,9 @@ impl Driver {
             leading: Leading::new(context),
             confirmation: Confirmation::new(context),
             pacing: Pacing::default(),
+            retention: Retention::default(),
+            feeder: Feeder::default(),
+            throttle: Throttle::default(),
             applies,
             unpersisted: Unpersisted::new(writes),
             handed: head.applied,
@@ -154,6 +163,7 @@ impl Driver {
             }
             self.advance(None)?;
             self.save_commit_if_idle();
+            self.feeder.read_pages(&self.voter, &self.raft.raft);
         }
     }
 
@@ -186,6 +196,16 @@ impl Driver {
                     self.compact_log();
                 }
             }
+            Event::Archived(job) => {
+                let base = self.retention.finish_job(&self.voter, self.raft.mut_store(), *job);
+                self.save_base(base);
+            }
+            Event::Page(page) => {
+                let now = self.voter.context.host.now();
+                if let Some(lost) = self.feeder.send(&mut self.raft.raft, *page, now) {
+                    self.retention.forget_through(self.raft.mut_store(), lost);
+                }
+            }
             Event::Fetched(fetched, done) => {
                 self.voter.offered.set(None);
                 self.install(*fetched)?;
@@ -215,6 +235,10 @@ impl Driver {
         self.release_votes();
         self.leading.tick();
         self.confirmation.tick(&mut self.raft.raft);
+        let is_behind = || is_applier_behind(&self.voter, self.raft.store(), self.handed);
+        if let Some(acknowledgement) = self.throttle.release(is_behind) {
+            self.send(vec![acknowledgement]);
+        }
         self.judge_room();
         self.resign_if_stalled();
         if self.ticks.is_multiple_of(HOUSEKEEPING_TICKS) {
@@ -310,6 +334,7 @@ impl Driver {
             message.to = raft.id;
         }
         self.confirmation.receive(raft, &message, round);
+        self.throttle.receive(&message);
         match message.msg_type {
             MessageType::MsgHeartbeat
                 if message.term >= raft.term && message.commit > raft.raft_log.last_index() =>
@@ -407,6 +432,7 @@ impl Driver {
             let staged = fetched.expect("Raft is only given snapshots that are here").staged;
             let (done, installed) = oneshot::channel();
             let _ = self.applies.send(Apply::Snapshot { staged, done });
+            self.retention.forget_archive(self.raft.mut_store());
             self.raft.mut_store().reset(base);
             self.handed = base.index;
             job = Job { after: Some(installed), writes: vec![LogWrite::Reset(base)] };
@@ -432,7 +458,7 @@ impl Driver {
         self.raft.on_persist_ready(ready);
         // A snapshot counts as applied once it is durable, even if no entry ever follows it.
         let log = &self.raft.raft.raft_log;
-        let base = log.store.base_index();
+        let base = log.store.tail_base().index;
         if log.applied < base && base <= log.persisted {
             self.raft.advance_apply_to(base);
         }
@@ -483,6 +509,8 @@ impl Driver {
 
     fn send(&mut self, messages: Vec<Message>) {
         for message in messages {
+            let is_behind = || is_applier_behind(&self.voter, self.raft.store(), self.handed);
+            let Some(message) = self.throttle.pass(message, is_behind) else { continue };
             if self.leading.is_needless(&self.raft.raft, &message) {
                 continue;
             }
@@ -500,23 +528,14 @@ impl Driver {
         }
     }
 
-    /// An entry is worth keeping while it is young, or while the log is cheaper to send than a
-    /// snapshot would be.
     fn compact_log(&mut self) {
-        let (voter, expendable) = (&self.voter, self.expendable());
-        let (settings, host) = (&voter.context.settings, &voter.context.host);
-        let (limit, keep) = (voter.limits().log_bytes, Duration::from_millis(settings.log_keep_ms));
-        // Whoever leads next must have all that a follower which kept pace may lack.
-        let least_bytes = if voter.is_cramped() { 2 * voter.limits().backlog_bytes() } else { 0 };
-        let pinned = voter.exports.oldest(host.now());
-        let snapshot_bytes = voter.index.stored_bytes();
-        let now = host.now();
-        let base = self.raft.mut_store().compact(|index, arrived, bytes| {
-            let is_old = now >= arrived + keep && bytes > snapshot_bytes / 4;
-            let is_pinned =
-                pinned.is_some_and(|pinned| index > pinned) && bytes < limit * (LOG_OVERDRAFT - 1);
-            index <= expendable && (is_old || bytes > limit) && !is_pinned && bytes > least_bytes
-        });
+        let expendable = self.expendable();
+        let base = self.retention.trim(&self.voter, self.raft.mut_store(), expendable);
+        self.save_base(base);
+    }
+
+    /// Has the log on disk let go of what the tail has let go of.
+    fn save_base(&mut self, base: Option<Base>) {
         if let Some(base) = base {
             assert!(base.index <= self.checkpointed, "an entry stays until a checkpoint holds it");
             let job = Job { after: None, writes: vec![LogWrite::Compact(base)] };
@@ -542,7 +561,8 @@ impl Driver {
     /// Whether this follower must stop taking entries until it has checkpointed the ones it has.
     fn is_overdrawn(&self) -> bool {
         let log = self.raft.store();
-        let lacks_memory = log.bytes() > self.voter.context.settings.log_keep_bytes * LOG_OVERDRAFT;
+        let lacks_memory =
+            log.bytes() > self.voter.context.settings.log_tail_bytes() * TAIL_OVERDRAFT;
         let lacks_room =
             || log.bytes_after(self.checkpointed) > 2 * self.voter.limits().backlog_bytes();
         let is_over = match self.voter.own_room() {
@@ -553,6 +573,12 @@ impl Driver {
         };
         is_over && self.expendable() < self.raft.raft.raft_log.committed
     }
+}
+
+/// Whether the applier has been handed more than a checkpoint's worth that it has yet to apply.
+fn is_applier_behind(voter: &Voter, log: &Log, handed: u64) -> bool {
+    let applied = voter.state.peek(|state| state.head.applied);
+    log.bytes_after(applied) > log.bytes_after(handed) + voter.context.settings.checkpoint_bytes
 }
 
 /// Whether a follower's message says nothing about its disk, and so need not wait for it. Reads wait

@@ -42,7 +42,7 @@ pub(super) fn config(settings: &Settings) -> raft::Config {
 /// take office it needs its whole log on disk, and a lone voter takes office as soon as it stands.
 pub(super) fn is_able(raft: &Raft<Log>) -> bool {
     let log = &raft.raft_log;
-    log.applied >= log.store.base_index() && log.persisted == log.last_index()
+    log.applied >= log.store.tail_base().index && log.persisted == log.last_index()
 }
 
 pub(super) struct Election {

@@ -1,4 +1,5 @@
-//! The retained Raft log, in memory, so that Raft never waits for a disk to read it.
+//! The Raft log as Raft sees it: a tail in memory, and before that the names of the archive's files.
+//! Raft never waits for a disk to read it; see [`catch_up`](super::catch_up).
 
 use std::collections::VecDeque;
 
@@ -6,6 +7,7 @@ use raft::eraftpb::{self, HardState};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 use shardwright_core::membership::Membership;
 use shardwright_host::Moment;
+use shardwright_store::archive::ArchiveFile;
 use shardwright_store::{Ballot, Base, Entry, Recovered};
 
 use super::wire;
@@ -15,6 +17,11 @@ pub(super) const ENTRY_OVERHEAD_BYTES: u64 = 96;
 
 pub(super) struct Log {
     initial: RaftState,
+    /// It ends where the tail begins.
+    pub(super) archive: Archive,
+    /// Archived entries that have been read for the append that Raft is making.
+    pub(super) page: Vec<Entry>,
+    /// The last entry before the tail.
     base: Base,
     /// The entries after `base`.
     entries: VecDeque<Kept>,
@@ -29,25 +36,90 @@ struct Kept {
     start_bytes: u64,
 }
 
+/// The archive's files, oldest first, and when each was last written or found.
+#[derive(Default)]
+pub(super) struct Archive {
+    files: VecDeque<(ArchiveFile, Moment)>,
+    bytes: u64,
+}
+
+impl Archive {
+    pub(super) fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    /// Adds a file at the end, or notes that the last one has grown.
+    pub(super) fn put(&mut self, file: ArchiveFile, now: Moment) {
+        let shorter = self.files.pop_back_if(|(last, _)| last.after == file.after);
+        self.bytes = self.bytes + file.bytes - shorter.map_or(0, |(last, _)| last.bytes);
+        self.files.push_back((file, now));
+    }
+
+    pub(super) fn pop_oldest(&mut self) -> Option<ArchiveFile> {
+        let (file, _) = self.files.pop_front()?;
+        self.bytes -= file.bytes;
+        Some(file)
+    }
+
+    /// The last index of the oldest file, and its time.
+    pub(super) fn oldest(&self, end: Base) -> Option<(u64, Moment)> {
+        self.files.front().map(|&(_, written)| (self.last_index(0, end), written))
+    }
+
+    /// The file that should hold an entry, and that file's last index.
+    pub(super) fn find(&self, index: u64, end: Base) -> Option<(ArchiveFile, u64)> {
+        let at = self.files.partition_point(|(file, _)| file.after.index < index).checked_sub(1)?;
+        Some((self.files[at].0, self.last_index(at, end)))
+    }
+
+    pub(super) fn ends_with(&self, file: &ArchiveFile) -> bool {
+        self.files.back().is_some_and(|(last, _)| last.after == file.after)
+    }
+
+    fn last_index(&self, at: usize, end: Base) -> u64 {
+        self.files.get(at + 1).map_or(end, |(next, _)| next.after).index
+    }
+}
+
 impl Log {
-    pub(super) fn new(recovered: Recovered, membership: &Membership, now: Moment) -> Log {
+    pub(super) fn new(
+        recovered: Recovered,
+        archived: Vec<ArchiveFile>,
+        membership: &Membership,
+        now: Moment,
+    ) -> Log {
         let Ballot { term, vote, commit } = recovered.ballot;
         let hard_state = HardState { term, vote, commit, ..HardState::default() };
         let initial = RaftState::new(hard_state, wire::conf_state(membership));
-        let mut log = Log { initial, base: recovered.base, entries: VecDeque::new(), end_bytes: 0 };
+        let mut log = Log {
+            initial,
+            archive: Archive::default(),
+            page: Vec::new(),
+            base: recovered.base,
+            entries: VecDeque::new(),
+            end_bytes: 0,
+        };
+        archived.into_iter().for_each(|file| log.archive.put(file, now));
         log.append(&recovered.entries, now);
         log
     }
 
-    pub(super) fn base_index(&self) -> u64 {
-        self.base.index
+    /// The last entry that is kept nowhere.
+    pub(super) fn base(&self) -> Base {
+        self.archive.files.front().map_or(self.base, |(file, _)| file.after)
     }
 
+    /// The last entry that is not in memory.
+    pub(super) fn tail_base(&self) -> Base {
+        self.base
+    }
+
+    /// The size of the tail.
     pub(super) fn bytes(&self) -> u64 {
         self.bytes_after(self.base.index)
     }
 
-    /// The size of the entries after `index`.
+    /// The size of the entries in the tail after `index`.
     pub(super) fn bytes_after(&self, index: u64) -> u64 {
         let next = self.entries.get(index.saturating_sub(self.base.index) as usize);
         next.map_or(0, |next| self.end_bytes - next.start_bytes)
@@ -77,24 +149,25 @@ impl Log {
     }
 
     pub(super) fn reset(&mut self, base: Base) {
+        assert!(self.archive.files.is_empty(), "the archive ends where the tail begins");
         self.base = base;
         self.entries.clear();
     }
 
-    /// Forgets the oldest entries while `expendable` says so, given an entry's index, its arrival
-    /// and the size of the log. Returns the new base, if there is one.
-    pub(super) fn compact(
-        &mut self,
-        expendable: impl Fn(u64, Moment, u64) -> bool,
-    ) -> Option<Base> {
-        let before = self.base.index;
-        let goes = |kept: &mut Kept| {
-            expendable(kept.entry.index, kept.arrived, self.end_bytes - kept.start_bytes)
-        };
-        while let Some(Kept { entry, .. }) = self.entries.pop_front_if(goes) {
-            self.base = Base { index: entry.index, term: entry.term };
-        }
-        (self.base.index > before).then_some(self.base)
+    /// The last of the tail's oldest entries that all pass a test, which is given an entry's index,
+    /// its arrival, and the size of the tail from there on.
+    pub(super) fn last_of_oldest(&self, passes: impl Fn(u64, Moment, u64) -> bool) -> Option<Base> {
+        let count = self.entries.partition_point(|kept| {
+            passes(kept.entry.index, kept.arrived, self.end_bytes - kept.start_bytes)
+        });
+        let Entry { index, term, .. } = self.entries[count.checked_sub(1)?].entry;
+        Some(Base { index, term })
+    }
+
+    /// Forgets the tail up to a new base.
+    pub(super) fn drop_through(&mut self, base: Base) {
+        self.entries.drain(..=self.offset(base.index));
+        self.base = base;
     }
 
     fn offset(&self, index: u64) -> usize {
@@ -119,8 +192,14 @@ impl Storage for Log {
         max_bytes: impl Into<Option<u64>>,
         _: GetEntriesContext,
     ) -> raft::Result<Vec<eraftpb::Entry>> {
-        if low <= self.base.index {
+        if low <= self.base().index {
             return Err(StorageError::Compacted.into());
+        }
+        if low <= self.base.index {
+            if self.page.first().is_none_or(|first| first.index != low) {
+                return Err(StorageError::LogTemporarilyUnavailable.into());
+            }
+            return Ok(self.page.iter().cloned().map(wire::raft_entry).collect());
         }
         let (mut room, mut entries) = (max_bytes.into().unwrap_or(u64::MAX), Vec::new());
         for Kept { entry, .. } in self.entries.range(self.offset(low)..self.offset(high)) {
@@ -134,15 +213,20 @@ impl Storage for Log {
     }
 
     fn term(&self, index: u64) -> raft::Result<u64> {
-        if index <= self.base.index {
-            let known = (index == self.base.index).then_some(self.base.term);
-            return Ok(known.ok_or(StorageError::Compacted)?);
+        if index < self.base.index {
+            // The file of the next entry vouches for this term when that entry is read.
+            let (file, _) =
+                self.archive.find(index + 1, self.base).ok_or(StorageError::Compacted)?;
+            return Ok(if index == file.after.index { file.after.term } else { file.term });
+        }
+        if index == self.base.index {
+            return Ok(self.base.term);
         }
         Ok(self.entries.get(self.offset(index)).ok_or(StorageError::Unavailable)?.entry.term)
     }
 
     fn first_index(&self) -> raft::Result<u64> {
-        Ok(self.base.index + 1)
+        Ok(self.base().index + 1)
     }
 
     fn last_index(&self) -> raft::Result<u64> {
@@ -151,6 +235,6 @@ impl Storage for Log {
 
     /// Only an offer. The follower then fetches a real snapshot, which is at least as new.
     fn snapshot(&self, _: u64, _: u64) -> raft::Result<eraftpb::Snapshot> {
-        Ok(wire::snapshot(self.base, &Membership::default()))
+        Ok(wire::snapshot(self.base(), &Membership::default()))
     }
 }

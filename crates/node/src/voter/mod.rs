@@ -7,6 +7,7 @@
 
 mod applier;
 mod beat;
+mod catch_up;
 mod confirmation;
 mod driver;
 mod election;
@@ -15,6 +16,7 @@ mod leading;
 mod log;
 mod pacing;
 mod reads;
+mod retention;
 mod room;
 mod snapshot;
 mod unpersisted;
@@ -44,6 +46,7 @@ use shardwright_core::recovery::lineage::Lineage;
 use shardwright_core::rows::Pack;
 use shardwright_core::rows::Value;
 use shardwright_core::set::Excerpt;
+use shardwright_store::archive::{self, ArchiveFile};
 use shardwright_store::{Ballot, Base, LogWrite, RaftLog, Recovered};
 use tokio::sync::mpsc;
 
@@ -75,6 +78,7 @@ const PAGE_ROWS: usize = 4096;
 pub(crate) struct Durable {
     log: RaftLog,
     recovered: Recovered,
+    archived: Vec<ArchiveFile>,
     /// What must be written to `log` for it to match `recovered`.
     owed: Vec<LogWrite>,
     index: Arc<dyn Index>,
@@ -114,7 +118,8 @@ impl Durable {
             owed = vec![LogWrite::Reset(applied), LogWrite::Ballot(*ballot)];
             (recovered.base, recovered.entries) = (applied, Vec::new());
         }
-        Ok(Durable { log, recovered, owed, index, machine, state, limits })
+        let archived = archive::open(&*context.disk, context.seat.owner(), recovered.base)?;
+        Ok(Durable { log, recovered, archived, owed, index, machine, state, limits })
     }
 
     pub(crate) fn progress(&self) -> u64 {
@@ -134,7 +139,7 @@ impl Durable {
         }
     }
 
-    /// Reads the whole index. Loading has read the whole Raft log already.
+    /// Reads the whole index. Loading has read the Raft log already.
     pub(crate) fn verify(&self) -> Result<(), Stop> {
         Ok(self.index.scrub(u64::MAX)?)
     }
@@ -179,6 +184,7 @@ pub(crate) struct Voter {
     offered: Watch<Option<raft::eraftpb::Message>>,
     copying: Watch<Option<SnapshotProgress>>,
     log_disk_bytes: AtomicU64,
+    archive_bytes: AtomicU64,
     /// Its seat has passed to a later incarnation.
     is_superseded: AtomicBool,
     gauge: Gauge,
@@ -192,7 +198,7 @@ impl Voter {
         attendance: Attendance,
         follower: Arc<dyn Follower>,
     ) -> Arc<Voter> {
-        let Durable { log, recovered, owed, index, machine, state, limits } = durable;
+        let Durable { log, recovered, archived, owed, index, machine, state, limits } = durable;
         let (events, inbox) = mpsc::channel(EVENT_QUEUE);
         let voter = Arc::new(Voter {
             context: context.clone(),
@@ -210,13 +216,15 @@ impl Voter {
             offered: Watch::new(None),
             copying: Watch::new(None),
             log_disk_bytes: AtomicU64::new(log.disk_bytes()),
+            archive_bytes: AtomicU64::new(archived.iter().map(|file| file.bytes).sum()),
             is_superseded: AtomicBool::new(false),
             gauge: Gauge::new(limits),
         });
         let writes = writer::start(&voter, log, owed);
         let applies = applier::start(&voter, incarnation, machine, follower);
         let id = raft_id(context.seat.me, incarnation);
-        let driver = Driver::new(voter.clone(), id, recovered, attendance, writes, applies);
+        let driver =
+            Driver::new(voter.clone(), id, recovered, archived, attendance, writes, applies);
         context.spawn_vital(driver.run(inbox));
         context.spawn_vital(snapshot::run(voter.clone()));
         context.host.spawn(snapshot::source::run(voter.clone()));
@@ -344,7 +352,17 @@ impl Voter {
     }
 
     pub(crate) fn disk_bytes(&self) -> u64 {
-        self.log_disk_bytes.load(Ordering::Relaxed) + self.index.disk_bytes()
+        self.log_disk_bytes.load(Ordering::Relaxed) + self.archive_bytes() + self.index.disk_bytes()
+    }
+
+    /// What the Raft entries that are kept for other voters take on disk.
+    pub(crate) fn archive_bytes(&self) -> u64 {
+        self.archive_bytes.load(Ordering::Relaxed)
+    }
+
+    /// The last Raft entry that a restart would not need.
+    pub(crate) fn checkpointed(&self) -> u64 {
+        self.checkpoint.peek(|head| head.applied)
     }
 
     /// Puts a record in the log, if this server leads.

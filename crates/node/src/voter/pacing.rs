@@ -45,7 +45,7 @@ impl Pacing {
         self.is_paused = voter.index_room().wants_pause
             || self.pausing.values().any(|since| ticks - since < PATIENCE_TICKS);
 
-        let least = self.abandoned_before.max(raft.store().base_index());
+        let least = self.abandoned_before.max(raft.store().tail_base().index);
         let is_counted =
             |id, matched| id != raft.id && matched >= least && peers.is_serving(server_of(id));
         let counted = raft.prs().iter().filter(|&(&id, peer)| is_counted(id, peer.matched));

@@ -19,7 +19,7 @@
 //! writes a vote and an entry. The second half of the ballast is kept for that.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use shardwright_api::RoomFor;
@@ -39,6 +39,10 @@ const MEASURE_INTERVAL: Duration = Duration::from_millis(500);
 /// do not lower the default settings.
 const HISTORY_DIVISOR: u64 = 8;
 const LOG_DIVISOR: u64 = 64;
+/// The archive takes at most this part of a file system, and leaves this many reserves free. So it
+/// has given way before room is scarce.
+const ARCHIVE_DIVISOR: u64 = 4;
+const RESERVES_BESIDE_ARCHIVE: u64 = 3;
 /// A smaller file system is taken to have this size, so that no limit falls to nothing.
 const LEAST_DISK_BYTES: u64 = 256 << 10;
 /// While room is scarce, a checkpoint is due when the log has grown by this part of the reserve.
@@ -57,7 +61,7 @@ pub(crate) struct Limits {
     pub(crate) caps: Caps,
     /// What history may have while the voters are down to their reserve, if it has less so far.
     pub(crate) least_history_bytes: u64,
-    /// How much of the Raft log is kept.
+    /// How much of the Raft log is kept in memory, and in `raft/`.
     pub(super) log_bytes: u64,
     /// While room is scarce, a checkpoint is due when the log has grown by this much.
     pub(super) checkpoint_log_bytes: u64,
@@ -73,10 +77,10 @@ impl Limits {
         Limits {
             caps: Caps { history_bytes, ..settings.caps() },
             least_history_bytes: reserve_bytes / LEAST_HISTORY_DIVISOR,
-            log_bytes: settings.log_keep_bytes.min(part(LOG_DIVISOR)),
+            log_bytes: settings.log_tail_bytes().min(part(LOG_DIVISOR)),
             checkpoint_log_bytes: (reserve_bytes / CHECKPOINT_DIVISOR)
                 .max(LEAST_CHECKPOINT_BYTES)
-                .min(settings.log_keep_bytes),
+                .min(settings.log_tail_bytes()),
             ballast_bytes: settings.ballast_bytes.min(reserve_bytes / BALLAST_DIVISOR),
             reserve_bytes,
         }
@@ -116,6 +120,7 @@ pub(super) struct Gauge {
     majority: Watch<Room>,
     /// Whether the log may grow no further without a checkpoint.
     needs_checkpoint: AtomicBool,
+    archive_room_bytes: AtomicU64,
 }
 
 impl Gauge {
@@ -125,6 +130,7 @@ impl Gauge {
             own: Watch::new(IndexRoom::default()),
             majority: Watch::new(Room::Plenty),
             needs_checkpoint: AtomicBool::new(false),
+            archive_room_bytes: AtomicU64::new(u64::MAX),
         }
     }
 }
@@ -158,6 +164,11 @@ impl Voter {
     /// The room that a majority of the voters has.
     pub(crate) fn room(&self) -> Room {
         self.gauge.majority.get()
+    }
+
+    /// The most that the archive may take.
+    pub(super) fn archive_room_bytes(&self) -> u64 {
+        self.gauge.archive_room_bytes.load(Ordering::Relaxed)
     }
 
     /// Whether room is scarce, for this server or for most.
@@ -208,6 +219,10 @@ impl Voter {
                 limits.room(space.free_bytes, ballast_bytes, self.index.stored_bytes())
             }
         };
+        let archive_room_bytes = (space.free_bytes.saturating_add(self.archive_bytes()))
+            .saturating_sub(limits.reserve_bytes * RESERVES_BESIDE_ARCHIVE)
+            .min(if room == Room::None { 0 } else { space.total_bytes / ARCHIVE_DIVISOR });
+        self.gauge.archive_room_bytes.store(archive_room_bytes, Ordering::Relaxed);
         let has_reserve = space.free_bytes > limits.reserve_bytes / 4;
         self.gauge.own.update(|own| {
             own.room = room;

@@ -156,9 +156,9 @@ async fn fill_with_other_files(cluster: &Arc<Cluster>) {
     take_what_is_free();
     cut_the_voters_power(cluster);
     let mut servers = cluster.present();
-    // A voter that can write nothing keeps the log in memory, up to four times `log_keep_bytes`.
+    // A voter that can write nothing keeps the log in memory, up to four times `log_memory_bytes`.
     // Beyond that the majority may leave it behind.
-    if deletes * DELETE_BYTES > 4 * cluster.settings.log_keep_bytes {
+    if deletes * DELETE_BYTES > 4 * cluster.settings.log_tail_bytes() {
         cluster.sleep(PATIENCE).await;
         let applied = |id| Some(cluster.process(id)?.1.applied_head()?.applied);
         let furthest = cluster.members(0).map(applied).max().flatten();

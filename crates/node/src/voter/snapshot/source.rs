@@ -51,11 +51,6 @@ struct Pin {
 }
 
 impl Exports {
-    /// The Raft entry of the oldest checkpoint that is being copied.
-    pub(in crate::voter) fn oldest(&self, _: Moment) -> Option<u64> {
-        self.pins.lock().values().map(|pin| pin.summary.applied).min()
-    }
-
     fn find(&self, asker: ServerId, pass: u64, now: Moment) -> Option<Pin> {
         let mut pins = self.pins.lock();
         let pin = pins.get_mut(&asker).filter(|pin| pin.pass == pass)?;

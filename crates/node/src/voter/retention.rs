@@ -1,0 +1,267 @@
+//! How long the Raft log is kept, and where.
+//!
+//! Memory holds the tail: what is not checkpointed, and the last half minute if that is small. An
+//! entry that leaves it goes to the [archive](shardwright_store::archive) if some voter still needs
+//! it, and is dropped otherwise. So with every voter up the archive is empty.
+//!
+//! A voter needs whatever follows the checkpoint that it last reported in a ping. Every voter
+//! applies that rule for itself, so a new leader has what the old one had. It also covers snapshots.
+//! A voter that is copying one reports an older checkpoint or none, so nothing more is dropped; and
+//! what was dropped before lay before every running voter's checkpoint, its source's included.
+//!
+//! For a voter that is away the log is kept within `log_keep_ms` and `log_keep_bytes`. For one that
+//! is running only the disk's room limits it, since its copy may take hours.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use shardwright_host::{Disk, Moment};
+use shardwright_store::archive::ArchiveFile;
+use shardwright_store::{Base, Entry, StoreError};
+
+use super::Voter;
+use super::driver::Event;
+use super::log::Log;
+
+/// The tail may grow to this many times its limit for a snapshot's sake, or a slow applier's.
+pub(super) const TAIL_OVERDRAFT: u64 = 4;
+// A tail that is kept for a snapshot may use all but one part, and must still exceed its limit.
+const _: () = assert!(TAIL_OVERDRAFT > 2);
+/// How long an entry stays in memory, if there is room.
+const TAIL_AGE: Duration = Duration::from_secs(30);
+/// Files are removed whole, so each is about this part of what may be kept.
+const FILES_PER_ARCHIVE: u64 = 8;
+/// A reader may have to search one file for its first entry.
+const MAX_FILE_BYTES: u64 = 64 << 20;
+/// Entries that are due for the archive wait for no more removals than this.
+const REMOVALS_PER_JOB: usize = 8;
+
+/// What a job has added to the archive.
+pub(super) struct Archived {
+    /// The start of the tail when the job began, and the last entry that it took.
+    after: Base,
+    last: Base,
+    files: Vec<ArchiveFile>,
+    outcome: Result<(), StoreError>,
+}
+
+/// What the other voters need of this one's log, and what it can afford.
+struct Demand {
+    /// The oldest checkpoint of any other voter, and of those that are running.
+    of_all: u64,
+    of_running: u64,
+    /// The most that the archive may take for voters that are away, and for any.
+    keep_bytes: u64,
+    room_bytes: u64,
+    keep: Duration,
+}
+
+impl Demand {
+    fn of(voter: &Voter) -> Demand {
+        let (settings, (of_all, of_running)) =
+            (&voter.context.settings, voter.context.peers.oldest_checkpoints());
+        Demand {
+            of_all,
+            of_running,
+            keep_bytes: settings.log_keep_bytes.saturating_sub(settings.log_tail_bytes()),
+            room_bytes: voter.archive_room_bytes(),
+            keep: Duration::from_millis(settings.log_keep_ms),
+        }
+    }
+
+    /// Whether to keep the entries up to `last`, which are this old, in an archive of this size.
+    fn wants(&self, last: u64, age: Duration, archive_bytes: u64) -> bool {
+        let is_within_limits = age < self.keep && archive_bytes < self.keep_bytes;
+        archive_bytes < self.room_bytes
+            && (last > self.of_running || last > self.of_all && is_within_limits)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Retention {
+    /// Files that the log has given up, and that are still on the disk.
+    unwanted: VecDeque<ArchiveFile>,
+    /// The file that this run last wrote. No other is added to, since its end may be torn.
+    open: Option<ArchiveFile>,
+    /// One job works on the archive at a time.
+    is_busy: bool,
+    /// That job is storing the start of the tail, which must stay as it is meanwhile.
+    is_storing: bool,
+}
+
+impl Retention {
+    /// Lets go of what is no longer worth keeping, and begins to archive what is due. The tail keeps
+    /// all that follows `expendable`. Returns its new base, if it has one.
+    pub(super) fn trim(
+        &mut self,
+        voter: &Arc<Voter>,
+        log: &mut Log,
+        expendable: u64,
+    ) -> Option<Base> {
+        let (demand, now) = (Demand::of(voter), voter.context.host.now());
+        while let Some((last, written)) = log.archive.oldest(log.tail_base())
+            && !demand.wants(last, now.saturating_sub(written), log.archive.bytes())
+        {
+            if last > demand.of_all {
+                tracing::debug!("gave up archived entries that a voter may still need");
+            }
+            self.unwanted.extend(log.archive.pop_oldest());
+        }
+        let due = self.due(voter, log, &demand, expendable, now);
+        let (mut dropped, mut stored) = (None, None);
+        match due {
+            Some(due) if demand.wants(due.index, Duration::ZERO, 0) => stored = Some(due),
+            Some(due) => {
+                self.forget_archive(log);
+                log.drop_through(due);
+                dropped = Some(due);
+            }
+            None => {}
+        }
+        if !self.is_busy && (stored.is_some() || !self.unwanted.is_empty()) {
+            self.begin_job(voter, log, stored, &demand);
+        }
+        self.report(voter, log);
+        dropped
+    }
+
+    /// The last entry that should leave the tail now.
+    fn due(
+        &self,
+        voter: &Voter,
+        log: &Log,
+        demand: &Demand,
+        expendable: u64,
+        now: Moment,
+    ) -> Option<Base> {
+        if self.is_storing {
+            return None;
+        }
+        let limits = voter.limits();
+        // Whoever leads next must have all that a follower which kept pace may lack.
+        let mut least_bytes = if voter.is_cramped() { 2 * limits.backlog_bytes() } else { 0 };
+        // With no room for an archive, the tail is all that can follow a snapshot.
+        if demand.room_bytes == 0 && demand.of_running < log.base().index {
+            least_bytes = least_bytes.max(limits.log_bytes * (TAIL_OVERDRAFT - 1));
+        }
+        let age = TAIL_AGE.min(demand.keep);
+        log.last_of_oldest(|index, arrived, bytes| {
+            index <= expendable
+                && (now >= arrived + age || bytes > limits.log_bytes)
+                && bytes > least_bytes
+        })
+    }
+
+    fn begin_job(&mut self, voter: &Arc<Voter>, log: &Log, last: Option<Base>, demand: &Demand) {
+        let count = self.unwanted.len().min(REMOVALS_PER_JOB);
+        let unwanted: Vec<_> = self.unwanted.drain(..count).collect();
+        let after = log.tail_base();
+        let last = last.unwrap_or(after);
+        let entries: Vec<_> = log.between(after.index, last.index).cloned().collect();
+        let most_bytes = demand.room_bytes.min(demand.keep_bytes.max(voter.limits().log_bytes));
+        let file_bytes = (most_bytes / FILES_PER_ARCHIVE).min(MAX_FILE_BYTES);
+        let open = self.open.filter(|open| open.bytes < file_bytes && log.archive.ends_with(open));
+        (self.is_busy, self.is_storing) = (true, !entries.is_empty());
+
+        let (voter, context) = (voter.clone(), voter.context.clone());
+        let work = move || {
+            let disk = &*context.disk;
+            for error in unwanted.iter().filter_map(|file| file.remove(disk).err()) {
+                tracing::warn!(%error, "a file of the archive stays until the next start");
+            }
+            let new_file = |after, term| ArchiveFile::new(context.seat.owner(), after, term);
+            let mut files = Vec::from_iter(open);
+            let outcome = store(disk, &mut files, after, &entries, new_file);
+            Archived { after, last, files, outcome }
+        };
+        voter.context.host.clone().spawn(async move {
+            let archived = voter.context.host.blocking(work).await;
+            voter.tell(Event::Archived(Box::new(archived))).await;
+        });
+    }
+
+    /// Takes the outcome of a job. Returns the tail's new base, if it has one.
+    pub(super) fn finish_job(
+        &mut self,
+        voter: &Voter,
+        log: &mut Log,
+        job: Archived,
+    ) -> Option<Base> {
+        self.is_busy = false;
+        if !std::mem::take(&mut self.is_storing) {
+            return None;
+        }
+        // A snapshot may have replaced the log meanwhile, or the open file have been given up.
+        let is_current = job.after == log.tail_base();
+        let is_attached = job.files[0].after == job.after || log.archive.ends_with(&job.files[0]);
+        if let Err(error) = &job.outcome {
+            tracing::warn!(%error, "the archive is given up, so a voter may need a snapshot");
+        }
+        if is_current && is_attached && job.outcome.is_ok() {
+            tracing::debug!("archived entries for a voter that lacks them");
+            self.open = job.files.last().copied();
+            job.files.into_iter().for_each(|file| log.archive.put(file, voter.context.host.now()));
+        } else {
+            self.forget_archive(log);
+            self.unwanted.extend(job.files);
+        }
+        is_current.then(|| log.drop_through(job.last)).map(|()| job.last)
+    }
+
+    /// Gives up the whole archive, because the log will no longer follow on from it.
+    pub(super) fn forget_archive(&mut self, log: &mut Log) {
+        self.forget_through(log, u64::MAX);
+    }
+
+    /// Gives up the file that should hold this entry, and those before it.
+    pub(super) fn forget_through(&mut self, log: &mut Log, index: u64) {
+        while log.base().index < index
+            && let Some(file) = log.archive.pop_oldest()
+        {
+            self.unwanted.push_back(file);
+        }
+    }
+
+    fn report(&self, voter: &Voter, log: &Log) {
+        let unwanted_bytes: u64 = self.unwanted.iter().map(|file| file.bytes).sum();
+        voter.archive_bytes.store(log.archive.bytes() + unwanted_bytes, Ordering::Relaxed);
+    }
+}
+
+/// Adds entries to the last of `files`, or to new ones, so that each has one term.
+fn store(
+    disk: &dyn Disk,
+    files: &mut Vec<ArchiveFile>,
+    mut after: Base,
+    entries: &[Entry],
+    new_file: impl Fn(Base, u64) -> ArchiveFile,
+) -> Result<(), StoreError> {
+    for run in entries.chunk_by(|a, b| a.term == b.term) {
+        let term = run[0].term;
+        if files.last().is_none_or(|file| file.term != term) {
+            files.push(new_file(after, term));
+        }
+        files.last_mut().expect("there is a file").append(disk, run)?;
+        after = Base { index: after.index + run.len() as u64, term };
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_running_voter_is_limited_only_by_room_and_an_absent_one_by_time_and_bytes_too() {
+        let (young, old) = (Duration::ZERO, Duration::from_secs(60));
+        let demand =
+            Demand { of_all: 10, of_running: 20, keep_bytes: 100, room_bytes: 1000, keep: old };
+        assert!(!demand.wants(10, young, 0), "everyone has it");
+        assert!(demand.wants(11, young, 99));
+        assert!(!demand.wants(20, old, 0) && !demand.wants(20, young, 100));
+        assert!(demand.wants(21, old, 999));
+        assert!(!demand.wants(21, young, 1000));
+    }
+}
