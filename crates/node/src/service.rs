@@ -158,10 +158,8 @@ impl Service for Node {
         }
         let server = self.server.get().filter(|server| server.order.leader().is_some());
         let server = server.ok_or_else(|| self.timed_out())?;
-        if self.context.peers.report_of(self.context.seat.me).0.is_lagging {
-            // A full disk or a lost majority says more.
-            return Err(status::problem(&self.context, Some(&server.order))
-                .map_or_else(status::lagging, Error::Unavailable));
+        if self.context.peers.is_lagging(self.context.seat.me) {
+            return Err(status::lagging(&self.context, &server.order));
         }
         let ready = async {
             server.order.current().await;

@@ -20,6 +20,8 @@ use crate::order::Order;
 use crate::server::Server;
 use crate::space;
 
+const LAGGING: &str = "this server is catching up with the others";
+
 pub(crate) async fn report(server: Arc<Server>) {
     let (context, mut strain) = (&server.context, Strain::default());
     let (mut window, mut events) = (Window::default(), Events::default());
@@ -170,8 +172,9 @@ pub(crate) fn stopping() -> Error {
     Error::Unavailable("this server is stopping".into())
 }
 
-pub(crate) fn lagging() -> Error {
-    Error::Unavailable("this server is catching up with the others".into())
+/// The error of a server that lags. If it knows why, as with a full disk, it says that.
+pub(crate) fn lagging(context: &Context, order: &Order) -> Error {
+    Error::Unavailable(problem(context, Some(order)).unwrap_or_else(|| LAGGING.into()))
 }
 
 /// The error for a request to which another server gave an impossible answer.
@@ -183,13 +186,14 @@ pub(crate) fn nonsense() -> Error {
 pub(crate) fn timed_out(context: &Context, order: Option<&Order>) -> Error {
     let fallback = || match order.map(Order::room) {
         Some(Room::None) => Error::LogFull.to_string(),
+        _ if context.peers.is_lagging(context.seat.me) => LAGGING.into(),
         _ => "too few servers answered in time".into(),
     };
     Error::Unavailable(problem(context, order).unwrap_or_else(fallback))
 }
 
 /// Why this server cannot serve, as far as it can tell without asking anyone.
-pub(crate) fn problem(context: &Context, order: Option<&Order>) -> Option<String> {
+fn problem(context: &Context, order: Option<&Order>) -> Option<String> {
     let of_set = || roll(context).problem(context.seat.shape);
     // A voter goes on without checkpoints for a while.
     let is_stuck = order.and_then(Order::voter).is_some_and(|voter| voter.own_room() == Room::None);

@@ -64,6 +64,11 @@ impl Snapshot {
         let me = report.status;
         let is_recovering = me.state != NodeState::Up;
         self.flag("recovering", "Whether it still counts as a failure.", is_recovering);
+        self.flag(
+            "lagging",
+            "Whether it is seconds behind in applying the order.",
+            report.is_lagging,
+        );
         self.flag("strained", "Whether it is far slower than its peers.", me.strained);
         self.flag("disk_full", "Whether it refuses new shares for lack of space.", me.full);
         self.flag("index_full", "Whether it is a voter with no room for more keys.", me.index_full);
@@ -107,7 +112,11 @@ impl Snapshot {
             [(["puts"], is_refused(true)), (["deletes"], is_refused(false))],
         );
         match &server.order {
-            Order::Voter(voter) => self.gauge("term", "This voter's Raft term.", voter.term()),
+            Order::Voter(voter) => {
+                self.gauge("term", "This voter's Raft term.", voter.term());
+                let help = "The Raft log that it keeps on disk for voters that lack it.";
+                self.gauge("log_archive_bytes", help, voter.archive_bytes());
+            }
             Order::Subscriber(subscriber) => self.gauge(
                 "relay",
                 "The id of this subscriber's relay.",

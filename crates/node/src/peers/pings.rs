@@ -133,6 +133,11 @@ impl Peers {
             == Some(true)
     }
 
+    /// Whether a server is seconds behind in applying the order, and so slow to learn any outcome.
+    pub(crate) fn is_lagging(&self, server: ServerId) -> bool {
+        self.look(server, |report, _| report.is_lagging) == Some(true)
+    }
+
     /// The small values that the whole set's clients are writing.
     pub(crate) fn demand(&self) -> Demand {
         let demand = |report: &Report, alive: bool| alive.then_some(report.demand);

@@ -110,6 +110,7 @@ impl Relay {
     fn standing(&self) -> Standing {
         let is_busy = self.voter.is_leader()
             || !self.context.peers.is_fit(self.context.seat.me)
+            || self.context.peers.is_lagging(self.context.seat.me)
             || self.voter.own_room() == Room::None && self.voter.room() != Room::None;
         Standing { leader: self.voter.leader(), is_busy, room: self.voter.room() }
     }

@@ -172,8 +172,9 @@ impl Gateway {
             (self.context.seat, &self.context.settings, &self.context.peers);
         let leader = self.order.leader();
         let servers = seat.set().servers(seat.shape);
+        let is_able = |server| peers.is_fit(server) && !peers.is_lagging(server);
         let candidates: Vec<_> =
-            servers.filter(|&server| peers.is_fit(server) && Some(server) != leader).collect();
+            servers.filter(|&server| is_able(server) && Some(server) != leader).collect();
         // What a packer can carry depends on what it must send, which grows as servers fail.
         let packer_bytes_per_s = settings.packer_bytes_per_s / self.share_bytes(1024).max(1) * 1024;
         let limits = Limits { least_writes: settings.forward_from_writes, packer_bytes_per_s };
