@@ -10,6 +10,7 @@ mod history;
 mod bad_input;
 mod bounds;
 mod buckets;
+mod catching_up;
 mod commands;
 mod compaction;
 mod damage;

@@ -14,6 +14,7 @@
 //! - [`compaction`]: which sparse packs are worth rewriting;
 //! - [`expiry`]: which objects to look at for having outlived a lifecycle rule, and when;
 //! - [`audit`]: what voters log about each administrative change;
+//! - [`retention`]: which old Raft entries a voter keeps for the others;
 //! - [`strain`]: when a slow server is spared some of its work;
 //! - [`recovery`], [`membership`]: restarts, lost disks and old disks.
 
@@ -40,6 +41,7 @@ pub mod query;
 pub mod question;
 pub mod record;
 pub mod recovery;
+pub mod retention;
 pub mod rows;
 pub mod seal;
 pub mod session;

@@ -118,6 +118,8 @@ pub struct Settings {
     pub checkpoint_bytes: u64,
     /// How long the Raft log is kept for a voter that is away, so that it needs no snapshot.
     pub log_keep_ms: u64,
+    /// After this long it is kept only while it is small beside the index or the live values.
+    pub log_grace_ms: u64,
     /// How much of it is kept for such a voter at most.
     pub log_keep_bytes: u64,
     /// How much of it is kept in memory, and read at a restart. It is never taken to be more than
@@ -184,6 +186,7 @@ impl Default for Settings {
             read_spares: 2,
             checkpoint_bytes: 8 * MIB,
             log_keep_ms: 6 * 3_600_000,
+            log_grace_ms: 10 * 60_000,
             log_keep_bytes: 256 * 1024 * MIB,
             log_memory_bytes: 64 * MIB,
             snapshot_page_bytes: MIB,

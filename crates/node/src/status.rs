@@ -39,6 +39,7 @@ pub(crate) async fn report(server: Arc<Server>) {
             report.status.disk_bytes += voter.disk_bytes();
             report.index = voter.index_room();
             report.checkpointed = voter.checkpointed();
+            report.settled_at.take_if(|_| voter.has_excess_archive());
             report.status.index_full = report.index.room >= Room::Reserve;
             report.status.snapshot = voter.snapshot_progress();
             report.is_seated = voter.is_seated(raft_id(context.seat.me, server.incarnation));

@@ -195,6 +195,7 @@ fn settings(dice: &mut Dice) -> Settings {
         read_spares: dice.pick(&[0, 0, 2]),
         checkpoint_bytes: dice.pick(&[100, 1000, 1 << 20]),
         log_keep_ms: dice.pick(&[0, 1000, 30_000]),
+        log_grace_ms: dice.pick(&[0, 2000, 30_000]),
         log_keep_bytes,
         log_memory_bytes,
         snapshot_page_bytes: dice.pick(&[100, 1000, 1 << 20]),

@@ -202,21 +202,12 @@ impl Peers {
         self.look(server, |report, alive| alive && report.index.wants_pause) == Some(true)
     }
 
-    /// The oldest checkpoint that any peer has reported, and the oldest of a peer that is running and
-    /// has room to catch up. One that has never been heard may need everything.
-    pub(crate) fn oldest_checkpoints(&self) -> (u64, u64) {
-        let need = |report: &Report, alive: bool| {
+    /// The last checkpoint that a voter has reported, and whether it is running and has room to
+    /// catch up.
+    pub(crate) fn checkpoint_of(&self, server: ServerId) -> Option<(u64, bool)> {
+        self.look(server, |report, alive| {
             (report.checkpointed, alive && report.status.waits_for_room.is_none())
-        };
-        let (mut of_all, mut of_running) = (u64::MAX, u64::MAX);
-        for peer in self.seat.peers() {
-            let (checkpointed, is_running) = self.look(peer, need).unwrap_or_default();
-            of_all = of_all.min(checkpointed);
-            if is_running {
-                of_running = of_running.min(checkpointed);
-            }
-        }
-        (of_all, of_running)
+        })
     }
 
     /// One thing from the report of each peer that is serving.

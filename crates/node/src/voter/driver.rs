@@ -197,7 +197,7 @@ impl Driver {
                 }
             }
             Event::Archived(job) => {
-                let base = self.retention.finish_job(&self.voter, self.raft.mut_store(), *job);
+                let base = self.retention.finish_job(self.raft.mut_store(), *job);
                 self.save_base(base);
             }
             Event::Page(page) => {

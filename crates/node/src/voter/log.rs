@@ -36,10 +36,10 @@ struct Kept {
     start_bytes: u64,
 }
 
-/// The archive's files, oldest first, and when each was last written or found.
+/// The archive's files, oldest first.
 #[derive(Default)]
 pub(super) struct Archive {
-    files: VecDeque<(ArchiveFile, Moment)>,
+    files: VecDeque<ArchiveFile>,
     bytes: u64,
 }
 
@@ -49,35 +49,35 @@ impl Archive {
     }
 
     /// Adds a file at the end, or notes that the last one has grown.
-    pub(super) fn put(&mut self, file: ArchiveFile, now: Moment) {
-        let shorter = self.files.pop_back_if(|(last, _)| last.after == file.after);
-        self.bytes = self.bytes + file.bytes - shorter.map_or(0, |(last, _)| last.bytes);
-        self.files.push_back((file, now));
+    pub(super) fn put(&mut self, file: ArchiveFile) {
+        let shorter = self.files.pop_back_if(|last| last.after == file.after);
+        self.bytes = self.bytes + file.bytes - shorter.map_or(0, |last| last.bytes);
+        self.files.push_back(file);
     }
 
     pub(super) fn pop_oldest(&mut self) -> Option<ArchiveFile> {
-        let (file, _) = self.files.pop_front()?;
+        let file = self.files.pop_front()?;
         self.bytes -= file.bytes;
         Some(file)
     }
 
-    /// The last index of the oldest file, and its time.
-    pub(super) fn oldest(&self, end: Base) -> Option<(u64, Moment)> {
-        self.files.front().map(|&(_, written)| (self.last_index(0, end), written))
+    /// The last index of the oldest file.
+    pub(super) fn end_of_oldest(&self, end: Base) -> Option<u64> {
+        (!self.files.is_empty()).then(|| self.last_index(0, end))
     }
 
     /// The file that should hold an entry, and that file's last index.
     pub(super) fn find(&self, index: u64, end: Base) -> Option<(ArchiveFile, u64)> {
-        let at = self.files.partition_point(|(file, _)| file.after.index < index).checked_sub(1)?;
-        Some((self.files[at].0, self.last_index(at, end)))
+        let at = self.files.partition_point(|file| file.after.index < index).checked_sub(1)?;
+        Some((self.files[at], self.last_index(at, end)))
     }
 
     pub(super) fn ends_with(&self, file: &ArchiveFile) -> bool {
-        self.files.back().is_some_and(|(last, _)| last.after == file.after)
+        self.files.back().is_some_and(|last| last.after == file.after)
     }
 
     fn last_index(&self, at: usize, end: Base) -> u64 {
-        self.files.get(at + 1).map_or(end, |(next, _)| next.after).index
+        self.files.get(at + 1).map_or(end, |next| next.after).index
     }
 }
 
@@ -99,14 +99,14 @@ impl Log {
             entries: VecDeque::new(),
             end_bytes: 0,
         };
-        archived.into_iter().for_each(|file| log.archive.put(file, now));
+        archived.into_iter().for_each(|file| log.archive.put(file));
         log.append(&recovered.entries, now);
         log
     }
 
     /// The last entry that is kept nowhere.
     pub(super) fn base(&self) -> Base {
-        self.archive.files.front().map_or(self.base, |(file, _)| file.after)
+        self.archive.files.front().map_or(self.base, |file| file.after)
     }
 
     /// The last entry that is not in memory.

@@ -3,20 +3,15 @@
 //! Memory holds the tail: what is not checkpointed, and the last half minute if that is small. An
 //! entry that leaves it goes to the [archive](shardwright_store::archive) if some voter still needs
 //! it, and is dropped otherwise. So with every voter up the archive is empty.
-//!
-//! A voter needs whatever follows the checkpoint that it last reported in a ping. Every voter
-//! applies that rule for itself, so a new leader has what the old one had. It also covers snapshots.
-//! A voter that is copying one reports an older checkpoint or none, so nothing more is dropped; and
-//! what was dropped before lay before every running voter's checkpoint, its source's included.
-//!
-//! For a voter that is away the log is kept within `log_keep_ms` and `log_keep_bytes`. For one that
-//! is running only the disk's room limits it, since its copy may take hours.
+//! [`shardwright_core::retention`] has the rule for what is needed.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use shardwright_core::ids::ServerId;
+use shardwright_core::retention::{Budget, Need};
 use shardwright_host::{Disk, Moment};
 use shardwright_store::archive::ArchiveFile;
 use shardwright_store::{Base, Entry, StoreError};
@@ -24,6 +19,8 @@ use shardwright_store::{Base, Entry, StoreError};
 use super::Voter;
 use super::driver::Event;
 use super::log::Log;
+use super::room::ArchiveRoom;
+use crate::context::Context;
 
 /// The tail may grow to this many times its limit for a snapshot's sake, or a slow applier's.
 pub(super) const TAIL_OVERDRAFT: u64 = 4;
@@ -49,38 +46,22 @@ pub(super) struct Archived {
 
 /// What the other voters need of this one's log, and what it can afford.
 struct Demand {
-    /// The oldest checkpoint of any other voter, and of those that are running.
-    of_all: u64,
-    of_running: u64,
-    /// The most that the archive may take for voters that are away, and for any.
-    keep_bytes: u64,
-    room_bytes: u64,
-    keep: Duration,
+    needs: Vec<Need>,
+    budget: Budget,
 }
 
 impl Demand {
-    fn of(voter: &Voter) -> Demand {
-        let (settings, (of_all, of_running)) =
-            (&voter.context.settings, voter.context.peers.oldest_checkpoints());
-        Demand {
-            of_all,
-            of_running,
-            keep_bytes: settings.log_keep_bytes.saturating_sub(settings.log_tail_bytes()),
-            room_bytes: voter.archive_room_bytes(),
-            keep: Duration::from_millis(settings.log_keep_ms),
-        }
-    }
-
-    /// Whether to keep the entries up to `last`, which are this old, in an archive of this size.
-    fn wants(&self, last: u64, age: Duration, archive_bytes: u64) -> bool {
-        let is_within_limits = age < self.keep && archive_bytes < self.keep_bytes;
-        archive_bytes < self.room_bytes
-            && (last > self.of_running || last > self.of_all && is_within_limits)
+    /// Whether to keep the entries up to `last`, in an archive of this size.
+    fn wants(&self, log: &Log, last: u64, archive_bytes: u64) -> bool {
+        let base = log.base().index;
+        self.needs.iter().any(|&need| self.budget.keeps(need, base, last, archive_bytes))
     }
 }
 
 #[derive(Default)]
 pub(super) struct Retention {
+    /// Since when each voter that is away has been away, as far as this run has seen.
+    away_since: BTreeMap<ServerId, Moment>,
     /// Files that the log has given up, and that are still on the disk.
     unwanted: VecDeque<ArchiveFile>,
     /// The file that this run last wrote. No other is added to, since its end may be torn.
@@ -100,11 +81,12 @@ impl Retention {
         log: &mut Log,
         expendable: u64,
     ) -> Option<Base> {
-        let (demand, now) = (Demand::of(voter), voter.context.host.now());
-        while let Some((last, written)) = log.archive.oldest(log.tail_base())
-            && !demand.wants(last, now.saturating_sub(written), log.archive.bytes())
+        let now = voter.context.host.now();
+        let demand = self.demand(voter, log, now);
+        while let Some(last) = log.archive.end_of_oldest(log.tail_base())
+            && !demand.wants(log, last, log.archive.bytes())
         {
-            if last > demand.of_all {
+            if demand.needs.iter().any(|need| need.checkpointed < last) {
                 tracing::debug!("gave up archived entries that a voter may still need");
             }
             self.unwanted.extend(log.archive.pop_oldest());
@@ -112,7 +94,7 @@ impl Retention {
         let due = self.due(voter, log, &demand, expendable, now);
         let (mut dropped, mut stored) = (None, None);
         match due {
-            Some(due) if demand.wants(due.index, Duration::ZERO, 0) => stored = Some(due),
+            Some(due) if demand.wants(log, due.index, 0) => stored = Some(due),
             Some(due) => {
                 self.forget_archive(log);
                 log.drop_through(due);
@@ -121,10 +103,34 @@ impl Retention {
             None => {}
         }
         if !self.is_busy && (stored.is_some() || !self.unwanted.is_empty()) {
-            self.begin_job(voter, log, stored, &demand);
+            self.begin_job(voter, log, stored, demand.budget);
         }
         self.report(voter, log);
         dropped
+    }
+
+    fn demand(&mut self, voter: &Voter, log: &Log, now: Moment) -> Demand {
+        let Context { seat, peers, settings, .. } = &*voter.context;
+        let need = |peer| {
+            // One that has not been heard since this server started may need all that there is.
+            let (checkpointed, is_running) =
+                peers.checkpoint_of(peer).unwrap_or((log.base().index, false));
+            if is_running {
+                self.away_since.remove(&peer);
+                return Need { checkpointed, away: None };
+            }
+            let since = *self.away_since.entry(peer).or_insert(now);
+            Need { checkpointed, away: Some(now.saturating_sub(since)) }
+        };
+        let ArchiveRoom { room_bytes, cheap_bytes } = voter.archive_room();
+        let budget = Budget {
+            room_bytes,
+            keep_bytes: settings.log_keep_bytes - settings.log_tail_bytes(),
+            cheap_bytes,
+            grace: Duration::from_millis(settings.log_grace_ms),
+            keep: Duration::from_millis(settings.log_keep_ms),
+        };
+        Demand { needs: seat.peers().map(need).collect(), budget }
     }
 
     /// The last entry that should leave the tail now.
@@ -143,10 +149,11 @@ impl Retention {
         // Whoever leads next must have all that a follower which kept pace may lack.
         let mut least_bytes = if voter.is_cramped() { 2 * limits.backlog_bytes() } else { 0 };
         // With no room for an archive, the tail is all that can follow a snapshot.
-        if demand.room_bytes == 0 && demand.of_running < log.base().index {
+        let is_copying = |need: &Need| need.away.is_none() && need.checkpointed < log.base().index;
+        if demand.budget.room_bytes == 0 && demand.needs.iter().any(is_copying) {
             least_bytes = least_bytes.max(limits.log_bytes * (TAIL_OVERDRAFT - 1));
         }
-        let age = TAIL_AGE.min(demand.keep);
+        let age = TAIL_AGE.min(demand.budget.keep);
         log.last_of_oldest(|index, arrived, bytes| {
             index <= expendable
                 && (now >= arrived + age || bytes > limits.log_bytes)
@@ -154,13 +161,13 @@ impl Retention {
         })
     }
 
-    fn begin_job(&mut self, voter: &Arc<Voter>, log: &Log, last: Option<Base>, demand: &Demand) {
+    fn begin_job(&mut self, voter: &Arc<Voter>, log: &Log, last: Option<Base>, budget: Budget) {
         let count = self.unwanted.len().min(REMOVALS_PER_JOB);
         let unwanted: Vec<_> = self.unwanted.drain(..count).collect();
         let after = log.tail_base();
         let last = last.unwrap_or(after);
         let entries: Vec<_> = log.between(after.index, last.index).cloned().collect();
-        let most_bytes = demand.room_bytes.min(demand.keep_bytes.max(voter.limits().log_bytes));
+        let most_bytes = budget.room_bytes.min(budget.keep_bytes.max(voter.limits().log_bytes));
         let file_bytes = (most_bytes / FILES_PER_ARCHIVE).min(MAX_FILE_BYTES);
         let open = self.open.filter(|open| open.bytes < file_bytes && log.archive.ends_with(open));
         (self.is_busy, self.is_storing) = (true, !entries.is_empty());
@@ -183,12 +190,7 @@ impl Retention {
     }
 
     /// Takes the outcome of a job. Returns the tail's new base, if it has one.
-    pub(super) fn finish_job(
-        &mut self,
-        voter: &Voter,
-        log: &mut Log,
-        job: Archived,
-    ) -> Option<Base> {
+    pub(super) fn finish_job(&mut self, log: &mut Log, job: Archived) -> Option<Base> {
         self.is_busy = false;
         if !std::mem::take(&mut self.is_storing) {
             return None;
@@ -202,12 +204,15 @@ impl Retention {
         if is_current && is_attached && job.outcome.is_ok() {
             tracing::debug!("archived entries for a voter that lacks them");
             self.open = job.files.last().copied();
-            job.files.into_iter().for_each(|file| log.archive.put(file, voter.context.host.now()));
+            job.files.into_iter().for_each(|file| log.archive.put(file));
         } else {
             self.forget_archive(log);
             self.unwanted.extend(job.files);
         }
-        is_current.then(|| log.drop_through(job.last)).map(|()| job.last)
+        if is_current {
+            log.drop_through(job.last);
+        }
+        is_current.then_some(job.last)
     }
 
     /// Gives up the whole archive, because the log will no longer follow on from it.
@@ -247,21 +252,4 @@ fn store(
         after = Base { index: after.index + run.len() as u64, term };
     }
     Ok(())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_running_voter_is_limited_only_by_room_and_an_absent_one_by_time_and_bytes_too() {
-        let (young, old) = (Duration::ZERO, Duration::from_secs(60));
-        let demand =
-            Demand { of_all: 10, of_running: 20, keep_bytes: 100, room_bytes: 1000, keep: old };
-        assert!(!demand.wants(10, young, 0), "everyone has it");
-        assert!(demand.wants(11, young, 99));
-        assert!(!demand.wants(20, old, 0) && !demand.wants(20, young, 100));
-        assert!(demand.wants(21, old, 999));
-        assert!(!demand.wants(21, young, 1000));
-    }
 }

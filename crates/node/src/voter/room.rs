@@ -19,7 +19,7 @@
 //! writes a vote and an entry. The second half of the ballast is kept for that.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use shardwright_api::RoomFor;
@@ -43,6 +43,10 @@ const LOG_DIVISOR: u64 = 64;
 /// has given way before room is scarce.
 const ARCHIVE_DIVISOR: u64 = 4;
 const RESERVES_BESIDE_ARCHIVE: u64 = 3;
+/// An archive is cheap if all voters' together take this part of the live bytes, or if it is smaller
+/// than the index, or than this part of the log in memory.
+const CHEAP_LIVE_DIVISOR: u64 = 16;
+const CHEAP_TAIL_DIVISOR: u64 = 4;
 /// A smaller file system is taken to have this size, so that no limit falls to nothing.
 const LEAST_DISK_BYTES: u64 = 256 << 10;
 /// While room is scarce, a checkpoint is due when the log has grown by this part of the reserve.
@@ -113,6 +117,15 @@ impl Limits {
     }
 }
 
+/// What the archive of old Raft entries may take.
+#[derive(Clone, Copy)]
+pub(super) struct ArchiveRoom {
+    /// As far as the disk goes.
+    pub(super) room_bytes: u64,
+    /// Up to this size it hardly adds to what the cluster takes for each live byte.
+    pub(super) cheap_bytes: u64,
+}
+
 /// The last measurements of room.
 pub(super) struct Gauge {
     limits: Watch<Limits>,
@@ -120,7 +133,7 @@ pub(super) struct Gauge {
     majority: Watch<Room>,
     /// Whether the log may grow no further without a checkpoint.
     needs_checkpoint: AtomicBool,
-    archive_room_bytes: AtomicU64,
+    archive: Watch<ArchiveRoom>,
 }
 
 impl Gauge {
@@ -130,7 +143,7 @@ impl Gauge {
             own: Watch::new(IndexRoom::default()),
             majority: Watch::new(Room::Plenty),
             needs_checkpoint: AtomicBool::new(false),
-            archive_room_bytes: AtomicU64::new(u64::MAX),
+            archive: Watch::new(ArchiveRoom { room_bytes: u64::MAX, cheap_bytes: u64::MAX }),
         }
     }
 }
@@ -166,9 +179,13 @@ impl Voter {
         self.gauge.majority.get()
     }
 
-    /// The most that the archive may take.
-    pub(super) fn archive_room_bytes(&self) -> u64 {
-        self.gauge.archive_room_bytes.load(Ordering::Relaxed)
+    pub(super) fn archive_room(&self) -> ArchiveRoom {
+        self.gauge.archive.get()
+    }
+
+    /// Whether the archive is no longer cheap. The excess goes when the grace period ends.
+    pub(crate) fn has_excess_archive(&self) -> bool {
+        self.archive_bytes() > self.archive_room().cheap_bytes
     }
 
     /// Whether room is scarce, for this server or for most.
@@ -219,15 +236,26 @@ impl Voter {
                 limits.room(space.free_bytes, ballast_bytes, self.index.stored_bytes())
             }
         };
-        let archive_room_bytes = (space.free_bytes.saturating_add(self.archive_bytes()))
-            .saturating_sub(limits.reserve_bytes * RESERVES_BESIDE_ARCHIVE)
-            .min(if room == Room::None { 0 } else { space.total_bytes / ARCHIVE_DIVISOR });
-        self.gauge.archive_room_bytes.store(archive_room_bytes, Ordering::Relaxed);
+        self.measure_archive_room(space, room);
         let has_reserve = space.free_bytes > limits.reserve_bytes / 4;
         self.gauge.own.update(|own| {
             own.room = room;
             own.has_reserve = has_reserve;
         });
+    }
+
+    fn measure_archive_room(&self, space: Space, room: Room) {
+        let limits = self.limits();
+        let room_bytes = (space.free_bytes.saturating_add(self.archive_bytes()))
+            .saturating_sub(limits.reserve_bytes * RESERVES_BESIDE_ARCHIVE)
+            .min(if room == Room::None { 0 } else { space.total_bytes / ARCHIVE_DIVISOR });
+        let sizes = self.state().head.sizes();
+        let live_bytes = sizes.values().map(|size| size.live_bytes).fold(0, u64::saturating_add);
+        let voters = self.context.seat.shape.servers() as u64;
+        let cheap_bytes = (live_bytes / voters / CHEAP_LIVE_DIVISOR)
+            .max(self.index.stored_bytes())
+            .max(limits.log_bytes / CHEAP_TAIL_DIVISOR);
+        self.gauge.archive.set(ArchiveRoom { room_bytes, cheap_bytes });
     }
 
     /// Makes the ballast whole, unless that would take room which the log is about to need.

@@ -2,6 +2,7 @@
 //! as the servers change; a story does not.
 
 mod admission;
+mod catching_up;
 mod downloads;
 mod expiry;
 mod found_disks;

@@ -1,0 +1,81 @@
+//! Which old Raft entries a voter keeps for the others.
+//!
+//! A voter needs whatever follows the checkpoint that it last reported. Every voter applies that rule
+//! for itself, so a new leader has what the old one had. The rule also covers snapshots. A voter that
+//! is copying one reports an older checkpoint or none, so nothing more is dropped; and what was dropped
+//! before lay before every running voter's checkpoint, including that of the copy's source.
+//!
+//! | the voter that needs the entries | they are kept while the archive is smaller than |
+//! |---|---|
+//! | is running | the room on the disk, since a copy may take hours |
+//! | has been away for less than the grace period | that, and a fixed limit |
+//! | has been away for longer, up to a limit | both, and an amount that is cheap beside the data |
+
+use std::time::Duration;
+
+/// What another voter needs of the log.
+#[derive(Clone, Copy, Debug)]
+pub struct Need {
+    /// Its last checkpoint. It needs the entries that follow.
+    pub checkpointed: u64,
+    /// For how long it has been unable to catch up, or `None` if it is running.
+    pub away: Option<Duration>,
+}
+
+/// What a voter can afford. See the module's table.
+#[derive(Clone, Copy, Debug)]
+pub struct Budget {
+    /// The room on the disk.
+    pub room_bytes: u64,
+    /// The most to keep for voters that are away.
+    pub keep_bytes: u64,
+    /// The most to keep for those that have been away for longer than `grace`.
+    pub cheap_bytes: u64,
+    /// The grace period.
+    pub grace: Duration,
+    /// Nothing is kept for a voter that has been away for this long.
+    pub keep: Duration,
+}
+
+impl Budget {
+    /// Whether to keep the entries up to `last` for a voter, in an archive of this size. `base` is the
+    /// last entry that is gone already.
+    pub fn keeps(&self, need: Need, base: u64, last: u64, archive_bytes: u64) -> bool {
+        let most_bytes = match need.away {
+            None => u64::MAX,
+            Some(away) if away >= self.keep => 0,
+            // Even if it needs a snapshot: it may be restarting in the middle of a copy.
+            Some(away) if away < self.grace => self.keep_bytes,
+            Some(_) if need.checkpointed < base => 0,
+            Some(_) => self.keep_bytes.min(self.cheap_bytes),
+        };
+        last > need.checkpointed && archive_bytes < most_bytes.min(self.room_bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const BUDGET: Budget = Budget {
+        room_bytes: 1000,
+        keep_bytes: 100,
+        cheap_bytes: 10,
+        grace: Duration::from_secs(60),
+        keep: Duration::from_secs(3600),
+    };
+
+    /// The size of the archive at which entries 21 to 30 are given up.
+    fn limit_bytes(checkpointed: u64, away_s: Option<u64>) -> u64 {
+        let need = Need { checkpointed, away: away_s.map(Duration::from_secs) };
+        (0..).find(|&bytes| !BUDGET.keeps(need, 20, 30, bytes)).unwrap()
+    }
+
+    #[test]
+    fn the_longer_a_voter_is_away_the_less_is_kept_for_it() {
+        let aways = [None, Some(59), Some(60), Some(3599), Some(3600)];
+        assert_eq!(aways.map(|away| limit_bytes(20, away)), [1000, 100, 10, 10, 0]);
+        assert_eq!(aways.map(|away| limit_bytes(30, away)), [0; 5], "it has the entries");
+        assert_eq!(aways.map(|away| limit_bytes(0, away)), [1000, 100, 0, 0, 0], "it needs a copy");
+    }
+}

@@ -1,0 +1,117 @@
+//! A voter misses many times the log that the others keep in memory, and catches up under load.
+
+use anyhow::ensure;
+use futures::{StreamExt, stream};
+use shardwright_client::{LogQuery, NodeState};
+
+use crate::harness::{BUCKET, Cluster, KIB, Load, MIB, UNCACHED, eventually, files, long_key};
+
+const SHORT_TAIL: [(&str, usize); 2] =
+    [("log_memory_bytes", 64 * KIB), ("checkpoint_bytes", 32 * KIB)];
+const SNAPSHOT: &str = "installed a snapshot";
+
+async fn with_short_tail(servers: usize) -> Cluster {
+    Cluster::tuned(servers, &[&SHORT_TAIL[..], &UNCACHED].concat()).await
+}
+
+/// Puts about 8 MB through the Raft log, and returns the position that the order has reached.
+async fn lengthen_log(cluster: &Cluster) -> u64 {
+    let client = cluster.client();
+    let delete = async |_| _ = client.delete(BUCKET, &long_key(1000)).await.unwrap();
+    stream::iter(0..8000).for_each_concurrent(64, delete).await;
+    client.status().await.unwrap().position
+}
+
+fn archive_bytes(cluster: &Cluster, id: usize) -> u64 {
+    files::allocated_bytes(&cluster.data_dir(id).join("archive"))
+}
+
+/// Every server recovers and lets go of its archive, and the late one has all that the others have.
+async fn conclude(mut cluster: Cluster, mut load: Load, late: usize, snapshots: usize) {
+    cluster.recovered().await;
+    load.advance(200).await;
+    let values = load.finish().await;
+    let status = cluster.settled().await;
+    assert!(status.nodes.iter().all(|node| node.incarnation == 1), "{status:#?}");
+    assert_eq!(cluster.log(late).matches(SNAPSHOT).count(), snapshots);
+    eventually("the archives to go", async || {
+        let archive = |id| files::under(&cluster.data_dir(id).join("archive"));
+        let left: Vec<_> = cluster.all().into_iter().flat_map(archive).collect();
+        ensure!(left.is_empty(), "{left:?} are left");
+        Ok(())
+    })
+    .await;
+
+    let everything = LogQuery { limit: Some(usize::MAX), ..LogQuery::from(1) };
+    let log = cluster.at(cluster.all_but(&[late])[0]).read_log(everything).await.unwrap();
+    cluster.depend_on(&[late]);
+    cluster.serving().await;
+    assert!(cluster.at(late).read_log(everything).await.unwrap()[..log.len()] == log);
+    values.check(&cluster.at(late)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_paused_voter_catches_up_from_the_disk_of_a_leader_that_has_restarted() {
+    let mut cluster = with_short_tail(3).await;
+    let load = Load::start(&cluster).await;
+    let late = cluster.leader_and_others(2).await[1];
+    cluster.pause(&[late]);
+    lengthen_log(&cluster).await;
+    let others = cluster.running();
+    assert!(others.iter().all(|&id| archive_bytes(&cluster, id) > 4 * MIB as u64));
+    cluster.kill(&others);
+    cluster.start(&others);
+    cluster.resume(&[late]);
+    conclude(cluster, load, late, 0).await;
+}
+
+/// The late voter's log is held up halfway, so that the test does not depend on its speed.
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_voter_is_recovering_until_it_has_caught_up_though_the_leader_dies_halfway() {
+    use crate::faults::stall::{Disks, RAFT_LOG};
+
+    let mut cluster = with_short_tail(5).await;
+    let disks = Disks::new(&cluster).await;
+    let late = cluster.leader_and_others(2).await[1];
+    cluster.settled().await;
+    cluster.kill(&[late]);
+    let end = lengthen_log(&cluster).await;
+    disks.start(&mut cluster, &[late]);
+    let client = cluster.at(late);
+    while !client.status().await.is_ok_and(|status| status.position > end / 10) {
+        tokio::task::yield_now().await;
+    }
+    let stall = disks.stall(&[late], RAFT_LOG);
+
+    // It has missed no share, so only its lag can keep it from being up.
+    let leader = cluster.leader().await;
+    let is_counted_out = |status: &shardwright_client::Status| {
+        status.nodes[late].state == NodeState::Recovering && status.spare_failures == 1
+    };
+    cluster.until(leader, "the voter to count as recovering", is_counted_out).await;
+    let mut load = Load::start(&cluster).await;
+    cluster.kill(&[leader]);
+    load.advance(100).await;
+    assert!(client.status().await.unwrap().position < end, "it was not halfway");
+    drop(stall);
+    cluster.until(late, "the voter to catch up", |status| status.position >= end).await;
+    cluster.start(&[leader]);
+    conclude(cluster, load, late, 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn rot_in_the_archives_costs_one_snapshot() {
+    let mut cluster = with_short_tail(3).await;
+    let load = Load::start(&cluster).await;
+    let late = cluster.leader_and_others(2).await[1];
+    cluster.kill(&[late]);
+    lengthen_log(&cluster).await;
+    for id in cluster.running() {
+        let archive = files::under(&cluster.data_dir(id).join("archive"));
+        let largest = archive.iter().max_by_key(|file| files::len(file)).unwrap();
+        files::flip(largest, [files::len(largest) / 2]);
+    }
+    cluster.start(&[late]);
+    conclude(cluster, load, late, 1).await;
+}
