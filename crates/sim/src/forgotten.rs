@@ -74,13 +74,17 @@ impl Cluster {
 
     fn owe(&self, id: usize, log: LogDebt) {
         self.own_status(id);
+        // A server that has just rejoined does not report its new incarnation until it has started.
+        let incarnation = RaftLog::open(self.disk(id).copy().shared(), owner(id))
+            .map_or(0, |(log, _)| log.incarnation().0);
         let mut server = self.server(id);
+        let incarnation = incarnation.max(server.incarnation);
         let log = match server.forgotten.map(|earlier| earlier.log) {
             None | Some(LogDebt::Nothing) => log,
             Some(earlier) if log == LogDebt::Nothing => earlier,
             Some(_) => LogDebt::Unknown,
         };
-        server.forgotten = Some(Forgotten { incarnation: server.incarnation, log });
+        server.forgotten = Some(Forgotten { incarnation, log });
     }
 
     /// Whether a server may go back on a vote or an acknowledgement without knowing it.

@@ -80,7 +80,7 @@ async fn archives_are_emptied(cluster: &Arc<Cluster>) {
 
 #[test]
 fn after_five_minutes_a_voter_needs_no_snapshot_though_all_restart_and_its_leader_dies() {
-    tell(5, short_tail(), |cluster| async move {
+    tell(3, short_tail(), |cluster| async move {
         let (late, _) = leave_behind(&cluster, 300).await;
         let others = || cluster.ids().filter(|&id| id != late);
         others().for_each(|id| cluster.stop(id, End::PowerCut));
@@ -91,7 +91,7 @@ fn after_five_minutes_a_voter_needs_no_snapshot_though_all_restart_and_its_leade
 
         let leader = cluster.leader().expect("a leader");
         cluster.stop(leader, End::Kill);
-        catch_up(&cluster, late, others().find(|&id| id != leader).expect("five servers")).await;
+        catch_up(&cluster, late, others().find(|&id| id != leader).expect("a third server")).await;
         cluster.start(leader);
         archives_are_emptied(&cluster).await;
         assert_eq!(counted(SNAPSHOTS), 0);
