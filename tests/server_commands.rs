@@ -15,6 +15,7 @@ use std::time::{Duration, Instant};
 use rustix::process::{Pid, Signal, kill_process};
 use shardwright_client::{
     Client, ClusterFile, Config, CredentialKind, Grant, NewCredential, Phase, Right, SingleClient,
+    Status,
 };
 use tempfile::TempDir;
 use tokio::time::sleep;
@@ -251,7 +252,6 @@ async fn up_gains_and_loses_sets_and_remembers_which() {
     assert_eq!(ids(&grown), [0, 1, 2, 3, 4, 5, 6, 7, 8]);
     let added = server(&grown, 7).append("added".as_bytes().to_vec()).await.unwrap();
 
-    site.fails("cluster drain 0 --dir c", "FirstSet");
     site.fails("cluster drain 9 --dir c", "NoSuchSet");
     site.succeeds("cluster drain 2 --cancel --dir c");
     site.succeeds("cluster drain 1 --dir c");
@@ -268,11 +268,45 @@ async fn up_gains_and_loses_sets_and_remembers_which() {
     // Nobody follows this drain, so `cluster up` must notice its end for itself.
     site.succeeds("cluster drain 2 --no-wait --dir c");
     until(async || ids(&site.cluster_file()) == [0, 1, 2]).await;
+    site.fails("cluster drain 0 --dir c", "LastSet");
     site.succeeds("cluster add-set --dir c");
     let last = site.cluster_file();
     assert_eq!(ids(&last), [0, 1, 2, 9, 10, 11]);
     assert_eq!(server(&last, 5).value_at(moved).await.unwrap(), "moved");
     assert_eq!(server(&last, 5).value_at(added).await.unwrap(), "added");
+}
+
+#[tokio::test]
+async fn dedicated_voters_hold_no_values_until_told_to_and_can_be_drained_again() {
+    let site = Site::new();
+    site.fails("cluster up --dir c --nodes 3 --dedicated-voters", "needs a second set");
+    let (up, cluster) = site.up_with("--nodes 3 --sets 2 --port PORT --dedicated-voters").await;
+    let voter = server(&cluster, 1);
+    let shows = async |phase, live_bytes: [u64; 2]| {
+        let is_so = |status: Status| {
+            status.settled
+                && status.sets[0].phase == phase
+                && status.sets.iter().map(|set| set.live_bytes).eq(live_bytes)
+                && status.index.is_some_and(|index| index.server < 3 && index.free_bytes > 0)
+        };
+        until(async || voter.status().await.is_ok_and(is_so)).await;
+    };
+    voter.append("guest".as_bytes().to_vec()).await.unwrap();
+    shows(Phase::Voting, [0, 5]).await;
+    site.fails("cluster drain 1 --dir c", "LastSet");
+
+    // The option does not overrule the operator when the cluster is resumed.
+    site.succeeds("cluster drain 0 --cancel --dir c");
+    assert!(up.stop(Signal::INT).success());
+    let (_up, _) = site.up_with("--nodes 3 --sets 2 --port PORT --dedicated-voters").await;
+    shows(Phase::Active, [0, 5]).await;
+    let resident = voter.append("resident".as_bytes().to_vec()).await.unwrap();
+    shows(Phase::Active, [8, 5]).await;
+
+    site.succeeds("cluster drain 0 --dir c");
+    shows(Phase::Voting, [0, 13]).await;
+    assert_eq!(ids(&site.cluster_file()), [0, 1, 2, 3, 4, 5]);
+    assert_eq!(voter.value_at(resident).await.unwrap(), "resident");
 }
 
 /// After the first move the catalog's addresses count for more than the configured ones.

@@ -115,6 +115,22 @@ tests:
               runbook: docs/operations.md#a-disk-is-lost
       - {alertname: ShardwrightDiskLost, eval_time: 90m}
 
+  - name: an index will be full within a month, and another only seemed so after a restart
+    interval: 5m
+    input_series:
+      - {series: 'shardwright_index_room_seconds{job="shardwright", set="0", server="1"}', values: 600x12 9000000x120}
+      - {series: 'shardwright_index_room_seconds{job="shardwright", set="0", server="2"}', values: 3000000x59 1728000x72}
+    alert_rule_test:
+      - {alertname: ShardwrightVotersFillingUp, eval_time: 1h}
+      - {alertname: ShardwrightVotersFillingUp, eval_time: 7h}
+      - alertname: ShardwrightVotersFillingUp
+        eval_time: 9h
+        exp_alerts:
+          - exp_labels: {job: shardwright, severity: ticket}
+            exp_annotations:
+              summary: "At the recent rate, a voter has no room for keys in 20d 0h 0m 0s."
+              runbook: docs/operations.md#the-voters-are-filling-up
+
   - name: the voters fill, and one waits for room
     interval: 1m
     input_series:

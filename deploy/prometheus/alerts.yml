@@ -84,6 +84,15 @@ groups:
           summary: "Set {{ $labels.set }} has servers that refuse new shares: {{ $value }}."
           runbook: docs/operations.md#a-disk-is-full
 
+      - alert: ShardwrightVotersFillingUp
+        # A server that has just started knows only the last minutes, so the outlook must last.
+        expr: min by (job) (shardwright_index_room_seconds) < 30 * 86400
+        for: 3h
+        labels: {severity: ticket}
+        annotations:
+          summary: "At the recent rate, a voter has no room for keys in {{ $value | humanizeDuration }}."
+          runbook: docs/operations.md#the-voters-are-filling-up
+
       - alert: ShardwrightVotersFull
         # Compaction makes a little room now and then, so the refusals come and go at first.
         expr: max by (job, writes) (avg_over_time(shardwright_voters_refusing[5m])) > 0.2

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::Args;
-use shardwright_client::{Flow, NodeState, NodeStatus, Phase, SetStatus, SnapshotProgress};
+use shardwright_client::{
+    Flow, IndexSpace, NodeState, NodeStatus, Phase, SetStatus, SnapshotProgress,
+};
 
 use super::connect::Connect;
 use super::survey::survey;
@@ -173,6 +175,7 @@ impl Overview<'_> {
         let notes = join([
             (set.id == 0, "votes".to_owned()),
             (set.phase == Phase::Draining, "draining".to_owned()),
+            (set.phase == Phase::Voting, "holds no values".to_owned()),
             (full > 0, format!("{full} full")),
         ]);
         let [live, disk, repair, prune] = [
@@ -218,6 +221,18 @@ fn copying(SnapshotProgress { source, copied_bytes, total_bytes }: SnapshotProgr
     format!("has copied {copied} of {total} of index from server {source}")
 }
 
+fn index(space: &IndexSpace) -> String {
+    let outlook = match space.seconds_left {
+        None => "not growing".to_owned(),
+        Some(s @ ..7200) => format!("full in {} min at the recent rate", s / 60),
+        Some(s @ ..172_800) => format!("full in {} h at the recent rate", s / 3600),
+        Some(s @ ..63_072_000) => format!("full in {} days at the recent rate", s / 86_400),
+        Some(s) => format!("full in {} years at the recent rate", s / 31_536_000),
+    };
+    let (size, free) = (bytes(space.bytes), bytes(space.free_bytes));
+    format!("{size}, with room for {free} more on server {}: {outlook}", space.server)
+}
+
 fn is_unwell(node: &NodeStatus) -> bool {
     node.state != NodeState::Up
         || node.full
@@ -250,6 +265,7 @@ impl fmt::Display for Overview<'_> {
         writeln!(f, "leader    {leader}")?;
         writeln!(f, "position  {}", self.status.position)?;
         writeln!(f, "disk      {}", self.disk())?;
+        self.status.index.iter().try_for_each(|space| writeln!(f, "index     {}", index(space)))?;
         writeln!(f, "upkeep    {}", self.backlog())?;
         writeln!(f, "writes    {}", self.flow(&self.status.traffic.writes))?;
         writeln!(f, "reads     {}", self.flow(&self.status.traffic.reads))?;
@@ -280,6 +296,8 @@ mod tests {
         let mut status =
             shardwright_client::Status { leader, live_bytes, nodes, ..Default::default() };
         (status.spare_failures, status.traffic.seconds) = (-1, 10);
+        let (bytes, free_bytes, seconds_left) = (3_000_000, 8_000_000_000, Some(40 * 86_400));
+        status.index = Some(IndexSpace { server: 1, bytes, free_bytes, seconds_left });
         let (p50_us, p99_us) = (Some(12_340), Some(80_000));
         status.traffic.writes =
             Flow { requests: 25, bytes: 50_000_000, failures: 3, p50_us, p99_us };
@@ -294,6 +312,7 @@ safety    too many servers have failed
 leader    server 0
 position  0
 disk      1.5 GB for 1.0 GB live: 1.50x (full copies would be 3x)
+index     3.0 MB, with room for 8.0 GB more on server 1: full in 40 days at the recent rate
 upkeep    settling: 2.0 MB to repair (about 4 s), 0 B to prune
 writes    5.0 MB/s, 2.5 a second, p50 12.3 ms, p99 80.0 ms, 3 failed in 10 s
 reads     none

@@ -69,8 +69,8 @@ pub enum Refusal {
     IdempotencyMismatch,
     #[error("the set does not exist, or has been removed")]
     NoSuchSet,
-    #[error("the first set keeps the order, so it cannot be drained")]
-    FirstSet,
+    #[error("no other set takes values, so this one cannot be drained")]
+    LastSet,
     #[error("there is no key or token with that id")]
     NoSuchCredential,
     #[error("that is the last admin key: create another first")]

@@ -29,7 +29,9 @@ pub use multipart::{
     UploadListing, UploadsRequest,
 };
 pub use read::{Bucket, Download, Info, Line, ListRequest, Listing, LogRequest, Name, Op, Span};
-pub use status::{NodeState, NodeStatus, Phase, RoomFor, SetStatus, SnapshotProgress, Status};
+pub use status::{
+    IndexSpace, NodeState, NodeStatus, Phase, RoomFor, SetStatus, SnapshotProgress, Status,
+};
 pub use traffic::{Dial, Flow, Meter, Tally, Traffic};
 
 /// The store, as seen through one server.

@@ -23,6 +23,9 @@ pub struct Status {
     pub refusing: Option<String>,
     /// The fewest [`SetStatus::spare_failures`] of any set.
     pub spare_failures: i16,
+    /// The room of the running voter whose index will fill first, or else that has the least.
+    #[serde(default)]
+    pub index: Option<IndexSpace>,
     /// What the servers that are running have answered lately.
     pub traffic: Traffic,
     /// The sets, by id.
@@ -62,6 +65,10 @@ pub enum Phase {
     Draining,
     /// It was emptied, and its servers have stopped. Its id is never used again.
     Removed,
+    /// It is the first set, and has been drained: its servers keep only the order and the index.
+    /// Only the status says this. The catalog keeps the set `Draining`, so that a pack which
+    /// commits there late is moved too.
+    Voting,
 }
 
 /// The state of one server. For one that is down, the figures are the last that were heard.
@@ -86,6 +93,9 @@ pub struct NodeStatus {
     /// It is a voter, and has no room for more keys.
     #[serde(default)]
     pub index_full: bool,
+    /// Its room for the index, if it is a voter.
+    #[serde(default)]
+    pub index: Option<IndexSpace>,
     /// What it cannot do until its disk has more room, if anything.
     pub waits_for_room: Option<RoomFor>,
     /// How far it has got with a snapshot, if it is copying one.
@@ -123,6 +133,20 @@ pub struct SnapshotProgress {
     pub copied_bytes: u64,
     /// The size of the checkpoint.
     pub total_bytes: u64,
+}
+
+/// One voter's room for the index.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IndexSpace {
+    /// The voter's id.
+    pub server: u16,
+    /// The size of its index.
+    pub bytes: u64,
+    /// How much more its disk takes before it has no room for keys.
+    pub free_bytes: u64,
+    /// How long that lasts at the rate of the last day, or since the server started. There is no
+    /// figure if the index is not growing.
+    pub seconds_left: Option<u64>,
 }
 
 /// Whether a server can be counted on.

@@ -42,9 +42,9 @@ mod sign;
 mod trust;
 
 pub use shardwright_api::{
-    CredentialKind, Flow, Grant, IssuedCredential, ListedCredential, NewCredential, NodeState,
-    NodeStatus, Phase, Position, Right, RoomFor, SetStatus, SnapshotProgress, Span, Status,
-    Traffic,
+    CredentialKind, Flow, Grant, IndexSpace, IssuedCredential, ListedCredential, NewCredential,
+    NodeState, NodeStatus, Phase, Position, Right, RoomFor, SetStatus, SnapshotProgress, Span,
+    Status, Traffic,
 };
 
 pub use buckets::Expiry;

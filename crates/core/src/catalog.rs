@@ -74,6 +74,11 @@ impl Catalog {
         self.phases.iter().filter(move |&(_, &is)| is == phase).map(|(&set, _)| set)
     }
 
+    /// Whether a set is to be removed once it is empty. The first never is, since it votes.
+    pub fn is_leaving(&self, set: SetId) -> bool {
+        set != SetId::FIRST && self.is(set, Phase::Draining)
+    }
+
     /// Whether a set is in a phase.
     pub fn is(&self, set: SetId, phase: Phase) -> bool {
         self.phases.get(&set) == Some(&phase)

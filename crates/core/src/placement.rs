@@ -30,7 +30,7 @@ impl Fitness {
     pub fn of(shape: Shape, phase: Phase, taking: usize, roomy: usize) -> Fitness {
         match phase {
             _ if taking < shape.threshold() => Fitness::Unable,
-            Phase::Draining | Phase::Removed => Fitness::Draining,
+            Phase::Draining | Phase::Removed | Phase::Voting => Fitness::Draining,
             _ if breaks_promise(shape, (shape.servers() - taking) as Level) => Fitness::Degraded,
             _ if roomy < shape.threshold() => Fitness::Tight,
             Phase::Active => Fitness::Sound,

@@ -51,6 +51,8 @@ pub enum Record {
     /// A leader's first record: a random number, which tells its entries from those of any other
     /// leader in a [`Lineage`](crate::recovery::lineage::Lineage).
     Lead(u64),
+    /// Like `Enlist`. If this is the cluster's second set, the first is drained from then on.
+    Relieve(SetId),
 }
 
 /// The writes that reached one packer together.

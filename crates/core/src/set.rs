@@ -7,13 +7,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use shardwright_api::Position;
+use shardwright_api::{Phase, Position};
 use shardwright_code::Shape;
 
 use crate::catalog::Catalog;
 use crate::flaws::Flaw;
 use crate::head::Retained;
-use crate::ids::{BatchId, COUNTER_LIMIT, Incarnation, Serial, ServerId, SessionId};
+use crate::ids::{BatchId, COUNTER_LIMIT, Incarnation, Serial, ServerId, SessionId, SetId};
 use crate::marks::{Covers, Marks};
 use crate::record::Cover;
 use crate::recovery::lineage::{Epoch, Lineage};
@@ -41,6 +41,14 @@ pub struct Size {
     pub packs: u64,
     /// The bytes of the live values in them.
     pub live_bytes: u64,
+}
+
+impl Size {
+    /// The phase that the status shows for a set of this size, given that in the catalog.
+    pub fn shown_phase(&self, set: SetId, phase: Phase) -> Phase {
+        let is_drained = set == SetId::FIRST && phase == Phase::Draining && self.packs == 0;
+        if is_drained { Phase::Voting } else { phase }
+    }
 }
 
 /// The present holder of one seat.

@@ -170,7 +170,8 @@ fn is_possible(head: &Head, shape: Shape) -> bool {
         && head.shape == shape
         && head.sets.contains_key(&SetId::FIRST)
         && head.sets.keys().eq(present.map(|(set, _)| set))
-        && !head.catalog.is(SetId::FIRST, Phase::Draining)
+        && head.catalog.sets(Phase::Active).next().is_some()
+        && head.catalog.sets(Phase::Voting).next().is_none()
         && phases.keys().all(|set| set.exists_in(shape))
         && head.sets.values().all(|set| set.is_sound(shape, head.applied))
         && head.position.max(head.last_upload) < COUNTER_LIMIT

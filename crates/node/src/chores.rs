@@ -67,6 +67,7 @@ pub(crate) async fn tidy(context: Arc<Context>, voter: Arc<Voter>) {
         let drained = head
             .catalog
             .sets(Phase::Draining)
+            .filter(|&set| head.catalog.is_leaving(set))
             .filter(|set| head.sets[set].size.packs == 0 || Flaw::RemoveUnemptied.is_planted());
         for set in lasting(&mut empty, drained, REMOVE_AFTER) {
             voter.suggest(Record::Remove(set));

@@ -75,7 +75,10 @@ impl Server {
         let rooms = up.iter().chain([&seat.me]).map(|&server| peers.report_of(server).0.room);
         let room = rooms.max().unwrap_or_default();
 
-        if self.order.excerpt().catalog.is(seat.set(), Phase::Draining) {
+        let excerpt = self.order.excerpt();
+        if excerpt.catalog.is(seat.set(), Phase::Draining) {
+            // The first set stays in this phase once it is empty, and must then count as settled.
+            self.holder.set_compaction_due(excerpt.applied, 0);
             let packs = self.holder.oldest(|pack| pack.serial % ranks == rank, RELAYED_VALUES);
             return Round { victims: fitting(packs.into_iter()), is_urgent: false };
         }

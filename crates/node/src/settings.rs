@@ -82,6 +82,9 @@ pub struct Settings {
     /// more loads the table afresh, in pages of as many rows.
     pub feed_rows: u64,
 
+    /// If this is false when the cluster's second set enlists, the first is drained from then on.
+    /// Later it has no effect: `cluster drain 0` and its `--cancel` decide.
+    pub first_set_holds_values: bool,
     /// The most that this server's shares may take. 0 means the whole file system.
     pub capacity_bytes: u64,
     /// The free space at which new values are refused. New keys may use a quarter of it, and repair
@@ -171,6 +174,7 @@ impl Default for Settings {
             foreign_contacts: 1024,
             foreign_idle_ms: 600_000,
             feed_rows: 32_768,
+            first_set_holds_values: true,
             capacity_bytes: 0,
             reserve_bytes: 1024 * MIB,
             ballast_bytes: MIB / 2,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shardwright_api::{Error, NodeState, NodeStatus, RoomFor, Status, Tally};
+use shardwright_api::{Error, IndexSpace, NodeState, NodeStatus, RoomFor, Status, Tally};
 use shardwright_code::Shape;
 use shardwright_core::ids::ServerId;
 use shardwright_core::membership::raft_id;
@@ -15,7 +15,7 @@ use crate::context::Context;
 use crate::divergence;
 use crate::lag::Lag;
 use crate::message::Room;
-use crate::monitor::{Events, WINDOW, Window};
+use crate::monitor::{Events, Growth, WINDOW, Window};
 use crate::order::Order;
 use crate::server::Server;
 use crate::space;
@@ -26,6 +26,7 @@ pub(crate) async fn report(server: Arc<Server>) {
     let (context, mut strain) = (&server.context, Strain::default());
     let (mut window, mut events) = (Window::default(), Events::default());
     let mut behind = Lag::default();
+    let mut growth = Growth::default();
     for turn in 0.. {
         let mut report = server.holder.report();
         let applied = server.order.excerpt().applied;
@@ -47,6 +48,14 @@ pub(crate) async fn report(server: Arc<Server>) {
             if !report.is_seated || is_stranded || context.peers.is_halted() {
                 (report.status.state, report.settled_at) = (NodeState::Recovering, None);
             }
+            if !report.is_seated {
+                // An index that is being copied grows at the speed of the network.
+                growth = Growth::default();
+            }
+            let (bytes, free_bytes) = voter.index_and_free_bytes();
+            growth.note(context.host.now(), bytes);
+            let (server, seconds_left) = (context.seat.me.0, growth.seconds_to_add(free_bytes));
+            report.status.index = Some(IndexSpace { server, bytes, free_bytes, seconds_left });
         }
         report.status.waits_for_room = context.room_waits.gravest();
         let lag = context.peers.round_trip().max(server.holder.disk_lag());
@@ -166,7 +175,15 @@ pub(crate) fn status(context: &Context, server: Option<&Server>) -> Status {
     }
     status.spare_failures = roll.spare_failures(context.seat.shape);
     status.traffic = roll.tally.traffic(WINDOW);
+    status.index = scarcest_index(&roll.nodes);
     Status { nodes: roll.nodes, ..status }
+}
+
+/// The room of the running voter whose index will fill first.
+pub(crate) fn scarcest_index(nodes: &[NodeStatus]) -> Option<IndexSpace> {
+    let running = nodes.iter().filter(|node| node.state != NodeState::Down);
+    let spaces = running.filter_map(|node| node.index);
+    spaces.min_by_key(|space| (space.seconds_left.unwrap_or(u64::MAX), space.free_bytes))
 }
 
 pub(crate) fn stopping() -> Error {

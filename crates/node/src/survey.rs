@@ -45,6 +45,7 @@ pub(crate) async fn survey(server: &Server) -> Status {
     let mut tally = Tally::default();
     for ((&set, &phase), roll) in excerpt.catalog.phases.iter().zip(rolls) {
         let size = sizes.get(&set).copied().unwrap_or_default();
+        let phase = size.shown_phase(set, phase);
         let problem =
             roll.as_ref().and_then(|it| it.problem(seat.shape).or_else(|| it.loss(seat.shape)));
         status.sets.push(SetStatus {
@@ -57,12 +58,13 @@ pub(crate) async fn survey(server: &Server) -> Status {
             problem,
         });
         if let Some(roll) = roll {
-            status.settled &= phase == Phase::Active && roll.is_settled_at(excerpt.applied);
+            status.settled &= phase != Phase::Draining && roll.is_settled_at(excerpt.applied);
             status.spare_failures = status.spare_failures.min(roll.spare_failures(seat.shape));
             tally = tally.plus(*roll.tally);
             status.nodes.extend(roll.nodes);
         }
     }
+    status.index = status::scarcest_index(&status.nodes);
     Status { traffic: tally.traffic(WINDOW), ..status }
 }
 

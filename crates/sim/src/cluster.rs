@@ -325,7 +325,7 @@ impl Cluster {
         let set = self.set_of(id);
         let stage = std::mem::replace(&mut self.stages.lock()[set], Stage::Removed);
         assert!(
-            stage != Stage::Kept,
+            set > 0 && stage != Stage::Kept,
             "stopped: server {id} left, but its set was not to be drained"
         );
         count("stop: removed");

@@ -45,7 +45,7 @@ impl Operator {
                     cluster.sleep(dice.millis(1..=2000 / cluster.shape.servers() as u64)).await;
                 }
             } else if dice.chance(self.drain_chance)
-                && let Some(set) = dice.try_pick(&cluster.sets()[1..])
+                && let Some(set) = dice.try_pick(&cluster.sets())
             {
                 let set = set as u16;
                 change(&cluster, dice.pick(&cluster.present()), Change::Drain { set }).await;
@@ -75,17 +75,20 @@ pub async fn change(cluster: &Cluster, server: usize, change: Change) -> bool {
     };
     let is_drain = matches!(change, Change::Drain { .. });
     say(format_args!("the operator asks s{server}: {change:?}"));
+    let was_kept = cluster.stages.lock()[usize::from(set)] == Stage::Kept;
     if is_drain {
         shift(Stage::Kept, Stage::Draining);
     }
     let answer = cluster.world.call(pid, async move { node.change(author(), change).await }).await;
     say(format_args!("the operator hears: {answer:?}"));
     match (&answer, is_drain) {
+        (Some(Ok(())), true) if set == 0 => count("operator: began to drain the first set"),
         (Some(Ok(())), true) => count("operator: began to drain a set"),
         (Some(Ok(())), false) => {
             count("operator: kept a set after all");
             shift(Stage::Draining, Stage::Kept);
         }
+        (Some(Err(Error::Refused(_))), true) if was_kept => shift(Stage::Draining, Stage::Kept),
         (Some(Err(Error::Refused(_))), _) | (_, false) => {}
         (_, true) => shift(Stage::Draining, Stage::Doubtful),
     }

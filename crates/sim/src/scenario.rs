@@ -175,6 +175,7 @@ fn settings(dice: &mut Dice) -> Settings {
         forward_from_writes: dice.pick(&[0, 0, 0, 1, 4]),
         packer_bytes_per_s: dice.pick(&[4096, 1 << 28, 1 << 28]),
         pack_bytes,
+        first_set_holds_values: dice.chance(0.85),
         pack_wait_ms: dice.pick(&[0, 15, 500]),
         dispersal_bytes: dice.pick(&[1, pack_bytes * 3, 1 << 20]),
         slack: dice.pick(&[0, 2, 2]),

@@ -75,6 +75,7 @@ fn hundreds_of_seeds_pass_and_reach_every_fault_and_recovery() {
         "fault: wiped disk",
         "fault: wiped disk, of a subscriber",
         "operator: added a set",
+        "operator: began to drain the first set",
         "operator: kept a set after all",
         "server: an acknowledgement waits for the applier",
         "server: gave up archived entries that a voter may still need",

@@ -1,4 +1,4 @@
-//! `shardwright cluster drain`: empty a set and remove it.
+//! `shardwright cluster drain`: empty a set and remove it; or, if it is the first, leave it to vote.
 //!
 //! The cluster does the work, and goes on with it if this command is stopped. The command only asks
 //! for it, watches, and at the end strikes the set from the directory.
@@ -26,7 +26,7 @@ const PATIENCE: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The set to empty and remove: any but set 0, which votes.
+    /// The set to empty and remove. Set 0 is only emptied: its servers stay, as voters.
     set: u16,
     /// Stop draining it, and let it take values again.
     #[arg(long)]
@@ -60,6 +60,10 @@ pub async fn run(Args { set, cancel, no_wait, connect }: Args) -> Result<()> {
         Err(_) if look().await.is_some_and(|it| it.phase == Phase::Removed) => {}
         Err(error) => return Err(error).with_context(|| format!("cannot drain set {set}")),
     }
+    if SetId(set) == SetId::FIRST {
+        say!("Set {set} holds no values. Its servers keep the order and the index, and must stay.");
+        return Ok(());
+    }
     if let Some(path) = connect.cluster_file_path() {
         let complaint = || format!("set {set} is removed, but {} still lists it", path.display());
         strike(&path, SetId(set)).with_context(complaint)?;
@@ -68,7 +72,7 @@ pub async fn run(Args { set, cancel, no_wait, connect }: Args) -> Result<()> {
     Ok(())
 }
 
-/// Returns when the set has been removed.
+/// Returns when the set is empty, and has been removed unless it votes.
 async fn follow(set: u16, look: impl AsyncFn() -> Option<SetStatus>) -> Result<()> {
     let bar = bar("{decimal_bytes} of {decimal_total_bytes} {msg}", 0);
     bar.set_prefix(format!("Draining set {set}"));
@@ -77,7 +81,7 @@ async fn follow(set: u16, look: impl AsyncFn() -> Option<SetStatus>) -> Result<(
         if let Some(SetStatus { phase, live_bytes, problem, .. }) = look().await {
             heard_at = Instant::now();
             match phase {
-                Phase::Removed => return Ok(()),
+                Phase::Removed | Phase::Voting => return Ok(()),
                 Phase::Draining => active_since = None,
                 Phase::Active if active_since.get_or_insert(heard_at).elapsed() < DOUBT => {}
                 Phase::Active => bail!("the drain of set {set} was cancelled"),

@@ -8,7 +8,7 @@ use shardwright_code::Shape;
 
 use super::directory::Directory;
 use super::hosts::{self, Hosts, OnHost, Placement};
-use super::overrides::Overrides;
+use super::overrides::{Birth, Overrides};
 use super::terminal::say;
 use super::{DEFAULT_NODES, configs};
 use crate::server::config::Config;
@@ -30,6 +30,8 @@ pub struct Args {
     #[command(flatten)]
     on_host: OnHost,
     #[command(flatten)]
+    birth: Birth,
+    #[command(flatten)]
     overrides: Overrides,
 }
 
@@ -47,6 +49,7 @@ pub fn run(args: Args) -> Result<()> {
     let placements = hosts::place(&hosts, shape, args.on_host.port, &[]).context("--hosts")?;
     let mut configs =
         configs::for_cluster(&placements, shape, &args.on_host.data_dir.unwrap_or_default());
+    args.birth.apply(&mut configs)?;
     configs.iter_mut().try_for_each(|config| args.overrides.apply(config))?;
 
     let dir = Directory::lock(&args.dir)?;

@@ -1,10 +1,13 @@
 //! Options that are written into every server's configuration.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use shardwright_core::ids::SetId;
 use toml::{Table, Value};
 
 use super::https;
 use crate::server::config::Config;
+
+const FIRST_SET_HOLDS_VALUES: &str = "first_set_holds_values";
 
 #[derive(clap::Args)]
 pub struct Overrides {
@@ -17,6 +20,37 @@ pub struct Overrides {
     /// Serve HTTPS only, with certificates from a new authority, which cluster.json names.
     #[arg(long)]
     pub https: bool,
+}
+
+/// What can be chosen only when a cluster is born.
+#[derive(clap::Args)]
+pub struct Birth {
+    /// Set 0 holds no values, and only keeps the order and the index. Needs a second set.
+    #[arg(long)]
+    dedicated_voters: bool,
+}
+
+impl Birth {
+    /// Applies to the configurations of all the founding servers.
+    pub fn apply(&self, configs: &mut [Config]) -> Result<()> {
+        if self.dedicated_voters {
+            let has_second_set = configs.iter().any(|config| config.set() != SetId::FIRST);
+            ensure!(has_second_set, "--dedicated-voters needs a second set, to hold the values");
+            for config in configs {
+                config.tuning.insert(FIRST_SET_HOLDS_VALUES.into(), false.into());
+            }
+        }
+        Ok(())
+    }
+
+    /// Refuses what a cluster that is resumed was not born with.
+    pub fn check(&self, born: &Config) -> Result<()> {
+        ensure!(
+            !self.dedicated_voters || born.tuning.contains_key(FIRST_SET_HOLDS_VALUES),
+            "--dedicated-voters is for a new cluster; leave it out, and use `cluster drain 0`"
+        );
+        Ok(())
+    }
 }
 
 impl Overrides {

@@ -18,7 +18,7 @@ use shardwright_core::ids::{ServerId, SetId};
 use super::directory::Directory;
 use super::fit::Machine;
 use super::loopback::{Loopback, ensure_ports_free};
-use super::overrides::Overrides;
+use super::overrides::{Birth, Overrides};
 use super::roster::{Pen, Roster};
 use super::supervisor::Supervisor;
 use super::terminal::{program, say};
@@ -44,6 +44,8 @@ pub struct Args {
     /// take the ports after those [default: 9000]
     #[arg(long)]
     port: Option<NonZero<u16>>,
+    #[command(flatten)]
+    birth: Birth,
     #[command(flatten)]
     overrides: Overrides,
 }
@@ -88,6 +90,7 @@ fn give_birth(dir: &Directory, shape: Shape, args: &Args) -> Result<Vec<Config>>
         placements.extend(layout.place(SetId(set))?);
     }
     let mut configs = configs::for_cluster(&placements, shape, Path::new(""));
+    args.birth.apply(&mut configs)?;
     let machine = Machine::this();
     for config in &mut configs {
         machine.fit(config, founders);
@@ -130,6 +133,7 @@ fn resume(dir: &Directory, roster: &Roster, args: &Args) -> Result<Vec<Config>> 
     for &set in &sets {
         saved.extend(dir.read_set(layout.shape, set)?);
     }
+    args.birth.check(&saved[0])?;
     let mut configs = saved.clone();
     if let Some(port) = args.port {
         relocate(&mut configs, Loopback { port, ..layout })?;

@@ -9,7 +9,7 @@ use shardwright_client::{Download, Phase, Status};
 
 use super::{FAULTS, MIX, SERVERS, Scene};
 use crate::faults::{is_long, some_of, wait_ms};
-use crate::harness::{BUCKET, Cluster, KIB, MIB, UNCACHED, eventually};
+use crate::harness::{BUCKET, Cluster, KIB, MIB, UNCACHED, eventually, files};
 use crate::history::Name;
 
 /// Far more than the sockets and the server's read-ahead hold between them.
@@ -79,6 +79,35 @@ async fn a_set_is_drained_under_load_crashes_and_long_downloads_and_its_servers_
     assert_eq!((gone.phase, gone.live_bytes, gone.packs), (Phase::Removed, 0, 0));
     assert!(status.nodes.iter().all(|node| node.set != 1));
     // What was moved is as safe as what was written.
+    let doomed = scene.cluster.minorities(&[]).await;
+    scene.cluster.kill(&doomed);
+    scene.check().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn the_first_set_is_drained_under_load_and_crashes_and_goes_on_voting() {
+    let mut scene = Scene::new(&UNCACHED).await;
+    scene.cluster.settled().await;
+    let voters = scene.cluster.set(0);
+    for &server in voters.iter().cycle().take(50) {
+        scene.put(server, 500 * KIB).await;
+    }
+    let traffic = scene.traffic(MIX).await;
+    let crashing = scene.cluster.leader_and_others(FAULTS).await;
+    scene.cluster.client().drain_set(0).await.unwrap();
+    wait_ms(0..1500).await;
+    scene.cluster.kill(&crashing);
+    scene.cluster.start(&crashing);
+    scene.all_serve(&scene.cluster.all()).await;
+    traffic.finish().await;
+
+    scene.put(voters[0], 500 * KIB).await;
+    let status = scene.cluster.settled().await;
+    assert_eq!((status.sets[0].phase, status.sets[0].packs), (Phase::Voting, 0));
+    for &voter in &voters {
+        let share_bytes = files::allocated_bytes(&scene.cluster.data_dir(voter).join("shares"));
+        assert!(share_bytes < 2 * MIB as u64, "voter {voter} keeps {share_bytes} bytes of shares");
+    }
     let doomed = scene.cluster.minorities(&[]).await;
     scene.cluster.kill(&doomed);
     scene.check().await;

@@ -4,7 +4,7 @@ use std::fs;
 use std::process::Command;
 
 use anyhow::ensure;
-use shardwright_client::{NodeState, NodeStatus, Phase, SetStatus, Status};
+use shardwright_client::{IndexSpace, NodeState, NodeStatus, Phase, SetStatus, Status};
 
 use crate::aws::require;
 use crate::harness::monitoring::{ELSEWHERE, token, watch};
@@ -64,14 +64,19 @@ async fn forty_sets_fit_and_a_page_that_cannot_refresh_says_so() {
     };
     let set = |id| SetStatus {
         id,
-        phase: if id == 30 { Phase::Draining } else { Phase::Active },
+        phase: match id {
+            0 => Phase::Voting,
+            30 => Phase::Draining,
+            _ => Phase::Active,
+        },
         live_bytes: 7_000_000_000,
         spare_failures: if id == 17 { 9 } else { 12 },
         ..SetStatus::default()
     };
     let (sets, nodes) = ((0..40).map(set).collect(), (0..1000).map(node).collect());
     let problem = Some("<b>not markup</b>".into());
-    let status = Status { spare_failures: 9, problem, sets, nodes, ..Status::default() };
+    let index = Some(IndexSpace { seconds_left: Some(20 * 86_400), ..IndexSpace::default() });
+    let status = Status { spare_failures: 9, index, problem, sets, nodes, ..Status::default() };
 
     let cluster = Cluster::new(1).await;
     let page = watch(&cluster, 0, "").await;
@@ -81,7 +86,12 @@ async fn forty_sets_fit_and_a_page_that_cannot_refresh_says_so() {
 
     let page = browse(&cluster, &format!("file://{}", file.display())).await;
     let wanted = ["9 more failures in set 17", "997 of 1,000", "drain of set 30", "7.0 GB left"];
-    for part in wanted.into_iter().chain(["&lt;b&gt;not markup", "has not answered since"]) {
+    for part in wanted.into_iter().chain([
+        "holds no values",
+        "full in 20 days",
+        "&lt;b&gt;not markup",
+        "has not answered since",
+    ]) {
         assert!(page.contains(part), "{part:?} is not in {page}");
     }
     assert_eq!(page.matches("title=\"server ").count(), 1000);

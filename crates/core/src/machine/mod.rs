@@ -118,6 +118,7 @@ impl Machine {
             Record::Marks(server, incarnation, marks) => self.mark(server, incarnation, marks),
             Record::Tidy(caps) => self.tidy(caps)?,
             Record::Enlist(set) => self.enlist(set),
+            Record::Relieve(set) => self.relieve(set),
             Record::Remove(set) => self.remove(set),
             Record::Locate(server, incarnation, at, tenure) => {
                 self.locate(server, incarnation, at, tenure)

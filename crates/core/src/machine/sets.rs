@@ -1,4 +1,7 @@
 //! The life of a set: it enlists, may be drained, and is removed once it holds nothing.
+//!
+//! The first set votes, so it is never removed: it stays `Draining`, and so stays empty. Some set
+//! always takes values.
 
 use std::sync::Arc;
 
@@ -19,9 +22,24 @@ impl Machine {
         }
     }
 
+    /// Only the cluster's second set relieves the first, so an operator's later choice stands.
+    pub(super) fn relieve(&mut self, set: SetId) {
+        let was_alone = self.head.catalog.phases.len() == 1;
+        self.enlist(set);
+        if was_alone && self.has_active_set_besides(SetId::FIRST) {
+            self.catalog().phases.insert(SetId::FIRST, Phase::Draining);
+        }
+    }
+
+    fn has_active_set_besides(&self, set: SetId) -> bool {
+        self.head.catalog.sets(Phase::Active).any(|other| other != set)
+    }
+
     pub(super) fn change(&mut self, change: Change) -> Result<(), Refusal> {
         match change {
-            Change::Drain { set } if SetId(set) == SetId::FIRST => Err(Refusal::FirstSet),
+            Change::Drain { set } if !self.has_active_set_besides(SetId(set)) => {
+                Err(Refusal::LastSet)
+            }
             Change::Drain { set } => self.enter(SetId(set), Phase::Draining),
             Change::Keep { set } => self.enter(SetId(set), Phase::Active),
             Change::Issue(credential) => {
@@ -43,7 +61,7 @@ impl Machine {
     /// Its sessions go with it, so no pack that is still on its way can commit there.
     pub(super) fn remove(&mut self, set: SetId) {
         let is_empty = |set: &Arc<Set>| set.size.packs == 0 || Flaw::RemoveUnemptied.is_planted();
-        if !self.head.catalog.is(set, Phase::Draining) || !is_empty(&self.head.sets[&set]) {
+        if !self.head.catalog.is_leaving(set) || !is_empty(&self.head.sets[&set]) {
             return;
         }
         self.head.sets.remove(&set);

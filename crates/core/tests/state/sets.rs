@@ -61,7 +61,6 @@ fn a_set_is_removed_only_when_draining_and_empty_and_then_for_good() {
     };
     assert_eq!(remove(&mut story), Phase::Active);
     assert_eq!(story.write([put("k")]), [Ok(2)]);
-    assert_eq!(change(&mut story, Change::Drain { set: 0 }), Err(Refusal::FirstSet));
     assert_eq!(change(&mut story, Change::Drain { set: 2 }), Err(Refusal::NoSuchSet));
     assert_eq!(change(&mut story, Change::Drain { set: 1 }), Ok(()));
     assert_eq!(remove(&mut story), Phase::Draining);
@@ -71,6 +70,29 @@ fn a_set_is_removed_only_when_draining_and_empty_and_then_for_good() {
     assert_eq!(remove(&mut story), Phase::Removed);
     story.apply(Record::Enlist(SECOND));
     assert_eq!((story.outcome(&late), story.state.head.excerpt(SECOND)), (None, None));
+}
+
+#[test]
+fn the_first_set_can_be_drained_but_stays_and_some_set_always_takes_values() {
+    let mut story = guest();
+    assert_eq!(change(&mut story, Change::Drain { set: 0 }), Ok(()));
+    story.apply(Record::Remove(SetId::FIRST));
+    assert!(story.state.head.catalog.is(SetId::FIRST, Phase::Draining));
+    assert_eq!(change(&mut story, Change::Drain { set: 1 }), Err(Refusal::LastSet));
+    assert_eq!(change(&mut story, Change::Keep { set: 0 }), Ok(()));
+    assert_eq!(change(&mut story, Change::Drain { set: 1 }), Ok(()));
+    assert_eq!(change(&mut story, Change::Drain { set: 0 }), Err(Refusal::LastSet));
+}
+
+#[test]
+fn only_the_second_set_relieves_the_first() {
+    let first = |story: &Story| story.state.head.catalog.phases[&SetId::FIRST];
+    let (mut newborn, mut grown) = (Story::new(), guest());
+    newborn.apply(Record::Relieve(SetId::FIRST));
+    assert_eq!(first(&newborn), Phase::Active);
+    newborn.apply(Record::Relieve(SECOND));
+    grown.apply(Record::Relieve(SetId(2)));
+    assert_eq!([first(&newborn), first(&grown)], [Phase::Draining, Phase::Active]);
 }
 
 #[test]

@@ -3,9 +3,11 @@
 
 mod counters;
 mod events;
+mod growth;
 mod snapshot;
 mod window;
 
 pub(crate) use self::counters::Counters;
 pub(crate) use self::events::Events;
+pub(crate) use self::growth::Growth;
 pub(crate) use self::window::{WINDOW, Window};

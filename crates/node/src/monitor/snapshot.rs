@@ -96,6 +96,13 @@ impl Snapshot {
             counter.inc_by(value);
             self.0.extend(counter.collect());
         }
+        if let Some(index) = me.index {
+            self.gauge("index_bytes", "The size of this voter's index.", index.bytes);
+            self.gauge("index_free_bytes", "How much more its disk can take.", index.free_bytes);
+            let seconds = index.seconds_left.map_or(f64::INFINITY, |seconds| seconds as f64);
+            let help = "How long that lasts at the rate of the last day.";
+            self.gauges("index_room_seconds", help, [], [([], seconds)]);
+        }
         let help = "Its usual round trip to its peers, or its disk's delay if that is more.";
         self.gauges("lag_seconds", help, [], [([], f64::from(report.lag_us) / 1e6)]);
     }
@@ -123,11 +130,17 @@ impl Snapshot {
                 subscriber.relay().0.into(),
             ),
         }
-        let count = |phase| excerpt.catalog.sets(phase).count() as f64;
-        let sets = [(["active"], count(Phase::Active)), (["draining"], count(Phase::Draining))];
+        let sizes = server.order.sizes();
+        let shown = |(&set, &phase)| sizes.get(&set).map_or(phase, |it| it.shown_phase(set, phase));
+        let phases: Vec<Phase> = excerpt.catalog.phases.iter().map(shown).collect();
+        let count = |phase| phases.iter().filter(|&&is| is == phase).count() as f64;
+        let sets =
+            [("active", Phase::Active), ("draining", Phase::Draining), ("voting", Phase::Voting)];
+        let sets = sets.map(|(name, phase)| ([name], count(phase)));
         self.gauges("sets", "The cluster's sets.", ["phase"], sets);
         let (label, size) = (set.0.to_string(), excerpt.set.size);
-        let is_draining = excerpt.catalog.is(set, Phase::Draining);
+        let is_draining =
+            excerpt.catalog.phases.get_key_value(&set).map(shown) == Some(Phase::Draining);
         for (name, help, value) in [
             ("set_live_bytes", "The live values that its set holds.", size.live_bytes),
             ("set_packs", "The packs that those lie in.", size.packs),

@@ -86,7 +86,9 @@ impl Feed {
             News::None => Ok(Step::Nothing),
             News::Unknown => {
                 self.is_enlisting = true;
-                self.uplink.suggest(Record::Enlist(self.context.seat.set()));
+                let is_relief = !self.context.settings.first_set_holds_values;
+                let enlist = if is_relief { Record::Relieve } else { Record::Enlist };
+                self.uplink.suggest(enlist(self.context.seat.set()));
                 host.sleep(INTERVAL).await;
                 Ok(Step::Incomplete)
             }

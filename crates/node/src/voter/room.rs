@@ -19,7 +19,7 @@
 //! writes a vote and an entry. The second half of the ballast is kept for that.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use shardwright_api::RoomFor;
@@ -102,12 +102,16 @@ impl Limits {
         (self.ballast_bytes / RELEASE_DIVISOR).max(1)
     }
 
+    fn free_for_keys(&self, free_bytes: u64) -> u64 {
+        free_bytes.saturating_sub(self.reserve_bytes / 4 * 3)
+    }
+
     fn room(&self, free_bytes: u64, ballast_bytes: u64, index_bytes: u64) -> Room {
         // Indexes differ by their garbage, so a follower may have less room than the majority has.
         let snapshot_bytes = index_bytes + index_bytes / 2;
         if free_bytes + ballast_bytes <= self.ballast_bytes / 2 {
             Room::None
-        } else if free_bytes <= self.reserve_bytes / 4 * 3 {
+        } else if self.free_for_keys(free_bytes) == 0 {
             Room::Reserve
         } else if free_bytes <= snapshot_bytes.max(self.reserve_bytes * 2) {
             Room::Tight
@@ -134,6 +138,8 @@ pub(super) struct Gauge {
     /// Whether the log may grow no further without a checkpoint.
     needs_checkpoint: AtomicBool,
     archive: Watch<ArchiveRoom>,
+    index_bytes: AtomicU64,
+    free_for_keys_bytes: AtomicU64,
 }
 
 impl Gauge {
@@ -144,6 +150,8 @@ impl Gauge {
             majority: Watch::new(Room::Plenty),
             needs_checkpoint: AtomicBool::new(false),
             archive: Watch::new(ArchiveRoom { room_bytes: u64::MAX, cheap_bytes: u64::MAX }),
+            index_bytes: AtomicU64::new(0),
+            free_for_keys_bytes: AtomicU64::new(0),
         }
     }
 }
@@ -161,6 +169,12 @@ impl Voter {
     /// Returns when that is no longer `known`.
     pub(crate) async fn index_room_changed(&self, known: IndexRoom) {
         self.gauge.own.wait(|&now| (now != known).then_some(())).await;
+    }
+
+    /// The size of the index, and how much it may grow before this server has no room for keys.
+    pub(crate) fn index_and_free_bytes(&self) -> (u64, u64) {
+        let Gauge { index_bytes, free_for_keys_bytes, .. } = &self.gauge;
+        (index_bytes.load(Ordering::Relaxed), free_for_keys_bytes.load(Ordering::Relaxed))
     }
 
     /// The room on this server's disk.
@@ -227,13 +241,19 @@ impl Voter {
         let (Ok(space), Ok(ballast_bytes)) = (disk.space(), ballast::len(&**disk)) else { return };
         let limits = Limits::new(settings, space.total_bytes);
         self.gauge.limits.set(limits);
+        let index_bytes = self.index.stored_bytes();
+        self.gauge.index_bytes.store(index_bytes, Ordering::Relaxed);
+        // The archive gives way to the index, so its room counts as free.
+        let free_for_keys_bytes =
+            limits.free_for_keys(space.free_bytes.saturating_add(self.archive_bytes()));
+        self.gauge.free_for_keys_bytes.store(free_for_keys_bytes, Ordering::Relaxed);
         let room = match room_waits.gravest() {
             Some(RoomFor::Start | RoomFor::Snapshot | RoomFor::Log) => Room::None,
             Some(RoomFor::Checkpoint) if self.gauge.needs_checkpoint.load(Ordering::Relaxed) => {
                 Room::None
             }
             Some(RoomFor::Checkpoint) | None => {
-                limits.room(space.free_bytes, ballast_bytes, self.index.stored_bytes())
+                limits.room(space.free_bytes, ballast_bytes, index_bytes)
             }
         };
         self.measure_archive_room(space, room);

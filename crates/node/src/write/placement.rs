@@ -148,6 +148,12 @@ pub(super) async fn run(gateway: Arc<Gateway>) {
                 }
             }
         }
+        // Voters that hold no values are the last resort, and move what they take as soon as they can.
+        let is_stuck = gateway.fitness() == Fitness::Unable
+            && found.is_none_or(|(fitness, _)| fitness == Fitness::Unable);
+        if is_stuck && own != SetId::FIRST && catalog.is(SetId::FIRST, Phase::Draining) {
+            found = gateway.fittest(vec![SetId::FIRST]).await;
+        }
         placement.found.set((searches + 1, found));
         for _ in 0..CALM_RESTS {
             host.sleep(REST).await;

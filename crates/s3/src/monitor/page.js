@@ -5,6 +5,7 @@ const INTERVAL_MS = 2000, PATIENCE_MS = 5000;
 const HISTORY = 90; // Points in a graph.
 const FEW_SETS = 3; // Up to here, servers are drawn large enough to be numbered.
 const TIGHT = 0.85; // How full a disk may be before it is pointed out.
+const SOON_S = 30 * 86400; // An index that will be full sooner than this is pointed out.
 const LISTED = 50; // Servers in the list of those that need attention.
 
 const past = { writes: [], reads: [] };
@@ -39,7 +40,8 @@ const bytesOrDash = value => value ? bytes(value) : "–";
 const wait = us => us === null ? "–"
   : us < 1e6 ? `${(us / 1e3).toFixed(us < 1e4 ? 1 : 0)} ms` : `${(us / 1e6).toFixed(1)} s`;
 const duration = s => s < 120 ? `${s} s`
-  : s < 7200 ? `${Math.round(s / 60)} min` : `${Math.round(s / 3600)} h`;
+  : s < 7200 ? `${Math.round(s / 60)} min` : s < 172800 ? `${Math.round(s / 3600)} h`
+  : s < 63072000 ? `${Math.round(s / 86400)} days` : `${Math.round(s / 31536000)} years`;
 const rate = (traffic, amount) => amount / (traffic.seconds || 1);
 const figure = (value, note) => el("div", "figure", value, " ", el("small", "", note));
 const pair = (name, value) => el("div", "pair", el("span", "faint", name), el("span", "", value));
@@ -112,14 +114,20 @@ function drawFlow(name, traffic) {
 const fill = node => node.capacity_bytes && 1 - node.free_bytes / node.capacity_bytes;
 const percent = fraction => `${Math.round(100 * fraction)}%`;
 
-function drawDisk({ nodes, live_bytes: live }, sets) {
+function indexRoom({ bytes: size, free_bytes: free, seconds_left: left }) {
+  const outlook = left === null ? "not growing" : el("span", left < SOON_S ? "warn" : "", `full in ${duration(left)}`);
+  return [pair("index", `${bytes(size)}, ${bytes(free)} free`), pair("at the recent rate", outlook)];
+}
+
+function drawDisk({ nodes, live_bytes: live, index }, sets) {
   const disk = sum(nodes, "disk_bytes"), fullest = Math.max(0, ...running(nodes).map(fill));
   const copies = nodes.length / Math.max(sets.length, 1);
   $("disk").replaceChildren(
     el("h2", "", "disk"),
     live ? figure(`${(disk / live).toFixed(disk < 100 * live ? 2 : 0)}×`, `full copies: ${copies}×`) : figure("Empty"),
     pair("live values", bytes(live)), pair("on disk", bytes(disk)),
-    pair("fullest disk", percent(fullest)), bar(fullest, fullest > TIGHT ? "warn" : ""));
+    pair("fullest disk", percent(fullest)), bar(fullest, fullest > TIGHT ? "warn" : ""),
+    ...index ? indexRoom(index) : []);
 }
 
 function backlog(name, left, seconds) {
@@ -181,7 +189,8 @@ function setCells(set) {
     traffic.writes.requests ? `${bytes(rate(traffic, traffic.writes.bytes))}/s` : "–",
     wait(traffic.writes.p99_us),
     set.problem ? el("span", "bad", set.problem.startsWith("no majority") ? "no majority" : "disks lost")
-      : set.phase === "draining" ? el("span", "warn", "draining") : set.id === 0 ? "votes" : "",
+      : set.phase === "draining" ? el("span", "warn", "draining")
+      : set.phase === "voting" ? "votes, holds no values" : set.id === 0 ? "votes" : "",
   ];
 }
 

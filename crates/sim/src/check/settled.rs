@@ -69,7 +69,8 @@ fn sets_are_in_order(cluster: &Cluster) -> Result<(), String> {
         return Err(format!("server {id} has not left with its set"));
     }
     for set in cluster.sets().into_iter().map(|set| SetId(set as u16)) {
-        if !head.catalog.is(set, Phase::Active) {
+        let is_only_voting = set == SetId::FIRST && head.sets[&set].size.packs == 0;
+        if !head.catalog.is(set, Phase::Active) && !is_only_voting {
             return Err(format!("set {set} is {:?}", head.catalog.phases.get(&set)));
         }
         let sessions = &head.sets[&set].sessions;
