@@ -356,6 +356,9 @@ Tests: `bulk_writes_queue_where_others_are_shed`, `an_import_yields_to_the_write
 so repair counted on it and fetched one layer too few. But it could not follow the pack table, so it vouched for nothing and the floors
 never fell. It now counts as absent. Test: the simulator's ending with full voters; it has no story of its own.
 
+**A garbled ping could make a starting voter panic** (1 of 3,000 seeds with `--garble`). The start-up check adopted its peers' highest term
+without a bound, and the next election overflowed it. Such a ping is now no answer. Test: `an_impossible_term_is_no_answer`.
+
 **One voter's index grew a third larger than another's, and so keys were refused early** (`--fill`, seed 50069). On a very small disk a table of one long
 key did not count as small, so compaction never joined such tables ([more](full-voters.md#keys-that-were-refused-too-early)).
 Test: `long_keys_that_come_one_at_a_time_do_not_each_keep_a_table_on_a_small_disk`.

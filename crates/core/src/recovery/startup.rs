@@ -24,7 +24,7 @@ use shardwright_code::Shape;
 use super::attendance::{Attendance, Stage};
 use crate::effect::Effect;
 use crate::flaws::Flaw;
-use crate::ids::{Incarnation, ServerId};
+use crate::ids::{COUNTER_LIMIT, Incarnation, ServerId};
 use crate::record::Rejoin;
 
 /// How long a server asks to rejoin before it looks at its directory again.
@@ -163,7 +163,8 @@ impl Startup {
     fn heard(&mut self, elapsed: Duration, pings: BTreeMap<ServerId, Ping>) -> Action {
         self.attendance.tick(elapsed, |peer| pings.get(&peer).map(|ping| ping.stage));
         let answers = pings.into_iter().filter(|(_, ping)| ping.is_answer && ping.stage.has_disk());
-        self.answers.extend(answers);
+        // No sound peer has such a term, and counting on from it would overflow.
+        self.answers.extend(answers.filter(|(_, ping)| ping.term < COUNTER_LIMIT));
 
         // F+1 peers include a member of every quorum that this server was in. That is enough if they
         // have passed this check themselves. If not, that member might have an old disk as well.
@@ -185,4 +186,22 @@ impl Startup {
 /// that are running and have their seats, are a majority without it.
 pub fn should_retire(shape: Shape, seated_peers: usize) -> bool {
     seated_peers >= shape.threshold() || Flaw::DeposeFoundDisk.is_planted()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_impossible_term_is_no_answer() {
+        let second = Duration::from_secs(1);
+        let (mut startup, _) =
+            Startup::new(Shape::new(3).unwrap(), ServerId(0), 5 * second, 0, false);
+        let mut hear = |terms: [u64; 2]| {
+            let pings = terms.map(|term| Ping { stage: Stage::Voting, term, is_answer: true });
+            startup.step(second, Event::Heard((1..).map(ServerId).zip(pings).collect()))
+        };
+        assert_eq!(hear([3, u64::MAX]), Action::Listen);
+        assert_eq!(hear([3, 4]), Action::Serve { term: 4 });
+    }
 }
