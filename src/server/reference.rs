@@ -55,6 +55,7 @@ fn documented() -> BTreeMap<String, Preset> {
             "none" => Preset::None,
             text if let Some(count) = text.strip_suffix(" KiB") => Preset::Value(size(count, 10)),
             text if let Some(count) = text.strip_suffix(" MiB") => Preset::Value(size(count, 20)),
+            text if let Some(count) = text.strip_suffix(" GiB") => Preset::Value(size(count, 30)),
             text => Preset::Value(text.trim_matches('`').parse().expect(key)),
         };
         Some((key.to_owned(), preset))
