@@ -187,6 +187,18 @@ class Cluster:
         self.kill(*self.processes)
         shutil.rmtree(self.dir)
 
+    def add_set(self):
+        """Starts one more set, and returns its servers."""
+        hosts = ",".join(["127.0.0.1"] * self.servers)
+        run(self.options.binary, "cluster", "add-set", "--dir", self.dir, "--hosts", hosts, "--port", self.options.port)
+        self.nodes = json.loads((self.dir / "cluster.json").read_text())["nodes"]
+        added, self.ids = list(range(len(self.ids), len(self.nodes))), range(len(self.nodes))
+        for id in added:
+            run(self.options.binary, "format", "--config", self.nodes[id]["config"])
+        self.start(*added)
+        self.wait_up()
+        return added
+
     def start(self, *ids):
         for id in ids:
             assert id not in self.processes, f"server {id} is running"

@@ -38,6 +38,10 @@ The baseline is commit `d21590e`. Later versions are compared with [its figures]
 - [Voters that fill](full-voters.md)
 - [The network](network.md), and [the cost of a byte and of a wake-up](cost-of-a-byte.md)
 
+## Keeping a year
+
+- [Tables of contents in packs](tables-of-contents.md), and [merging old packs into volumes](merging.md)
+
 ## Clients
 
 - [The S3 front end](s3-front-end.md) and [everyday S3](everyday-s3.md)

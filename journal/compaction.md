@@ -11,7 +11,7 @@ of the promised 2.5x, and 2.33x with four servers down, so little can be left ly
 The live values of sparse packs are written again through the ordinary path, with a record of *moves*.
 A move takes effect only if its value still lies where it was read from. So a crash, an overwrite, or
 two servers at one pack only waste work, and no lock or recovery step exists. The servers that are up
-divide the packs by serial number. `core/src/compaction.rs` chooses, and `node/src/compactor.rs` copies.
+divide the packs by serial number. `core/src/compaction.rs` chooses, and `node/src/compactor` copies.
 
 - **How much is left.** Dead bytes may be 15% of the live ones; 12.8%, 7.2% and 2% with two, three and
   four servers down; and 2% when a disk is nearly full. The emptiest packs go first.
@@ -23,6 +23,8 @@ divide the packs by serial number. `core/src/compaction.rs` chooses, and `node/s
   by copying locally. It gets a twelfth under steady load, a quarter in a rush, and 1/128 when quiet.
 
 ## Finding a pack's keys
+
+**The scan that this section chose has since been replaced by [tables of contents](tables-of-contents.md).**
 
 The index maps keys to packs, and nothing maps back. Only the chosen option was built; the costs of the
 others are reasoned, not measured.
@@ -73,5 +75,4 @@ The moves account for about 0.6 of what is written. The store's own copying cost
 
 - The promise is for a settled cluster. Under the heaviest overwriting the disks held 5 times the live
   bytes: packs that are still losing values wait, and each store tolerates four more segments.
-- Compaction counts bytes. It does not merge small packs that are wholly live, and those decide
-  [a server's memory](../docs/performance.md#disk-and-repair).
+- Compaction counts bytes. Small packs that are wholly live are left to [merging](merging.md).

@@ -36,7 +36,7 @@ impl Sparse {
     pub fn is_worth_moving(&self, shape: Shape, absent: Level) -> bool {
         let needed = |level: Level| shape.threshold().saturating_sub(level.into()) as u64;
         u64::from(self.pack.live_bytes) * needed(self.floor)
-            < u64::from(self.pack.len) * needed(absent)
+            < u64::from(self.pack.value_bytes) * needed(absent)
     }
 }
 
@@ -62,24 +62,37 @@ pub fn allowance_per_mille(shape: Shape, absent: Level, is_tight: bool) -> u64 {
     room.clamp(LEAST_DEAD_PER_MILLE, MOST_DEAD_PER_MILLE)
 }
 
-/// The packs to rewrite, emptiest first.
-///
-/// Nothing is chosen until the dead bytes pass the allowance and `slack_bytes`. Then enough is
-/// chosen to bring them well under it, so that a round, which reads the whole index, is worthwhile.
-pub fn victims(mut candidates: Vec<Sparse>, allowed_bytes: u64, slack_bytes: u64) -> Vec<Sparse> {
-    let mut dead_bytes: u64 = candidates.iter().map(|sparse| sparse.pack.dead_bytes()).sum();
-    if dead_bytes <= allowed_bytes.saturating_add(slack_bytes) {
-        return Vec::new();
+/// The emptiest of one server's sparse packs.
+pub struct Emptiest {
+    /// Emptiest first.
+    pub packs: Vec<Sparse>,
+    /// In these, and in all its fuller ones.
+    pub dead_bytes: u64,
+}
+
+impl Emptiest {
+    /// Leaves out the packs that fail a test, and their dead bytes.
+    pub fn retain(&mut self, keeps: impl Fn(&Sparse) -> bool) {
+        let dropped = self.packs.extract_if(.., |sparse| !keeps(sparse));
+        self.dead_bytes -= dropped.map(|sparse| sparse.pack.dead_bytes()).sum::<u64>();
     }
-    candidates.sort_by_key(|Sparse { pack, .. }| {
-        (u64::from(pack.live_bytes) << 16) / u64::from(pack.len)
-    });
-    let needed = |sparse: &Sparse| {
-        let over = dead_bytes > allowed_bytes * 3 / 4;
-        dead_bytes -= sparse.pack.dead_bytes();
-        over
-    };
-    candidates.into_iter().take_while(needed).collect()
+
+    /// The packs to rewrite.
+    ///
+    /// Nothing is chosen until the dead bytes pass the allowance and `slack_bytes`. Then enough is
+    /// chosen to bring them well under it, so that the survivors fill large packs.
+    pub fn victims(&self, allowed_bytes: u64, slack_bytes: u64) -> Vec<(PackId, Pack)> {
+        let mut dead_bytes = self.dead_bytes;
+        if dead_bytes <= allowed_bytes.saturating_add(slack_bytes) {
+            return Vec::new();
+        }
+        let needed = |sparse: &&Sparse| {
+            let over = dead_bytes > allowed_bytes * 3 / 4;
+            dead_bytes -= sparse.pack.dead_bytes();
+            over
+        };
+        self.packs.iter().take_while(needed).map(|sparse| (sparse.id, sparse.pack)).collect()
+    }
 }
 
 #[cfg(test)]
@@ -87,7 +100,7 @@ mod tests {
     use super::*;
 
     fn percent_live(live_bytes: u32) -> Sparse {
-        let pack = Pack { serial: 0, len: 100, checksum: 0, level: 0, live_bytes };
+        let pack = Pack::example(0, 100, live_bytes);
         Sparse { id: PackId::from_bytes([0; 20]), pack, floor: 0 }
     }
 
@@ -117,8 +130,9 @@ mod tests {
     #[test]
     fn the_emptiest_go_first_and_only_as_many_as_are_needed() {
         let chosen = |allowed_bytes| {
-            let victims = victims([90, 10, 70, 40].map(percent_live).into(), allowed_bytes, 5);
-            victims.iter().map(|sparse| sparse.pack.live_bytes).collect::<Vec<_>>()
+            let packs = [10, 40, 70, 90].map(percent_live).into();
+            let victims = Emptiest { packs, dead_bytes: 190 }.victims(allowed_bytes, 5);
+            victims.iter().map(|(_, pack)| pack.live_bytes).collect::<Vec<_>>()
         };
         assert_eq!(chosen(185), [0; 0]);
         assert_eq!(chosen(180), [10]);

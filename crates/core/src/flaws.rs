@@ -6,6 +6,7 @@
 
 use shardwright_code::Level;
 
+use crate::contents::Entry;
 use crate::ids::Serial;
 use crate::set::Excerpt;
 
@@ -91,6 +92,30 @@ pub(crate) fn sweeps_all() -> bool {
     return SWEEPS_ALL.get();
     #[cfg(not(feature = "flaws"))]
     false
+}
+
+#[cfg(feature = "flaws")]
+thread_local!(static SPOILS_TABLES: std::cell::Cell<bool> = const { std::cell::Cell::new(false) });
+
+/// Has the servers on this thread write wrong tables of contents, which must do no harm.
+#[cfg(feature = "flaws")]
+pub fn spoil_tables(is_on: bool) {
+    SPOILS_TABLES.set(is_on);
+}
+
+/// Leaves out a table's entries, repeats one, or gives them each other's names.
+pub(crate) fn spoil_table(entries: &mut Vec<Entry>) {
+    #[cfg(feature = "flaws")]
+    let is_on = SPOILS_TABLES.get();
+    #[cfg(not(feature = "flaws"))]
+    let is_on = false;
+    if is_on && let [first, .., last] = &mut entries[..] {
+        match last.1 % 3 {
+            0 => entries.clear(),
+            1 => *last = first.clone(),
+            _ => std::mem::swap(&mut first.0, &mut last.0),
+        }
+    }
 }
 
 impl Flaw {

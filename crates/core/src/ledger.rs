@@ -11,12 +11,14 @@
 //! state allows is allowed for ever. States reach it from other servers too, so it checks that each
 //! can follow the last before it lets go of anything on that state's word.
 
-use std::collections::{BTreeMap, BTreeSet};
+mod rewrites;
+
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use shardwright_code::Level;
 
-use crate::compaction::Sparse;
+use crate::candidates::Candidates;
 use crate::dense::DenseMap;
 use crate::flaws::{self, Flaw};
 use crate::ids::{PackId, Serial};
@@ -59,7 +61,7 @@ pub struct Ledger<S> {
     packs: DenseMap<Serial, (PackId, Pack)>,
     serials: DenseMap<PackId, Serial>,
     short: BTreeMap<Serial, Option<Level>>,
-    sparse: BTreeSet<Serial>,
+    candidates: Candidates,
     /// With the time at which each was first seen to be decided.
     unclaimed: BTreeMap<PackId, Option<Duration>>,
     /// Up to here, others may have pruned on this server's word.
@@ -80,7 +82,7 @@ impl<S: Shelf> Ledger<S> {
             packs: DenseMap::default(),
             serials: DenseMap::default(),
             short: BTreeMap::new(),
-            sparse: BTreeSet::new(),
+            candidates: Candidates::default(),
             unclaimed: BTreeMap::new(),
             owed_through: 0,
         };
@@ -273,19 +275,6 @@ impl<S: Shelf> Ledger<S> {
         wants.into_iter().take(limit).map(|(_, want)| want).collect()
     }
 
-    /// All the live packs, oldest first.
-    pub fn packs(&self) -> impl Iterator<Item = (PackId, Pack)> {
-        self.packs.range(..).map(|(_, row)| row)
-    }
-
-    /// The live packs that have dead bytes.
-    pub fn sparse(&self) -> impl Iterator<Item = Sparse> {
-        self.sparse.iter().map(|serial| {
-            let (id, pack) = self.row(*serial);
-            Sparse { id, pack, floor: self.floor(&pack) }
-        })
-    }
-
     /// Whether a pack is live, and held below its floor.
     pub fn is_short(&self, id: PackId) -> bool {
         self.serials.get(id).is_some_and(|serial| self.short.contains_key(&serial))
@@ -303,10 +292,9 @@ impl<S: Shelf> Ledger<S> {
     }
 
     fn enter(&mut self, id: PackId, pack: Pack) {
-        if pack.dead_bytes() > 0 {
-            self.sparse.insert(pack.serial);
-        }
-        if self.packs.insert(pack.serial, (id, pack)).is_none() {
+        let was = self.packs.insert(pack.serial, (id, pack)).map(|(_, was)| was);
+        self.candidates.update(was.as_ref(), Some(&pack));
+        if was.is_none() {
             let earlier = self.serials.insert(id, pack.serial);
             assert_eq!(earlier, None, "a pack has one serial");
             self.unclaimed.remove(&id);
@@ -316,8 +304,8 @@ impl<S: Shelf> Ledger<S> {
 
     fn forget(&mut self, id: PackId) {
         if let Some(serial) = self.serials.remove(id) {
-            self.packs.remove(serial);
-            self.sparse.remove(&serial);
+            let (_, pack) = self.packs.remove(serial).expect("a live pack has a row");
+            self.candidates.update(Some(&pack), None);
             self.short.remove(&serial);
         }
         self.review(id);

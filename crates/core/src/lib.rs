@@ -11,7 +11,8 @@
 //! - [`placement`]: when a gateway writes to another set than its own;
 //! - [`session`]: exactly-once application, and the fences that make an orphan safe to drop;
 //! - [`marks`], [`ledger`]: how floors fall, and what one server prunes and repairs;
-//! - [`compaction`]: which sparse packs are worth rewriting;
+//! - [`candidates`], [`compaction`], [`merging`]: which packs are worth rewriting, and into what;
+//! - [`contents`]: which values are in a pack;
 //! - [`expiry`]: which objects to look at for having outlived a lifecycle rule, and when;
 //! - [`audit`]: what voters log about each administrative change;
 //! - [`retention`]: which old Raft entries a voter keeps for the others;
@@ -19,8 +20,10 @@
 //! - [`recovery`], [`membership`]: restarts, lost disks and old disks.
 
 pub mod audit;
+pub mod candidates;
 pub mod catalog;
 pub mod compaction;
+pub mod contents;
 pub mod dense;
 pub mod dispersal;
 pub mod effect;
@@ -34,6 +37,7 @@ mod listing;
 pub mod machine;
 pub mod marks;
 pub mod membership;
+pub mod merging;
 pub mod packers;
 mod parts;
 pub mod placement;

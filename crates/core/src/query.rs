@@ -1,6 +1,5 @@
 //! Reading the replicated state as it was after one entry.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use shardwright_api::{Line, LogRequest, Name, Op, Position, Refusal};
@@ -8,13 +7,10 @@ use shardwright_api::{Line, LogRequest, Name, Op, Position, Refusal};
 use crate::head::Head;
 use crate::ids::{PackId, SetId};
 use crate::index::{IndexError, Result, Row, View};
-use crate::rows::{self, ByPosition, Extent, Pack, Value};
+use crate::rows::{self, ByPosition, Pack, Value};
 
 /// An answer or a refusal, unless the index itself fails.
 pub type Answer<T> = Result<std::result::Result<T, Refusal>>;
-
-/// An extent, and the name of the value that it belongs to.
-pub type Owned = (Name, Extent);
 
 /// The whole replicated state after one entry. It never changes.
 #[derive(Clone)]
@@ -104,39 +100,6 @@ impl State {
             .take(limit)
             .map(|row| decode(row?))
             .collect()
-    }
-
-    /// Those of these extents that still belong to their values.
-    pub fn in_place(&self, extents: &[Owned]) -> Result<Vec<Owned>> {
-        let mut found = Vec::new();
-        for owned @ (name, extent) in extents {
-            if self.get(&rows::value(name))?.is_some_and(|value| value.extents.contains(extent)) {
-                found.push(owned.clone());
-            }
-        }
-        Ok(found)
-    }
-
-    /// The extents that lie in these packs, with their values' names, pack by pack. It reads every
-    /// value's row. To stay near `limit` it leaves out the last packs, never a part of one: only a
-    /// pack that is emptied frees any space.
-    pub fn extents_in(&self, packs: &[PackId], limit: usize) -> Result<Vec<Owned>> {
-        let ranks: BTreeMap<PackId, usize> = packs.iter().copied().zip(0..).collect();
-        let (mut found, mut count) = (vec![Vec::new(); packs.len()], 0);
-        for row in rows::VALUES.into_iter().flat_map(|(start, end)| self.view.scan(start, end)) {
-            let (key, row) = row?;
-            for extent in rows::decode::<Value>(&row)?.extents {
-                if let Some(owned) = ranks.get(&extent.pack).and_then(|&rank| found.get_mut(rank)) {
-                    owned.push((rows::name_in(&key)?, extent));
-                    count += 1;
-                }
-            }
-            while count > limit && found.len() > 1 {
-                count -= found.pop().map_or(0, |dropped| dropped.len());
-            }
-        }
-        found.iter_mut().for_each(|owned| owned.sort_by_key(|(_, extent)| extent.offset));
-        Ok(found.into_iter().flatten().collect())
     }
 
     /// Every row, ending with the head's. It is for comparing small states.

@@ -1,6 +1,8 @@
 //! The queries that a server may need answered, as values, so that one without an index can send
 //! them to a voter. A voter runs its own directly, and encodes nothing.
 
+use std::collections::BTreeSet;
+
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shardwright_api::{
@@ -8,9 +10,10 @@ use shardwright_api::{
     PartsRequest, UploadId, UploadListing, UploadsRequest,
 };
 
-use crate::ids::PackId;
+use crate::contents::{Entry, Survivor, Survivors};
+use crate::ids::{PackId, SetId};
 use crate::index::Result;
-use crate::query::{Answer, Owned, State};
+use crate::query::{Answer, State};
 use crate::rows::{self, Value};
 
 /// Something to ask of the replicated state.
@@ -30,21 +33,27 @@ pub enum Reach {
     Row,
     /// A bounded number of rows.
     Page,
-    /// All of it.
-    Whole,
 }
 
-/// The extents in these packs, pack by pack, and not many more than `limit`.
+/// The live values in some packs of a set, given their tables of contents.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "said above")]
-pub struct ExtentsIn {
-    pub packs: Vec<PackId>,
-    pub limit: usize,
+pub struct SurvivorsIn {
+    pub set: SetId,
+    pub tables: Vec<(PackId, Vec<Entry>)>,
 }
 
-/// Those of these extents that still belong to their values.
+/// One page of a search of all values for those in these packs, from a row on.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct InPlace(pub Vec<Owned>);
+#[allow(missing_docs, reason = "said above")]
+pub struct SearchFor {
+    pub packs: BTreeSet<PackId>,
+    pub from: Vec<u8>,
+}
+
+/// Whether each of these extents still belongs to its value.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct InPlace(pub Vec<Survivor>);
 
 /// These parts of an upload, or as many of the first as fit in one answer.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -97,8 +106,9 @@ questions! {
     Name -> Value, Row: State::value;
     ListRequest -> Listing, Page: State::list;
     LogRequest -> Vec<Line>, Page: |state, request| state.log(*request);
-    InPlace -> Vec<Owned>, Page: |state, asked| state.in_place(&asked.0).map(Ok);
-    ExtentsIn -> Vec<Owned>, Whole: |state, asked| state.extents_in(&asked.packs, asked.limit).map(Ok);
+    InPlace -> Vec<bool>, Page: |state, asked| state.in_place(&asked.0).map(Ok);
+    SurvivorsIn -> Vec<Survivors>, Page: |state, asked| state.survivors_in(asked.set, &asked.tables).map(Ok);
+    SearchFor -> (Vec<Survivor>, Option<Vec<u8>>), Page: |state, asked| state.search(&asked.packs, &asked.from).map(Ok);
     UploadsRequest -> UploadListing, Page: State::uploads;
     PartsRequest -> PartListing, Page: State::parts;
     ObjectPartsRequest -> ObjectParts, Page: State::object_parts;

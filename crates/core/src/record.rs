@@ -99,6 +99,8 @@ pub struct NewPack {
     pub checksum: u32,
     /// Who holds what.
     pub cover: Cover,
+    /// Whether the compactor made it large enough never to be merged.
+    pub is_volume: bool,
 }
 
 /// The evidence that a pack is safe: N−L servers have level L on disk.

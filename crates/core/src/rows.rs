@@ -8,7 +8,7 @@
 //! | `j` position | that idempotency key again, so that the oldest can be found |
 //! | `m` upload, number | a part's [`Value`], from its upload until its object's death |
 //! | `o` bucket, 0, key | an object's [`Value`] |
-//! | `p` set, pack | a live [`Pack`]: the pack table |
+//! | `p` set, pack | a live [`Pack`], and what it leaves [`Unlisted`]: the pack table |
 //! | `s` number | a [`Sweep`] |
 //! | `u` bucket, 0, key, 0, upload | a [`Pending`] upload |
 //! | `z` | a version and the [`Head`], as of the last checkpoint |
@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use shardwright_api::{Etag, Info, Key, Layout, Name, Op, Pending, Position, UploadId};
 use shardwright_code::{Level, Shape};
 
+use crate::contents::Unlisted;
 use crate::head::Head;
 use crate::ids::{PackId, Serial, ServerId, SetId};
 use crate::index::{IndexError, Result};
@@ -85,6 +86,12 @@ pub struct Pack {
     pub level: Level,
     /// How many of its bytes belong to live values.
     pub live_bytes: u32,
+    /// How many ever did. The rest, at its end, are its table of contents.
+    pub value_bytes: u32,
+    /// When it was proposed, by its packer's clock, in seconds since 1970.
+    pub born_s: u32,
+    /// Whether it is large enough never to be merged.
+    pub is_volume: bool,
 }
 
 impl Value {
@@ -113,19 +120,29 @@ impl Extent {
 impl Pack {
     /// Whether a record could have put this row in the pack table.
     pub fn is_sound(&self, shape: Shape) -> bool {
-        (1..=self.len).contains(&self.live_bytes)
+        (1..=self.value_bytes).contains(&self.live_bytes)
+            && self.value_bytes <= self.len
             && self.len <= MAX_VOLUME_BYTES
             && self.level <= shape.faults()
     }
 
-    /// How many of its bytes belong to no live value.
+    /// How many of its bytes belonged to values that have died.
     pub fn dead_bytes(&self) -> u64 {
-        (self.len - self.live_bytes).into()
+        (self.value_bytes - self.live_bytes).into()
     }
 
     /// The extent of the whole pack.
     pub fn extent(&self, set: SetId, pack: PackId) -> Extent {
         Extent { set, pack, pack_len: self.len, offset: 0, len: self.len, checksum: self.checksum }
+    }
+}
+
+#[cfg(test)]
+impl Pack {
+    /// A row for tests, of a pack with no table of contents.
+    pub(crate) fn example(serial: Serial, len: u32, live_bytes: u32) -> Pack {
+        let (value_bytes, is_volume) = (len, false);
+        Pack { serial, len, checksum: 0, level: 0, live_bytes, value_bytes, born_s: 0, is_volume }
     }
 }
 
@@ -281,7 +298,8 @@ pub(crate) fn is_well_formed(key: &[u8], row: &[u8]) -> bool {
         b'o' => name.contains(&0) && exactly::<Value>(row).is_some(),
         b'p' => {
             let is_named = pack_in(key).is_ok_and(|id| pack(SetId::FIRST, id).len() == key.len());
-            is_named && exactly::<Pack>(row).is_some_and(|pack| pack.live_bytes <= pack.len)
+            let adds_up = |pack: Pack| [pack.live_bytes, pack.value_bytes, pack.len].is_sorted();
+            is_named && exactly::<(Pack, Unlisted)>(row).is_some_and(|(pack, _)| adds_up(pack))
         }
         b's' => is_number && exactly::<Sweep>(row).is_some(),
         b'u' => name.len() >= 2 + size_of::<UploadId>() && exactly::<Pending>(row).is_some(),

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use shardwright_core::contents::MAX_TABLE_BYTES;
 use shardwright_core::record::Caps;
 use shardwright_core::rows::MAX_PACK_BYTES;
 use shardwright_store::ShareOptions;
@@ -105,6 +106,8 @@ pub struct Settings {
     pub compaction_calm_ms: u64,
     /// The dead bytes that each server leaves in its part of the packs, beyond the allowance.
     pub compaction_slack_bytes: u64,
+    /// The age at which a pack's values are merged into volumes.
+    pub merge_after_ms: u64,
     /// The size of a full volume: a pack that the compactor writes.
     pub volume_bytes: u64,
     /// The size of the largest share of a volume. Volumes shrink to keep within it while servers are
@@ -183,6 +186,7 @@ impl Default for Settings {
             repair_window_bytes: 32 * MIB,
             compaction_calm_ms: 5000,
             compaction_slack_bytes: MIB / 4,
+            merge_after_ms: 3_600_000,
             volume_bytes: 64 * MIB,
             volume_share_bytes: 8 * MIB,
             beat_ms: 20,
@@ -255,6 +259,11 @@ impl Settings {
     /// How much of the Raft log is kept in memory.
     pub fn log_tail_bytes(&self) -> u64 {
         self.log_memory_bytes.min(self.log_keep_bytes)
+    }
+
+    /// The most bytes of values that share a pack which must fit in one frame, table of contents and all.
+    pub(crate) fn joined_bytes(&self) -> u64 {
+        self.pack_bytes.min((MAX_PACK_BYTES - MAX_TABLE_BYTES).into())
     }
 
     pub(crate) fn request_timeout(&self) -> Duration {

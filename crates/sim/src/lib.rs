@@ -55,6 +55,8 @@ pub struct Options {
     pub flaw: Option<Flaw>,
     /// Whether every value that is deleted or replaced is left to a sweep, as only large ones are.
     pub sweep_all: bool,
+    /// Whether packs get wrong tables of contents.
+    pub spoil_tables: bool,
     /// Whether peers also send nonsense. Only a panic in a server then counts as a failure.
     pub garble: bool,
     /// Whether every run ends with voters that fill.
@@ -66,7 +68,7 @@ pub struct Options {
 impl Options {
     /// Whether they change the servers' code, which only a build with the `flaws` feature can do.
     pub fn needs_flaws(&self) -> bool {
-        self.flaw.is_some() || self.sweep_all
+        self.flaw.is_some() || self.sweep_all || self.spoil_tables
     }
 }
 
@@ -128,6 +130,7 @@ where
 fn plant(options: Options) {
     shardwright_core::flaws::plant(options.flaw);
     shardwright_core::flaws::sweep_all(options.sweep_all);
+    shardwright_core::flaws::spoil_tables(options.spoil_tables);
 }
 
 #[cfg(not(feature = "flaws"))]

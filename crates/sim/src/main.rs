@@ -35,6 +35,9 @@ struct Arguments {
     /// Leaves every value that is deleted or replaced to a sweep, as only large ones are.
     #[arg(long)]
     sweep_all: bool,
+    /// Gives packs wrong tables of contents.
+    #[arg(long)]
+    spoil_tables: bool,
     /// Has peers send nonsense too. Only a panic in a server then counts as a failure.
     #[arg(long)]
     garble: bool,
@@ -64,10 +67,11 @@ impl Arguments {
         let sets = self.sets.map(|sets| format!(" --sets {sets}"));
         let flaw = self.flaw.map(|flaw| format!(" --flaw {flaw:?}"));
         let sweep_all = self.sweep_all.then(|| " --sweep-all".into());
+        let spoil = self.spoil_tables.then(|| " --spoil-tables".into());
         let garble = self.garble.then(|| " --garble".into());
         let fill = self.fill.then(|| " --fill".into());
         let options: String =
-            [servers, sets, flaw, sweep_all, garble, fill].into_iter().flatten().collect();
+            [servers, sets, flaw, sweep_all, spoil, garble, fill].into_iter().flatten().collect();
         let features = if cfg!(feature = "flaws") { " --features flaws" } else { "" };
         format!("cargo run --release -p shardwright-sim{features} -- --replay {seed}{options}")
     }
@@ -84,6 +88,7 @@ fn main() -> ExitCode {
         sets: arguments.sets.map(usize::from),
         flaw: arguments.flaw,
         sweep_all: arguments.sweep_all,
+        spoil_tables: arguments.spoil_tables,
         garble: arguments.garble,
         fill: arguments.fill,
         verbose: arguments.replay.is_some(),

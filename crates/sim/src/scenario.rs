@@ -191,6 +191,7 @@ fn settings(dice: &mut Dice) -> Settings {
         compaction_slack_bytes: dice.pick(&[0, 0, 1000]),
         volume_bytes: pack_bytes * dice.pick(&[1, 4, 16]),
         volume_share_bytes: pack_bytes * dice.pick(&[1, 2, 16]),
+        merge_after_ms: dice.pick(&[0, 1000, 3000, 3_600_000]),
         beat_ms: dice.pick(&[20, 100]),
         beat_from_requests: dice.pick(&[1, 2, 8]),
         read_spares: dice.pick(&[0, 0, 2]),

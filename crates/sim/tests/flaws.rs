@@ -15,6 +15,14 @@ fn seeds_pass_when_every_deleted_value_is_left_to_a_sweep() {
     assert!(totals.contains_key("check: values moved while they waited for a sweep"));
 }
 
+/// A run ends only when its drains have, and its sparse packs are compacted.
+#[test]
+fn seeds_pass_when_tables_of_contents_are_wrong() {
+    let totals = passes(0..150, Options { spoil_tables: true, ..Options::default() });
+    let search = "server: searching the index for values that their packs do not list";
+    assert!(totals.contains_key(search) && totals.contains_key("stop: removed"));
+}
+
 /// Some seed must fail in the way that the flaw threatens; a mere stall does not count. The same
 /// seed must pass without the flaw.
 fn is_caught(flaw: Flaw, kind: &str) {

@@ -26,6 +26,8 @@ fn hundreds_of_seeds_pass_and_reach_every_fault_and_recovery() {
         "client: uploads left behind",
         "check: packs rebuilt from the worst survivors",
         "check: values moved by compaction",
+        "check: volumes written",
+        "server: merged old values into a new pack",
         "check: disks repaired without a new incarnation",
         "check: histories kept after a fork",
         "fault: ended early, to keep to the budget",

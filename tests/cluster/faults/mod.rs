@@ -10,6 +10,7 @@
 mod churn;
 mod failover;
 mod gateways;
+mod merging;
 mod packers;
 pub mod proxy;
 mod pruning;

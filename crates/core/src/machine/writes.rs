@@ -6,6 +6,7 @@ use shardwright_api::{
 
 use super::Machine;
 use super::sessions::Forwarded;
+use crate::contents::Unlisted;
 use crate::flaws::Flaw;
 use crate::ids::{PackId, ServerId, SetId};
 use crate::index::{IndexError, Result};
@@ -263,16 +264,26 @@ impl Machine {
         for slice in batch.writes.iter().flat_map(|write| &write.slices) {
             used[slice.number as usize] += slice.len;
         }
-        let shape = self.head.shape;
+        let (shape, first_position) = (self.head.shape, self.head.position + 1);
+        let born_s = u32::try_from(batch.time_ms.div_ceil(1000)).unwrap_or(u32::MAX);
         for ((new, live_bytes), number) in batch.packs.iter().zip(used).zip(0..) {
             let set = self.set(batch.set).expect("the batch's session is in it");
             set.last_serial += 1;
-            let (serial, level) = (set.last_serial, new.cover.level);
-            let pack = Pack { serial, len: new.len, checksum: new.checksum, level, live_bytes };
+            let pack = Pack {
+                serial: set.last_serial,
+                len: new.len,
+                checksum: new.checksum,
+                level: new.cover.level,
+                live_bytes,
+                value_bytes: live_bytes,
+                born_s,
+                is_volume: new.is_volume,
+            };
             assert!(live_bytes == 0 || pack.is_sound(shape), "only a sound pack enters the table");
             set.size.live_bytes += u64::from(live_bytes);
             set.size.packs += u64::from(live_bytes > 0);
-            self.put_pack(batch.set, PackId { batch: batch.id, number }, pack);
+            let unlisted = Unlisted::of(&pack, &batch.writes, first_position);
+            self.put_pack(batch.set, PackId { batch: batch.id, number }, (pack, unlisted));
         }
     }
 
@@ -280,28 +291,27 @@ impl Machine {
     pub(super) fn free(&mut self, extents: &[Extent]) -> Result<()> {
         self.freed_extents += extents.len();
         for extent in extents {
-            let pack = match self.packs.get(&(extent.set, extent.pack)) {
-                Some(&changed) => changed,
-                None => self.draft.get(&rows::pack(extent.set, extent.pack))?,
-            };
-            let pack = pack.filter(|pack| pack.live_bytes >= extent.len);
+            let row = self.draft.get::<(Pack, Unlisted)>(&rows::pack(extent.set, extent.pack))?;
+            let row = row.filter(|(pack, _)| pack.live_bytes >= extent.len);
             let counts_it =
                 |set: &&mut Set| set.size.packs > 0 && set.size.live_bytes >= extent.len.into();
-            let (Some(mut pack), Some(set)) = (pack, self.set(extent.set).filter(counts_it)) else {
+            let (Some((mut pack, unlisted)), Some(set)) =
+                (row, self.set(extent.set).filter(counts_it))
+            else {
                 return Err(IndexError::Invalid(format!("pack {} is miscounted", extent.pack)));
             };
             pack.live_bytes -= extent.len;
             set.size.live_bytes -= u64::from(extent.len);
             set.size.packs -= u64::from(pack.live_bytes == 0);
-            self.put_pack(extent.set, extent.pack, pack);
+            self.put_pack(extent.set, extent.pack, (pack, unlisted));
         }
         Ok(())
     }
 
-    fn put_pack(&mut self, set: SetId, id: PackId, pack: Pack) {
+    fn put_pack(&mut self, set: SetId, id: PackId, (pack, unlisted): (Pack, Unlisted)) {
         let live = (pack.live_bytes > 0).then_some(pack);
         match live {
-            Some(pack) => self.draft.put(rows::pack(set, id), &pack),
+            Some(pack) => self.draft.put(rows::pack(set, id), &(pack, unlisted)),
             None => self.draft.remove(rows::pack(set, id)),
         }
         self.packs.insert((set, id), live);

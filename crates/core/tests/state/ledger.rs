@@ -135,7 +135,8 @@ fn a_returning_server_fetches_only_what_will_be_kept_and_recovers_when_that_is_t
 fn a_state_that_cannot_follow_the_last_is_refused_and_frees_nothing() {
     let mut holder = Holder::holding(Some(2));
     holder.commit();
-    let (unpruned, (id, pack)) = (holder.story.excerpt(), holder.ledger.packs().next().unwrap());
+    let (unpruned, (id, pack)) =
+        (holder.story.excerpt(), holder.ledger.packs_from(0).next().unwrap());
     assert_eq!([0, 1, 2, 3].map(|server| holder.vouch(server))[3], Some(1));
     let present = holder.story.excerpt();
     let other = PackId { number: 1, ..id };

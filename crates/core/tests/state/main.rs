@@ -1,6 +1,7 @@
 //! Stories of records, and the states that come of them.
 
 mod bounds;
+mod contents;
 mod formats;
 mod keyring;
 mod ledger;

@@ -128,7 +128,7 @@ fn a_pack_dies_with_its_last_value() {
 fn a_move_frees_the_old_pack_and_never_undoes_an_overwrite() {
     let mut story = Story::new();
     story.write([put("kept"), put("overwritten"), put("deleted"), append(1, None)]);
-    let found = story.state.extents_in(&story.live_packs(), 9).unwrap();
+    let found = story.extents();
     let sparse = found[0].1.pack;
     let mut moves = story.batch(1, found.iter().map(|_| put("")));
     for (write, (name, from)) in moves.writes.iter_mut().zip(found) {
@@ -149,20 +149,6 @@ fn a_move_frees_the_old_pack_and_never_undoes_an_overwrite() {
         (story.state.head.position, story.state.head.live_bytes()),
         (7, 3 * u64::from(VALUE_BYTES))
     );
-}
-
-#[test]
-fn a_search_for_extents_that_finds_too_many_leaves_out_the_last_packs_whole() {
-    let mut story = Story::new();
-    for names in [["a", "d"], ["b", "e"], ["c", "f"]] {
-        story.write(names.map(put));
-    }
-    let packs: Vec<_> = story.live_packs().into_iter().rev().collect();
-    for (limit, expected) in [(6, "cfbead"), (5, "cfbe"), (0, "cf")] {
-        let found = story.state.extents_in(&packs, limit).unwrap();
-        let names: Vec<_> = expected.chars().map(|at| Name::Key(key(&at.to_string()))).collect();
-        assert_eq!(found.into_iter().map(|(name, _)| name).collect::<Vec<_>>(), names);
-    }
 }
 
 #[test]

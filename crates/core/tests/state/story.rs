@@ -5,13 +5,14 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
-use shardwright_api::{Attributes, Command, Condition, Etag, Key, Position, Refusal, Step};
+use shardwright_api::{Attributes, Command, Condition, Etag, Key, Name, Position, Refusal, Step};
 use shardwright_code::{Level, Shape};
 use shardwright_core::ids::{BatchId, PackId, ServerId, SessionId, SetId};
 use shardwright_core::index::{Change, Exported, Index, Result, Row, Staged, View};
 use shardwright_core::machine::{Machine, PackChanges, Payload};
 use shardwright_core::query::State;
 use shardwright_core::record::{Action, Batch, Cover, NewPack, Record, Slice, Write};
+use shardwright_core::rows::Extent;
 use shardwright_core::session::{Outcome, Release};
 use shardwright_core::set::Excerpt;
 
@@ -153,7 +154,7 @@ impl Story {
         };
         let writes = commands.into_iter().map(&mut write).collect();
         let cover = Cover { level, absent: Vec::new(), roster: self.state.head.applied };
-        let pack = (len > 0).then_some(NewPack { len, checksum: 0, cover });
+        let pack = (len > 0).then_some(NewPack { len, checksum: 0, cover, is_volume: false });
         self.sequence += 1;
         let id = BatchId { session: self.session, sequence: self.sequence };
         Batch {
@@ -198,6 +199,14 @@ impl Story {
 
     pub fn excerpt(&self) -> Excerpt {
         self.state.head.excerpt(self.set).unwrap()
+    }
+
+    /// Every live extent and its value's name, in the order in which they were written.
+    pub fn extents(&self) -> Vec<(Name, Extent)> {
+        let (found, _) = self.state.search(&self.live_packs().into_iter().collect(), b"").unwrap();
+        let mut found: Vec<_> = found.into_iter().map(|it| (it.name, it.extent)).collect();
+        found.sort_by_key(|(_, extent)| (extent.pack, extent.offset));
+        found
     }
 
     pub fn live_packs(&self) -> Vec<PackId> {

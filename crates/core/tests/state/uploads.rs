@@ -165,7 +165,7 @@ fn a_bucket_with_too_many_uploads_to_abort_at_once_is_not_empty() {
 fn a_part_is_moved_before_or_after_completion_but_never_over_its_replacement() {
     let mut story = Story::new();
     let upload = story.upload([1, 2, 3]);
-    let found = story.state.extents_in(&story.live_packs(), 9).unwrap();
+    let found = story.extents();
     let sparse = found[0].1.pack;
     let moves: Vec<_> = (found.into_iter())
         .map(|(name, from)| {

@@ -14,9 +14,9 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use shardwright_api::{Attributes, Command, Name, Result, Service};
 use shardwright_code::Shape;
-use shardwright_core::ids::{Incarnation, ServerId};
+use shardwright_core::ids::{Incarnation, ServerId, SetId};
 use shardwright_core::membership::server_of;
-use shardwright_core::question::ExtentsIn;
+use shardwright_core::question::{SearchFor, SurvivorsIn};
 use shardwright_core::record::Rejoin;
 use shardwright_core::recovery::lineage::Lineage;
 use shardwright_core::rows::Pack;
@@ -163,7 +163,9 @@ fn rare_requests(body: &Body) -> impl Iterator<Item = Body> + use<> {
     if let Body::Request(_, Request::Store { pack: id, layers, .. }) = body {
         let bytes = &layers[0].bytes;
         let (len, checksum) = (bytes.len() as u32, shardwright_core::seal::checksum(bytes));
-        let pack = Pack { serial: 1, len, checksum, level: 1, live_bytes: len };
+        let (live_bytes, value_bytes, born_s, is_volume) = (len, len, 0, false);
+        let pack =
+            Pack { serial: 1, len, checksum, level: 1, live_bytes, value_bytes, born_s, is_volume };
         requests = vec![
             Request::Share { pack: *id },
             Request::Lend { pack: *id, start: 0, bytes: bytes.clone() },
@@ -182,7 +184,12 @@ fn rare_requests(body: &Body) -> impl Iterator<Item = Body> + use<> {
             Request::RecentSums { pack: *id, start: 0, end: len, chunk_bytes: 8 },
             Request::Relay(Errand::Ask(vec![
                 Name::Position(1).into(),
-                ExtentsIn { packs: vec![*id], limit: 1 }.into(),
+                SurvivorsIn {
+                    set: SetId::FIRST,
+                    tables: vec![(*id, vec![(Name::Position(1), 0)])],
+                }
+                .into(),
+                SearchFor { packs: [*id].into(), from: vec![b'm'] }.into(),
             ])),
             Request::Relay(Errand::Follow(Follow {
                 since: 1,

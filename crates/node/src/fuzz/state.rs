@@ -135,7 +135,7 @@ fn any_batch(random: &mut StdRng, head: &Head, set: SetId, session: SessionId) -
         set,
         release: Release { below: head.applied, except: vec![head.applied - 1] },
         time_ms: 0,
-        packs: vec![NewPack { len: 3 * VALUE_BYTES, checksum: 0, cover }],
+        packs: vec![NewPack { len: 3 * VALUE_BYTES, checksum: 0, cover, is_volume: false }],
         writes: vec![write(0), write(1), write(2)],
     }
 }
@@ -232,10 +232,10 @@ fn any_record_that_decodes_can_be_applied_and_leaves_a_sound_state() {
         for id in (0..3).map(SetId) {
             let packs = state.packs(id).unwrap();
             assert!(packs.iter().all(|(_, pack)| pack.live_bytes <= pack.len), "seed {seed}");
-            let ids: Vec<_> = packs.iter().map(|&(id, _)| id).collect();
-            let extents = state.extents_in(&ids, usize::MAX).unwrap();
+            let ids = packs.iter().map(|&(id, _)| id).collect();
+            let (found, None) = state.search(&ids, b"").unwrap() else { panic!("it is one page") };
             for (id, pack) in &packs {
-                let lens = extents.iter().filter(|(_, is)| is.pack == *id).map(|(_, is)| is.len);
+                let lens = found.iter().filter(|is| is.extent.pack == *id).map(|is| is.extent.len);
                 assert_eq!(lens.sum::<u32>(), pack.live_bytes, "seed {seed}, pack {id}");
             }
             let live_bytes = packs.iter().map(|(_, pack)| u64::from(pack.live_bytes)).sum();

@@ -123,6 +123,7 @@ impl Holder {
     }
 
     pub(crate) fn serve_fragment(&self, pack: PackId, range: Range<usize>, responder: Responder) {
+        self.context.counters.fragment_reads.inc();
         // What was written lately is still in the page cache, and not worth waking a thread for.
         match self.shares.read_cached(pack, 0, range.clone()) {
             Ok(blocks) => responder.reply(blocks.map_or(Reply::Refused, Reply::Fragment)),

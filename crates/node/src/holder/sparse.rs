@@ -1,24 +1,23 @@
 //! What the compactor needs to know of the packs, and what it reports in return.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use shardwright_core::compaction::Sparse;
-use shardwright_core::ids::PackId;
+use shardwright_core::candidates::Partition;
+use shardwright_core::compaction::Emptiest;
+use shardwright_core::ids::{PackId, Serial};
 use shardwright_core::rows::Pack;
 use shardwright_host::Moment;
 
 use super::Holder;
 use crate::order::Changes;
 
-/// Some of the set's sparse packs, at one Raft index.
+/// The emptiest packs of some partitions, at one Raft index.
 pub(crate) struct Census {
     pub(crate) applied: u64,
-    /// Of the whole set.
-    pub(crate) live_bytes: u64,
-    /// Those that have lost no value lately, and so are not about to die by themselves.
-    pub(crate) calm: Vec<Sparse>,
-    pub(crate) changing: Vec<Sparse>,
+    pub(crate) emptiest: Emptiest,
+    /// Those of them that have lost a value lately, and so may be about to die by themselves.
+    pub(crate) changing: BTreeSet<PackId>,
 }
 
 #[derive(Default)]
@@ -37,27 +36,50 @@ pub(super) struct Progress {
 }
 
 impl Holder {
-    pub(crate) fn census(&self, includes: impl Fn(&Sparse) -> bool) -> Census {
+    /// Up to `limit` sparse packs; or none, if their dead bytes are no more than is tolerated.
+    pub(crate) fn census(
+        &self,
+        partitions: &[Partition],
+        tolerated_bytes: u64,
+        limit: usize,
+    ) -> Census {
         let ledger = self.ledger.lock();
-        let (applied, live_bytes) =
-            (ledger.excerpt().applied, ledger.excerpt().set.size.live_bytes);
-        let sparse: Vec<_> = ledger.sparse().filter(includes).collect();
+        let (applied, dead_bytes) =
+            (ledger.excerpt().applied, ledger.candidates().dead_bytes(partitions));
+        let limit = if dead_bytes > tolerated_bytes { limit } else { 0 };
+        let packs: Vec<_> = ledger.emptiest(partitions).take(limit).collect();
         drop(ledger);
 
         let calm_after = Duration::from_millis(self.context.settings.compaction_calm_ms);
         let (shrunk, now) = (&mut self.compaction.lock().shrunk, self.host().now());
         shrunk.retain(|_, at| now < *at + calm_after);
-        let (changing, calm) = sparse.into_iter().partition(|pack| shrunk.contains_key(&pack.id));
-        Census { applied, live_bytes, calm, changing }
+        let changing = packs.iter().map(|pack| pack.id).filter(|id| shrunk.contains_key(id));
+        Census { applied, changing: changing.collect(), emptiest: Emptiest { packs, dead_bytes } }
     }
 
-    /// The oldest of the set's packs that pass a test.
-    pub(crate) fn oldest(
+    /// Up to `limit` packs that are due to be merged, and whether younger ones will follow.
+    pub(crate) fn aged(
         &self,
-        includes: impl Fn(&Pack) -> bool,
+        partitions: &[Partition],
+        (now_s, age_s): (u32, u32),
         limit: usize,
-    ) -> Vec<(PackId, Pack)> {
-        self.ledger.lock().packs().filter(|(_, pack)| includes(pack)).take(limit).collect()
+    ) -> (Vec<(PackId, Pack)>, bool) {
+        let ledger = self.ledger.lock();
+        let due = ledger.aged(partitions, now_s, age_s).take(limit).collect();
+        (due, ledger.candidates().has_younger(partitions, now_s, age_s))
+    }
+
+    pub(crate) fn postpone_merging(&self, packs: &[(PackId, Pack)], now_s: u32) {
+        let mut ledger = self.ledger.lock();
+        packs.iter().for_each(|(_, pack)| ledger.postpone_merging(pack.serial, now_s));
+    }
+
+    pub(crate) fn packs_from(&self, first: Serial, limit: usize) -> Vec<(PackId, Pack)> {
+        self.ledger.lock().packs_from(first).take(limit).collect()
+    }
+
+    pub(crate) fn is_live(&self, id: PackId) -> bool {
+        self.ledger.lock().is_live(id)
     }
 
     /// Keeps this server from calling itself settled while there is compacting to do.

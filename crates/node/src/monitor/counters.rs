@@ -21,6 +21,9 @@ pub(crate) struct Counters {
     pub(crate) lent_packs: IntCounter,
     pub(crate) guest_packs: IntCounter,
     pub(crate) abandoned_volumes: IntCounter,
+    pub(crate) merged_bytes: IntCounter,
+    pub(crate) searched_pages: IntCounter,
+    pub(crate) fragment_reads: IntCounter,
     pub(crate) cache_hits: IntCounter,
     pub(crate) cache_misses: IntCounter,
     pub(crate) hedges: IntCounter,
@@ -85,6 +88,14 @@ impl Counters {
                 "abandoned_volumes_total",
                 "Volumes that were given up, since too many servers failed to take their shares.",
             ),
+            merged_bytes: all
+                .counter("merged_bytes_total", "Old values that it has copied into larger packs."),
+            searched_pages: all.counter(
+                "searched_pages_total",
+                "Pages of the index that it has searched, for values that their packs do not list.",
+            ),
+            fragment_reads: all
+                .counter("fragment_reads_total", "Requests for pieces of its own fragments."),
             cache_hits: cache.with_label_values(&["hit"]),
             cache_misses: cache.with_label_values(&["miss"]),
             hedges: all

@@ -17,6 +17,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use shardwright_api::Result;
 use shardwright_code::Level;
+use shardwright_core::contents::MAX_TABLE_BYTES;
 use shardwright_core::ids::{PackId, ServerId};
 use shardwright_core::rows::{Extent, MAX_PACK_BYTES, Pack};
 use shardwright_core::seal::{checksum_of, seal_layers};
@@ -202,6 +203,16 @@ impl Reader {
             return None;
         }
         Some(self.fetch(extent, 0..extent.len as usize, Lane::Background).await?.concat().into())
+    }
+
+    /// The table of contents of a pack in this set, if it has one and that can be read.
+    pub(crate) async fn read_contents(&self, id: PackId, pack: &Pack) -> Option<Vec<u8>> {
+        let range = pack.value_bytes as usize..pack.len as usize;
+        if !(1..=MAX_TABLE_BYTES as usize).contains(&range.len()) {
+            return None;
+        }
+        let extent = pack.extent(self.context.seat.set(), id);
+        Some(self.fetch(&extent, range, Lane::Background).await?.concat())
     }
 
     /// Waits a little before a read is tried again.

@@ -32,25 +32,18 @@ use crate::voter::Voter;
 const ERRANDS: usize = 16_384;
 /// So are records beyond this many bytes. While nothing commits, each is sent several times.
 const RECORD_BYTES: u64 = 64 << 20;
-/// How many readings of the whole index may wait for their turn.
-const WHOLE_WAITING: usize = 4;
 /// More lookups than this get a thread.
 const INLINE_ROWS: usize = 64;
 /// No more answers are added to a reply of this size.
 const ANSWER_BYTES: usize = 1 << 20;
 /// How long a voter that is behind its subscriber has to catch up.
 const CATCH_UP: Duration = Duration::from_millis(250);
-/// How long a reading of the whole index may take, with its wait for the others.
-pub(crate) const WHOLE_TIMEOUT: Duration = Duration::from_secs(600);
 
 pub(crate) struct Relay {
     context: Arc<Context>,
     voter: Arc<Voter>,
     errands: Arc<Semaphore>,
     records: Budget,
-    /// Readings of the whole index take turns. Their askers rest in proportion to the wait.
-    whole: Arc<Semaphore>,
-    waiting: Semaphore,
 }
 
 impl Relay {
@@ -62,8 +55,6 @@ impl Relay {
             context,
             voter,
             errands,
-            whole: Arc::new(Semaphore::new(1)),
-            waiting: Semaphore::new(WHOLE_WAITING),
         })
     }
 
@@ -73,10 +64,7 @@ impl Relay {
         };
         self.context.counters.errands.inc();
         let (relay, asker) = (self.clone(), responder.asker);
-        let limit = match &errand {
-            Errand::Ask(questions) if reach(questions) == Reach::Whole => WHOLE_TIMEOUT,
-            _ => self.context.settings.request_timeout(),
-        };
+        let limit = self.context.settings.request_timeout();
         self.context.host.spawn(async move {
             let done = relay.context.host.timeout(limit, relay.perform(asker, errand)).await;
             responder.reply(done.flatten().map_or(Reply::Refused, Reply::Relay));
@@ -121,18 +109,14 @@ impl Relay {
     }
 
     async fn answer(&self, questions: Vec<AnyQuestion>) -> Option<Vec<Bytes>> {
-        let (reach, mut turn) = (reach(&questions), None);
-        if reach == Reach::Whole {
-            let Ok(_waiting) = self.waiting.try_acquire() else { return Some(Vec::new()) };
-            turn = self.whole.clone().acquire_owned().await.ok();
-        }
+        let reach = reach(&questions);
         let reach = if questions.len() > INLINE_ROWS { reach.max(Reach::Page) } else { reach };
         let state = match Flaw::RelayStale.is_planted() {
             true => self.voter.state(),
             false => self.voter.current().await,
         };
         let answer = move || {
-            let (mut answers, mut bytes, _turn) = (Vec::new(), 0, turn);
+            let (mut answers, mut bytes) = (Vec::new(), 0);
             for question in &questions {
                 let answer = question.answer(&state)?;
                 bytes += answer.len();

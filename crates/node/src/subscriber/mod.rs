@@ -31,13 +31,11 @@ use self::uplink::Uplink;
 use crate::context::{Context, Stop};
 use crate::message::Room;
 use crate::order::Follower;
-use crate::relay::{self, Errand, Relayed};
+use crate::relay::{Errand, Relayed};
 use crate::status::nonsense;
 use crate::watch::Watch;
 
 const PAGE_PATIENCE: Duration = Duration::from_secs(2);
-/// The least patience with a reading of the whole index. It grows with the index.
-const WHOLE_PATIENCE: Duration = Duration::from_secs(4);
 
 pub(crate) struct Subscriber {
     context: Arc<Context>,
@@ -47,7 +45,6 @@ pub(crate) struct Subscriber {
     /// Those who want an excerpt that is current.
     urgent: Waiting<oneshot::Sender<Excerpt>>,
     lookups: Waiting<(AnyQuestion, oneshot::Sender<Bytes>)>,
-    whole_patience: Mutex<Duration>,
 }
 
 impl Subscriber {
@@ -66,7 +63,6 @@ impl Subscriber {
             sizes: Mutex::new(feed.sizes),
             urgent: Waiting::default(),
             lookups: Waiting::default(),
-            whole_patience: Mutex::new(WHOLE_PATIENCE),
         };
         Ok((Arc::new(subscriber), table))
     }
@@ -105,33 +101,16 @@ impl Subscriber {
     pub(crate) async fn ask<Q: Question>(&self, question: Q) -> Result<Q::Found> {
         let answer = match Q::REACH {
             Reach::Row => self.look_up(question.into()).await,
-            Reach::Page => self.ask_alone(question.into(), PAGE_PATIENCE).await?,
-            Reach::Whole => self.ask_of_whole(question.into()).await?,
+            Reach::Page => self.ask_alone(question.into()).await?,
         };
         let answer = postcard::from_bytes::<Result<Q::Found, Refusal>>(&answer);
         Ok(answer.map_err(|_| nonsense())??)
     }
 
-    async fn ask_alone(&self, question: AnyQuestion, patience: Duration) -> Result<Bytes> {
-        match self.uplink.send(Lane::Background, Errand::Ask(vec![question]), patience).await {
+    async fn ask_alone(&self, question: AnyQuestion) -> Result<Bytes> {
+        match self.uplink.send(Lane::Background, Errand::Ask(vec![question]), PAGE_PATIENCE).await {
             Relayed::Ask(mut answers) => answers.pop().ok_or(Error::Overloaded),
             _ => Err(nonsense()),
-        }
-    }
-
-    /// A lost message must not be waited for as long as the largest index could take. Nor must a
-    /// slow reading be asked for again and again, so what was learned is kept for the next.
-    async fn ask_of_whole(&self, question: AnyQuestion) -> Result<Bytes> {
-        let host = &self.context.host;
-        loop {
-            let (started, patience) = (host.now(), *self.whole_patience.lock());
-            let asked = self.ask_alone(question.clone(), relay::WHOLE_TIMEOUT);
-            let answer = host.timeout(patience, asked).await;
-            let next = (host.since(started) * 4).min(patience * 2);
-            *self.whole_patience.lock() = next.clamp(WHOLE_PATIENCE, relay::WHOLE_TIMEOUT);
-            if let Some(answer) = answer {
-                return answer;
-            }
         }
     }
 

@@ -272,7 +272,7 @@ impl Gateway {
         if purpose == Purpose::Write {
             counters.cover_time.observe(self.context.host.since(started).as_secs_f64());
         }
-        Ok(Ok(NewPack { len, checksum, cover }))
+        Ok(Ok(NewPack { len, checksum, cover, is_volume: false }))
     }
 
     /// Stops counting on a set, and waits a little.

@@ -1,7 +1,8 @@
-//! Laying values end to end.
+//! Laying values end to end, followed by their table of contents.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use shardwright_core::contents;
 use shardwright_core::record::{Action, Origin, Slice, Write};
 use shardwright_core::seal::checksum;
 
@@ -37,16 +38,17 @@ pub(super) struct Packed {
 
 impl Packed {
     pub(super) fn new(parcels: Vec<Parcel>) -> Packed {
-        let bytes = match &parcels[..] {
-            [only] => only.value.clone(),
-            _ => parcels.iter().map(|parcel| &parcel.value[..]).collect::<Vec<_>>().concat().into(),
-        };
+        let mut values: Vec<Bytes> = parcels.iter().map(|parcel| parcel.value.clone()).collect();
         let mut offset = 0;
         let write = |Parcel { action, value, checksum, origin }| {
             let slice = Slice { number: 0, offset, len: value.len() as u32, checksum };
             offset += slice.len;
             Write { action, slices: (slice.len > 0).then_some(slice).into_iter().collect(), origin }
         };
-        Packed { bytes, writes: parcels.into_iter().map(write).collect() }
+        let writes: Vec<_> = parcels.into_iter().map(write).collect();
+        values.push(contents::encode(&writes).into());
+        values.retain(|value| !value.is_empty());
+        let bytes = if let [only] = &values[..] { only.clone() } else { values.concat().into() };
+        Packed { bytes, writes }
     }
 }

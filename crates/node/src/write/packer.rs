@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use shardwright_api::{Position, Refusal, Result};
 use shardwright_core::ids::PackId;
+use shardwright_core::merging;
 use shardwright_core::record::{Action, Origin};
 use shardwright_core::seal::checksum;
 use shardwright_host::Moment;
@@ -115,7 +116,8 @@ impl Packer {
         let mut waiting = self.waiting.lock();
         waiting.drop_abandoned();
         let lens = waiting.writes.iter().map(|write| write.parcel.value.len());
-        let count = gateway.fitting(lens.clone());
+        let sizes = lens.clone().take(MAX_WRITES).map(|len| len as u64);
+        let count = merging::fitting(sizes, gateway.context.settings.joined_bytes());
         (count, lens.take(count).sum())
     }
 

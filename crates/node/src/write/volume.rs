@@ -17,6 +17,7 @@ use shardwright_api::{Error, Name, Phase, Result};
 use shardwright_code::Level;
 use shardwright_core::dispersal::Dispersal;
 use shardwright_core::ids::PackId;
+use shardwright_core::merging;
 use shardwright_core::record::{Action, Cover, NewPack};
 use shardwright_core::rows::{Extent, MAX_PACK_BYTES, MAX_VOLUME_BYTES};
 use shardwright_core::seal::{Sealed, checksum, seal_layers};
@@ -28,8 +29,6 @@ use super::Gateway;
 use super::pack::{Packed, Parcel};
 use crate::message::{Purpose, Reply, Request};
 
-/// The most values in a volume. Their moves are one record, and clients' writes wait while it is applied.
-const MAX_MOVES: usize = 1024;
 /// The bytes of shares that are on their way at once. More would fill the links' common queue.
 const SENDING_BYTES: usize = 20 << 20;
 /// A volume may take this many times as long as a client's request.
@@ -58,20 +57,15 @@ impl Gateway {
         let (seat, settings) = (self.context.seat, &self.context.settings);
         if self.order.excerpt().catalog.is(seat.set(), Phase::Draining) {
             // A pack travels to another set in one frame. That set will merge it in its turn.
-            return settings.volume_bytes.min(settings.pack_bytes);
+            return settings.volume_bytes.min(settings.joined_bytes());
         }
         let level = self.plan_volume().level().max(self.feared_level());
         settings.volume_bytes.min(self.bytes_fitting_shares(level))
     }
 
-    /// How many values of these lengths go into the next volume: at least one.
-    pub(crate) fn fitting(&self, lens: impl Iterator<Item = usize>) -> usize {
-        let (volume_bytes, mut total) = (self.volume_bytes(), 0);
-        let fits = |&(at, len): &(usize, usize)| {
-            total += len as u64;
-            at == 0 || total <= volume_bytes
-        };
-        lens.take(MAX_MOVES).enumerate().take_while(fits).count()
+    /// The same, with no server away.
+    pub(crate) fn full_volume_bytes(&self) -> u64 {
+        self.context.settings.volume_bytes.min(self.bytes_fitting_shares(0))
     }
 
     /// Writes extents again, in one pack, and points their values at the copies. The bytes must have
@@ -118,6 +112,8 @@ impl Gateway {
 
     async fn commit_volume(&self, packed: Packed, top_level: Option<Level>) -> Result<()> {
         let Packed { bytes, writes } = packed;
+        let lens = writes.iter().flat_map(|write| &write.slices).map(|slice| u64::from(slice.len));
+        let is_volume = merging::is_volume(writes.len(), lens.sum(), self.full_volume_bytes());
         assert!(
             (1..=MAX_VOLUME_BYTES as usize).contains(&bytes.len()),
             "a volume's length is legal"
@@ -136,7 +132,8 @@ impl Gateway {
                 };
                 pack
             };
-            let outcome = self.order(&ticket, vec![pack], writes.clone()).await?;
+            let outcome =
+                self.order(&ticket, vec![NewPack { is_volume, ..pack }], writes.clone()).await?;
             if let Outcome::Applied(results) = outcome {
                 if results.iter().any(|moved| moved.is_err()) {
                     tracing::debug!("a value changed while it was being moved");
@@ -185,7 +182,7 @@ impl Gateway {
                 );
                 let whole = bytes.clone();
                 let checksum = context.host.blocking(move || checksum(&whole)).await;
-                return Ok(NewPack { len: bytes.len() as u32, checksum, cover });
+                return Ok(NewPack { len: bytes.len() as u32, checksum, cover, is_volume: false });
             }
         }
         context.counters.abandoned_volumes.inc();

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use shardwright_api::{Key, Layout, Op, Position, UploadId};
 use shardwright_core::head::Head;
+use shardwright_core::ids::PackId;
 use shardwright_core::index::Change;
 use shardwright_core::rows::{self, Extent};
 
@@ -22,6 +23,8 @@ pub struct Oracle {
     pub contents: Contents,
     /// Where the value of each position is now.
     pub extents: BTreeMap<Position, Vec<Extent>>,
+    /// How many bytes of values each pack was made with, dead ones included.
+    pub value_bytes: BTreeMap<PackId, u32>,
     /// Where each part is now, or last was.
     parts: BTreeMap<(UploadId, u16), Vec<Extent>>,
     /// Whether any server has shown a part with bytes in it, even one that lags.
@@ -131,6 +134,13 @@ impl Oracle {
                 let upload = UploadId::from_be_bytes(upload.try_into().expect("an upload's id"));
                 let part = postcard::from_bytes(row).expect("a part's row");
                 self.observe_part(upload, u16::from_be_bytes([*high, *low]), part);
+            }
+            ([b'p', _, _, id @ ..], Some(row)) => {
+                let pack: rows::Pack = postcard::from_bytes(row).expect("a pack's row");
+                let id = PackId::from_bytes(id.try_into().expect("a pack's id"));
+                if self.value_bytes.insert(id, pack.value_bytes).is_none() && pack.is_volume {
+                    count("check: volumes written");
+                }
             }
             _ => {}
         }

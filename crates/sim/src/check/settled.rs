@@ -111,7 +111,7 @@ fn is_at_floor(cluster: &Cluster, set: usize) -> Result<(), String> {
         extents.iter().map(|extent| (extent.pack, extent.pack_len)).collect();
     let floor_bytes: u64 = packs.values().map(|&len| code.layer_len(len as usize, 0) as u64).sum();
     let live_bytes: u64 = extents.iter().map(|extent| u64::from(extent.len)).sum();
-    let pack_bytes: u64 = packs.values().copied().map(u64::from).sum();
+    let pack_bytes: u64 = packs.keys().map(|pack| u64::from(oracle.value_bytes[pack])).sum();
     let slack_bytes = cluster.settings.compaction_slack_bytes * cluster.shape.servers() as u64;
     if pack_bytes > live_bytes * 115 / 100 + slack_bytes {
         return Err(format!(

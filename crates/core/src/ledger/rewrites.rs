@@ -1,0 +1,49 @@
+//! What the compactor asks of the ledger. Each call looks at a bounded number of packs.
+
+use super::{Ledger, Shelf};
+use crate::candidates::{Candidates, Partition};
+use crate::compaction::Sparse;
+use crate::ids::{PackId, Serial};
+use crate::rows::Pack;
+
+impl<S: Shelf> Ledger<S> {
+    /// The packs that may have to be rewritten.
+    pub fn candidates(&self) -> &Candidates {
+        &self.candidates
+    }
+
+    /// Whether a pack is in the table.
+    pub fn is_live(&self, id: PackId) -> bool {
+        self.serials.get(id).is_some()
+    }
+
+    /// The live packs from a serial on, oldest first.
+    pub fn packs_from(&self, first: Serial) -> impl Iterator<Item = (PackId, Pack)> {
+        self.packs.range(first..).map(|(_, row)| row)
+    }
+
+    /// The sparse packs of some partitions, emptiest first.
+    pub fn emptiest(&self, partitions: &[Partition]) -> impl Iterator<Item = Sparse> {
+        self.candidates.emptiest(partitions).map(|serial| {
+            let (id, pack) = self.row(serial);
+            Sparse { id, pack, floor: self.floor(&pack) }
+        })
+    }
+
+    /// The packs of some partitions that are due to be merged, oldest first.
+    pub fn aged(
+        &self,
+        partitions: &[Partition],
+        now_s: u32,
+        age_s: u32,
+    ) -> impl Iterator<Item = (PackId, Pack)> {
+        self.candidates.aged(partitions, now_s, age_s).map(|serial| self.row(serial))
+    }
+
+    /// Has a pack wait to be merged as if it were born now, if it is still live.
+    pub fn postpone_merging(&mut self, serial: Serial, now_s: u32) {
+        if let Some((_, pack)) = self.packs.get(serial) {
+            self.candidates.postpone(&pack, now_s);
+        }
+    }
+}

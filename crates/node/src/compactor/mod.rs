@@ -1,0 +1,156 @@
+//! Rewriting the live values of some packs, so that those packs can die.
+//!
+//! There are three reasons to: a pack is sparse (*compaction*), its set is being emptied (*draining*),
+//! or it is small and has outlived `merge_after_ms` (*merging*). The servers that are up divide the
+//! packs among them, and each goes through rounds of a bounded size:
+//!
+//! 1. [`plan`] chooses the packs, from queues that the ledger keeps in order.
+//! 2. [`find`] reads their tables of contents, and asks the index which of those values are live.
+//! 3. The values are read, written again as volumes, and *moved*.
+//!
+//! A move takes effect only if the value still lies where it was read from. So a crash, an overwrite
+//! or two servers at the same pack can only waste work.
+
+mod find;
+mod plan;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use shardwright_api::{Phase, Result};
+use shardwright_core::contents::Survivor;
+use shardwright_core::ids::Serial;
+use shardwright_core::merging;
+use shardwright_core::question::InPlace;
+use shardwright_host::Moment;
+
+use self::find::Search;
+use self::plan::Round;
+use crate::server::Server;
+
+const INTERVAL: Duration = Duration::from_secs(1);
+const READS_IN_FLIGHT: usize = 16;
+/// While clients write, this many times as long is spent resting as copying.
+const COPYING_REST: u32 = 2;
+
+struct Compactor {
+    server: Arc<Server>,
+    search: Search,
+    /// Where the next round of draining begins.
+    drain_from: Serial,
+    /// Since when some packs have been due for merging, but too few for a full round.
+    short_since: Option<Moment>,
+}
+
+pub(crate) async fn run(server: Arc<Server>) {
+    let host = server.context.host.clone();
+    server.order.current().await;
+    let mut compactor =
+        Compactor { server, search: Search::default(), drain_from: 0, short_since: None };
+    let has_more = |outcome: Result<bool>| {
+        outcome.unwrap_or_else(|error| {
+            tracing::debug!(%error, "a round of compaction was cut short");
+            false
+        })
+    };
+    loop {
+        let (order, set) = (&compactor.server.order, compactor.server.context.seat.set());
+        let is_busy = if order.excerpt().catalog.is(set, Phase::Draining) {
+            let round = compactor.plan_draining();
+            has_more(compactor.empty(round).await)
+        } else {
+            let round = compactor.plan_compaction();
+            has_more(compactor.empty(round).await) | has_more(compactor.merge().await)
+        };
+        if !(has_more(compactor.move_unlisted().await) || is_busy) {
+            host.sleep(INTERVAL).await;
+        }
+    }
+}
+
+impl Compactor {
+    /// Moves every value out of some packs. Says whether the next round should follow at once.
+    async fn empty(&mut self, round: Round) -> Result<bool> {
+        let found = self.find(&round.packs).await?;
+        self.search.note(&found);
+        let (catalog, volume_bytes) = (self.server.order.excerpt().catalog, self.volume_bytes());
+        let volumes = merging::arrange(found.values, &catalog, volume_bytes);
+        let count = |bytes| self.server.holder.count_compacted(bytes);
+        let has_moved = self.rewrite(volumes, round.is_urgent, count).await?;
+        Ok(has_moved && (round.is_full || found.packs.len() < round.packs.len()))
+    }
+
+    /// Merges the packs that are due. Says whether the next round should follow at once.
+    async fn merge(&mut self) -> Result<bool> {
+        let Some(round) = self.plan_merging() else { return Ok(false) };
+        let found = self.find(&round.packs).await?;
+        let (context, catalog) = (&self.server.context, self.server.order.excerpt().catalog);
+        let soon_ms = context.host.wall_ms().saturating_add(context.settings.merge_after_ms);
+        let volumes = merging::merge(found.values, &catalog, soon_ms, self.volume_bytes());
+        let count = |bytes| {
+            tracing::debug!(bytes, "merged old values into a new pack");
+            context.counters.merged_bytes.inc_by(bytes);
+        };
+        let has_moved = self.rewrite(volumes, round.is_urgent, count).await?;
+        // Those that are still live would otherwise stay at the head of the queue.
+        self.server.holder.postpone_merging(&round.packs[..found.packs.len()], self.now_s());
+        Ok(has_moved && (round.is_full || found.packs.len() < round.packs.len()))
+    }
+
+    /// Goes on with the search for values that their packs do not list, if there are any. Says
+    /// whether it moved some.
+    async fn move_unlisted(&mut self) -> Result<bool> {
+        let values = self.search_on().await?;
+        let count = |bytes| self.server.holder.count_compacted(bytes);
+        self.rewrite(merging::cut(values, self.volume_bytes()), false, count).await
+    }
+
+    /// Writes each group of values as one pack, and counts its bytes. Says whether it wrote any.
+    async fn rewrite(
+        &self,
+        volumes: Vec<Vec<Survivor>>,
+        is_urgent: bool,
+        count: impl Fn(u64),
+    ) -> Result<bool> {
+        let (host, order) = (&self.server.context.host, &self.server.order);
+        let mut has_moved = false;
+        for values in volumes {
+            let (started, position) = (host.now(), order.excerpt().position);
+            if let bytes @ 1.. = self.copy(values).await? {
+                count(bytes);
+                has_moved = true;
+            }
+            if !is_urgent && order.excerpt().position != position {
+                host.sleep((host.since(started) * COPYING_REST).min(INTERVAL)).await;
+            }
+        }
+        Ok(has_moved)
+    }
+
+    /// Moves these values into one new pack. One that cannot be read has probably just died.
+    async fn copy(&self, values: Vec<Survivor>) -> Result<u64> {
+        let Server { order, reader, gateway, .. } = &*self.server;
+        // They were looked up some volumes ago, and a dead value's copy would be a hole in the new pack.
+        let in_place = order.ask(InPlace(values.clone())).await?;
+        let live = values.into_iter().zip(in_place).filter_map(|(it, is)| is.then_some(it));
+        let read = async |Survivor { name, extent, .. }| {
+            Some((name, extent, reader.read_in_background(&extent).await?))
+        };
+        let reads = stream::iter(live.collect::<Vec<_>>()).map(read).buffered(READS_IN_FLIGHT);
+        let values: Vec<_> = reads.filter_map(std::future::ready).collect().await;
+        let bytes = values.iter().map(|(_, extent, _)| u64::from(extent.len)).sum();
+        if !values.is_empty() {
+            gateway.relocate(values).await?;
+        }
+        Ok(bytes)
+    }
+
+    fn volume_bytes(&self) -> u64 {
+        self.server.gateway.volume_bytes()
+    }
+
+    fn now_s(&self) -> u32 {
+        u32::try_from(self.server.context.host.wall_ms() / 1000).unwrap_or(u32::MAX)
+    }
+}

@@ -1,0 +1,94 @@
+//! Old packs are merged into volumes, while clients read, overwrite and delete, and servers fail.
+
+use std::iter::repeat_n;
+use std::time::Duration;
+
+use anyhow::ensure;
+
+use crate::harness::monitoring::watch;
+use crate::harness::{Cluster, KIB, MIB, UNCACHED, Values, eventually};
+use crate::history::{Mix, Recorder, Traffic};
+
+/// A metric's total over these servers.
+async fn total(cluster: &Cluster, ids: &[usize], metric: &str) -> u64 {
+    let (name, mut total) = (format!("shardwright_{metric}"), 0);
+    for &id in ids {
+        let text = watch(cluster, id, "metrics").await;
+        let line = text.lines().find(|line| line.starts_with(&name)).expect("the metric exists");
+        total += line.rsplit(' ').next().unwrap().parse::<f64>().unwrap() as u64;
+    }
+    total
+}
+
+async fn await_merge(cluster: &mut Cluster) {
+    cluster.serving().await;
+    let merged = async || total(cluster, &cluster.running(), "merged_bytes_total").await;
+    let before = merged().await;
+    eventually("a merge", async || {
+        ensure!(merged().await > before, "nothing more has been merged");
+        Ok(())
+    })
+    .await;
+}
+
+async fn await_packs(cluster: &Cluster, most: u64) -> u64 {
+    eventually("fewer packs", async || {
+        let packs = total(cluster, &[0], "set_packs").await;
+        ensure!(packs <= most, "there are {packs}, which is more than {most}");
+        Ok(packs)
+    })
+    .await
+}
+
+#[tokio::test]
+async fn merging_goes_on_in_an_outage_and_its_small_volumes_are_joined_afterwards() {
+    // A volume holds 3 MiB with all five servers, and 1 MiB with three.
+    let sizes = [("volume_share_bytes", MIB), ("pack_bytes", 64 * KIB), ("log_keep_ms", 0)];
+    let tuning = [&UNCACHED[..], &sizes, &[("merge_after_ms", 1000)]].concat();
+    let mut cluster = Cluster::tuned(5, &tuning).await;
+    cluster.kill(&[3, 4]);
+    cluster.settled().await;
+    let values = Values::write(&cluster.client(), repeat_n(32 * KIB, 48 * 32)).await;
+    assert!(await_packs(&cluster, 48 * 3 / 2).await >= 48, "a share has outgrown its limit");
+    values.check(&cluster.client()).await;
+
+    cluster.start(&[3, 4]);
+    await_packs(&cluster, 16 * 3 / 2).await;
+    cluster.settled().await;
+    cluster.assert_disk_under(2.1, values.live_bytes());
+    assert_eq!(total(&cluster, &cluster.all(), "searched_pages_total").await, 0);
+    cluster.depend_on(&[3, 4]);
+    values.check(&cluster.client()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn merging_survives_crashes_and_a_lost_disk_among_readers_overwrites_and_deletes() {
+    let merging = [("merge_after_ms", 0), ("volume_bytes", 256 * KIB), ("segment_bytes", MIB)];
+    let mut cluster = Cluster::tuned(5, &[&UNCACHED[..], &merging].concat()).await;
+    let recorder = Recorder::new(&cluster, Duration::from_secs(10));
+    let mix = Mix {
+        clients: 16,
+        rest: Duration::from_millis(10),
+        segment_bytes: 16 * KIB,
+        segments_kept: 60,
+        segment_share: 0.5,
+    };
+    let traffic = Traffic::start(&recorder, mix);
+    for loses_disk in [false, true, false] {
+        await_merge(&mut cluster).await;
+        let doomed = cluster.leader_and_others(2).await;
+        cluster.kill(&doomed);
+        // These volumes have upper layers, which are pruned once the others have been repaired.
+        await_merge(&mut cluster).await;
+        cluster.wipe(&doomed[..usize::from(loses_disk)]);
+        cluster.start(&doomed);
+        cluster.recovered().await;
+    }
+    traffic.finish().await;
+    cluster.settled().await;
+    let doomed = cluster.leader_and_others(2).await;
+    cluster.kill(&doomed);
+    cluster.serving().await;
+    recorder.read_everything(&cluster.running()).await;
+    recorder.check(&cluster.running()).await;
+}
