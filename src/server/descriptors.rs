@@ -1,7 +1,7 @@
 //! How the limit on open files is divided, so that no number of clients can take the descriptors
 //! that the disk and the peers need. A server that cannot open a file has to stop.
 
-/// The share store's cache of open segments, and a small index and Raft log.
+/// The share store's cache of open segments, and the index's of open tables.
 const FILES: usize = 192;
 /// A connection for each kind of traffic, and one more while it is being replaced.
 const PER_PEER: usize = 5;

@@ -11,12 +11,13 @@ use shardwright_code::Shape;
 use shardwright_core::ids::{BatchId, PackId, SessionId, SetId};
 use shardwright_core::index::Row;
 use shardwright_core::rows::{self, Extent, MAX_PACK_BYTES, Value};
-use shardwright_store::{IndexSizes, Stretch};
+use shardwright_store::{ImportedLevel, IndexSizes, Stretch};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 /// When the first segment was written: the start of 2026.
 pub const FIRST_MS: u64 = 1_767_225_600_000;
 const SEGMENTS_PER_MS: u64 = 30;
+const MINUTE_MS: u64 = 60_000;
 /// The MD5 of no bytes.
 const EMPTY_MD5: u128 = 0xd41d8cd9_8f00b204_e9800998_ecf8427e;
 const MOST_SEGMENT_BYTES: u32 = 640 << 10;
@@ -27,7 +28,8 @@ const LEAST_STRETCH_ROWS: u64 = 1_000_000;
 /// What a segment's row holds.
 #[derive(Clone, Copy, clap::ValueEnum)]
 pub enum Rows {
-    /// An empty object, which can be read, overwritten and deleted like any other.
+    /// An empty object, which can be read, overwritten and deleted like any other. Its time is a
+    /// whole minute, which compresses better.
     Compact,
     /// About 0.5 MB, with a random tag and checksum, in a pack that does not exist. It serves HEAD and
     /// listings only: a GET fails, and a write to its key stops the voters.
@@ -45,15 +47,17 @@ pub struct Segments {
 
 impl Segments {
     /// The rows of each level, from the bottom up.
-    pub fn levels(&self, sizes: &IndexSizes) -> Vec<Vec<Stretch<'_>>> {
+    pub fn levels(&self, sizes: &IndexSizes) -> Vec<ImportedLevel<'_>> {
         let (key, value) = self.row(0, 0);
-        let least_rows = sizes.level_bytes / (key.len() + value.len()) as u64;
+        let row_bytes = (key.len() + value.len()) as u64;
+        let least_rows = sizes.level_bytes / row_bytes;
         let (mut levels, mut left) = (Vec::new(), 0..self.count.div_ceil(self.streams));
         while !left.is_empty() {
             // Each level is a little under the size at which it would be compacted.
             let newer = (left.end - left.start) / (sizes.level_ratio + 1);
             let end = if newer * self.streams < least_rows { left.end } else { left.end - newer };
-            levels.push(self.stretches(left.start..end));
+            let raw_bytes = (end - left.start) * self.streams * row_bytes;
+            levels.push(ImportedLevel { raw_bytes, stretches: self.stretches(left.start..end) });
             left.start = end;
         }
         levels
@@ -76,14 +80,15 @@ impl Segments {
     fn row(&self, stream: u64, number: u64) -> Row {
         let key = format!("stream-{stream:05}/segment-{number:09}.ts");
         let turn = number * self.streams + stream;
-        let (md5, extents) = match self.rows {
-            Rows::Compact => (EMPTY_MD5, Vec::new()),
-            Rows::Realistic => (xxh3_128(key.as_bytes()), vec![extent(turn)]),
+        let age_ms = turn / SEGMENTS_PER_MS;
+        let (md5, extents, age_ms) = match self.rows {
+            Rows::Compact => (EMPTY_MD5, Vec::new(), age_ms - age_ms % MINUTE_MS),
+            Rows::Realistic => (xxh3_128(key.as_bytes()), vec![extent(turn)], age_ms),
         };
         let info = Info {
             position: self.first_position + turn,
             size: extents.iter().map(|extent| u64::from(extent.len)).sum(),
-            modified_ms: FIRST_MS + turn / SEGMENTS_PER_MS,
+            modified_ms: FIRST_MS + age_ms,
             attributes: Attributes { etag: Etag::of(md5.to_be_bytes()), headers: Vec::new() },
         };
         let gateway = SetId::FIRST.server(self.shape, stream as usize % self.shape.servers());

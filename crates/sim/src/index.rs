@@ -31,12 +31,16 @@ pub fn random_sizes(dice: &mut Dice) -> IndexSizes {
         block_bytes: dice.pick(&[1, 200, 1000]),
         chapter_blocks: dice.pick(&[1, 3, 32]),
         table_bytes: dice.pick(&[300, 1000, 5000]),
+        table_growth: 4,
         table_tombstones: dice.pick(&[3, 30]),
         level_bytes: dice.pick(&[100, 500]),
         level_ratio: dice.pick(&[2, 3, 8]),
         slack_bytes: dice.pick(&[100, 2000, 20_000]),
         max_fresh_runs: dice.pick(&[4, 24]),
+        manifest_edits: dice.pick(&[2, 8, 512]),
         // Caches this small have one shard, however many cores the machine has.
+        open_files: dice.pick(&[1, 4, 30]),
+        section_cache_bytes: dice.pick(&[0, 2000, 60_000]),
         block_cache_bytes: dice.pick(&[0, 4000, 60_000]),
         filter_cache_bytes: dice.pick(&[0, 2000, 60_000]),
     }

@@ -100,6 +100,8 @@ fn hundreds_of_seeds_pass_and_reach_every_fault_and_recovery() {
         "server: dropped a proposal, since a copy of it is waiting for room",
         "server: the index has three levels or more",
         "server: a flush of the index waits for compaction",
+        "server: a long compaction of the index lets the fresh runs go first",
+        "server: wrote an inventory of the index's tables",
         "server: installed a snapshot",
         "server: loaded a further page of the pack table",
         "server: missed too many changes, and loaded the pack table afresh",

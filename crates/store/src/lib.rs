@@ -14,7 +14,7 @@ mod raft_log;
 mod shares;
 
 pub use error::{Result, StoreError};
-pub use index::{IndexSizes, LsmIndex, Stretch};
+pub use index::{ImportedLevel, IndexSizes, IndexStats, LsmIndex, Stretch};
 pub use os_disk::OsDisk;
 pub use raft_log::{Ballot, Base, Entry, LogWrite, RaftLog, Recovered};
 pub use shares::{Delivery, Rechecked, ShareOptions, ShareStore, Usage, WouldBlock};

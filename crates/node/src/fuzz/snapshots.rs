@@ -15,7 +15,7 @@ use shardwright_core::query::State;
 use shardwright_core::rows;
 use shardwright_core::snapshot::{self, Summary};
 use shardwright_host::{Inbox, MemoryDisk};
-use shardwright_store::{IndexSizes, LsmIndex};
+use shardwright_store::{ImportedLevel, IndexSizes, LsmIndex, Stretch};
 use tokio::sync::mpsc;
 
 use super::frames::{PATIENCE, Sent, round_trip, start};
@@ -83,7 +83,8 @@ impl Forgery {
             ..IndexSizes::default()
         };
         let index = LsmIndex::create(MemoryDisk::new(1).shared(), owner, sizes).unwrap();
-        index.import(vec![vec![Box::new(rows.into_iter())]]).unwrap();
+        let stretches: Vec<Stretch> = vec![Box::new(rows.into_iter())];
+        index.import(vec![ImportedLevel { raw_bytes: 0, stretches }]).unwrap();
         let export = index.export().unwrap();
         let mut tables = export.tables().to_vec();
         let read = |at: usize| export.read(at, 0, tables[at].bytes as usize).unwrap();

@@ -253,7 +253,7 @@ async fn compact(voter: Arc<Voter>, applies: mpsc::UnboundedSender<Apply>) -> Re
             let next_flush = voter.checkpoint.wait(|head| (head.applied != flushed).then_some(()));
             let pause = if voter.is_cramped() { CRAMPED_INTERVAL } else { COMPACTION_PAUSE };
             host.timeout(pause, next_flush).await;
-        } else if voter.is_cramped() {
+        } else {
             // The state that was last published pins the tables that compaction has replaced.
             let _ = applies.send(Apply::Entries(Vec::new()));
         }

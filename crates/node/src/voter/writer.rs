@@ -15,6 +15,8 @@ use crate::context::Stop;
 
 const FULL_RETRY: Duration = Duration::from_millis(200);
 const SCRUB_INTERVAL: Duration = Duration::from_secs(1);
+/// A large index is read faster than the setting says, so that a round takes a month at most.
+const LONGEST_SCRUB_ROUND_S: u64 = 30 * 24 * 3600;
 /// Scrubbing holds up writes, so it reads only a little at a time.
 const SCRUB_BYTES: u64 = 128 << 10;
 
@@ -113,6 +115,7 @@ async fn scrub(voter: Arc<Voter>, log: Arc<Mutex<RaftLog>>) -> Result<(), Stop> 
         host.sleep(SCRUB_INTERVAL).await;
         let (log, index) = (log.clone(), voter.index.clone());
         host.blocking(move || log.lock().scrub(SCRUB_BYTES.min(rate))).await?;
-        host.blocking(move || index.scrub(rate.div_ceil(4))).await?;
+        let index_bytes = rate.div_ceil(4).max(index.stored_bytes() / LONGEST_SCRUB_ROUND_S);
+        host.blocking(move || index.scrub(index_bytes)).await?;
     }
 }

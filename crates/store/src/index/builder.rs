@@ -10,10 +10,16 @@ use shardwright_host::File;
 use super::block::BlockBuilder;
 use super::files::table_path;
 use super::filter::{self, KeyHash};
-use super::table::{Chapter, Contents, Label, Pointer, Shelf, Table};
-use super::tree::Run;
+use super::run::Run;
+use super::shelf::Shelf;
+use super::table::{Chapter, Contents, Label, Pointer, Table};
 use super::{Entry, IndexSizes};
 use crate::{Result, StoreError};
+
+/// A level's tables grow with it, so that it has about this many, until they are as large as is allowed.
+const TABLES_IN_LEVEL: u64 = 256;
+/// A section lists this many times more chapters than a directory lists blocks.
+const SECTION_FACTOR: usize = 2;
 
 /// A run in the making. Dropping it removes the files that it made, unless they were adopted.
 pub struct RunBuilder {
@@ -40,6 +46,17 @@ impl RunBuilder {
             ended_bytes: 0,
             most_file_bytes,
         }
+    }
+
+    /// A builder for a level that has about this many bytes of entries.
+    pub fn for_level(shelf: &Shelf, level_bytes: u64) -> RunBuilder {
+        let mut builder = RunBuilder::new(shelf);
+        let sizes = &mut builder.shelf.sizes;
+        let growth =
+            (level_bytes / TABLES_IN_LEVEL / sizes.table_bytes).clamp(1, sizes.table_growth);
+        sizes.table_bytes *= growth;
+        sizes.table_tombstones *= growth;
+        builder
     }
 
     /// Adds an entry that will lie above the runs `older`. A tombstone that has nothing to hide
@@ -107,7 +124,7 @@ impl RunBuilder {
         Ok(())
     }
 
-    fn end_table(&mut self) -> Result<()> {
+    pub fn end_table(&mut self) -> Result<()> {
         if let (Some(table), Some(last_key)) = (self.open.take(), &self.last_key) {
             let table = self.shelf.open(table.finish(last_key)?)?;
             self.ended_bytes += table.file_bytes();
@@ -124,7 +141,7 @@ impl RunBuilder {
         }
         // The directory may have been another one when some of them were written.
         self.made.iter().try_for_each(|&id| self.shelf.directory.open_table(id).map(drop))?;
-        Ok(Run(self.tables.clone()))
+        Ok(Run::new(self.tables.clone()))
     }
 
     /// Leaves the files in place, because a manifest may name them.
@@ -149,12 +166,15 @@ struct TableBuilder {
     contents: Contents,
     block: BlockBuilder,
     chapter: ChapterBuilder,
+    /// The chapters since the last section.
+    section: BlockBuilder,
+    /// The sections so far.
+    root: BlockBuilder,
 }
 
 #[derive(Default)]
 struct ChapterBuilder {
     directory: BlockBuilder,
-    blocks: usize,
     raw_bytes: u64,
     keys: Vec<KeyHash>,
 }
@@ -171,6 +191,8 @@ impl TableBuilder {
             contents: Contents { first_key: first_key.clone(), ..Contents::default() },
             block: BlockBuilder::default(),
             chapter: ChapterBuilder::default(),
+            section: BlockBuilder::default(),
+            root: BlockBuilder::default(),
         })
     }
 
@@ -184,14 +206,14 @@ impl TableBuilder {
     }
 
     fn add(&mut self, entry: &Entry, hidden_bytes: u64) -> Result<()> {
-        self.block.add(entry);
+        self.block.add(&entry.0, entry.1.as_deref());
         self.chapter.keys.push(KeyHash::of(&entry.0));
         self.contents.tombstones += u64::from(entry.1.is_none());
         self.contents.hidden_bytes += hidden_bytes;
         if self.block.raw_bytes() >= self.sizes.block_bytes {
             self.end_block(&entry.0);
         }
-        if self.chapter.blocks == self.sizes.chapter_blocks {
+        if self.chapter.directory.len() == self.sizes.chapter_blocks {
             self.end_chapter(&entry.0)?;
         }
         Ok(())
@@ -200,34 +222,46 @@ impl TableBuilder {
     fn end_block(&mut self, last_key: &Bytes) {
         self.chapter.raw_bytes += self.block.raw_bytes() as u64;
         let stored = self.block.finish();
-        let pointer = postcard::to_stdvec(&self.push(&stored)).expect("a pointer can be encoded");
-        self.chapter.directory.add(&(last_key.clone(), Some(pointer.into())));
-        self.chapter.blocks += 1;
+        let pointer = self.push(&stored);
+        self.chapter.directory.list(last_key, &pointer);
     }
 
     fn end_chapter(&mut self, last_key: &[u8]) -> Result<()> {
         let mut built = mem::take(&mut self.chapter);
         let chapter = Chapter {
-            // A copy, because the key may be a slice that keeps a whole block in memory.
-            last_key: Bytes::copy_from_slice(last_key),
             mean_entry_bytes: built.raw_bytes / built.keys.len() as u64,
             directory: self.push(&built.directory.finish()),
             filter: self.push(&filter::build(&built.keys)),
         };
         self.contents.raw_bytes += built.raw_bytes;
-        self.contents.chapters.push(chapter);
+        self.section.list(last_key, &chapter);
+        if self.section.len() == SECTION_FACTOR * self.sizes.chapter_blocks {
+            self.end_section(last_key);
+        }
         self.write_pending()
+    }
+
+    fn end_section(&mut self, last_key: &[u8]) {
+        let stored = self.section.finish();
+        let pointer = self.push(&stored);
+        self.root.list(last_key, &pointer);
+        self.contents.has_sections = true;
     }
 
     fn finish(mut self, last_key: &Bytes) -> Result<Label> {
         if self.block.raw_bytes() > 0 {
             self.end_block(last_key);
         }
-        if self.chapter.blocks > 0 {
+        if self.chapter.directory.len() > 0 {
             self.end_chapter(last_key)?;
         }
+        if self.contents.has_sections && self.section.len() > 0 {
+            self.end_section(last_key);
+        }
+        let root =
+            if self.contents.has_sections { self.root.finish() } else { self.section.finish() };
         let contents = postcard::to_stdvec(&self.contents).expect("contents can be encoded");
-        let contents = self.push(&contents);
+        let contents = self.push(&[contents, root].concat());
         self.write_pending()?;
         self.file.sync().map_err(|error| StoreError::sync(&table_path(self.id), error))?;
         Ok(Label { id: self.id, contents })

@@ -4,6 +4,9 @@
 //! Flushes and installs go on meanwhile, and since the simulator never interrupts a step, it needs
 //! that break to put them in between.
 //!
+//! Deep in a large index the first step would take so long that flushes had to wait for it. So it
+//! pauses between tables, and the fresh runs are compacted meanwhile.
+//!
 //! The old tables are freed only after the new ones are committed, and a full disk has no room for
 //! both. So a compaction that would take much of the free space goes in slices, from one end of the
 //! level to the other, and commits each. A table that it merges from hides its own copy below until
@@ -17,21 +20,24 @@ use super::Entry;
 use super::builder::RunBuilder;
 use super::merge::Merge;
 use super::plan::{self, Job};
+use super::run::{self, Run};
 use super::shared::Shared;
-use super::table::{Reading, Shelf, Table};
-use super::tree::{self, Run, Tree};
+use super::table::{Reading, Table};
+use super::tree::Tree;
 use crate::{Result, StoreError};
 
 /// A slice writes about this part of the free space, and takes in no more than that from above.
 const SLICE_DIVISOR: u64 = 4;
+/// A step pauses once it has rewritten as much as this many of the smallest tables hold.
+const TABLES_IN_STEP: u64 = 4;
 
 /// Where compaction stands between two steps.
 #[derive(Default)]
 pub struct Compactor {
     /// The compaction that is under way.
     pass: Option<Pass>,
-    /// Its slice whose tables have been written, and are not in the tree yet.
-    merged: Option<Slice>,
+    /// The compaction that has paused for that one.
+    waiting: Option<Pass>,
     /// The last tree that needed no compaction, so that an idle index is not planned for again.
     settled: Weak<Tree>,
 }
@@ -39,57 +45,98 @@ pub struct Compactor {
 struct Pass {
     epoch: u64,
     job: Job,
-    /// The keys before this have been merged.
+    /// The keys before this have been merged and committed.
     from: Bytes,
+    /// What has been written since.
+    slice: Option<Slice>,
 }
 
 struct Slice {
-    /// The whole of the level, with the slice rewritten.
+    /// The level from its start, with the slice rewritten.
     builder: RunBuilder,
-    /// Where the next slice begins, unless this is the last.
-    next: Option<Bytes>,
+    progress: Progress,
+}
+
+enum Progress {
+    /// It has got as far as this key from above, and this table of the level.
+    Paused { from: Bytes, table: usize },
+    /// It is ready to be committed. The next slice begins at this key, unless this is the last.
+    Written { next: Option<Bytes> },
+}
+
+impl Pass {
+    fn new(epoch: u64, job: Job) -> Pass {
+        Pass { epoch, job, from: Bytes::new(), slice: None }
+    }
 }
 
 impl Compactor {
     /// Takes the next step. Returns `false` if there is none, or no room for it.
     pub fn step(&mut self, shared: &Shared) -> Result<bool> {
         shared.free_retired();
-        let stepped = match self.merged.take() {
-            Some(slice) => self.commit(shared, slice).map(|()| true),
-            None => self.write_slice(shared),
-        };
+        let stepped = self.advance(shared);
+        // The paused slice may hold the room that is lacking. Its compaction will be planned again.
+        let has_made_room = stepped == Err(StoreError::Full) && self.waiting.take().is_some();
         let mut state = shared.state.lock();
         // Tables that views have pinned will soon give their room back.
-        let may_find_room = stepped == Err(StoreError::Full) && !state.retired.is_empty();
+        let is_pinned = !state.retired.is_empty() || !state.retired_tables.is_empty();
+        let may_find_room = stepped == Err(StoreError::Full) && (is_pinned || has_made_room);
         state.is_compacting = stepped == Ok(true) || may_find_room;
         drop(state);
         shared.free_retired();
         match stepped {
-            Err(StoreError::Full) => Ok(false),
+            Err(StoreError::Full) => Ok(has_made_room),
             stepped => stepped,
         }
     }
 
-    fn write_slice(&mut self, shared: &Shared) -> Result<bool> {
+    fn advance(&mut self, shared: &Shared) -> Result<bool> {
         let (epoch, tree) = shared.basis().map(|basis| (basis.epoch, basis.tree))?;
-        let free_bytes = shared.shelf.free_bytes()?;
-        self.pass.take_if(|pass| pass.epoch != epoch);
+        let (shelf, free_bytes) = (&shared.shelf, shared.shelf.free_bytes()?);
+        self.pass = self.pass.take().or_else(|| self.waiting.take());
+        if self.pass.take_if(|pass| pass.epoch != epoch).is_some() {
+            tracing::debug!("a snapshot overtook a flush or a compaction of the index");
+            self.waiting = None;
+        }
         if self.pass.is_none() && self.settled.as_ptr() != Arc::as_ptr(&tree) {
-            let job = plan::next(&tree, &shared.shelf.sizes, free_bytes);
-            self.pass = job.map(|job| Pass { epoch, job, from: Bytes::new() });
+            self.pass =
+                plan::next(&tree, &shelf.sizes, free_bytes).map(|job| Pass::new(epoch, job));
         }
         let Some(pass) = &mut self.pass else {
             self.settled = Arc::downgrade(&tree);
             return Ok(false);
         };
         let slice_bytes = free_bytes / SLICE_DIVISOR;
-        pass.job.narrow(slice_bytes);
-        self.merged = Some(merge(&shared.shelf, &tree, pass, slice_bytes)?);
+        let Slice { builder, progress } = pass.slice.take().unwrap_or_else(|| {
+            pass.job.narrow(slice_bytes);
+            let level_bytes = tree.levels[pass.job.level].totals().raw_bytes;
+            let progress = Progress::Paused { from: pass.from.clone(), table: 0 };
+            Slice { builder: RunBuilder::for_level(shelf, level_bytes), progress }
+        });
+        let (from, table) = match progress {
+            Progress::Written { next } => return self.commit(shared, builder, next).map(|()| true),
+            Progress::Paused { from, table } => (from, table),
+        };
+        let rewrite = Rewrite::new(&tree, &pass.job, from, builder, slice_bytes);
+        let lower = &tree.levels[pass.job.level];
+        let step_bytes = TABLES_IN_STEP * shelf.sizes.table_bytes;
+        let slice = pass.slice.insert(rewrite.run(lower, table, &pass.from, step_bytes)?);
+        if matches!(slice.progress, Progress::Paused { .. })
+            && let Some(job) = plan::meanwhile(&shared.basis()?.tree, &shelf.sizes, &pass.job)
+        {
+            tracing::debug!("a long compaction of the index lets the fresh runs go first");
+            self.waiting = self.pass.replace(Pass::new(epoch, job));
+        }
         Ok(true)
     }
 
-    fn commit(&mut self, shared: &Shared, Slice { mut builder, next }: Slice) -> Result<()> {
-        let Pass { epoch, job, from } = self.pass.as_mut().expect("a slice is part of a pass");
+    fn commit(
+        &mut self,
+        shared: &Shared,
+        mut builder: RunBuilder,
+        next: Option<Bytes>,
+    ) -> Result<()> {
+        let Pass { epoch, job, from, .. } = self.pass.as_mut().expect("a slice is part of a pass");
         let merged = job.merged_before(next.as_deref());
         let place = |tree: &mut Tree, run| {
             for run in tree.fresh.iter_mut().chain(&mut tree.levels) {
@@ -99,13 +146,17 @@ impl Compactor {
             if next.is_some() {
                 return tracing::debug!("compacted a slice of the index, for lack of room");
             }
-            let levels = tree.levels.iter().filter(|run| !run.0.is_empty()).count();
+            let levels = tree.levels.iter().filter(|run| !run.is_empty()).count();
             tracing::debug!(levels, "compacted the index");
             if levels >= 3 {
                 tracing::debug!("the index has three levels or more");
             }
         };
-        shared.commit(Some(*epoch), &mut builder, place, |_| ())?;
+        builder.end_table()?;
+        let written_bytes = builder.written_bytes();
+        shared.commit(Some(*epoch), &mut builder, place, |state| {
+            state.compacted_bytes += written_bytes
+        })?;
         job.upper.iter_mut().for_each(|run| run.remove(&merged));
         match next {
             Some(next) => *from = next,
@@ -113,33 +164,6 @@ impl Compactor {
         }
         Ok(())
     }
-}
-
-/// Writes the run that will replace the job's level, stopping after about `slice_bytes` of new tables.
-fn merge(shelf: &Shelf, tree: &Tree, pass: &Pass, slice_bytes: u64) -> Result<Slice> {
-    let Pass { job, from, .. } = pass;
-    let scan = |run| tree::scan(run, from.clone(), Reading::Once);
-    let mut rewrite = Rewrite {
-        upper: Merge::new(job.upper.iter().map(|run| scan(&run.0))),
-        builder: RunBuilder::new(shelf),
-        older: &tree.levels[job.level + 1..],
-        slice_bytes,
-        has_begun: false,
-        stopped_at: None,
-    };
-    let lower = &tree.levels[job.level].0;
-    for (at, table) in lower.iter().enumerate() {
-        rewrite.copy_upper(|key| key < table.first_key())?;
-        let is_ahead = table.last_key() >= &from[..] && !rewrite.has_stopped()?;
-        let small = rewrite.builder.is_small(table);
-        if is_ahead && (rewrite.touches(table)? || (small && rewrite.adjoins(lower.get(at + 1))?)) {
-            rewrite.merge(table)?;
-        } else {
-            rewrite.builder.keep(table)?;
-        }
-    }
-    rewrite.copy_upper(|_| true)?;
-    Ok(Slice { builder: rewrite.builder, next: rewrite.stopped_at })
 }
 
 /// One pass along a level. A table that no new entry falls in is kept as it is, so rows that are
@@ -155,7 +179,59 @@ struct Rewrite<'a> {
     stopped_at: Option<Bytes>,
 }
 
-impl Rewrite<'_> {
+impl<'a> Rewrite<'a> {
+    fn new(
+        tree: &'a Tree,
+        job: &'a Job,
+        from: Bytes,
+        builder: RunBuilder,
+        slice_bytes: u64,
+    ) -> Self {
+        let scan = |run: &'a Run| run::scan(run.tables_from(&from), from.clone(), Reading::Once);
+        Rewrite {
+            upper: Merge::new(job.upper.iter().map(scan)),
+            builder,
+            older: &tree.levels[job.level + 1..],
+            slice_bytes,
+            has_begun: false,
+            stopped_at: None,
+        }
+    }
+
+    /// Writes the run that will replace `lower`, from its table `first` on. Earlier slices have merged the
+    /// keys before `merged_to`. It pauses after rewriting about `step_bytes` of the level.
+    fn run(
+        mut self,
+        lower: &Run,
+        first: usize,
+        merged_to: &[u8],
+        step_bytes: u64,
+    ) -> Result<Slice> {
+        let mut rewritten_bytes = 0;
+        for (at, table) in lower.iter().enumerate().skip(first) {
+            if rewritten_bytes >= step_bytes
+                && !self.has_stopped()?
+                && let Some(from) = self.upper.peek()?.cloned()
+            {
+                return Ok(Slice {
+                    builder: self.builder,
+                    progress: Progress::Paused { from, table: at },
+                });
+            }
+            self.copy_upper(|key| key < table.first_key())?;
+            let is_ahead = table.last_key() >= merged_to && !self.has_stopped()?;
+            let small = self.builder.is_small(table);
+            if is_ahead && (self.touches(table)? || (small && self.adjoins(lower.get(at + 1))?)) {
+                self.merge(table)?;
+                rewritten_bytes += table.contents.raw_bytes;
+            } else {
+                self.builder.keep(table)?;
+            }
+        }
+        self.copy_upper(|_| true)?;
+        Ok(Slice { builder: self.builder, progress: Progress::Written { next: self.stopped_at } })
+    }
+
     fn touches(&mut self, table: &Table) -> Result<bool> {
         Ok(self.upper.peek()?.is_some_and(|key| &key[..] <= table.last_key()))
     }

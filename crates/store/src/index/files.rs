@@ -91,18 +91,17 @@ impl Directory {
         self.disk.create(&path).map_err(|error| StoreError::io(&path, error))
     }
 
-    /// Opens a table whose header is sound.
-    pub fn open_table(&self, id: u64) -> Result<Arc<dyn File>> {
+    /// Opens a table's file, and reads none of it.
+    pub fn find_table(&self, id: u64) -> Result<Arc<dyn File>> {
         let path = table_path(id);
-        let file = self.find(&path)?;
-        let file = file.ok_or_else(|| StoreError::Damaged(format!("{path} is missing")))?;
-        self.check_header(&*file, id).map(|()| file)
+        self.find(&path)?.ok_or_else(|| StoreError::Damaged(format!("{path} is missing")))
     }
 
-    pub fn check_header(&self, file: &dyn File, id: u64) -> Result<()> {
-        let path = table_path(id);
-        match frame::read(file, &path, TABLE_HEADER_BYTES, self.place(id))? {
-            Some(frame) if frame.kind == TABLE_KIND => Ok(()),
+    /// Opens a table whose header is sound.
+    pub fn open_table(&self, id: u64) -> Result<Arc<dyn File>> {
+        let (file, path) = (self.find_table(id)?, table_path(id));
+        match frame::read(&*file, &path, TABLE_HEADER_BYTES, self.place(id))? {
+            Some(frame) if frame.kind == TABLE_KIND => Ok(file),
             _ => Err(StoreError::Damaged(format!("{path}: its header is wrong"))),
         }
     }

@@ -9,35 +9,43 @@ use shardwright_core::index::{self, Row};
 
 use super::LsmIndex;
 use super::builder::RunBuilder;
+use super::run::Run;
 use super::shared::State;
-use super::tree::{LEVELS, Run, Tree};
+use super::tree::{LEVELS, Tree};
 use crate::Result;
 
 /// Rows in the order of their keys, which one thread writes.
 pub type Stretch<'a> = Box<dyn Iterator<Item = Row> + Send + 'a>;
 
+/// The rows of one level.
+pub struct ImportedLevel<'a> {
+    /// About the size of all their keys and values, which decides the size of the tables.
+    pub raw_bytes: u64,
+    /// The keys ascend from each to the next.
+    pub stretches: Vec<Stretch<'a>>,
+}
+
 impl LsmIndex {
-    /// Replaces all rows with those of `levels`, which are given from the bottom up. Within a level, the
-    /// keys ascend from each stretch to the next.
-    pub fn import(&self, levels: Vec<Vec<Stretch<'_>>>) -> index::Result<()> {
+    /// Replaces all rows with those of `levels`, which are given from the bottom up.
+    pub fn import(&self, levels: Vec<ImportedLevel<'_>>) -> index::Result<()> {
         assert!(levels.len() <= LEVELS, "an index has {LEVELS} levels");
-        let runs = levels.into_iter().map(|stretches| self.write_run(stretches));
+        let runs = levels.into_iter().map(|level| self.write_run(level));
         let runs = runs.collect::<Result<Vec<_>>>()?;
         let place = |tree: &mut Tree, _| tree.replace(runs);
         let mut builder = RunBuilder::new(&self.shared.shelf);
         Ok(self.shared.commit(None, &mut builder, place, State::begin_epoch)?)
     }
 
-    fn write_run(&self, stretches: Vec<Stretch<'_>>) -> Result<Run> {
+    fn write_run(&self, ImportedLevel { raw_bytes, stretches }: ImportedLevel<'_>) -> Result<Run> {
         let (queue, tables) = (Mutex::new(stretches.into_iter()), Mutex::new(Vec::new()));
         let next = || queue.lock().next();
         let work = || -> Result<()> {
             while let Some(mut stretch) = next() {
-                let mut builder = RunBuilder::new(&self.shared.shelf);
+                let mut builder = RunBuilder::for_level(&self.shared.shelf, raw_bytes);
                 stretch.try_for_each(|(key, value)| builder.add((key, Some(value)), 0))?;
                 let run = builder.finish()?;
                 builder.adopt();
-                tables.lock().extend(run.0);
+                tables.lock().extend_from_slice(&run);
             }
             Ok(())
         };
@@ -50,6 +58,6 @@ impl LsmIndex {
         tables.sort_by(|a, b| a.first_key().cmp(b.first_key()));
         let are_apart = tables.is_sorted_by(|a, b| a.last_key() < b.first_key());
         assert!(are_apart, "the stretches of a level do not overlap");
-        Ok(Run(tables))
+        Ok(Run::new(tables))
     }
 }

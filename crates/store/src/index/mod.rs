@@ -1,10 +1,13 @@
 //! The index on disk: a log-structured merge tree with no journal of its own.
 //!
 //! Writes go to a [`memtable`]. A checkpoint seals it, and a flush turns the sealed ones into
-//! immutable [`table`]s. The [`tree`] says which tables there are, and replacing its manifest is
+//! immutable [`table`]s. The [`tree`] says which tables there are, and replacing its [`manifest`] is
 //! the only step that changes what a crash leaves. Tables are [`compact`]ed as [`plan`] directs,
 //! a step at a time, on the caller's thread. No lock that a read, a write or a seal takes is ever
 //! held across a call to the disk.
+//!
+//! Memory holds a summary of each table, of about 250 bytes, and [`cache`]s of a fixed size. A flush, a
+//! read and a step of the [`scrub`] never go through all the tables.
 //!
 //! Every pointer carries the checksum of what it points to, from the manifest down to each block,
 //! so no stored byte is parsed before it has been verified, and a table from another copy of the
@@ -12,14 +15,19 @@
 
 mod block;
 mod builder;
+mod cache;
 mod compact;
 mod files;
 mod filter;
 mod import;
+mod manifest;
 mod memtable;
 mod merge;
 mod plan;
+mod run;
+mod scrub;
 mod shared;
+mod shelf;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -27,7 +35,6 @@ mod transfer;
 mod tree;
 mod view;
 
-use std::cmp::Reverse;
 use std::mem;
 use std::sync::Arc;
 
@@ -40,10 +47,12 @@ use shardwright_host::Disk;
 use self::builder::RunBuilder;
 use self::compact::Compactor;
 use self::files::{Directory, Numbered};
-pub use self::import::Stretch;
+pub use self::import::{ImportedLevel, Stretch};
 use self::merge::Merge;
+use self::run::{PAGE_BYTES, Totals};
+use self::scrub::Scrubber;
 use self::shared::Shared;
-use self::table::Shelf;
+use self::shelf::Shelf;
 use self::transfer::{Copies, Export, Replacement};
 use self::tree::Tree;
 use crate::{Result, StoreError};
@@ -64,6 +73,8 @@ pub struct IndexSizes {
     pub chapter_blocks: usize,
     /// The size at which a table ends.
     pub table_bytes: u64,
+    /// In a large level, that size and the next are multiplied by up to this.
+    pub table_growth: u64,
     /// Ends a table early, so that a stretch of deletes can be compacted by itself.
     pub table_tombstones: u64,
     /// No level is used that would have to be kept smaller than this.
@@ -74,6 +85,12 @@ pub struct IndexSizes {
     pub slack_bytes: u64,
     /// With this many fresh runs, a flush first compacts them, or reads would grow ever slower.
     pub max_fresh_runs: usize,
+    /// How many tables the manifest may name. Beyond that they are listed in other files.
+    pub manifest_edits: usize,
+    /// How many tables are kept open.
+    pub open_files: usize,
+    /// The memory for the parts of tables that say where their chapters are.
+    pub section_cache_bytes: u64,
     /// The memory for blocks.
     pub block_cache_bytes: u64,
     /// The memory for filters.
@@ -86,15 +103,32 @@ impl Default for IndexSizes {
             block_bytes: 4 << 10,
             chapter_blocks: 32,
             table_bytes: 16 << 20,
+            table_growth: 16,
             table_tombstones: 32 << 10,
             level_bytes: 16 << 20,
             level_ratio: 8,
             slack_bytes: 512 << 10,
             max_fresh_runs: 24,
+            manifest_edits: 512,
+            open_files: 64,
+            section_cache_bytes: 32 << 20,
             block_cache_bytes: 48 << 20,
             filter_cache_bytes: 40 << 20,
         }
     }
+}
+
+/// The shape of an index, and what has been written to it since it was opened.
+#[derive(Clone, Copy, Debug)]
+pub struct IndexStats {
+    /// How many tables it has.
+    pub tables: usize,
+    /// How many levels hold any.
+    pub levels: usize,
+    /// The size of the tables that flushes have written.
+    pub flushed_bytes: u64,
+    /// The size of those that compactions have written.
+    pub compacted_bytes: u64,
 }
 
 /// The index, in the directory `index/` of a disk.
@@ -109,8 +143,7 @@ pub struct LsmIndex {
     copies: Arc<Copies>,
     flushing: Mutex<()>,
     compactor: Mutex<Compactor>,
-    /// The table and chapter to scrub next, unless a round is about to begin.
-    scrubbed: Mutex<Option<(u64, usize)>>,
+    scrubber: Mutex<Scrubber>,
 }
 
 impl LsmIndex {
@@ -130,16 +163,27 @@ impl LsmIndex {
         Ok(LsmIndex::new(shelf, tree, unnamed))
     }
 
+    /// Its shape, and its write amplification.
+    pub fn stats(&self) -> IndexStats {
+        let state = self.shared.state.lock();
+        IndexStats {
+            tables: state.tree.totals().tables,
+            levels: state.tree.levels.iter().filter(|run| !run.is_empty()).count(),
+            flushed_bytes: state.flushed_bytes,
+            compacted_bytes: state.compacted_bytes,
+        }
+    }
+
     fn new(shelf: Shelf, tree: Tree, unnamed: Vec<Numbered>) -> LsmIndex {
         let (replaced, orphans) = unnamed.into_iter().partition(|file| file.id < tree.first_id);
         LsmIndex {
             orphans: Mutex::new(orphans),
             replaced: Mutex::new(replaced),
+            scrubber: Mutex::new(Scrubber::resume(&tree)),
             shared: Arc::new(Shared::new(shelf, tree)),
             copies: Arc::default(),
             flushing: Mutex::default(),
             compactor: Mutex::default(),
-            scrubbed: Mutex::default(),
         }
     }
 
@@ -175,37 +219,18 @@ impl LsmIndex {
             builder.add_above(entry?, basis.tree.runs())?;
         }
         let flushed = basis.sealed.len();
+        builder.end_table()?;
+        let flushed_bytes = builder.written_bytes();
         self.shared.commit(
             Some(basis.epoch),
             &mut builder,
             |tree, run| tree.fresh.insert(0, run),
             |state| {
                 state.release_sealed(flushed);
+                state.flushed_bytes += flushed_bytes;
                 state.is_compacting = true;
             },
         )
-    }
-
-    /// A round goes from the newest table to the oldest, so it ends however fast new ones come.
-    fn scrub_tables(&self, bytes: u64) -> Result<()> {
-        let mut next = self.scrubbed.lock();
-        let (next_id, next_chapter) = next.unwrap_or((u64::MAX, 0));
-        let tree = self.shared.basis()?.tree;
-        let mut tables: Vec<_> = tree.tables().filter(|table| table.id() <= next_id).collect();
-        tables.sort_by_key(|table| Reverse(table.id()));
-        let mut checked = 0;
-        for table in tables {
-            let first = if table.id() == next_id { next_chapter } else { 0 };
-            for chapter in first..table.chapter_count() {
-                *next = Some((table.id(), chapter));
-                if checked >= bytes {
-                    return Ok(());
-                }
-                checked += table.scrub(&self.shared.shelf, chapter)?;
-            }
-        }
-        *next = None;
-        Ok(())
     }
 }
 
@@ -238,7 +263,7 @@ impl Index for LsmIndex {
         let tree = state.tree.clone();
         drop(state);
         let free_bytes = self.shared.shelf.free_bytes()?;
-        Ok(plan::file_bytes(&tree.fresh) > free_bytes / 4
+        Ok(Totals::of_runs(&tree.fresh).file_bytes > free_bytes / 4
             || plan::garbage_bytes(&tree) > free_bytes)
     }
 
@@ -269,20 +294,15 @@ impl Index for LsmIndex {
     }
 
     fn scrub(&self, bytes: u64) -> index::Result<()> {
-        self.shared.check_files()?;
-        Ok(self.scrub_tables(bytes)?)
+        Ok(self.scrubber.lock().step(&self.shared, bytes)?)
     }
 
     fn disk_bytes(&self) -> u64 {
-        const PAGE_BYTES: u64 = 4096;
-        let tree = self.shared.state.lock().tree.clone();
-        let tables = tree.tables().map(|table| table.file_bytes().next_multiple_of(PAGE_BYTES));
-        tables.sum::<u64>() + PAGE_BYTES
+        self.shared.state.lock().tree.totals().allocated_bytes + PAGE_BYTES
     }
 
     fn stored_bytes(&self) -> u64 {
-        let tree = self.shared.state.lock().tree.clone();
-        tree.tables().map(|table| table.file_bytes()).sum()
+        self.shared.state.lock().tree.totals().file_bytes
     }
 }
 

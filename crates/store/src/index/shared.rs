@@ -1,7 +1,6 @@
 //! What the writer, the flusher and the compactor share, and the one way in which it changes on
 //! disk: [`Shared::commit`].
 
-use std::any::Any;
 use std::mem;
 use std::sync::Arc;
 
@@ -9,9 +8,12 @@ use parking_lot::Mutex;
 
 use super::builder::RunBuilder;
 use super::files::Numbered;
+use super::manifest::Manifest;
 use super::memtable::Memtable;
-use super::table::Shelf;
-use super::tree::{Run, Tree};
+use super::run::Run;
+use super::shelf::Shelf;
+use super::table::Table;
+use super::tree::Tree;
 use super::view::LsmView;
 use crate::{Result, StoreError};
 
@@ -31,9 +33,15 @@ pub struct State {
     pub tree: Arc<Tree>,
     /// Counts installs. Work that was begun before one is void after it.
     epoch: u64,
-    /// Tables and memtables that only views still need. Freeing them can take a while, so it is
-    /// left to the compactor and the flusher, not to whoever drops the last view.
-    pub retired: Vec<Arc<dyn Any + Send + Sync>>,
+    /// Memtables that only views still need. Freeing them can take a while, so it is left to the
+    /// compactor and the flusher, not to whoever drops the last view.
+    pub retired: Vec<Arc<Memtable>>,
+    /// The same for tables. Their files keep their names, since a view may have to open them again.
+    pub retired_tables: Vec<Arc<Table>>,
+    /// The size of the tables that flushes have added since the start.
+    pub flushed_bytes: u64,
+    /// The same for compactions.
+    pub compacted_bytes: u64,
     /// Whether compaction may have work, and room to do it in now or soon. That is assumed after a
     /// flush, since the step that finds out can take a long time.
     pub is_compacting: bool,
@@ -58,7 +66,7 @@ impl State {
     /// Lets go of the oldest `count` sealed memtables.
     pub fn release_sealed(&mut self, count: usize) {
         let released = self.sealed.drain(self.sealed.len() - count..);
-        self.retired.extend(released.map(|memtable| memtable as _));
+        self.retired.extend(released);
     }
 
     pub fn begin_epoch(&mut self) {
@@ -112,8 +120,8 @@ impl Shared {
         old.tree.check_manifest(&self.shelf)?;
         let mut tree = Tree::clone(&old.tree);
         place(&mut tree, run);
-        tree.fresh.retain(|run| !run.0.is_empty());
-        match tree.save(&self.shelf) {
+        tree.fresh.retain(|run| !run.is_empty());
+        match Manifest::save(&self.shelf, &old.tree, &mut tree) {
             Err(StoreError::Full) => return Err(StoreError::Full),
             saved => {
                 builder.adopt();
@@ -121,26 +129,34 @@ impl Shared {
             }
         }
 
-        let live = tree.ids();
-        let unused = old.tree.tables().filter(|table| !live.contains(&table.id()));
-        let unused: Vec<_> = unused.cloned().collect();
-        let unused_ids: Vec<_> = unused.iter().map(|table| table.id()).collect();
+        let unused = old.tree.without(&tree);
         let mut state = self.state.lock();
         state.tree = Arc::new(tree);
-        state.retired.extend(unused.into_iter().map(|table| table as _));
+        state.retired_tables.extend(unused);
         then(&mut state);
-        drop((state, committing));
-        self.shelf.remove(&unused_ids);
+        drop((state, committing, old));
+        self.remove_retired_tables();
         Ok(())
     }
 
-    /// Frees the retired tables and memtables that no view needs any more.
+    /// Frees the retired memtables, and removes the retired tables, that no view needs any more.
     pub fn free_retired(&self) {
-        let mut state = self.state.lock();
-        let unpinned = state.retired.extract_if(.., |retired| Arc::strong_count(retired) == 1);
-        let unpinned: Vec<_> = unpinned.collect();
-        drop(state);
-        drop(unpinned);
+        let memtables: Vec<_> = self.state.lock().retired.extract_if(.., is_unpinned).collect();
+        drop(memtables);
+        self.remove_retired_tables();
+    }
+
+    fn remove_retired_tables(&self) {
+        let tables: Vec<_> = self.state.lock().retired_tables.extract_if(.., is_unpinned).collect();
+        if tables.is_empty() {
+            return;
+        }
+        // An older copy of the directory may have taken its place, and need these. The next commit or
+        // step of the scrub reports that.
+        match self.check_manifest() {
+            Ok(()) => self.shelf.remove(&tables.iter().map(|table| table.id()).collect::<Vec<_>>()),
+            Err(_) => self.state.lock().retired_tables.extend(tables),
+        }
     }
 
     /// Removes files that were found at the start, unless the directory is another one by now.
@@ -152,8 +168,20 @@ impl Shared {
         Ok(())
     }
 
+    /// Checks the manifest, and that every table is there. It lists the whole directory.
     pub fn check_files(&self) -> Result<()> {
         let _committing = self.committing.lock();
-        self.basis()?.tree.check_files(&self.shelf)
+        let tree = self.basis()?.tree;
+        tree.check_manifest(&self.shelf)?;
+        tree.check_found(&self.shelf.directory.list()?)
     }
+
+    pub fn check_manifest(&self) -> Result<()> {
+        let _committing = self.committing.lock();
+        self.basis()?.tree.check_manifest(&self.shelf)
+    }
+}
+
+fn is_unpinned<T>(retired: &mut Arc<T>) -> bool {
+    Arc::strong_count(retired) == 1
 }

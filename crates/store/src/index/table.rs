@@ -1,36 +1,32 @@
 //! Tables: immutable files of sorted entries.
 //!
 //! ```text
-//! table   = header | chapter... | contents
-//! chapter = block... | directory | filter
+//! table   = header | chapter... | contents | root
+//! chapter = block... | directory | filter | section, after every so many chapters
 //! ```
 //!
-//! A directory is a block that maps the last key of each of its chapter's blocks to a [`Pointer`].
-//! Only the [`Contents`] stay in memory, at about a thousandth of the table's size. The rest comes
-//! and goes through caches of a fixed size.
+//! Directories, sections and the root are blocks that map the last key of a part to where that part
+//! is. A directory lists the blocks of its chapter, a section lists [`Chapter`]s, and the root lists the
+//! sections. A table with few chapters has no sections, and its root lists the chapters.
+//!
+//! Only the [`Contents`] and the last key stay in memory, however large the table is. The rest, and
+//! the open file, come and go through the [`Caches`].
 
 use std::iter;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
-use quick_cache::Weighter;
-use quick_cache::sync::DefaultLifecycle;
-use rustc_hash::FxBuildHasher;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shardwright_core::index::RowCheck;
 use shardwright_core::seal::checksum;
-use shardwright_host::File;
 
 use super::block::Block;
-use super::files::{Directory, Numbered, table_path};
+use super::cache::{Cache, Caches, Part};
+use super::files::table_path;
 use super::filter::{self, KeyHash};
-use super::{Entries, Entry, IndexSizes};
+use super::{Entries, Entry};
 use crate::{Result, StoreError};
-
-/// Compaction needs room for a few tables at least, so a small file system gets small ones.
-const TABLES_IN_DISK: u64 = 256;
-const LEAST_TABLE_BYTES: u64 = 1024;
 
 /// Some bytes of a table, and what they must add up to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,118 +40,29 @@ pub struct Pointer {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Label {
     pub id: u64,
+    /// Its contents and its root, with which its file ends.
     pub contents: Pointer,
 }
 
 /// What a table holds.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Contents {
     pub first_key: Bytes,
     pub raw_bytes: u64,
     pub tombstones: u64,
     /// An estimate of the bytes in older tables that its tombstones hide.
     pub hidden_bytes: u64,
-    pub chapters: Vec<Chapter>,
+    pub has_sections: bool,
 }
 
-#[derive(Serialize, Deserialize)]
+/// All that is kept in memory of a table.
+pub type Summary = (Label, Contents, Bytes);
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Chapter {
-    pub last_key: Bytes,
     pub mean_entry_bytes: u64,
     pub directory: Pointer,
     pub filter: Pointer,
-}
-
-/// Parts of tables, by the table's id and their offset. The hash has no random seed, so that a
-/// simulation evicts the same parts each time that it is run.
-type Cache<T> = quick_cache::sync::Cache<(u64, u64), Arc<T>, ByMemory, FxBuildHasher>;
-
-fn new_cache<T: ?Sized>(bytes: u64, usual_part_bytes: u64) -> Arc<Cache<T>>
-where
-    ByMemory: Weighter<(u64, u64), Arc<T>>,
-{
-    let parts = (bytes / usual_part_bytes) as usize;
-    Arc::new(Cache::with(parts, bytes, ByMemory, FxBuildHasher, DefaultLifecycle::default()))
-}
-
-/// What it costs to keep anything in a cache.
-const CACHE_OVERHEAD_BYTES: usize = 192;
-
-#[derive(Clone)]
-struct ByMemory;
-
-impl Weighter<(u64, u64), Arc<Block>> for ByMemory {
-    fn weight(&self, _: &(u64, u64), block: &Arc<Block>) -> u64 {
-        (block.memory_bytes() + CACHE_OVERHEAD_BYTES) as u64
-    }
-}
-
-impl Weighter<(u64, u64), Arc<[u8]>> for ByMemory {
-    fn weight(&self, _: &(u64, u64), filter: &Arc<[u8]>) -> u64 {
-        (filter.len() + CACHE_OVERHEAD_BYTES) as u64
-    }
-}
-
-/// Where tables are kept: a directory, and the caches in front of it.
-#[derive(Clone)]
-pub struct Shelf {
-    pub directory: Directory,
-    pub sizes: IndexSizes,
-    next_id: Arc<AtomicU64>,
-    blocks: Arc<Cache<Block>>,
-    /// Apart from the blocks, so that a long listing cannot push them out.
-    filters: Arc<Cache<[u8]>>,
-}
-
-impl Shelf {
-    pub fn new(directory: Directory, sizes: IndexSizes) -> Shelf {
-        let blocks = new_cache(sizes.block_cache_bytes, 4096);
-        let filters = new_cache(sizes.filter_cache_bytes, 2048);
-        Shelf { directory, sizes, next_id: Arc::default(), blocks, filters }
-    }
-
-    /// The length at which a table's file ends, if [`IndexSizes::table_bytes`] has not ended it.
-    pub fn most_file_bytes(&self) -> u64 {
-        let total_bytes = self.directory.space().map_or(u64::MAX, |space| space.total_bytes);
-        (total_bytes / TABLES_IN_DISK).max(LEAST_TABLE_BYTES)
-    }
-
-    pub fn free_bytes(&self) -> Result<u64> {
-        Ok(self.directory.space()?.free_bytes)
-    }
-
-    pub fn new_id(&self) -> u64 {
-        self.next_id.fetch_add(1, Ordering::Relaxed)
-    }
-
-    /// The id that the next table will have.
-    pub fn next_id(&self) -> u64 {
-        self.next_id.load(Ordering::Relaxed)
-    }
-
-    /// Gives out no id below `id` from now on.
-    pub fn skip_to(&self, id: u64) {
-        self.next_id.fetch_max(id, Ordering::Relaxed);
-    }
-
-    pub fn open(&self, label: Label) -> Result<Arc<Table>> {
-        let file = self.directory.open_table(label.id)?;
-        let (blocks, filters) = (self.blocks.clone(), self.filters.clone());
-        let mut table = Table { label, file, contents: Contents::default(), blocks, filters };
-        let contents = postcard::from_bytes(&table.read(label.contents)?);
-        table.contents = contents.map_err(|_| table.damaged(label.contents))?;
-        Ok(Arc::new(table))
-    }
-
-    /// Removes tables that no manifest names. Views that have them open can still read them.
-    pub fn remove(&self, ids: &[u64]) {
-        if ids.is_empty() {
-            return;
-        }
-        ids.iter().for_each(|&id| self.directory.remove(&Numbered::table(id)));
-        self.blocks.retain(|(id, _), _| !ids.contains(id));
-        self.filters.retain(|(id, _), _| !ids.contains(id));
-    }
 }
 
 /// Whether a read goes through the cache.
@@ -166,18 +73,34 @@ pub enum Reading {
     Once,
 }
 
-/// An open table. It is never empty.
+/// A table. It is never empty.
 pub struct Table {
     pub label: Label,
     pub contents: Contents,
-    file: Arc<dyn File>,
-    blocks: Arc<Cache<Block>>,
-    filters: Arc<Cache<[u8]>>,
+    last_key: Bytes,
+    caches: Arc<Caches>,
 }
 
 impl Table {
+    pub fn new((label, contents, last_key): Summary, caches: Arc<Caches>) -> Table {
+        Table { label, contents, last_key, caches }
+    }
+
+    pub fn open(label: Label, caches: Arc<Caches>) -> Result<Table> {
+        caches.reopen(label.id)?;
+        let table = Table::new((label, Contents::default(), Bytes::new()), caches);
+        let (contents, root) = table.read_contents()?;
+        let last_key = root.len().checked_sub(1).and_then(|last| root.key(last));
+        let last_key = Bytes::copy_from_slice(last_key.ok_or_else(|| table.malformed())?);
+        Ok(Table { contents, last_key, ..table })
+    }
+
     pub fn id(&self) -> u64 {
         self.label.id
+    }
+
+    pub fn summary(&self) -> Summary {
+        (self.label, self.contents.clone(), self.last_key.clone())
     }
 
     pub fn file_bytes(&self) -> u64 {
@@ -189,31 +112,26 @@ impl Table {
         self.contents.raw_bytes + self.contents.hidden_bytes
     }
 
-    pub fn chapter_count(&self) -> usize {
-        self.contents.chapters.len()
-    }
-
     pub fn first_key(&self) -> &[u8] {
         &self.contents.first_key
     }
 
     pub fn last_key(&self) -> &[u8] {
-        &self.contents.chapters[self.chapter_count() - 1].last_key
-    }
-
-    fn chapters_from(&self, key: &[u8]) -> &[Chapter] {
-        let chapters = &self.contents.chapters;
-        &chapters[chapters.partition_point(|chapter| &chapter.last_key[..] < key)..]
+        &self.last_key
     }
 
     /// The chapter that may hold `key`, unless the table surely does not.
-    pub fn probe(&self, key: &[u8], hash: KeyHash) -> Result<Option<&Chapter>> {
-        if key < self.first_key() {
+    pub fn probe(&self, key: &[u8], hash: KeyHash) -> Result<Option<Chapter>> {
+        if key < self.first_key() || key > self.last_key() {
             return Ok(None);
         }
-        let Some(chapter) = self.chapters_from(key).first() else { return Ok(None) };
+        let mut section = self.root(Reading::Cached)?;
+        if self.contents.has_sections {
+            section = self.section(self.listed(&section, section.seek(key))?, Reading::Cached)?;
+        }
+        let chapter: Chapter = self.listed(&section, section.seek(key))?;
         let load = || self.read(chapter.filter).map(Arc::from);
-        let filter = cached(&self.filters, (self.id(), chapter.filter.offset), load)?;
+        let filter = self.fetch(&self.caches.filters, chapter.filter, Reading::Cached, load)?;
         Ok(filter::may_hold(&filter, hash).then_some(chapter))
     }
 
@@ -228,98 +146,166 @@ impl Table {
 
     /// The entries from `from` on.
     pub fn scan(&self, from: Bytes, reading: Reading) -> Entries<'_> {
-        let chapters = self.chapters_from(&from).iter();
-        let directories = chapters.map(move |chapter| self.block(chapter.directory, reading));
+        let directories =
+            each_from(self.sections(&from, reading), from.clone(), move |section, at| {
+                self.block(self.listed::<Chapter>(section, at)?.directory, reading)
+            });
         let blocks = each_from(directories, from.clone(), move |directory, at| {
             self.block(self.listed(directory, at)?, reading)
         });
         Box::new(each_from(blocks, from, |block, at| Ok::<Entry, _>(block.entry(at))))
     }
 
-    /// Checks the stored bytes of a chapter, and with the first those of the header and the
-    /// contents. Returns about how many there were.
-    pub fn scrub(&self, shelf: &Shelf, chapter: usize) -> Result<u64> {
-        if chapter == 0 {
-            shelf.directory.check_header(&*self.file, self.id())?;
-        }
-        let Chapter { directory, filter, .. } = self.contents.chapters[chapter];
-        let listing = self.block(directory, Reading::Once)?;
-        let blocks = (0..listing.len()).map(|at| self.listed(&listing, at));
-        let others = iter::once(filter).chain((chapter == 0).then_some(self.label.contents));
-        blocks.chain(others.map(Ok)).map(|pointer| Ok(self.read(pointer?)?.len() as u64)).sum()
+    /// Checks the stored bytes of the chapters from the key `from` on, one at each step, after checking
+    /// that the file still has its name. Yields each chapter's last key and about its size.
+    pub fn scrub(&self, from: Bytes) -> Result<impl Iterator<Item = Result<(Bytes, u64)>>> {
+        self.caches.reopen(self.id())?;
+        Ok(each_from(self.sections(&from, Reading::Once), from, |section, at| {
+            let Chapter { directory, filter, .. } = self.listed(section, at)?;
+            let listing = self.block(directory, Reading::Once)?;
+            let parts = (0..listing.len()).map(|at| self.listed(&listing, at)).chain([Ok(filter)]);
+            let sizes = parts.map(|pointer| Ok(self.read(pointer?)?.len() as u64));
+            Ok((section.entry(at).0, sizes.sum::<Result<u64>>()?))
+        }))
     }
 
     /// Checks every byte of a table that another server built, and all that a read takes for
     /// granted of its form. Returns whether every entry `is_sound`.
     pub fn verify(&self, is_sound: RowCheck) -> Result<bool> {
-        let require = |holds| if holds { Ok(()) } else { Err(self.damaged(self.label.contents)) };
+        let height = if self.contents.has_sections { 3 } else { 2 };
+        self.verify_below(&*self.root(Reading::Once)?, height, &mut None, is_sound)
+    }
+
+    /// Verifies a part and all that it lists. Its height is 0 if it is a block of entries, 1 if it is a
+    /// directory, and 2 if it lists chapters. `last_key` is that of the last entry before it.
+    fn verify_below(
+        &self,
+        part: &Block,
+        height: u8,
+        last_key: &mut Option<Bytes>,
+        is_sound: RowCheck,
+    ) -> Result<bool> {
+        let require = |holds| if holds { Ok(()) } else { Err(self.malformed()) };
         let inside = |pointer: Pointer| {
             let end = pointer.offset.saturating_add(pointer.len.into());
             require(pointer.len > 0 && end <= self.file_bytes()).map(|()| pointer)
         };
-        let mut last_key = None::<Bytes>;
-        for chapter in &self.contents.chapters {
-            self.read(inside(chapter.filter)?)?;
-            let directory = self.block(inside(chapter.directory)?, Reading::Once)?;
-            for at in 0..directory.len() {
-                let block = self.block(inside(self.listed(&directory, at)?)?, Reading::Once)?;
-                for (key, value) in (0..block.len()).map(|at| block.entry(at)) {
-                    require(last_key.map_or(key == self.first_key(), |last| last < key))?;
-                    if !is_sound(&key, value.as_deref()) {
-                        return Ok(false);
-                    }
-                    last_key = Some(key);
+        require(part.len() > 0)?;
+        for at in 0..part.len() {
+            let (key, value) = part.entry(at);
+            if height == 0 {
+                require(last_key.as_ref().map_or(key == self.first_key(), |last| *last < key))?;
+                if !is_sound(&key, value.as_deref()) {
+                    return Ok(false);
                 }
-                require(block.len() > 0 && directory.key(at) == last_key.as_deref())?;
+                *last_key = Some(key);
+                continue;
             }
-            require(directory.len() > 0 && last_key.as_ref() == Some(&chapter.last_key))?;
+            let pointer = if height == 2 {
+                let chapter: Chapter = self.listed(part, at)?;
+                self.read(inside(chapter.filter)?)?;
+                chapter.directory
+            } else {
+                self.listed(part, at)?
+            };
+            if !self.verify_below(
+                &*self.read_block(inside(pointer)?)?,
+                height - 1,
+                last_key,
+                is_sound,
+            )? {
+                return Ok(false);
+            }
+            require(*last_key == Some(key))?;
         }
-        require(last_key.is_some()).map(|()| true)
+        Ok(true)
     }
 
     /// Some of its stored bytes, for another server to verify.
     pub fn read_unchecked(&self, offset: u64, len: usize) -> Result<Vec<u8>> {
-        let bytes = self.file.read_at(offset, len);
+        let bytes = self.caches.file(self.id())?.read_at(offset, len);
         bytes.map_err(|error| StoreError::io(&table_path(self.id()), error))
     }
 
-    fn listed(&self, directory: &Block, at: usize) -> Result<Pointer> {
-        let pointer = directory.value(at).and_then(|value| postcard::from_bytes(&value).ok());
-        pointer.ok_or_else(|| self.damaged(self.label.contents))
+    /// The blocks that list its chapters, from the one that lists the key `from` on.
+    fn sections(
+        &self,
+        from: &Bytes,
+        reading: Reading,
+    ) -> Box<dyn Iterator<Item = Result<Arc<Block>>> + '_> {
+        let root = iter::once_with(move || self.root(reading));
+        if !self.contents.has_sections {
+            return Box::new(root);
+        }
+        let section = move |root: &Block, at| self.section(self.listed(root, at)?, reading);
+        Box::new(each_from(root, from.clone(), section))
+    }
+
+    fn listed<T: DeserializeOwned>(&self, listing: &Block, at: usize) -> Result<T> {
+        listing.listed(at).ok_or_else(|| self.malformed())
+    }
+
+    fn root(&self, reading: Reading) -> Result<Arc<Block>> {
+        let load = || self.read_contents().map(|(_, root)| Arc::new(root));
+        self.fetch(&self.caches.sections, self.label.contents, reading, load)
+    }
+
+    fn section(&self, pointer: Pointer, reading: Reading) -> Result<Arc<Block>> {
+        self.fetch(&self.caches.sections, pointer, reading, || self.read_block(pointer))
     }
 
     fn block(&self, pointer: Pointer, reading: Reading) -> Result<Arc<Block>> {
-        let load = || {
-            let block = Block::decode(&self.read(pointer)?);
-            block.map(Arc::new).ok_or_else(|| self.damaged(pointer))
-        };
-        match reading {
-            Reading::Cached => cached(&self.blocks, (self.id(), pointer.offset), load),
-            Reading::Once => load(),
+        self.fetch(&self.caches.blocks, pointer, reading, || self.read_block(pointer))
+    }
+
+    fn fetch<T: Part + ?Sized>(
+        &self,
+        cache: &Cache<T>,
+        pointer: Pointer,
+        reading: Reading,
+        load: impl FnOnce() -> Result<Arc<T>>,
+    ) -> Result<Arc<T>> {
+        if reading == Reading::Once {
+            return load();
+        }
+        let place = (self.id(), pointer.offset);
+        match cache.get(&place) {
+            Some(found) => Ok(found),
+            None => load().inspect(|loaded| cache.insert(place, loaded.clone())),
         }
     }
 
+    fn read_contents(&self) -> Result<(Contents, Block)> {
+        let bytes = self.read(self.label.contents)?;
+        let (contents, root) = postcard::take_from_bytes(&bytes).map_err(|_| self.malformed())?;
+        Ok((contents, Block::decode(root).ok_or_else(|| self.malformed())?))
+    }
+
+    fn read_block(&self, pointer: Pointer) -> Result<Arc<Block>> {
+        Block::decode(&self.read(pointer)?).map(Arc::new).ok_or_else(|| self.damaged(pointer))
+    }
+
     fn read(&self, pointer: Pointer) -> Result<Vec<u8>> {
-        let bytes = self.read_unchecked(pointer.offset, pointer.len as usize)?;
-        if checksum(&bytes) == pointer.sum { Ok(bytes) } else { Err(self.damaged(pointer)) }
+        let error = match self.read_unchecked(pointer.offset, pointer.len as usize) {
+            Ok(bytes) if checksum(&bytes) == pointer.sum => return Ok(bytes),
+            Ok(_) => self.damaged(pointer),
+            Err(error) => error,
+        };
+        // Another server's file is not damage, and only its header can tell.
+        match self.caches.reopen(self.id()) {
+            Err(foreign @ (StoreError::Foreign { .. } | StoreError::Unsupported(_))) => {
+                Err(foreign)
+            }
+            _ => Err(error),
+        }
+    }
+
+    fn malformed(&self) -> StoreError {
+        self.damaged(self.label.contents)
     }
 
     fn damaged(&self, pointer: Pointer) -> StoreError {
         StoreError::Damaged(format!("{}: bad bytes at {}", table_path(self.id()), pointer.offset))
-    }
-}
-
-fn cached<T: ?Sized>(
-    cache: &Cache<T>,
-    key: (u64, u64),
-    load: impl FnOnce() -> Result<Arc<T>>,
-) -> Result<Arc<T>>
-where
-    ByMemory: Weighter<(u64, u64), Arc<T>>,
-{
-    match cache.get(&key) {
-        Some(found) => Ok(found),
-        None => load().inspect(|loaded| cache.insert(key, loaded.clone())),
     }
 }
 

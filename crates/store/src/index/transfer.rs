@@ -25,9 +25,11 @@ use shardwright_host::File;
 
 use super::builder::RunBuilder;
 use super::files::{Numbered, table_path};
+use super::run::Run;
 use super::shared::{Shared, State};
-use super::table::{Label, Pointer, Shelf, Table};
-use super::tree::{Run, Tree};
+use super::shelf::Shelf;
+use super::table::{Label, Pointer, Table};
+use super::tree::Tree;
 use super::view::LsmView;
 use crate::frame::{self, Place};
 use crate::{Result, StoreError};
@@ -51,8 +53,8 @@ impl Export {
         let tree = shared.basis()?.tree;
         let (mut tables, mut list) = (Vec::new(), Vec::new());
         for (run, number) in tree.runs().rev().zip(0..) {
-            tables.extend(run.0.iter().cloned());
-            list.extend(run.0.iter().map(|table| listed(table.label, number)));
+            tables.extend(run.iter().cloned());
+            list.extend(run.iter().map(|table| listed(table.label, number)));
         }
         Ok(Export { shared: shared.clone(), tree, tables, list })
     }
@@ -73,11 +75,7 @@ impl Exported for Export {
 
     fn replaced_bytes(&self) -> u64 {
         let live = self.shared.state.lock().tree.clone();
-        if Arc::ptr_eq(&live, &self.tree) {
-            return 0;
-        }
-        let live = live.ids();
-        self.list.iter().filter(|table| !live.contains(&table.id)).map(|table| table.bytes).sum()
+        self.tree.without(&live).iter().map(|table| table.file_bytes()).sum()
     }
 }
 
@@ -170,7 +168,7 @@ impl Replacement {
                 return Err(invalid("the tables of a run overlap"));
             }
             runs.resize_with(tables[0].run as usize, Run::default);
-            runs.push(Run(run));
+            runs.push(Run::new(run));
         }
         Ok(runs)
     }
@@ -222,7 +220,7 @@ impl Staged for Replacement {
         }
         shelf.directory.sync_names()?;
         // The directory may have been another one when some of them were written.
-        for table in runs.iter().flat_map(|run| &run.0) {
+        for table in runs.iter().flat_map(|run| run.iter()) {
             shelf.directory.open_table(table.id())?;
         }
         let replace = |tree: &mut Tree, _| tree.replace(runs);

@@ -11,8 +11,9 @@ use shardwright_core::index::{Result, Row, View};
 use super::filter::KeyHash;
 use super::memtable::Memtable;
 use super::merge::Merge;
+use super::run;
 use super::table::Reading;
-use super::tree::{self, Tree};
+use super::tree::Tree;
 
 pub struct LsmView {
     pub active: Arc<Memtable>,
@@ -49,7 +50,8 @@ impl View for LsmView {
         let (from, to) = (Bytes::copy_from_slice(from), Bytes::copy_from_slice(to));
         let in_memory = self.memtables().map(|(table, version)| table.scan(&from, version));
         let tables = self.tree.runs().map(|run| run.overlapping(&from, &to));
-        let on_disk = tables.map(|tables| tree::scan(tables, from.clone(), Reading::Cached));
+        let tables = tables.filter(|tables| !tables.is_empty());
+        let on_disk = tables.map(|tables| run::scan(tables, from.clone(), Reading::Cached));
         let mut merge = Merge::new(in_memory.chain(on_disk));
         let entries = iter::from_fn(move || merge.next_if(|key| key < &to[..]).transpose());
         Box::new(entries.filter_map(|entry| match entry {

@@ -1,6 +1,7 @@
 //! The index against a plain map, and through crashes and rot.
 
 mod doubt;
+mod large;
 mod transfer;
 
 use std::collections::BTreeMap;
@@ -20,11 +21,15 @@ const TINY: IndexSizes = IndexSizes {
     block_bytes: 100,
     chapter_blocks: 3,
     table_bytes: 1000,
+    table_growth: 4,
     table_tombstones: 40,
     level_bytes: 300,
     level_ratio: 8,
     slack_bytes: 200,
     max_fresh_runs: 24,
+    manifest_edits: 12,
+    open_files: 4,
+    section_cache_bytes: 64 << 10,
     block_cache_bytes: 64 << 10,
     filter_cache_bytes: 64 << 10,
 };
@@ -95,7 +100,8 @@ fn beside_compaction(index: &LsmIndex, work: impl FnOnce() + Send) {
 
 /// Makes the index one run of these rows.
 fn fill(index: &LsmIndex, rows: &Model) {
-    index.import(vec![vec![Box::new(rows.clone().into_iter())]]).unwrap();
+    let stretches: Vec<Stretch> = vec![Box::new(rows.clone().into_iter())];
+    index.import(vec![ImportedLevel { raw_bytes: 0, stretches }]).unwrap();
 }
 
 fn assert_shows(view: &dyn View, model: &Model, rng: &mut SmallRng) {
@@ -138,8 +144,7 @@ fn views_keep_their_moment_through_writes_compactions_and_installs() {
                 if !is_race {
                     settle(&index);
                     let tree = index.shared.basis().unwrap().tree;
-                    deepest =
-                        deepest.max(tree.levels.iter().filter(|run| !run.0.is_empty()).count());
+                    deepest = deepest.max(tree.levels.iter().filter(|run| !run.is_empty()).count());
                 }
             }
         };
@@ -329,6 +334,7 @@ fn garbage_goes_by_itself() {
         }
         settle(&index);
         assert!(index.shared.state.lock().retired.is_empty());
+        assert!(index.shared.state.lock().retired_tables.is_empty());
         let tree = index.shared.basis().unwrap().tree;
         tree.tables().map(|table| table.contents.raw_bytes).sum::<u64>()
     };
@@ -436,11 +442,11 @@ fn the_format_is_pinned() {
     assert_eq!(
         files,
         [
-            "index/0000000000.table 958 04d47b21",
-            "index/0000000001.table 972 6177af6f",
-            "index/0000000002.table 259 509d6f2c",
-            "index/0000000003.table 131 b2473d05",
-            "index/manifest 68 2552eb63"
+            "index/0000000000.table 986 d833e23f",
+            "index/0000000001.table 1000 6f68ddc4",
+            "index/0000000002.table 276 43b6dcfc",
+            "index/0000000003.table 141 4e614a62",
+            "index/manifest 72 722c5c81"
         ]
     );
 }

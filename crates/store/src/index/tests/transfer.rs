@@ -81,7 +81,8 @@ fn a_second_pass_fetches_only_what_is_new_and_the_copy_is_its_receivers_own() {
     index.scrub(u64::MAX).unwrap();
     assert_eq!(stored(&disk.durable_copy()), Ok(model));
     let files = disk.files().into_iter().filter(|(name, _)| name.ends_with(".table"));
-    assert_eq!(files.count(), second.tables().len());
+    let inventory = index.shared.basis().unwrap().tree.inventory.len();
+    assert_eq!(files.count(), second.tables().len() + inventory);
     assert!(matches!(LsmIndex::open(disk.shared(), SOURCE, TINY), Err(IndexError::Foreign(_))));
 }
 

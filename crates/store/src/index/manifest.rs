@@ -1,0 +1,162 @@
+//! The manifest: the small file that says which tables make up the index.
+//!
+//! It is replaced whole at every commit, so it must stay small however many tables there are. A large
+//! index therefore keeps the summaries of its levels' tables in an *inventory*, which is itself a run of
+//! tables, and the manifest holds only the edits since that was written. A table that comes and goes
+//! leaves no edit, so only lasting changes lead to a new inventory. A start reads the inventory, and
+//! opens no table that it lists.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::builder::RunBuilder;
+use super::files::MANIFEST;
+use super::run::{self, Run};
+use super::scrub::Cursor;
+use super::shelf::Shelf;
+use super::table::{Label, Pointer, Reading, Summary, Table};
+use super::tree::{LEVELS, Tree};
+use crate::{Result, StoreError, note};
+
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Manifest {
+    fresh: Vec<Vec<Label>>,
+    /// Its rows map a level, and a place in that level, to a [`Summary`].
+    inventory: Vec<Label>,
+    /// The tables in the inventory that have gone since.
+    removed: BTreeSet<u64>,
+    /// The level and the contents of each table that is not in the inventory, by its id.
+    added: BTreeMap<u64, (u8, Pointer)>,
+    first_id: u64,
+    /// No file had this id, or a higher one, when this was saved.
+    pub next_id: u64,
+    scrubbed: Cursor,
+}
+
+impl Manifest {
+    pub fn load(shelf: &Shelf) -> Result<Manifest> {
+        let manifest = note::load(&*shelf.directory.disk, shelf.directory.owner, MANIFEST)?;
+        manifest.ok_or_else(|| StoreError::Damaged(format!("{MANIFEST} is missing")))
+    }
+
+    /// The tree that it describes.
+    pub fn open(self, shelf: &Shelf) -> Result<Tree> {
+        let open_run = |labels: &Vec<Label>| {
+            labels.iter().map(|&label| shelf.open(label)).collect::<Result<_>>().map(Run::new)
+        };
+        let malformed = || StoreError::Damaged(format!("{MANIFEST} lists a table wrongly"));
+        let inventory = open_run(&self.inventory)?;
+        let mut levels: [Vec<Arc<Table>>; LEVELS] = Default::default();
+        let mut place = |level: u8, table| {
+            levels.get_mut(usize::from(level)).map(|run| run.push(table)).ok_or_else(malformed)
+        };
+        for row in run::scan(&inventory, Bytes::new(), Reading::Once) {
+            let (key, value) = row?;
+            let summary = value.and_then(|value| postcard::from_bytes::<Summary>(&value).ok());
+            let (&level, summary) = key.first().zip(summary).ok_or_else(malformed)?;
+            if !self.removed.contains(&summary.0.id) {
+                place(level, shelf.recall(summary))?;
+            }
+        }
+        for (&id, &(level, contents)) in &self.added {
+            place(level, shelf.open(Label { id, contents })?)?;
+        }
+        levels.iter_mut().for_each(|run| run.sort_by(|a, b| a.first_key().cmp(b.first_key())));
+        Ok(Tree {
+            fresh: self.fresh.iter().map(open_run).collect::<Result<_>>()?,
+            levels: levels.map(Run::new),
+            inventory,
+            first_id: self.first_id,
+            scrubbed: self.scrubbed.clone(),
+            manifest: Arc::new(self),
+        })
+    }
+
+    /// Durably replaces the manifest of `old` with one of `tree`. After [`StoreError::Full`] nothing
+    /// has changed.
+    pub fn save(shelf: &Shelf, old: &Tree, tree: &mut Tree) -> Result<()> {
+        let mut manifest = Manifest::clone(&old.manifest);
+        manifest.record_edits(old, tree);
+        let mut builder = manifest.shorten(shelf, tree)?;
+        let labels = |run: &Run| run.iter().map(|table| table.label).collect();
+        manifest.fresh = tree.fresh.iter().map(labels).collect();
+        manifest.inventory = labels(&tree.inventory);
+        manifest.first_id = tree.first_id;
+        manifest.next_id = shelf.next_id();
+        manifest.scrubbed = tree.scrubbed.clone();
+        let saved = note::save(&*shelf.directory.disk, shelf.directory.owner, MANIFEST, &manifest);
+        if saved != Err(StoreError::Full) {
+            builder.iter_mut().for_each(RunBuilder::adopt);
+        }
+        tree.manifest = Arc::new(manifest);
+        saved
+    }
+
+    /// Looks only at the levels that have changed.
+    fn record_edits(&mut self, old: &Tree, new: &Tree) {
+        let levels = || old.levels.iter().zip(&new.levels).zip(0..);
+        for table in levels().flat_map(|((old, new), _)| old.without(new)) {
+            if self.added.remove(&table.id()).is_none() {
+                self.removed.insert(table.id());
+            }
+        }
+        for ((old, new), level) in levels() {
+            self.add(level, new.without(old));
+        }
+    }
+
+    fn add<'a>(&mut self, level: u8, tables: impl Iterator<Item = &'a Arc<Table>>) {
+        self.added.extend(tables.map(|table| (table.id(), (level, table.label.contents))));
+    }
+
+    /// Writes a new inventory if there are too many edits, and drops that of a tree that has become
+    /// small. Returns the builder whose files the manifest now names. If there is no room for an
+    /// inventory the edits stay, since this commit may be the one that makes room.
+    fn shorten(&mut self, shelf: &Shelf, tree: &mut Tree) -> Result<Option<RunBuilder>> {
+        let most_edits = shelf.sizes.manifest_edits;
+        if tree.levels.iter().map(|run| run.len()).sum::<usize>() <= most_edits {
+            if !tree.inventory.is_empty() {
+                self.forget_edits(tree, Run::default());
+                tree.levels.iter().zip(0..).for_each(|(run, level)| self.add(level, run.iter()));
+            }
+        } else if self.added.len() + self.removed.len() > most_edits {
+            match write_inventory(shelf, tree) {
+                Ok((builder, inventory)) => {
+                    tracing::debug!("wrote an inventory of the index's tables");
+                    self.forget_edits(tree, inventory);
+                    return Ok(Some(builder));
+                }
+                Err(StoreError::Full) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(None)
+    }
+
+    fn forget_edits(&mut self, tree: &mut Tree, inventory: Run) {
+        tree.inventory = inventory;
+        self.added.clear();
+        self.removed.clear();
+    }
+}
+
+fn write_inventory(shelf: &Shelf, tree: &Tree) -> Result<(RunBuilder, Run)> {
+    // It may take a part of the free space only, so that compaction and the Raft log keep theirs.
+    let most_bytes = shelf.free_bytes()? / 8;
+    let mut builder = RunBuilder::new(shelf);
+    for (run, level) in tree.levels.iter().zip(0u8..) {
+        for (table, place) in run.iter().zip(0u32..) {
+            let key = [&[level], &place.to_be_bytes()[..]].concat();
+            let value = postcard::to_stdvec(&table.summary()).expect("a summary can be encoded");
+            builder.add((key.into(), Some(value.into())), 0)?;
+            if builder.written_bytes() > most_bytes {
+                return Err(StoreError::Full);
+            }
+        }
+    }
+    let inventory = builder.finish()?;
+    Ok((builder, inventory))
+}
