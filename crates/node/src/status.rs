@@ -219,6 +219,10 @@ fn problem(context: &Context, order: Option<&Order>) -> Option<String> {
     match order {
         _ if let Some(problem) = divergence::problem(context) => Some(problem),
         _ if let Some(what) = wait => Some(space::explain(what)),
+        // A learner takes the sender of a snapshot for the leader, though that may have been deposed.
+        Some(Order::Voter(_)) if roll(context).diskless > context.seat.shape.faults().into() => {
+            of_set()
+        }
         Some(order) if order.leader().is_some() => None,
         Some(Order::Voter(_)) => of_set().or_else(|| Some("no leader has been elected".into())),
         Some(Order::Subscriber(_)) => Some("no voter that knows of a leader can be reached".into()),
