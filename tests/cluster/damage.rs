@@ -60,6 +60,32 @@ async fn the_scrub_finds_a_single_flipped_bit() {
 }
 
 #[tokio::test]
+async fn a_server_that_starts_from_hints_misses_a_lost_directory_and_a_cut_file_at_once() {
+    let small = [("segment_bytes", 16 * KIB), ("directory_segments", 4), ("scrub_bytes_per_s", 0)];
+    let mut cluster = Cluster::tuned(3, &[&UNCACHED[..], &small].concat()).await;
+    let values = pruned_packs(&mut cluster).await;
+    let shares = cluster.data_dir(0).join("shares");
+    let has_hints = |directory: &str| {
+        files::under(&shares.join(directory))
+            .iter()
+            .any(|it| it.extension() == Some("hints".as_ref()))
+    };
+    eventually("hints", async || {
+        ensure!(has_hints("0002") && has_hints("0003"));
+        Ok(())
+    })
+    .await;
+    cluster.kill(&[0]);
+    remove(shares.join("0002"));
+    files::edit(&largest(&shares.join("0003"))).set_len(1000).unwrap();
+    // With no scrub and no reads, only the start can notice.
+    cluster.start(&[0]);
+    cluster.settled().await;
+    cluster.depend_on(&[0]);
+    values.check(&cluster.client()).await;
+}
+
+#[tokio::test]
 async fn reads_go_around_rot_that_no_scrub_has_found() {
     let tuning = [&UNCACHED[..], &[("scrub_bytes_per_s", 0)]].concat();
     let mut cluster = Cluster::tuned(25, &tuning).await;

@@ -23,6 +23,15 @@ impl<K, V> Default for DenseMap<K, V> {
 }
 
 impl<K: Ord + Copy, V: Copy> DenseMap<K, V> {
+    /// A map of entries whose keys ascend. It makes no second copy of them.
+    pub fn from_sorted(mut entries: impl Iterator<Item = (K, V)>) -> Self {
+        let chunks = std::iter::from_fn(|| {
+            let chunk: Vec<_> = entries.by_ref().take(CHUNK_ENTRIES).collect();
+            Some((chunk.first()?.0, chunk))
+        });
+        DenseMap { chunks: chunks.collect() }
+    }
+
     /// The value of a key.
     pub fn get(&self, key: K) -> Option<V> {
         self.last_up_to(key).filter(|&(found, _)| found == key).map(|(_, value)| value)
@@ -102,8 +111,7 @@ impl<K: Ord + Copy, V: Copy> FromIterator<(K, V)> for DenseMap<K, V> {
     fn from_iter<I: IntoIterator<Item = (K, V)>>(entries: I) -> Self {
         let mut entries: Vec<_> = entries.into_iter().collect();
         entries.sort_unstable_by_key(|&(key, _)| key);
-        let chunks = entries.chunks(CHUNK_ENTRIES).map(|chunk| (chunk[0].0, chunk.to_vec()));
-        DenseMap { chunks: chunks.collect() }
+        DenseMap::from_sorted(entries.into_iter())
     }
 }
 

@@ -12,6 +12,8 @@ pub trait Disk: Send + Sync + 'static {
     fn create(&self, path: &str) -> io::Result<Arc<dyn File>>;
     /// Opens a file that exists, to read and write.
     fn open(&self, path: &str) -> io::Result<Arc<dyn File>>;
+    /// A file's stamp. It takes none of the file's own blocks to be read.
+    fn stamp(&self, path: &str) -> io::Result<Stamp>;
     /// Removes a name. Whoever has the file open can still read it.
     fn remove(&self, path: &str) -> io::Result<()>;
     /// Renames a file within its directory, atomically, in place of any that has the new name.
@@ -48,6 +50,16 @@ pub trait File: Send + Sync + 'static {
     /// the device, or will be after a sync. So recovery calls it before it reads a file whose last
     /// sync may have failed.
     fn drop_cache(&self) -> io::Result<()>;
+}
+
+/// What tells whether a file has been touched. Rot does not show in it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Stamp {
+    /// The file's length.
+    pub size: u64,
+    /// A number that is different once the file has been written to or replaced. It may differ for
+    /// other reasons too, and has no order.
+    pub change: u64,
 }
 
 /// The size of a file system.

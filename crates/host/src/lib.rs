@@ -10,7 +10,7 @@ mod network;
 mod runtime;
 mod tokio_runtime;
 
-pub use disk::{Disk, File, Space};
+pub use disk::{Disk, File, Space, Stamp};
 #[cfg(any(test, feature = "memory"))]
 pub use memory::{DiskImage, MemoryDisk, ReadFault};
 pub use network::{Frame, Inbox, Lane, MAX_FRAME_BYTES, Network};

@@ -97,8 +97,12 @@ pub struct Settings {
     /// The size of a file of shares. Several must fit in the reserve, so it is never taken to be
     /// more than a thirty-second of the file system.
     pub segment_bytes: u64,
-    /// How many bytes a second are read back to look for rot.
+    /// How many such files a directory takes before another is used.
+    pub directory_segments: u64,
+    /// The least that is read back each second to look for rot. 0 turns that off.
     pub scrub_bytes_per_s: u64,
+    /// Shares are read back faster than that if a round of them would otherwise take longer than this.
+    pub scrub_round_days: u64,
     /// The bytes of packs that a server has decoded for it at once; a quarter while clients write.
     pub repair_window_bytes: u64,
 
@@ -182,7 +186,9 @@ impl Default for Settings {
             reserve_bytes: 1024 * MIB,
             ballast_bytes: MIB / 2,
             segment_bytes: 64 * MIB,
+            directory_segments: 1024,
             scrub_bytes_per_s: 4 * MIB,
+            scrub_round_days: 28,
             repair_window_bytes: 32 * MIB,
             compaction_calm_ms: 5000,
             compaction_slack_bytes: MIB / 4,
@@ -229,6 +235,8 @@ impl Settings {
             ("backlog_ms", self.backlog_ms, 1, 3_600_000),
             ("bulk_yield_ms", self.bulk_yield_ms, 1, 3_600_000),
             ("segment_bytes", self.segment_bytes, 1024, 1024 * MIB),
+            ("directory_segments", self.directory_segments, 1, 16_384),
+            ("scrub_round_days", self.scrub_round_days, 1, 3650),
             ("repair_window_bytes", self.repair_window_bytes, 1, 1024 * MIB),
             ("compaction_calm_ms", self.compaction_calm_ms, 0, 3_600_000),
             ("volume_bytes", self.volume_bytes, 64, 64 * MIB),
@@ -300,6 +308,7 @@ impl Settings {
             segment_bytes,
             step_bytes: usual.step_bytes.min(segment_bytes / 4),
             slack_bytes: usual.slack_bytes.min(segment_bytes / 64),
+            directory_segments: self.directory_segments as usize,
             ..usual
         }
     }

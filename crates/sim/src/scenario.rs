@@ -186,6 +186,7 @@ fn settings(dice: &mut Dice) -> Settings {
         cache_bytes: dice.pick(&[0, 0, 4000, 1 << 20]),
         recent_bytes: dice.pick(&[0, 4000, 1 << 20]),
         segment_bytes: dice.pick(&[1024, 4096, 16_384]),
+        directory_segments: dice.pick(&[2, 6, 1024]),
         repair_window_bytes: dice.pick(&[1, 1 << 20]),
         compaction_calm_ms: dice.pick(&[0, 0, 500, 5000]),
         compaction_slack_bytes: dice.pick(&[0, 0, 1000]),

@@ -86,6 +86,7 @@ fn hundreds_of_seeds_pass_and_reach_every_fault_and_recovery() {
         "server: a share is damaged, and will be repaired",
         "server: shares are damaged, and will be repaired",
         "server: shares have been found again",
+        "server: wrote hints of segments",
         "server: streaming a value from its gateway",
         "server: a relay is late, so a second voter is asked too",
         "server: a slow download's bytes were reclaimed",

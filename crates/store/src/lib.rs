@@ -17,7 +17,7 @@ pub use error::{Result, StoreError};
 pub use index::{ImportedLevel, IndexSizes, IndexStats, LsmIndex, Stretch};
 pub use os_disk::OsDisk;
 pub use raft_log::{Ballot, Base, Entry, LogWrite, RaftLog, Recovered};
-pub use shares::{Delivery, Rechecked, ShareOptions, ShareStore, Usage, WouldBlock};
+pub use shares::{Delivery, Rechecked, ScrubPace, ShareOptions, ShareStore, Usage, WouldBlock};
 
 #[cfg(test)]
 const TEST_OWNER: shardwright_core::ids::Owner =

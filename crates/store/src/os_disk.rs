@@ -2,13 +2,13 @@
 
 use std::fs::{self, OpenOptions, TryLockError};
 use std::io::{self, ErrorKind, IoSlice};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use rustix::buffer::spare_capacity;
 use rustix::io::{pread, pwritev, retry_on_intr};
-use shardwright_host::{Disk, File, Space};
+use shardwright_host::{Disk, File, Space, Stamp};
 
 /// The most parts that one `pwritev` takes.
 const MAX_PARTS: usize = 1024;
@@ -70,6 +70,14 @@ impl Disk for OsDisk {
 
     fn open(&self, path: &str) -> io::Result<Arc<dyn File>> {
         self.file(path, &mut OpenOptions::new())
+    }
+
+    /// Unlike the time of modification, that of the last change cannot be set by a copying tool.
+    /// It also moves when the file's permissions do.
+    fn stamp(&self, path: &str) -> io::Result<Stamp> {
+        let stat = fs::metadata(self.root.join(path))?;
+        let change = stat.ctime().wrapping_mul(1_000_000_000).wrapping_add(stat.ctime_nsec());
+        Ok(Stamp { size: stat.len(), change: change as u64 })
     }
 
     fn remove(&self, path: &str) -> io::Result<()> {

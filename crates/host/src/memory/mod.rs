@@ -15,7 +15,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use self::tree::{Content, Inode, Naming, Target, Tree, split};
-use crate::{Disk, File, Space};
+use crate::{Disk, File, Space, Stamp};
 
 const UNLIMITED_BYTES: u64 = 1 << 40;
 
@@ -359,6 +359,16 @@ impl Disk for MemoryDisk {
             return Err(ErrorKind::PermissionDenied.into());
         }
         Ok(self.handle(&mut state, path, inode))
+    }
+
+    fn stamp(&self, path: &str) -> io::Result<Stamp> {
+        let mut state = self.observe()?;
+        let inode = state.tree.inode(path)?;
+        if state.strikes(path, |fault| fault.open_chance) {
+            return Err(ErrorKind::PermissionDenied.into());
+        }
+        let content = state.content(inode);
+        Ok(Stamp { size: content.bytes().len() as u64, change: inode << 32 | content.changes })
     }
 
     fn remove(&self, path: &str) -> io::Result<()> {

@@ -16,6 +16,8 @@ pub type Inode = u64;
 pub struct Content {
     bytes: Arc<Vec<u8>>,
     synced_len: usize,
+    /// Counts its writes, and the power cuts that may have undone some.
+    pub changes: u64,
     /// The durable bytes, set aside only once `bytes` no longer begins with them.
     overwritten: Option<Arc<Vec<u8>>>,
     /// By offset, what the device has where a failed sync left it different from the cache. Linux
@@ -35,6 +37,7 @@ impl Content {
             durable.drop_cache();
             self.overwritten = Some(durable.bytes);
         }
+        self.changes += 1;
         self.unwritten.retain(|offset, _| !range.contains(offset));
         Arc::make_mut(&mut self.bytes)
     }
@@ -76,6 +79,7 @@ impl Content {
 
     fn drop_unsynced(&mut self) {
         self.drop_cache();
+        self.changes += u64::from(!self.is_synced());
         if let Some(old) = self.overwritten.take() {
             self.bytes = old;
         }

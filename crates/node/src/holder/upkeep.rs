@@ -10,7 +10,7 @@ use shardwright_core::ids::Serial;
 use shardwright_core::ledger::Ledger;
 use shardwright_core::marks::Marks;
 use shardwright_core::record::Record;
-use shardwright_store::StoreError;
+use shardwright_store::{ScrubPace, StoreError};
 
 use super::{Holder, Shares};
 use crate::context::Stop;
@@ -26,7 +26,7 @@ const STEADY_BYTES_PER_S: u64 = 16 << 20;
 const SCRUB_INTERVAL: Duration = Duration::from_secs(1);
 const RECHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// A step of rechecking that finds nothing is followed by a pause this many times as long. So
-/// neither a bad sector nor a directory of a million files takes much of the disk's time.
+/// neither a bad sector nor a slow directory takes much of the disk's time.
 const RECHECK_PAUSE_FACTOR: u32 = 20;
 const MAX_RECHECK_PAUSE: Duration = Duration::from_secs(20);
 /// How long a dead pack stays, for readers who looked it up while it lived.
@@ -87,7 +87,7 @@ pub(super) async fn reclaim(holder: Arc<Holder>) -> Result<(), Stop> {
         // It is worth copying shares to free the last few blocks only at leisure, or in need.
         let thorough = is_steady_due || holder.is_quiet() || holder.intake.room() != Room::Plenty;
         let shares = holder.shares.clone();
-        match host.blocking(move || shares.reclaim(thorough)).await {
+        match host.blocking(move || Ok(shares.write_hints()? | shares.reclaim(thorough)?)).await {
             Ok(true) => {}
             Ok(false) | Err(StoreError::Full) => host.tick(RECLAIM_INTERVAL).await,
             Err(error) => return Err(Stop::Fatal(error.to_string())),
@@ -97,14 +97,20 @@ pub(super) async fn reclaim(holder: Arc<Holder>) -> Result<(), Stop> {
 
 /// Ordinary reads never touch parity, so only this would find it rotten before it is needed.
 pub(super) async fn scrub(holder: Arc<Holder>) -> Result<(), Stop> {
-    let rate = holder.context.settings.scrub_bytes_per_s;
-    if rate == 0 {
+    let (host, settings) = (holder.host(), &holder.context.settings);
+    let pace = ScrubPace {
+        least_bytes_per_s: settings.scrub_bytes_per_s,
+        longest_round: Duration::from_secs(settings.scrub_round_days * 86_400),
+    };
+    if pace.least_bytes_per_s == 0 {
         return Ok(());
     }
+    let mut last_step = host.now();
     loop {
-        holder.host().tick(SCRUB_INTERVAL).await;
-        let shares = holder.shares.clone();
-        let scrubbed = holder.host().blocking(move || shares.scrub(rate)).await;
+        host.tick(SCRUB_INTERVAL).await;
+        let (shares, elapsed) = (holder.shares.clone(), host.since(last_step));
+        last_step += elapsed;
+        let scrubbed = host.blocking(move || shares.scrub_at(pace, elapsed)).await;
         scrubbed.map_err(|error| Stop::Fatal(error.to_string()))?;
     }
 }

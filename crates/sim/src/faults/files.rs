@@ -31,7 +31,7 @@ pub fn put_files_back(disk: &MemoryDisk, id: usize) {
 
 fn is_own_share_file(path: &str, id: usize) -> bool {
     let Owner { cluster, server } = owner(id);
-    path.starts_with(&format!("shares/{cluster:016x}-{server}-"))
+    path.starts_with("shares/") && path.contains(&format!("/{cluster:016x}-{server}-"))
 }
 
 /// Ends the absence of a server's files, and checks that it has left the foreign ones alone.

@@ -10,6 +10,7 @@ use shardwright_core::dense::DenseMap;
 use shardwright_core::flaws::Flaw;
 use shardwright_core::ids::{BatchId, PackId};
 
+use super::hints::HintTable;
 use super::ledger::Ledger;
 use super::quarantine::Quarantine;
 use super::segment::{Doubt, Extent, SegmentId};
@@ -50,21 +51,23 @@ pub struct Catalog {
     slots: DenseMap<Key, Slot>,
     pub quarantine: Quarantine,
     pub ledger: Ledger,
+    pub hints: HintTable,
 }
 
 impl Catalog {
     pub fn new(ledger: Ledger) -> Catalog {
-        Catalog { slots: DenseMap::default(), quarantine: Quarantine::default(), ledger }
+        Catalog {
+            slots: DenseMap::default(),
+            quarantine: Quarantine::default(),
+            ledger,
+            hints: HintTable::default(),
+        }
     }
 
-    /// Fills an empty catalog with extents that form a prefix for each pack. Doing that in bulk is
-    /// much faster than adding them one by one.
-    pub fn hold_all(&mut self, mut extents: Vec<Extent>) {
-        self.slots = extents.iter().map(split).collect();
-        extents.sort_unstable_by_key(|extent| extent.segment);
-        for neighbours in extents.chunk_by(|a, b| a.segment == b.segment) {
-            self.ledger.hold(neighbours[0].segment, neighbours);
-        }
+    /// Fills an empty catalog with sorted extents that form a prefix for each pack, and that the
+    /// ledger counts as held. Doing that in bulk is much faster than adding them one by one.
+    pub fn fill(&mut self, extents: Vec<Extent>) {
+        self.slots = DenseMap::from_sorted(extents.iter().map(split));
     }
 
     pub fn level(&self, pack: PackId) -> Option<Level> {

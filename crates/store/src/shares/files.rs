@@ -1,16 +1,21 @@
-//! The directory of segments, with the most recently read of them kept open.
+//! The directories of segments, with the most recently read segments kept open.
+//!
+//! New segments go to one directory until it is full, and then to the first that is at most half
+//! full. So directories are used again as they empty, and their number follows the most segments
+//! that the store has ever had, not the number that it has written.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rustix::io::Errno;
+use shardwright_core::dense::DenseMap;
 use shardwright_core::ids::Owner;
-use shardwright_host::Disk;
+use shardwright_host::{Disk, Stamp};
 
-use super::DIR;
-use super::names::{Kind, Name};
+use super::ShareOptions;
+use super::names::{Directory, Kind, Name};
 use super::segment::{Segment, SegmentId};
 use crate::{Result, StoreError};
 
@@ -19,7 +24,9 @@ pub struct Files {
     pub owner: Owner,
     /// The tag in the names of the segments that this run begins.
     run: u64,
-    capacity: usize,
+    options: ShareOptions,
+    /// Where new segments go. Its own name is durable.
+    filling: Mutex<Option<Directory>>,
     names: Mutex<Names>,
     cache: Mutex<Cache>,
 }
@@ -28,8 +35,9 @@ pub struct Files {
 /// and leaves after that is removed, so any other file has come from elsewhere.
 #[derive(Default)]
 struct Names {
-    by_id: BTreeMap<SegmentId, Name>,
-    all: BTreeSet<Name>,
+    by_id: DenseMap<SegmentId, Name>,
+    by_name: DenseMap<Name, SegmentId>,
+    counts: BTreeMap<Directory, usize>,
     last_number: u64,
 }
 
@@ -48,25 +56,39 @@ pub fn is_transient(error: &io::Error) -> bool {
 }
 
 impl Files {
-    pub fn new(disk: Arc<dyn Disk>, owner: Owner, run: u64, capacity: usize) -> Files {
-        Files { disk, owner, run, capacity, names: Mutex::default(), cache: Mutex::default() }
+    pub fn new(disk: Arc<dyn Disk>, owner: Owner, run: u64, options: ShareOptions) -> Files {
+        let (filling, names, cache) = Default::default();
+        Files { disk, owner, run, options, filling, names, cache }
     }
 
     /// Gives an id to a file that has been found.
     pub fn enter(&self, id: SegmentId, name: Name) {
         let mut names = self.names.lock();
         names.by_id.insert(id, name);
-        names.all.insert(name);
+        names.by_name.insert(name, id);
+        *names.counts.entry(name.directory).or_default() += 1;
         names.last_number = names.last_number.max(name.number);
     }
 
     pub fn is_known(&self, name: Name) -> bool {
-        self.names.lock().all.contains(&name)
+        self.names.lock().by_name.get(name).is_some()
     }
 
-    /// Every segment and its name.
-    pub fn known(&self) -> Vec<(SegmentId, Name)> {
-        self.names.lock().by_id.iter().map(|(&id, &name)| (id, name)).collect()
+    /// The segments of one directory, oldest first.
+    pub fn known_in(&self, directory: Directory) -> Vec<(Name, SegmentId)> {
+        let names = self.names.lock();
+        let onward = names.by_name.range(directory.first_name()..);
+        onward.take_while(|(name, _)| name.directory == directory).collect()
+    }
+
+    /// The directories that have had segments, in order.
+    pub fn directories(&self) -> Vec<Directory> {
+        self.names.lock().counts.keys().copied().collect()
+    }
+
+    /// The highest number in the name of any segment so far.
+    pub fn last_number(&self) -> u64 {
+        self.names.lock().last_number
     }
 
     /// The path of a segment or of its marker, unless the segment has been removed.
@@ -74,21 +96,37 @@ impl Files {
         Some(self.name(id)?.path(self.owner, kind))
     }
 
-    fn name(&self, id: SegmentId) -> Option<Name> {
-        self.names.lock().by_id.get(&id).copied()
+    pub fn name(&self, id: SegmentId) -> Option<Name> {
+        self.names.lock().by_id.get(id)
     }
 
-    fn new_name(&self, id: SegmentId) -> Name {
+    fn new_name(&self, id: SegmentId, directory: Directory) -> Name {
         let mut names = self.names.lock();
         names.last_number = names.last_number.wrapping_add(1);
-        let name = Name { number: names.last_number, tag: self.run };
+        let name = Name { directory, number: names.last_number, tag: self.run };
         drop(names);
         self.enter(id, name);
         name
     }
 
+    fn directory_with_room(&self) -> Result<Directory> {
+        let (filling, most) = (&mut *self.filling.lock(), self.options.directory_segments);
+        let count = |directory| self.names.lock().counts.get(&directory).copied().unwrap_or(0);
+        if let Some(directory) = filling.filter(|&directory| count(directory) < most) {
+            return Ok(directory);
+        }
+        let roomy = (0..).map(Directory).find(|&directory| count(directory) <= most / 2);
+        let directory = roomy.expect("some directory is empty");
+        if directory != Directory::TOP {
+            let path = directory.path();
+            self.disk.create_dir(&path).map_err(|error| StoreError::io(&path, error))?;
+            self.sync_names(Directory::TOP)?;
+        }
+        Ok(*filling.insert(directory))
+    }
+
     pub fn create(&self, id: SegmentId) -> Result<Segment> {
-        let name = self.new_name(id);
+        let name = self.new_name(id, self.directory_with_room()?);
         let path = name.path(self.owner, Kind::Segment);
         let created = self.disk.create(&path).inspect_err(|_| self.forget(id));
         let file = created.map_err(|error| StoreError::io(&path, error))?;
@@ -106,6 +144,10 @@ impl Files {
         let name = self.name(id).ok_or(ErrorKind::NotFound)?;
         let file = self.disk.open(&name.path(self.owner, Kind::Segment))?;
         Ok(Segment { id, owner: self.owner, name, file })
+    }
+
+    pub fn stamp(&self, id: SegmentId) -> io::Result<Stamp> {
+        self.disk.stamp(&self.path(id, Kind::Segment).ok_or(ErrorKind::NotFound)?)
     }
 
     /// A segment, if it is open already. In memory.
@@ -126,7 +168,8 @@ impl Files {
         let segment = self.open(id)?;
         let mut cache = self.cache.lock();
         // If it was removed meanwhile, keeping it open would keep its blocks.
-        let evicted = (cache.removals == removals).then(|| cache.insert(&segment, self.capacity));
+        let evicted =
+            (cache.removals == removals).then(|| cache.insert(&segment, self.options.open_files));
         drop(cache);
         drop(evicted);
         Ok(segment)
@@ -153,20 +196,22 @@ impl Files {
     /// vouch for layers that are no longer there; under the new, no old frame is valid.
     pub fn reuse(&self, dead: SegmentId, id: SegmentId) -> Result<Option<Segment>> {
         let Ok(spare) = self.open(dead) else { return self.remove(dead).map(|()| None) };
-        let segment = Segment { id, name: self.new_name(id), ..spare.clone() };
+        let segment =
+            Segment { id, name: self.new_name(id, spare.name.directory), ..spare.clone() };
         let renamed = self.disk.rename(&spare.path(), &segment.path());
         self.forget(dead);
         match renamed.inspect_err(|_| self.forget(id)) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             outcome => outcome.map_err(|error| StoreError::io(&spare.path(), error))?,
         }
-        self.sync_names().map(|()| Some(segment))
+        self.sync_names(segment.name.directory).map(|()| Some(segment))
     }
 
     fn forget(&self, id: SegmentId) {
         let mut names = self.names.lock();
-        if let Some(name) = names.by_id.remove(&id) {
-            names.all.remove(&name);
+        if let Some(name) = names.by_id.remove(id) {
+            names.by_name.remove(name);
+            names.counts.entry(name.directory).and_modify(|count| *count -= 1);
         }
         drop(names);
         self.evict(id);
@@ -181,8 +226,15 @@ impl Files {
         drop(evicted);
     }
 
-    pub fn sync_names(&self) -> Result<()> {
-        self.disk.sync_dir(DIR).map_err(|error| StoreError::sync(DIR, error))
+    pub fn sync_names(&self, directory: Directory) -> Result<()> {
+        let path = directory.path();
+        self.disk.sync_dir(&path).map_err(|error| StoreError::sync(&path, error))
+    }
+
+    /// Makes the name of a file that was put there by someone else durable, with its directory's.
+    pub fn sync_path(&self, directory: Directory) -> Result<()> {
+        self.sync_names(directory)?;
+        if directory == Directory::TOP { Ok(()) } else { self.sync_names(Directory::TOP) }
     }
 }
 

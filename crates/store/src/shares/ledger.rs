@@ -5,7 +5,10 @@
 //! does it go after the last percent. It always starts where it gains most for each byte copied.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
+use std::ops::Bound::{Excluded, Unbounded};
+
+use shardwright_core::dense::DenseMap;
 
 use super::segment::{Extent, Listing, SegmentId};
 use super::{ShareOptions, Usage};
@@ -51,9 +54,9 @@ pub struct Account {
     pub suspect: bool,
     /// What its file has beyond `size`, left from the segment that it was before.
     pub stale_bytes: u64,
-    held_extents: u64,
+    held_extents: u32,
     /// How many reasons there are to keep its file: see the `quarantine` module.
-    pins: u64,
+    pins: u32,
     forgotten_bytes: u64,
 }
 
@@ -67,7 +70,7 @@ enum Standing {
 
 pub struct Ledger {
     options: ShareOptions,
-    accounts: BTreeMap<SegmentId, Account>,
+    accounts: DenseMap<SegmentId, Account>,
     dead: BTreeSet<SegmentId>,
     doomed: BTreeSet<SegmentId>,
     /// By the fraction wasted, most first, and then by age.
@@ -94,7 +97,7 @@ impl Ledger {
     pub fn new(options: ShareOptions, progress: u64) -> Ledger {
         Ledger {
             options,
-            accounts: BTreeMap::new(),
+            accounts: DenseMap::default(),
             dead: BTreeSet::new(),
             doomed: BTreeSet::new(),
             wasteful: BTreeSet::new(),
@@ -131,12 +134,12 @@ impl Ledger {
     }
 
     pub fn account(&self, id: SegmentId) -> Option<Account> {
-        self.accounts.get(&id).copied()
+        self.accounts.get(id)
     }
 
     /// The first segment with a number above `id`.
     pub fn segment_after(&self, id: SegmentId) -> Option<SegmentId> {
-        self.accounts.range(id..).map(|(&next, _)| next).find(|&next| next != id)
+        self.accounts.range((Excluded(id), Unbounded)).map(|(next, _)| next).next()
     }
 
     pub fn last_id(&self) -> SegmentId {
@@ -152,6 +155,19 @@ impl Ledger {
     pub fn open(&mut self, id: SegmentId, stale_bytes: u64) {
         self.last_id = self.last_id.max(id);
         self.enter(id, Account { open: true, stale_bytes, ..Account::default() });
+    }
+
+    /// Enters a closed segment in which everything is held, as nearly all are at a start.
+    pub fn enter_held(
+        &mut self,
+        id: SegmentId,
+        size: u64,
+        Listing { progress, extents }: &Listing,
+    ) {
+        self.progress = self.progress.max(*progress);
+        self.held_bytes += extents.iter().map(|extent| u64::from(extent.len)).sum::<u64>();
+        let (progress, held_extents) = (*progress, extents.len() as u32);
+        self.enter(id, Account { size, progress, held_extents, ..Account::default() });
     }
 
     /// Books durable extents. They count as forgotten until they are held.
@@ -197,21 +213,22 @@ impl Ledger {
     }
 
     pub fn holds_any(&self, id: SegmentId) -> bool {
-        self.accounts.get(&id).is_some_and(|account| account.held_extents > 0)
+        self.accounts.get(id).is_some_and(|account| account.held_extents > 0)
     }
 
     pub fn is_pinned(&self, id: SegmentId) -> bool {
-        self.accounts.get(&id).is_some_and(|account| account.pins > 0)
+        self.accounts.get(id).is_some_and(|account| account.pins > 0)
     }
 
     pub fn remove(&mut self, id: SegmentId) {
         assert!(self.dead.contains(&id), "only dead segments are removed");
-        self.withdraw(id);
+        let account = self.accounts.remove(id).expect("a dead segment has an account");
+        self.book(id, &account, false);
     }
 
     /// Makes a dead segment a spare, if one is wanted and it is full-sized and free of known rot.
     pub fn keep_as_spare(&mut self, id: SegmentId) -> bool {
-        let Account { size, doomed, .. } = self.accounts[&id];
+        let Account { size, doomed, .. } = self.accounts.get(id).expect("a dead segment");
         let wanted =
             self.spares.len() < MAX_SPARES && size >= self.options.segment_bytes && !doomed;
         if wanted {
@@ -229,7 +246,7 @@ impl Ledger {
     pub fn hold(&mut self, id: SegmentId, extents: &[Extent]) {
         self.held_bytes += extents.iter().map(|extent| u64::from(extent.len)).sum::<u64>();
         self.update(id, |account| {
-            account.held_extents += extents.len() as u64;
+            account.held_extents += extents.len() as u32;
             account.forgotten_bytes -= extents.iter().map(weight).sum::<u64>();
         });
     }
@@ -265,7 +282,7 @@ impl Ledger {
     /// The segment to empty next, if any is worth it.
     pub fn next_to_empty(&self, thorough: bool) -> Option<SegmentId> {
         let mut wasteful = self.wasteful.iter().map(|&(_, id)| id);
-        let worst = wasteful.find(|id| thorough || !self.accounts[id].open);
+        let worst = wasteful.find(|&id| thorough || self.account(id).is_some_and(|it| !it.open));
         worst.filter(|_| self.wastes_too_much(thorough)).or(self.doomed.first().copied())
     }
 
@@ -293,7 +310,8 @@ impl Ledger {
 
     /// Changes an account, unless its segment has been removed.
     fn update(&mut self, id: SegmentId, change: impl FnOnce(&mut Account)) {
-        if let Some(mut account) = self.withdraw(id) {
+        if let Some(mut account) = self.accounts.get(id) {
+            self.book(id, &account, false);
             change(&mut account);
             self.enter(id, account);
         }
@@ -302,10 +320,6 @@ impl Ledger {
     fn enter(&mut self, id: SegmentId, account: Account) {
         self.accounts.insert(id, account);
         self.book(id, &account, true);
-    }
-
-    fn withdraw(&mut self, id: SegmentId) -> Option<Account> {
-        self.accounts.remove(&id).inspect(|account| self.book(id, account, false))
     }
 
     /// Puts an account into the totals and its queue, or takes it out of them.

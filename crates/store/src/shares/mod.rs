@@ -8,7 +8,7 @@
 //!   which nothing is held, after copying out the remainder if need be.
 //! - [`read`] and [`scrub`] verify blocks, and put the layers that fail in [`quarantine`].
 //! - [`recheck`] takes back those that can be read again, and files that have returned.
-//! - [`recover`] rebuilds the catalog after a restart.
+//! - [`recover`] rebuilds the catalog after a restart, from the footers or the [`hints`] of them.
 //!
 //! A pack's id always means the same bytes, so all sound copies of a layer are equal. That is why
 //! there are no tombstones or versions: a forgotten layer that returns after a restart is merely
@@ -19,6 +19,7 @@
 
 mod catalog;
 mod files;
+mod hints;
 mod ledger;
 mod names;
 mod progress;
@@ -46,8 +47,9 @@ use self::files::Files;
 use self::progress::Mark;
 pub use self::read::WouldBlock;
 pub use self::recheck::Rechecked;
-use self::recheck::Stage;
+use self::recheck::Rechecker;
 use self::reclaim::Reclaimer;
+pub use self::scrub::ScrubPace;
 use self::scrub::Scrubber;
 use self::segment::Extent;
 use self::writer::{Piece, Writer};
@@ -77,6 +79,8 @@ pub struct ShareOptions {
     pub slack_bytes: u64,
     /// How many segments are kept open for reading.
     pub open_files: usize,
+    /// How many segments a directory takes before another is used.
+    pub directory_segments: usize,
 }
 
 impl Default for ShareOptions {
@@ -86,6 +90,7 @@ impl Default for ShareOptions {
             step_bytes: 4 << 20,
             slack_bytes: 512 << 10,
             open_files: 128,
+            directory_segments: 1024,
         }
     }
 }
@@ -93,14 +98,20 @@ impl Default for ShareOptions {
 impl ShareOptions {
     /// Sizes at which a few small packs exercise everything, for tests and simulations.
     pub fn tiny() -> ShareOptions {
-        ShareOptions { segment_bytes: 16 << 10, step_bytes: 4 << 10, slack_bytes: 0, open_files: 2 }
+        ShareOptions {
+            segment_bytes: 16 << 10,
+            step_bytes: 4 << 10,
+            slack_bytes: 0,
+            open_files: 2,
+            ..ShareOptions::default()
+        }
     }
 }
 
 /// What the shares take up.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Usage {
-    /// The length of all segments.
+    /// The length of all segments and hints.
     pub disk_bytes: u64,
     /// The length of all layers that are held.
     pub held_bytes: u64,
@@ -119,7 +130,7 @@ pub struct ShareStore {
     options: ShareOptions,
     files: Files,
     failure: OnceLock<StoreError>,
-    recheck_stage: Mutex<Stage>,
+    rechecker: Mutex<Rechecker>,
     scrubber: Mutex<Scrubber>,
     reclaimer: Mutex<Reclaimer>,
     appender: Mutex<Writer>,
@@ -140,14 +151,14 @@ impl ShareStore {
         options: ShareOptions,
     ) -> Result<Self> {
         assert!(options.segment_bytes <= 1 << 30, "offsets in a segment must fit in 32 bits");
-        let files = Files::new(disk, owner, run, options.open_files);
-        let (catalog, mark) = recover::recover(&files, options)?;
+        let files = Files::new(disk, owner, run, options);
+        let (catalog, mark, scrubber) = recover::recover(&files, options)?;
         let store = ShareStore {
             options,
             files,
             failure: OnceLock::new(),
-            recheck_stage: Mutex::default(),
-            scrubber: Mutex::default(),
+            rechecker: Mutex::default(),
+            scrubber: Mutex::new(scrubber),
             reclaimer: Mutex::default(),
             appender: Mutex::default(),
             mark: Mutex::new(mark),
@@ -158,9 +169,10 @@ impl ShareStore {
         Ok(store)
     }
 
-    /// Fails if a disk has the shares of anyone but `owner`. It changes nothing.
+    /// Fails if the first directory that has any files has those of anyone but `owner`. It changes
+    /// nothing. Opening the store checks all directories.
     pub fn check_owner(disk: &dyn Disk, owner: Owner) -> Result<()> {
-        match names::list(disk, owner) {
+        match names::list_all(disk, owner, |listed| !listed.files.is_empty()) {
             // There is no such directory.
             Err(StoreError::Damaged(_)) => Ok(()),
             listed => listed.map(drop),
@@ -222,8 +234,9 @@ impl ShareStore {
 
     /// What the shares take up. In memory.
     pub fn usage(&self) -> Usage {
-        let Catalog { ledger, quarantine, .. } = &mut *self.catalog.lock();
+        let Catalog { ledger, quarantine, hints, .. } = &mut *self.catalog.lock();
         let mut usage = ledger.usage();
+        usage.disk_bytes += hints.disk_bytes;
         let damaged = quarantine.damaged_segments().filter_map(|id| ledger.account(id));
         usage.reclaim_bytes += damaged.map(|account| account.size.max(1)).sum::<u64>();
         usage.unreadable_files = quarantine.count_failing(ledger) as u64;

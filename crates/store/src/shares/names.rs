@@ -3,12 +3,16 @@
 //! ```text
 //! CLUSTER-SERVER-NUMBER-RUN.segment    a segment
 //! CLUSTER-SERVER-NUMBER-RUN.suspect    an empty file: a read of that segment has failed
+//! CLUSTER-SERVER-0-0.hints             copies of the footers in its directory: see `hints`
 //! CLUSTER-SERVER-COUNT-!COUNT.progress an empty file: see the `progress` module
+//! CLUSTER-SERVER-NUMBER-LAST.scrub     an empty file: see the `scrub` module
+//! 0001/, 0002/, …                      more segments, once `shares/` itself has its fill
 //! ```
 //!
 //! Each name starts with its [`Owner`], so that another server's directory is recognised without
 //! reading a byte of it. A segment's name ends with a random number that is drawn at each start.
-//! So a new segment never gets the name of one that is missing, and may yet come back.
+//! So a new segment never gets the name of one that is missing, and may yet come back. A segment is
+//! valid in any of the directories, so whoever puts one back need not know where it was.
 
 use shardwright_core::ids::{Owner, ServerId};
 use shardwright_host::Disk;
@@ -21,52 +25,123 @@ use crate::{Result, StoreError};
 pub enum Kind {
     Segment,
     Suspect,
+    Hints,
     Progress,
+    Scrub,
 }
 
 impl Kind {
+    const ALL: [Kind; 5] = [Kind::Segment, Kind::Suspect, Kind::Hints, Kind::Progress, Kind::Scrub];
+
     fn extension(self) -> &'static str {
         match self {
             Kind::Segment => "segment",
             Kind::Suspect => "suspect",
+            Kind::Hints => "hints",
             Kind::Progress => "progress",
+            Kind::Scrub => "scrub",
         }
     }
 }
 
-/// The two numbers that tell a file from its owner's others of the same kind.
+/// `shares/` itself, or one of the numbered directories in it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Directory(pub u32);
+
+impl Directory {
+    pub const TOP: Directory = Directory(0);
+
+    pub fn path(self) -> String {
+        if self == Directory::TOP { DIR.into() } else { format!("{DIR}/{:04}", self.0) }
+    }
+
+    fn parse(name: &str) -> Option<Directory> {
+        let directory = Directory(name.parse().ok()?);
+        (directory.path() == format!("{DIR}/{name}")).then_some(directory)
+    }
+
+    /// The name that sorts first in it, which is that of its hints.
+    pub fn first_name(self) -> Name {
+        Name { directory: self, number: 0, tag: 0 }
+    }
+}
+
+/// Where a file is, and the two numbers that tell it from its owner's others of the same kind.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Name {
+    pub directory: Directory,
     pub number: u64,
     pub tag: u64,
 }
 
 impl Name {
-    pub fn path(self, Owner { cluster, server }: Owner, kind: Kind) -> String {
-        let Name { number, tag } = self;
-        format!("{DIR}/{cluster:016x}-{server}-{number:010}-{tag:016x}.{}", kind.extension())
+    pub fn path(self, owner: Owner, kind: Kind) -> String {
+        format!("{}/{}", self.directory.path(), self.file_name(owner, kind))
+    }
+
+    fn file_name(self, Owner { cluster, server }: Owner, kind: Kind) -> String {
+        format!(
+            "{cluster:016x}-{server}-{:010}-{:016x}.{}",
+            self.number,
+            self.tag,
+            kind.extension()
+        )
     }
 }
 
-fn parse(file_name: &str) -> Option<(Owner, Kind, Name)> {
+fn parse(directory: Directory, file_name: &str) -> Option<(Owner, Kind, Name)> {
     let (stem, extension) = file_name.split_once('.')?;
-    let kinds = [Kind::Segment, Kind::Suspect, Kind::Progress];
-    let kind = kinds.into_iter().find(|kind| kind.extension() == extension)?;
+    let kind = Kind::ALL.into_iter().find(|kind| kind.extension() == extension)?;
     let &[cluster, server, number, tag] = &stem.split('-').collect::<Vec<_>>()[..] else {
         return None;
     };
     let hex = |digits| u64::from_str_radix(digits, 16).ok();
     let owner = Owner { cluster: hex(cluster)?, server: ServerId(server.parse().ok()?) };
-    let name = Name { number: number.parse().ok()?, tag: hex(tag)? };
-    (name.path(owner, kind) == format!("{DIR}/{file_name}")).then_some((owner, kind, name))
+    let name = Name { directory, number: number.parse().ok()?, tag: hex(tag)? };
+    (name.file_name(owner, kind) == file_name).then_some((owner, kind, name))
 }
 
-/// The files that are there, oldest segments first. Names of any other form are passed over.
-pub fn list(disk: &dyn Disk, owner: Owner) -> Result<Vec<(Kind, Name)>> {
-    let file_names = disk.list(DIR).map_err(|error| StoreError::io(DIR, error))?;
-    let own = |(found, kind, name): (Owner, Kind, Name)| match found == owner {
-        true => Ok((kind, name)),
-        false => Err(StoreError::Foreign { path: name.path(found, kind), owner: found }),
-    };
-    file_names.iter().filter_map(|file_name| parse(file_name)).map(own).collect()
+/// What one directory has. Names of any other form are passed over.
+#[derive(Default)]
+pub struct Listed {
+    pub files: Vec<(Kind, Name)>,
+    /// In order. Only those in the top directory are used.
+    pub directories: Vec<Directory>,
+}
+
+impl Listed {
+    pub fn named(&self, kind: Kind) -> impl Iterator<Item = Name> {
+        self.files.iter().filter(move |it| it.0 == kind).map(|&(_, name)| name)
+    }
+}
+
+pub fn list(disk: &dyn Disk, owner: Owner, directory: Directory) -> Result<Listed> {
+    let (path, mut listed) = (directory.path(), Listed::default());
+    for file_name in disk.list(&path).map_err(|error| StoreError::io(&path, error))? {
+        match parse(directory, &file_name) {
+            Some((found, kind, name)) if found == owner => listed.files.push((kind, name)),
+            Some((found, kind, name)) => {
+                return Err(StoreError::Foreign { path: name.path(found, kind), owner: found });
+            }
+            None => listed.directories.extend(Directory::parse(&file_name)),
+        }
+    }
+    listed.directories.sort_unstable();
+    Ok(listed)
+}
+
+/// The files of all directories. It stops early once `is_enough` says so.
+pub fn list_all(
+    disk: &dyn Disk,
+    owner: Owner,
+    is_enough: impl Fn(&Listed) -> bool,
+) -> Result<Listed> {
+    let mut all = list(disk, owner, Directory::TOP)?;
+    for directory in all.directories.clone() {
+        if is_enough(&all) {
+            break;
+        }
+        all.files.extend(list(disk, owner, directory)?.files);
+    }
+    Ok(all)
 }

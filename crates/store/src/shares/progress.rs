@@ -6,7 +6,7 @@
 use std::io::ErrorKind;
 
 use super::files::Files;
-use super::names::{Kind, Name};
+use super::names::{Directory, Kind, Name};
 use crate::{Result, StoreError};
 
 /// The count that is saved. While it is 0 there is no file.
@@ -16,7 +16,8 @@ pub struct Mark(pub u64);
 impl Mark {
     /// The name has the count twice, once inverted, so that a rotten one is not believed.
     fn path(self, files: &Files) -> String {
-        Name { number: self.0, tag: !self.0 }.path(files.owner, Kind::Progress)
+        Name { directory: Directory::TOP, number: self.0, tag: !self.0 }
+            .path(files.owner, Kind::Progress)
     }
 
     pub fn from_name(name: Name) -> Option<Mark> {
@@ -32,7 +33,7 @@ impl Mark {
                 Err(error) if error.kind() == ErrorKind::NotFound => files.create_empty(&path)?,
                 renamed => renamed.map_err(|error| StoreError::io(&path, error))?,
             }
-            files.sync_names()?;
+            files.sync_names(Directory::TOP)?;
             *self = mark;
         }
         Ok(())
@@ -44,7 +45,7 @@ impl Mark {
         let is_missing = |error: std::io::Error| error.kind() == ErrorKind::NotFound;
         if self.0 > 0 && files.disk.open(&path).is_err_and(is_missing) {
             files.create_empty(&path)?;
-            files.sync_names()?;
+            files.sync_names(Directory::TOP)?;
         }
         Ok(())
     }

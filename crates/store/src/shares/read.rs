@@ -108,6 +108,7 @@ impl ShareStore {
             Some(account) => segment.read_footer(account.size)?,
             None => return Ok(Vec::new()),
         };
+        listing.iter().try_for_each(|listing| self.compare_hint(segment.id, listing))?;
         let mut extents = listing.map_or_else(|| self.doom_and_list(segment.id), |it| it.extents);
         extents.sort_by_key(|extent| std::cmp::Reverse(extent.offset));
         Ok(extents)
@@ -116,6 +117,9 @@ impl ShareStore {
     /// The slow way to list a segment, for one that cannot speak for itself and so has to go.
     fn doom_and_list(&self, id: SegmentId) -> Vec<Extent> {
         self.catalog.lock().ledger.doom(id);
+        if !self.catalog.lock().ledger.holds_any(id) {
+            return Vec::new();
+        }
         self.sweep(|extent| (extent.segment == id).then_some(extent))
     }
 

@@ -1,7 +1,8 @@
 //! Taking back what was set aside, and files that have come back.
 //!
-//! A round first lists the directory, then looks again at each segment whose listing is incomplete,
-//! and then reads each layer that is set aside. A layer is held again only once it has been verified
+//! A round first lists `shares/` and the next few of the directories in it, then looks again at each
+//! segment whose listing is incomplete, and then reads each layer that is set aside.
+//! A layer is held again only once it has been verified
 //! and synced, since whoever copied its file back may not have done that.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use shardwright_core::ids::PackId;
 
 use super::catalog::Catalog;
-use super::names::{self, Kind};
+use super::names::{self, Directory, Kind, Listed};
 use super::recover::examine;
 use super::segment::{Doubt, Extent, Segment, SegmentId};
 use super::{DIR, ShareStore};
@@ -23,9 +24,21 @@ const MAX_FAILING_SEGMENTS: usize = 16;
 const STEP_EXTENTS: usize = 4096;
 const STEP_FILES: usize = 8;
 
+/// A round lists further directories until they have had this many names. Each counts for at
+/// least the second number, so that empty ones are bounded too.
+const ROUND_NAMES: usize = 1024;
+const LEAST_NAMES: usize = 8;
+
+#[derive(Default)]
+pub struct Rechecker {
+    stage: Stage,
+    /// The directory that was listed last.
+    listed: Directory,
+}
+
 /// What a round does next.
 #[derive(Clone, Copy, Default)]
-pub enum Stage {
+enum Stage {
     #[default]
     Directory,
     SegmentAfter(SegmentId),
@@ -55,11 +68,11 @@ impl ShareStore {
     /// Does a bounded step of looking for shares that can be held again, going round for ever. It
     /// fails if many files cannot be read, or if another server's have appeared.
     pub fn recheck(&self) -> Result<Rechecked> {
-        let stage = &mut *self.recheck_stage.lock();
+        let Rechecker { stage, listed } = &mut *self.rechecker.lock();
         self.unless_failed(|| {
             self.check_health()?;
             if let Stage::Directory = stage {
-                self.discover()?;
+                self.discover(listed)?;
                 *stage = Stage::SegmentAfter(SegmentId::default());
             }
             let next = match *stage {
@@ -102,19 +115,47 @@ impl ShareStore {
     }
 
     /// Enters the segments that have appeared, and sets aside what is in those that have vanished.
-    /// The scrub would notice the latter too, but on a large disk only after days.
-    fn discover(&self) -> Result<()> {
-        let names = match names::list(&*self.files.disk, self.files.owner) {
-            // The next round tries again, and meanwhile the scrub sets aside what is out of reach.
-            Err(StoreError::Damaged(_) | StoreError::Failed(_)) => return Ok(()),
-            names => names?,
-        };
-        let is_segment = |(kind, name)| (kind == Kind::Segment).then_some(name);
-        let present: BTreeSet<_> = names.into_iter().filter_map(is_segment).collect();
-        for &name in present.iter().filter(|&&name| !self.files.is_known(name)) {
-            self.catalog.lock().enter_segment(&self.files, name);
+    /// The scrub would notice the latter too, but on a large disk only after weeks.
+    fn discover(&self, last: &mut Directory) -> Result<()> {
+        let Some(top) = self.try_list(Directory::TOP)? else { return Ok(()) };
+        self.compare(Directory::TOP, &top)?;
+        let mut directories = [&top.directories[..], &self.files.directories()].concat();
+        directories.retain(|&directory| directory != Directory::TOP);
+        directories.sort_unstable_by_key(|&directory| (directory <= *last, directory));
+        directories.dedup();
+        let mut names = 0;
+        for directory in directories {
+            let listed = match top.directories.binary_search(&directory) {
+                Ok(_) => self.try_list(directory)?,
+                Err(_) => Some(Listed::default()),
+            };
+            listed.iter().try_for_each(|listed| self.compare(directory, listed))?;
+            names += listed.map_or(0, |listed| listed.files.len()).max(LEAST_NAMES);
+            *last = directory;
+            if names >= ROUND_NAMES {
+                break;
+            }
         }
-        for (id, name) in self.files.known() {
+        Ok(())
+    }
+
+    fn try_list(&self, directory: Directory) -> Result<Option<Listed>> {
+        match names::list(&*self.files.disk, self.files.owner, directory) {
+            // A later round tries again, and meanwhile the scrub sets aside what is out of reach.
+            Err(StoreError::Damaged(_) | StoreError::Failed(_)) => Ok(None),
+            listed => listed.map(Some),
+        }
+    }
+
+    fn compare(&self, directory: Directory, listed: &Listed) -> Result<()> {
+        let present: BTreeSet<_> = listed.named(Kind::Segment).collect();
+        for &name in present.iter().filter(|&&name| !self.files.is_known(name)) {
+            let mut catalog = self.catalog.lock();
+            let id = catalog.ledger.next_id();
+            self.files.enter(id, name);
+            catalog.enter_segment(id);
+        }
+        for (name, id) in self.files.known_in(directory) {
             // One that was begun after the listing opens without trouble.
             if !present.contains(&name) && self.catalog.lock().ledger.holds_any(id) {
                 self.visit(id)?;
@@ -136,6 +177,9 @@ impl ShareStore {
         }
         let mut catalog = self.catalog.lock();
         let found = catalog.enter_listing(id, &examined);
+        if examined.has_footer && catalog.ledger.account(id).is_some() {
+            catalog.hints.want(id, &examined.listing);
+        }
         found.iter().for_each(|&extent| catalog.enter_unverified(extent));
         Ok(found.iter().map(|extent| extent.pack).collect())
     }
@@ -174,7 +218,7 @@ impl ShareStore {
             Some((segment, Ok(_))) => {
                 if !std::mem::replace(&mut reopened.is_synced, true) {
                     segment.sync()?;
-                    self.files.sync_names()?;
+                    self.files.sync_path(segment.name.directory)?;
                     // The name may now belong to a copy of the file that readers have open.
                     self.files.evict(segment.id);
                 }

@@ -52,10 +52,9 @@ impl ShareStore {
     /// will find the layer again.
     fn mark_suspects(&self) -> Result<()> {
         let next_unmarked = || self.catalog.lock().quarantine.next_unmarked();
-        let path = |id| self.files.path(id, Kind::Suspect);
-        for path in std::iter::from_fn(next_unmarked).filter_map(path) {
-            match self.files.create_empty(&path) {
-                Ok(()) => self.files.sync_names()?,
+        for name in std::iter::from_fn(next_unmarked).filter_map(|id| self.files.name(id)) {
+            match self.files.create_empty(&name.path(self.files.owner, Kind::Suspect)) {
+                Ok(()) => self.files.sync_names(name.directory)?,
                 Err(StoreError::Full | StoreError::Damaged(_)) => {}
                 Err(error) => return Err(error),
             }
@@ -72,17 +71,20 @@ impl ShareStore {
 
     fn remove(&self, reclaimer: &mut Reclaimer, id: SegmentId, thorough: bool) -> Result<()> {
         let account = self.catalog.lock().ledger.account(id).expect("only the reclaimer removes");
+        self.confirm_hint(id)?;
+        self.catalog.lock().hints.forget(id);
         self.mark.lock().reach(&self.files, account.progress, self.progress())?;
         reclaimer.to_copy.retain(|extent| extent.segment != id);
         if !thorough && self.catalog.lock().ledger.keep_as_spare(id) {
             return Ok(());
         }
-        let marker = self.files.path(id, Kind::Suspect).filter(|_| account.suspect);
+        let name = self.files.name(id).expect("a segment is removed once");
+        let marker = account.suspect.then(|| name.path(self.files.owner, Kind::Suspect));
         self.files.remove(id)?;
         self.catalog.lock().ledger.remove(id);
         // A crash may bring back mere surplus, but should not bring back known rot.
         if account.doomed {
-            self.files.sync_names()?;
+            self.files.sync_names(name.directory)?;
         }
         marker.map_or(Ok(()), |path| self.files.unlink(&path))
     }

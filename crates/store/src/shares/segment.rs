@@ -101,6 +101,11 @@ impl Listing {
         frame::encode(place, kind, &postcard::to_stdvec(self).expect("a listing can be encoded"))
     }
 
+    /// The listing of a whole segment, if it is possible for one of this size.
+    pub fn within(self, segment: SegmentId, size: u64) -> Option<Listing> {
+        self.anchor(segment, 0).filter(|it| it.extents.iter().all(|extent| extent.end() <= size))
+    }
+
     /// Makes its extents' offsets, which count from `base`, count from the start of `segment`.
     fn anchor(mut self, segment: SegmentId, base: u64) -> Option<Listing> {
         for extent in &mut self.extents {
@@ -209,9 +214,8 @@ impl Segment {
         let offset = trailer.and_then(|frame| frame.body.try_into().ok()).map(u64::from_le_bytes);
         let Some(offset) = offset else { return Ok(None) };
         let summary = self.read_frame(size, offset)?.filter(|frame| frame.kind == SUMMARY);
-        Ok(summary
-            .and_then(|frame| postcard::from_bytes::<Listing>(&frame.body).ok()?.anchor(self.id, 0))
-            .filter(|listing| listing.extents.iter().all(|extent| extent.end() <= offset)))
+        let listing = summary.and_then(|frame| postcard::from_bytes::<Listing>(&frame.body).ok());
+        Ok(listing.and_then(|listing| listing.within(self.id, offset)))
     }
 
     /// The listings of the batches in the first `size` bytes, if all of them are sound.

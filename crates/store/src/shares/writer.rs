@@ -3,6 +3,8 @@
 //! New layers and reclaimed ones go through a writer each, so that copying never holds up an
 //! append, and so that long-lived layers come to lie together.
 
+use std::collections::BTreeSet;
+
 use shardwright_code::Level;
 use shardwright_core::ids::PackId;
 use shardwright_core::seal::Sealed;
@@ -83,7 +85,9 @@ impl Writer {
             if let Some(open) = stream.take_if(is_spent) {
                 open.trim(store)?;
                 let size = open.segment.write_footer(open.size, &open.listing)?;
-                store.catalog.lock().ledger.close(open.segment.id, size);
+                let mut catalog = store.catalog.lock();
+                catalog.ledger.close(open.segment.id, size);
+                catalog.hints.want(open.segment.id, &open.listing);
             }
         }
         Ok(())
@@ -110,8 +114,9 @@ impl Writer {
         }
         let written = || batches.iter().flat_map(|batch| &self.streams[batch.stream]);
         written().try_for_each(|open| open.segment.sync())?;
-        if written().any(|open| open.size == 0) {
-            store.files.sync_names()?;
+        let begun = written().filter(|open| open.size == 0);
+        for directory in begun.map(|open| open.segment.name.directory).collect::<BTreeSet<_>>() {
+            store.files.sync_names(directory)?;
         }
         Ok(batches)
     }

@@ -50,6 +50,30 @@ fn a_segment_and_the_progress_mark_are_pinned() {
 }
 
 #[test]
+fn hints_directories_and_the_scrubs_place_are_pinned() {
+    let disk = MemoryDisk::new(0);
+    let options = ShareOptions { segment_bytes: 1, directory_segments: 1, ..ShareOptions::tiny() };
+    let store = ShareStore::open(disk.shared(), OWNER, 0, options).unwrap();
+    (1..3).for_each(|number| store.append(&[delivery(number, 0, &[5])]).unwrap());
+    hint_all(&store);
+    store.scrub(1).unwrap();
+    let paths: Vec<_> = disk.files().into_iter().map(|(path, _)| path).collect();
+    let expected = [
+        "shares/0000000000000001-7-0000000000-0000000000000000.hints",
+        "shares/0000000000000001-7-0000000001-0000000000000000.segment",
+        "shares/0000000000000001-7-0000000001-0000000000000002.scrub",
+        "shares/0001/0000000000000001-7-0000000002-0000000000000000.segment",
+    ];
+    assert_eq!(paths, expected);
+    // The name's two numbers, the stamp's two, and the listing as in the footer.
+    let hint = [1, 0, 107, 2, 1, 1, 3, 1, 0, 0, 0, 5, 33];
+    assert_eq!(
+        contents(&disk, expected[0]),
+        frame::encode(Place { file: 0, ..place(0) }, b'H', &hint)
+    );
+}
+
+#[test]
 fn a_newer_format_is_refused_and_left_untouched() {
     let disk = MemoryDisk::new(0);
     open(&disk).append(&[delivery(1, 0, &[100])]).unwrap();

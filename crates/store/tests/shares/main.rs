@@ -1,7 +1,9 @@
 //! The share store, from outside: on a disk in memory that fails on demand, and on real files.
 
+mod counting;
 mod damage;
 mod format;
+mod large;
 mod model;
 mod races;
 mod space;
@@ -72,9 +74,36 @@ fn open(disk: &MemoryDisk) -> ShareStore {
 }
 
 fn try_open(disk: &MemoryDisk) -> Result<ShareStore> {
+    let mut options = ShareOptions::tiny();
+    if IS_SPREAD.get() {
+        (options.segment_bytes, options.directory_segments) = (4 << 10, 3);
+    }
+    ShareStore::open(disk.shared(), OWNER, next_run(), options)
+}
+
+fn next_run() -> u64 {
     thread_local!(static RUNS: Cell<u64> = const { Cell::new(0) });
     RUNS.set(RUNS.get() + 1);
-    ShareStore::open(disk.shared(), OWNER, RUNS.get(), ShareOptions::tiny())
+    RUNS.get()
+}
+
+thread_local! {
+    /// Whether this test's stores have many directories, and write hints.
+    static IS_SPREAD: Cell<bool> = const { Cell::new(false) };
+}
+
+fn hint_some(store: &ShareStore) -> Result<bool> {
+    if IS_SPREAD.get() { store.write_hints() } else { Ok(false) }
+}
+
+fn hint_all(store: &ShareStore) {
+    assert!((0..100_000).any(|_| !store.write_hints().unwrap()), "hinting never ends");
+}
+
+fn directories(disk: &MemoryDisk) -> Vec<String> {
+    let names = disk.shared().list("shares").unwrap().into_iter();
+    let numbered = names.filter(|name| name.len() == 4).map(|name| format!("shares/{name}"));
+    numbered.chain(["shares".into()]).collect()
 }
 
 /// Does a round of rechecking.
@@ -97,6 +126,7 @@ fn reclaim_all(store: &ShareStore, thorough: bool) {
 fn settle(store: &ShareStore) {
     store.release_damaged();
     reclaim_all(store, true);
+    while hint_some(store).unwrap() {}
     assert_eq!(store.usage().reclaim_bytes, 0);
 }
 

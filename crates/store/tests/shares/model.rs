@@ -35,7 +35,7 @@ impl Run {
             96..99 => self.disk.set_capacity(None),
             _ => self.rot_and_notice(),
         }
-        match outcome {
+        match outcome.and_then(|()| hint_some(&self.store).map(drop)) {
             Err(StoreError::Failed(_)) => self.restart(),
             _ if self.disk.is_dead() => self.restart(),
             Ok(()) | Err(StoreError::Full) => {}
@@ -129,7 +129,7 @@ impl Run {
         let held: Vec<_> = self.levels.iter().map(|(&it, &level)| mixed(it, 0..=level)).collect();
         forget_all(&self.store);
         settle(&self.store);
-        self.disk.shared().sync_dir("shares").unwrap();
+        directories(&self.disk).iter().for_each(|it| self.disk.shared().sync_dir(it).unwrap());
         self.store.append(&held).unwrap();
         self.progress += u64::from(!held.is_empty());
     }
@@ -147,7 +147,7 @@ impl Run {
         });
         let usage = self.store.usage();
         assert_eq!(usage.held_bytes, lens.sum::<u64>());
-        assert_eq!(usage.disk_bytes, segments(&self.disk).iter().map(|it| it.1).sum::<u64>());
+        assert_eq!(usage.disk_bytes, self.disk.used_bytes());
         if self.rng.random_ratio(1, 4) {
             self.check_promises(&self.store);
             self.check_promises(&open(&self.disk.durable_copy()));
@@ -163,6 +163,12 @@ impl Run {
             level.into_iter().for_each(|level| assert_holds(store, number, level));
         }
     }
+}
+
+#[test]
+fn nor_does_any_with_many_directories_and_hints() {
+    IS_SPREAD.set(true);
+    no_fault_loses_a_promised_layer_or_shows_a_torn_one();
 }
 
 #[test]

@@ -231,8 +231,14 @@ impl Run {
             8..10 => _ = store.recheck()?,
             _ => _ = store.reclaim(rng.random())?,
         }
-        Ok(())
+        hint_some(store).map(drop)
     }
+}
+
+#[test]
+fn nor_does_any_with_many_directories_and_hints() {
+    IS_SPREAD.set(true);
+    no_passing_fault_loses_a_layer();
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Weak;
 
 use shardwright_core::ids::ServerId;
-use shardwright_host::{File, Space};
+use shardwright_host::{File, Space, Stamp};
 
 use super::*;
 
@@ -38,6 +38,10 @@ impl Disk for Counting {
 
     fn open(&self, path: &str) -> io::Result<Arc<dyn File>> {
         self.note(self.disk.open(path))
+    }
+
+    fn stamp(&self, path: &str) -> io::Result<Stamp> {
+        self.disk.stamp(path)
     }
 
     fn remove(&self, path: &str) -> io::Result<()> {
