@@ -356,6 +356,10 @@ Tests: `bulk_writes_queue_where_others_are_shed`, `an_import_yields_to_the_write
 so repair counted on it and fetched one layer too few. But it could not follow the pack table, so it vouched for nothing and the floors
 never fell. It now counts as absent. Test: the simulator's ending with full voters; it has no story of its own.
 
+**A layer that was unreadable at a start could be overlooked, and then freed with its segment** (1 of 1,000 runs of the share store's model
+with small segments). Later looks at the segment skipped the extents already found, by their offsets, but an empty layer has the offset of the
+next one. Test: `a_layer_that_is_found_late_is_not_mistaken_for_the_empty_one_before_it`.
+
 **A garbled ping could make a starting voter panic** (1 of 3,000 seeds with `--garble`). The start-up check adopted its peers' highest term
 without a bound, and the next election overflowed it. Such a ping is now no answer. Test: `an_impossible_term_is_no_answer`.
 

@@ -29,8 +29,9 @@ fn key(extent: &Extent) -> Key {
 /// A segment whose listing is incomplete.
 pub struct Incomplete {
     pub doubt: Doubt,
-    /// The offsets of the extents that have been found in it so far.
-    pub found: BTreeSet<u32>,
+    /// The extents that have been found in it so far. An offset alone would not tell them apart,
+    /// since an empty extent has the offset of the next.
+    pub found: BTreeSet<(PackId, Level, u32)>,
 }
 
 #[derive(Default)]

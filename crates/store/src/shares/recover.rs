@@ -210,10 +210,11 @@ impl Catalog {
     pub fn enter_listing(&mut self, id: SegmentId, examined: &Examined) -> Vec<Extent> {
         let Some(incomplete) = self.quarantine.incomplete_mut(id) else { return Vec::new() };
         let mut extents = examined.listing.extents.clone();
-        extents.retain(|extent| !incomplete.found.contains(&extent.offset));
+        let key = |extent: &Extent| (extent.pack, extent.layer, extent.offset);
+        extents.retain(|extent| !incomplete.found.contains(&key(extent)));
         if let Some(doubt) = examined.doubt {
             incomplete.doubt = doubt;
-            incomplete.found.extend(extents.iter().map(|extent| extent.offset));
+            incomplete.found.extend(extents.iter().map(key));
         }
         let new = Listing { progress: examined.listing.progress, extents };
         let size = self.ledger.account(id).map_or(0, |it| it.size).max(examined.size);

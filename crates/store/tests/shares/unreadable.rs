@@ -99,6 +99,20 @@ fn a_segment_that_cannot_be_listed_serves_what_it_can_and_is_never_removed() {
 }
 
 #[test]
+fn a_layer_that_is_found_late_is_not_mistaken_for_the_empty_one_before_it() {
+    let disk = MemoryDisk::new(0);
+    open(&disk).append(&[delivery(1, 0, &[100])]).unwrap();
+    open(&disk).append(&[delivery(1, 1, &[0, 5000])]).unwrap();
+    let (path, _) = segments(&disk).remove(1);
+    disk.flip_bit(&path, 1000, 0);
+    let store = open(&disk);
+    assert_eq!(store.level(pack(1)), Some(1));
+    disk.flip_bit(&path, 1000, 0);
+    recheck_all(&store);
+    assert_eq!(store.read(pack(1), 2, ALL), Some(layer(pack(1), 2, 5000)));
+}
+
+#[test]
 fn many_unreadable_files_stop_the_store_and_change_nothing() {
     let disk = MemoryDisk::new(0);
     let store = filled(&disk, 100);
