@@ -38,6 +38,9 @@ pub enum IndexError {
     /// Another server wrote it, perhaps of another cluster. The server stops, and leaves it alone.
     #[error("{0}")]
     Foreign(String),
+    /// The answer is not in memory. Only a read that may not wait for the disk gets this.
+    #[error("a row is not cached")]
+    Uncached,
 }
 
 /// The result of using the index.
@@ -47,6 +50,11 @@ pub type Result<T> = std::result::Result<T, IndexError>;
 pub trait View: Send + Sync {
     /// The value of a key.
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>>;
+
+    /// The same, or else [`IndexError::Uncached`]. Never waits for the disk.
+    fn get_cached(&self, _key: &[u8]) -> Result<Option<Bytes>> {
+        Err(IndexError::Uncached)
+    }
 
     /// The rows with `from <= key < to`, in order.
     fn scan(&self, from: &[u8], to: &[u8]) -> Box<dyn Iterator<Item = Result<Row>> + '_>;

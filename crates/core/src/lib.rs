@@ -34,6 +34,7 @@ pub mod ids;
 pub mod index;
 pub mod ledger;
 mod listing;
+pub mod lookahead;
 pub mod machine;
 pub mod marks;
 pub mod membership;

@@ -58,6 +58,7 @@ impl From<IndexError> for Stop {
             IndexError::Invalid(_)
             | IndexError::Failed(_)
             | IndexError::Unsupported(_)
+            | IndexError::Uncached
             | IndexError::Foreign(_) => Stop::Fatal(error.to_string()),
         }
     }

@@ -11,7 +11,6 @@ use futures::future::join;
 use shardwright_core::catalog::Catalog;
 use shardwright_core::expiry::{Duty, Schedule};
 use shardwright_core::head::Head;
-use shardwright_core::question::Reach;
 use shardwright_core::record::{Expiry, Record};
 
 use crate::context::Context;
@@ -32,7 +31,7 @@ pub(crate) async fn run(context: Arc<Context>, voter: Arc<Voter>) {
             for (duty, mut schedule) in due {
                 let (state, now_ms, nonce) = (voter.state(), host.wall_ms(), host.random());
                 let search = move || Ok((schedule.step(&state, now_ms, nonce)?, schedule));
-                let both = join(order(&voter, found), voter.read(Reach::Page, search));
+                let both = join(order(&voter, found), voter.read(search));
                 // Otherwise the index has failed, and the server is stopping.
                 let ((), Ok((next, schedule))) = both.await else { return };
                 agenda.schedules.insert(duty, schedule);

@@ -201,12 +201,21 @@ struct CheckedView {
     expected: Arc<Rows>,
 }
 
-impl View for CheckedView {
-    fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
-        let found = self.real.get(key)?;
+impl CheckedView {
+    fn check(&self, key: &[u8], found: Option<Bytes>) -> Result<Option<Bytes>> {
         let expected = self.expected.0.get(key);
         assert!(found.as_ref() == expected, "wrong row: {key:?} has {found:?}, not {expected:?}");
         Ok(found)
+    }
+}
+
+impl View for CheckedView {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
+        self.check(key, self.real.get(key)?)
+    }
+
+    fn get_cached(&self, key: &[u8]) -> Result<Option<Bytes>> {
+        self.check(key, self.real.get_cached(key)?)
     }
 
     fn scan(&self, from: &[u8], to: &[u8]) -> Box<dyn Iterator<Item = Result<Row>> + '_> {

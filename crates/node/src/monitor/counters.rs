@@ -33,6 +33,7 @@ pub(crate) struct Counters {
     pub(crate) snapshot_bytes_sent: IntCounter,
     pub(crate) snapshot_bytes_received: IntCounter,
     pub(crate) errands: IntCounter,
+    pub(crate) early_lookups: IntCounter,
     pub(crate) relay_changes: IntCounter,
 }
 
@@ -109,6 +110,10 @@ impl Counters {
             snapshot_bytes_received: all
                 .counter("snapshot_received_bytes_total", "Bytes of tables copied from them."),
             errands: all.counter("relay_errands_total", "Errands taken on for subscribers."),
+            early_lookups: all.counter(
+                "early_lookups_total",
+                "Uncached keys that were looked up ahead of applying.",
+            ),
             relay_changes: all
                 .counter("relay_changes_total", "Times this subscriber turned to another relay."),
             all: all.0,

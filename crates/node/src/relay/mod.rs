@@ -32,7 +32,7 @@ use crate::voter::Voter;
 const ERRANDS: usize = 16_384;
 /// So are records beyond this many bytes. While nothing commits, each is sent several times.
 const RECORD_BYTES: u64 = 64 << 20;
-/// More lookups than this get a thread.
+/// More lookups than this get a thread, even if they are cached.
 const INLINE_ROWS: usize = 64;
 /// No more answers are added to a reply of this size.
 const ANSWER_BYTES: usize = 1 << 20;
@@ -115,10 +115,10 @@ impl Relay {
             true => self.voter.state(),
             false => self.voter.current().await,
         };
-        let answer = move || {
+        let answer = move |state: &State| {
             let (mut answers, mut bytes) = (Vec::new(), 0);
             for question in &questions {
-                let answer = question.answer(&state)?;
+                let answer = question.answer(state)?;
                 bytes += answer.len();
                 answers.push(answer.into());
                 if bytes >= ANSWER_BYTES {
@@ -127,7 +127,7 @@ impl Relay {
             }
             Ok(answers)
         };
-        self.voter.read(reach, answer).await.ok()
+        self.voter.query(reach, state, answer).await.ok()
     }
 
     async fn news(&self, asker: ServerId, follow: Follow) -> Option<News> {
@@ -168,7 +168,7 @@ impl Relay {
         if update.loaded != Loaded::All {
             let rows = self.context.settings.feed_rows as usize;
             let add = move || add_page(&mut update, &state, set, rows).map(|()| update);
-            update = voter.read(Reach::Page, add).await.ok()?;
+            update = voter.read(add).await.ok()?;
         }
         Some(News::Update(Box::new(update)))
     }

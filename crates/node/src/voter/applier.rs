@@ -21,7 +21,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use super::Voter;
 use super::driver::Event;
-use super::log::ENTRY_OVERHEAD_BYTES;
+use super::log::{ENTRY_OVERHEAD_BYTES, cost};
 use crate::context::Stop;
 use crate::order::{self, Follower};
 
@@ -35,9 +35,12 @@ const COMPACTION_POLL: Duration = Duration::from_millis(10);
 const FLUSH_PATIENCE: Duration = Duration::from_secs(2);
 /// How soon compaction looks again at what a view has pinned.
 const COMPACTION_PAUSE: Duration = Duration::from_secs(1);
+/// A round ends after this much of the log. So a voter with much to apply goes on publishing states
+/// and making checkpoints, and lookups ahead know how far it has got.
+pub(super) const ROUND_BYTES: u64 = 64 << 10;
 
 pub(super) enum Apply {
-    Entries(Vec<Committed>),
+    Entries(VecDeque<Committed>),
     Snapshot { staged: Arc<dyn Staged>, done: oneshot::Sender<()> },
 }
 
@@ -104,28 +107,41 @@ async fn run(
         applier.work.extend(work);
         let mut wait = None;
         loop {
-            applier = host.blocking(move || applier.round().map(|()| applier)).await?;
-            if applier.work.is_empty() {
+            let lacks_room;
+            (lacks_room, applier) =
+                host.blocking(move || applier.round().map(|lacks| (lacks, applier))).await?;
+            if lacks_room {
+                wait.get_or_insert_with(|| voter.context.room_waits.begin(RoomFor::Snapshot));
+                host.sleep(CRAMPED_INTERVAL).await;
+            } else if applier.work.is_empty() {
                 break;
+            } else {
+                wait = None;
             }
-            wait.get_or_insert_with(|| voter.context.room_waits.begin(RoomFor::Snapshot));
-            host.sleep(CRAMPED_INTERVAL).await;
         }
     }
 }
 
 impl Applier {
-    /// Does the work, as far as a snapshot that there is no room to install.
-    fn round(&mut self) -> Result<(), Stop> {
-        while let Some(apply) = self.work.pop_front() {
+    /// Does a round's worth of the work. Says whether it met a snapshot that there is no room for.
+    fn round(&mut self) -> Result<bool, Stop> {
+        let (mut bytes, mut lacks_room) = (0, false);
+        while let Some(apply) = self.work.pop_front_if(|_| bytes < ROUND_BYTES) {
             match apply {
-                Apply::Entries(entries) => {
-                    entries.into_iter().try_for_each(|entry| self.apply(entry))?
+                Apply::Entries(mut entries) => {
+                    while let Some(entry) = entries.pop_front_if(|_| bytes < ROUND_BYTES) {
+                        bytes += cost(&entry.data);
+                        self.apply(entry)?;
+                    }
+                    if !entries.is_empty() {
+                        self.work.push_front(Apply::Entries(entries));
+                    }
                 }
                 Apply::Snapshot { staged, done } => {
                     match staged.install() {
                         Err(IndexError::Full) => {
                             self.work.push_front(Apply::Snapshot { staged, done });
+                            lacks_room = true;
                             break;
                         }
                         installed => installed?,
@@ -148,7 +164,7 @@ impl Applier {
         self.follower.follow(state.head.voters_excerpt(), ours)?;
         self.publish(state)?;
         self.checkpoint_if_due();
-        Ok(())
+        Ok(lacks_room)
     }
 
     fn apply(
@@ -239,6 +255,7 @@ async fn flush(voter: Arc<Voter>, mut sealed: mpsc::Receiver<Arc<Head>>) -> Resu
         drop(wait);
         assert!(head.applied >= voter.checkpoint.get().applied, "checkpoints never go back");
         voter.checkpoint.set(head.clone());
+        voter.review_lookahead();
         voter.tell(Event::Checkpointed(head.applied)).await;
     }
     Ok(())
@@ -255,7 +272,7 @@ async fn compact(voter: Arc<Voter>, applies: mpsc::UnboundedSender<Apply>) -> Re
             host.timeout(pause, next_flush).await;
         } else {
             // The state that was last published pins the tables that compaction has replaced.
-            let _ = applies.send(Apply::Entries(Vec::new()));
+            let _ = applies.send(Apply::Entries(VecDeque::new()));
         }
     }
 }

@@ -403,6 +403,7 @@ impl Driver {
             self.commit(committed)?;
             offered.into_iter().for_each(|index| self.raft.advance_apply_to(index));
         }
+        self.voter.look_ahead(self.raft.store());
         let raft = &self.raft.raft;
         // A learner never stands for election, so Raft has it believe in a silent leader for ever.
         let is_silent = raft.election_elapsed > 2 * raft.election_timeout() && !raft.promotable();
@@ -494,7 +495,7 @@ impl Driver {
             self.handed = index;
         }
         if !committed.is_empty() {
-            let _ = self.applies.send(Apply::Entries(committed));
+            let _ = self.applies.send(Apply::Entries(committed.into()));
         }
         Ok(())
     }

@@ -131,6 +131,12 @@ impl Log {
         entries.map(|kept| &kept.entry).take_while(move |entry| entry.index <= last)
     }
 
+    /// The entries in memory that come after an index.
+    pub(super) fn after(&self, index: u64) -> impl Iterator<Item = &Entry> {
+        let first = self.entries.partition_point(|kept| kept.entry.index <= index);
+        self.entries.range(first..).map(|kept| &kept.entry)
+    }
+
     /// Adds entries, in place of any from the first one's index on.
     pub(super) fn append(&mut self, entries: &[Entry], now: Moment) {
         let Some(first) = entries.first() else { return };

@@ -14,6 +14,7 @@ mod election;
 mod history;
 mod leading;
 mod log;
+mod lookahead;
 mod pacing;
 mod reads;
 mod retention;
@@ -35,7 +36,7 @@ use shardwright_core::catalog::Catalog;
 use shardwright_core::flaws::Flaw;
 use shardwright_core::head::Head;
 use shardwright_core::ids::{Incarnation, PackId, ServerId, SetId};
-use shardwright_core::index::{self, Index};
+use shardwright_core::index::{self, Index, IndexError};
 use shardwright_core::machine::Machine;
 use shardwright_core::membership::{RaftId, raft_id};
 use shardwright_core::query::State;
@@ -52,6 +53,7 @@ use tokio::sync::mpsc;
 
 use self::driver::{Driver, Event};
 use self::leading::Proposal;
+use self::lookahead::Lookahead;
 use self::reads::Reads;
 use self::room::Gauge;
 pub(crate) use self::room::Limits;
@@ -177,6 +179,7 @@ pub(crate) struct Voter {
     /// The state that a restart would begin from.
     checkpoint: Watch<Arc<Head>>,
     leadership: Watch<Leadership>,
+    lookahead: Lookahead,
     reads: Reads,
     pub(crate) backlist: Mutex<Backlist>,
     exports: Exports,
@@ -211,6 +214,7 @@ impl Voter {
             checkpoint: Watch::new(state.head.clone()),
             state: Watch::new(state),
             leadership: Watch::new(Leadership::default()),
+            lookahead: Lookahead::default(),
             reads: Reads::default(),
             exports: Exports::default(),
             offered: Watch::new(None),
@@ -229,6 +233,7 @@ impl Voter {
         context.spawn_vital(snapshot::run(voter.clone()));
         context.host.spawn(snapshot::source::run(voter.clone()));
         context.host.spawn(room::run(voter.clone()));
+        context.host.spawn(lookahead::run(voter.clone()));
         context.host.spawn(reads::run(voter.clone()));
         let reader = voter.clone();
         context.host.spawn(async move {
@@ -255,13 +260,14 @@ impl Voter {
     /// Answers a question from a state that is current.
     pub(crate) async fn ask<Q: Question>(&self, question: Q) -> Result<Q::Found, Error> {
         let state = self.state_for(Q::REACH).await;
-        Ok(self.read(Q::REACH, move || question.answer(&state)).await??)
+        Ok(self.query(Q::REACH, state, move |state| question.answer(state)).await??)
     }
 
-    /// What a name stands for in what this server has applied, and how far that is.
+    /// What a name stands for in what this server has applied, and how far that is; unless
+    /// finding out would take the disk.
     pub(crate) fn guess(&self, name: &Name) -> Option<(u64, Value)> {
         let state = self.state();
-        Some((state.head.applied, state.value(name).ok()?.ok()?))
+        Some((state.head.applied, state.cached().value(name).ok()?.ok()?))
     }
 
     /// What it stands for in a state that is current, unless that is the one it was guessed from.
@@ -271,8 +277,11 @@ impl Voter {
         applied: u64,
     ) -> Result<Option<Value>, Error> {
         let state = self.state_for(Reach::Row).await;
-        let found = (state.head.applied != applied).then(|| state.value(name)).transpose();
-        Ok(self.read(Reach::Row, || found).await?.transpose()?)
+        if state.head.applied == applied {
+            return Ok(None);
+        }
+        let name = name.clone();
+        Ok(Some(self.query(Reach::Row, state, move |state| state.value(&name)).await??))
     }
 
     async fn state_for(&self, reach: Reach) -> State {
@@ -280,18 +289,30 @@ impl Voter {
         if is_hasty { self.state() } else { self.current().await }
     }
 
-    /// Reads the index. Only a row or two are not worth a thread. A failure stops the server.
-    pub(crate) async fn read<T: Send + 'static>(
+    /// Like [`Voter::read`], but a row or two that are cached are not worth a thread.
+    pub(crate) async fn query<T: Send + 'static>(
         &self,
         reach: Reach,
+        state: State,
+        query: impl Fn(&State) -> index::Result<T> + Send + 'static,
+    ) -> Result<T, Error> {
+        match (reach == Reach::Row).then(|| query(&state.cached())) {
+            None | Some(Err(IndexError::Uncached)) => self.read(move || query(&state)).await,
+            Some(found) => found.map_err(|error| self.fail(error)),
+        }
+    }
+
+    /// Reads the index, on a thread that may wait for the disk. A failure stops the server.
+    pub(crate) async fn read<T: Send + 'static>(
+        &self,
         read: impl FnOnce() -> index::Result<T> + Send + 'static,
     ) -> Result<T, Error> {
-        let found =
-            if reach == Reach::Row { read() } else { self.context.host.blocking(read).await };
-        found.map_err(|error| {
-            self.context.stop(error.clone().into());
-            Error::Unavailable(error.to_string())
-        })
+        self.context.host.blocking(read).await.map_err(|error| self.fail(error))
+    }
+
+    fn fail(&self, error: IndexError) -> Error {
+        self.context.stop(error.clone().into());
+        Error::Unavailable(error.to_string())
     }
 
     /// Sends a record to one leader after another, until `outcome` finds its effect.

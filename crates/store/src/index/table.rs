@@ -144,6 +144,28 @@ impl Table {
         Ok((block.key(at) == Some(key)).then(|| block.value(at)))
     }
 
+    /// What [`Table::get`] would find, unless that takes a part that is not cached.
+    pub fn get_cached(&self, key: &[u8], hash: KeyHash) -> Option<Option<Option<Bytes>>> {
+        if key < self.first_key() || key > self.last_key() {
+            return Some(None);
+        }
+        let Caches { sections, filters, blocks, .. } = &*self.caches;
+        let place = |pointer: Pointer| (self.id(), pointer.offset);
+        let below = |listing: &Block| listing.listed(listing.seek(key)).map(place);
+        let mut section = sections.get(&place(self.label.contents))?;
+        if self.contents.has_sections {
+            section = sections.get(&below(&section)?)?;
+        }
+        let chapter: Chapter = section.listed(section.seek(key))?;
+        if !filter::may_hold(&filters.get(&place(chapter.filter))?, hash) {
+            return Some(None);
+        }
+        let directory = blocks.get(&place(chapter.directory))?;
+        let block = blocks.get(&below(&directory)?)?;
+        let at = block.seek(key);
+        Some((block.key(at) == Some(key)).then(|| block.value(at)))
+    }
+
     /// The entries from `from` on.
     pub fn scan(&self, from: Bytes, reading: Reading) -> Entries<'_> {
         let directories =

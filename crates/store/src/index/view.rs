@@ -6,13 +6,13 @@ use std::iter;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use shardwright_core::index::{Result, Row, View};
+use shardwright_core::index::{IndexError, Result, Row, View};
 
 use super::filter::KeyHash;
 use super::memtable::Memtable;
 use super::merge::Merge;
 use super::run;
-use super::table::Reading;
+use super::table::{Reading, Table};
 use super::tree::Tree;
 
 pub struct LsmView {
@@ -29,21 +29,34 @@ impl LsmView {
         let sealed = self.sealed.iter().map(|sealed| (sealed, u64::MAX));
         iter::once((&self.active, self.version)).chain(sealed)
     }
-}
 
-impl View for LsmView {
-    fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
+    /// The key's newest value. `search` looks for it in one table.
+    fn find(
+        &self,
+        key: &[u8],
+        search: impl Fn(&Table, KeyHash) -> Result<Option<Option<Bytes>>>,
+    ) -> Result<Option<Bytes>> {
         let hash = KeyHash::of(key);
         let in_memory = self.memtables().find_map(|(table, version)| table.get(key, hash, version));
         if let Some(found) = in_memory {
             return Ok(found);
         }
         for table in self.tree.runs().filter_map(|run| run.table_for(key)) {
-            if let Some(found) = table.get(key, hash)? {
+            if let Some(found) = search(table, hash)? {
                 return Ok(found);
             }
         }
         Ok(None)
+    }
+}
+
+impl View for LsmView {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
+        self.find(key, |table, hash| Ok(table.get(key, hash)?))
+    }
+
+    fn get_cached(&self, key: &[u8]) -> Result<Option<Bytes>> {
+        self.find(key, |table, hash| table.get_cached(key, hash).ok_or(IndexError::Uncached))
     }
 
     fn scan(&self, from: &[u8], to: &[u8]) -> Box<dyn Iterator<Item = Result<Row>> + '_> {
