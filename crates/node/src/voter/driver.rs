@@ -27,7 +27,7 @@ use super::retention::{Archived, Retention, TAIL_OVERDRAFT};
 use super::snapshot::Fetched;
 use super::unpersisted::{Held, Unpersisted};
 use super::votes::Votes;
-use super::wire::Received;
+use super::wire::{Compressor, Received};
 use super::writer::Job;
 use super::{Leadership, RaftMessage, Voter, wire};
 use crate::context::Stop;
@@ -83,6 +83,7 @@ pub(super) struct Driver {
     throttle: Throttle,
     applies: mpsc::UnboundedSender<Apply>,
     unpersisted: Unpersisted,
+    compressor: Compressor,
     /// The last entry given to the applier.
     handed: u64,
     checkpointed: u64,
@@ -130,6 +131,7 @@ impl Driver {
             throttle: Throttle::default(),
             applies,
             unpersisted: Unpersisted::new(writes),
+            compressor: Compressor::default(),
             handed: head.applied,
             checkpointed: head.applied,
             ticks: 0,
@@ -522,7 +524,8 @@ impl Driver {
             let has_caught_up = self.voter.context.has_caught_up.load(Ordering::SeqCst);
             let runs = self.votes.runs_for(&message, has_caught_up);
             let round = self.confirmation.round_for(&message);
-            let notice = Notice::Raft(RaftMessage::new(message, round, history, runs));
+            let message = RaftMessage::new(message, round, history, runs);
+            let notice = Notice::Raft(self.compressor.compress(message));
             if !self.voter.context.peers.notify(server_of(to), notice) {
                 self.raft.report_unreachable(to);
             }

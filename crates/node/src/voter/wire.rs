@@ -9,7 +9,11 @@ use shardwright_core::ids::{COUNTER_LIMIT, ServerId};
 use shardwright_core::membership::{Membership, RaftId, server_of};
 use shardwright_core::recovery::election::Runs;
 use shardwright_core::recovery::lineage::Lineage;
+use shardwright_host::MAX_FRAME_BYTES;
 use shardwright_store::{Base, Entry};
+
+/// Fewer bytes of entries than this have too little in common to be worth compressing.
+const LEAST_COMPRESSED_BYTES: usize = 512;
 
 /// One of Raft's messages.
 #[derive(Debug, Serialize, Deserialize)]
@@ -27,6 +31,8 @@ pub(crate) struct RaftMessage {
     context: Bytes,
     /// The term, kind and data of the entries after `index`.
     entries: Vec<(u64, u8, Bytes)>,
+    /// The same, encoded and compressed. If this is sent, it stands in their place.
+    compressed: Option<Bytes>,
     round: u64,
     history: Lineage,
     runs: Option<Runs>,
@@ -41,6 +47,46 @@ pub(super) struct Received {
     pub(super) history: Lineage,
     /// Comes with a vote, if the sender has caught up since it last started.
     pub(super) runs: Option<Runs>,
+}
+
+/// Compresses a round's entries once for all followers. The leader sends each of them every entry,
+/// so its link limits the order, and keys that are written together have much in common.
+#[derive(Default)]
+pub(super) struct Compressor {
+    /// The index before the entries last sent, their number and their last term, which identify them.
+    last: (u64, usize, u64),
+    compressed: Option<Bytes>,
+}
+
+impl Compressor {
+    /// Entries are compressed when they are sent for the second time in a row. So those that only a
+    /// lagging follower needs, which may be gigabytes, cost Raft's task nothing.
+    pub(super) fn compress(&mut self, mut message: RaftMessage) -> RaftMessage {
+        let entries = &message.entries;
+        let bytes: usize = entries.iter().map(|(.., data)| data.len()).sum();
+        let Some(&(term, ..)) = entries.last().filter(|_| bytes >= LEAST_COMPRESSED_BYTES) else {
+            return message;
+        };
+        let name = (message.index, entries.len(), term);
+        if std::mem::replace(&mut self.last, name) != name {
+            self.compressed = None;
+            return message;
+        }
+        let compress = || {
+            tracing::debug!("compressed a round's entries");
+            let encoded = postcard::to_stdvec(entries).expect("entries serialize");
+            lz4_flex::compress_prepend_size(&encoded).into()
+        };
+        message.compressed = Some(self.compressed.get_or_insert_with(compress).clone());
+        message.entries = Vec::new();
+        message
+    }
+}
+
+fn decompress(compressed: &[u8]) -> Option<Vec<(u64, u8, Bytes)>> {
+    let (len, block) = lz4_flex::block::uncompressed_size(compressed).ok()?;
+    let encoded = (len <= MAX_FRAME_BYTES).then(|| lz4_flex::decompress(block, len))?.ok()?;
+    postcard::from_bytes(&encoded).ok()
 }
 
 impl RaftMessage {
@@ -69,6 +115,7 @@ impl RaftMessage {
             entries: entries
                 .map(|entry| (entry.term, entry.entry_type as u8, entry.data))
                 .collect(),
+            compressed: None,
             round,
             history,
             runs,
@@ -97,7 +144,10 @@ impl RaftMessage {
     }
 
     /// The library's message, unless this is nothing that `sender` could have sent.
-    pub(super) fn receive(self, sender: ServerId) -> Option<Received> {
+    pub(super) fn receive(mut self, sender: ServerId) -> Option<Received> {
+        if let Some(compressed) = &self.compressed {
+            self.entries = decompress(compressed)?;
+        }
         let kind = MessageType::from_i32(self.kind.into())?;
         let between_servers = matches!(
             kind,
@@ -191,6 +241,29 @@ mod tests {
         append.entries = vec![(3, 0, Bytes::new()), (5, 0, Bytes::new())];
         change(&mut append);
         append.receive(ServerId(0)).is_some()
+    }
+
+    /// An append of 50 entries of a term, each with the same bytes.
+    fn round(term: u64) -> RaftMessage {
+        let (msg_type, from, to) = (MessageType::MsgAppend, 1 << 16, 1 << 16 | 1);
+        let append = Message { msg_type, from, to, term, ..Message::default() };
+        let mut append = RaftMessage::new(append, 0, Lineage::default(), None);
+        append.entries = vec![(term, 0, vec![term as u8; 100].into()); 50];
+        append
+    }
+
+    #[test]
+    fn a_round_is_compressed_for_all_followers_but_the_first_and_arrives_as_it_was() {
+        let mut compressor = Compressor::default();
+        let entries = |append: RaftMessage| append.receive(ServerId(0)).unwrap().message.entries;
+        let is_short = [1, 1, 1, 2, 2, 1].map(|term| {
+            let sent = compressor.compress(round(term));
+            let bytes = postcard::to_stdvec(&sent).unwrap().len();
+            assert_eq!(entries(sent), entries(round(term)));
+            bytes < 500
+        });
+        assert_eq!(is_short, [false, true, true, false, true, false]);
+        assert!(!is_taken(|append| append.compressed = Some(vec![0xff; 9].into())));
     }
 
     #[test]
