@@ -40,7 +40,7 @@ pub struct Head {
     pub sets: BTreeMap<SetId, Arc<Set>>,
     /// How much of the log is remembered.
     pub retained: Retained,
-    /// The nonce of the last [`crate::record::Expiry`] applied, for its proposer to wait on.
+    /// The nonce of the last record of expiry that was applied, for its proposer to wait on.
     pub last_expiry: u64,
 }
 

@@ -31,8 +31,8 @@ impl Record {
             Record::Batch(batch) => {
                 batch.writes.iter().filter_map(|write| lookup(&write.action)).collect()
             }
-            Record::Expire(expiry) if expiry.mortal == Mortal::Object => {
-                let row = |key| Lookup::Value(ByKey::Objects.start(&expiry.bucket, key));
+            Record::Expire(expiry) if expiry.duty.mortal == Mortal::Object => {
+                let row = |key| Lookup::Value(ByKey::Objects.start(&expiry.duty.bucket, key));
                 expiry.keys.iter().map(|(key, _)| row(key)).collect()
             }
             _ => Vec::new(),

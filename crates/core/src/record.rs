@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use shardwright_api::{Author, Change, Command, LifecycleRule, Lifetime, Name};
 use shardwright_code::Level;
 
+use crate::expiry::Duty;
 use crate::ids::{BatchId, Incarnation, PackId, ServerId, SessionId, SetId};
 use crate::marks::Marks;
 use crate::rows::{MAX_PACK_BYTES, MAX_VOLUME_BYTES};
@@ -53,6 +54,8 @@ pub enum Record {
     Lead(u64),
     /// Like `Enlist`. If this is the cluster's second set, the first is drained from then on.
     Relieve(SetId),
+    /// Removes a bounded part of the expiry schedule of a rule that is no longer in force.
+    Unschedule(Unschedule),
 }
 
 /// The writes that reached one packer together.
@@ -214,12 +217,44 @@ pub struct Expiry {
     pub nonce: u64,
     /// The finder's wall clock, in milliseconds since 1970.
     pub time_ms: u64,
-    /// Their bucket.
-    pub bucket: String,
-    /// What they are.
-    pub mortal: Mortal,
+    /// The rule that they were found by.
+    pub duty: Duty,
     /// Each key, and the position of the write that it held, or the id of its upload.
     pub keys: Vec<(String, u64)>,
+    /// The ranges that were read to find them.
+    pub readings: Vec<Reading>,
+}
+
+/// A range of a duty's keys that has been read, and becomes one run of its schedule.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reading {
+    /// Its first key, less the duty's prefix.
+    pub start: Vec<u8>,
+    /// The first after it, unless it reaches to the end.
+    pub stop: Option<Vec<u8>>,
+    /// When to read it again.
+    pub due_ms: u64,
+}
+
+impl Reading {
+    pub(crate) fn covers(&self, key: &[u8]) -> bool {
+        *self.start <= *key && self.stop.as_deref().is_none_or(|stop| key < stop)
+    }
+
+    pub(crate) fn is_whole(&self) -> bool {
+        self.start.is_empty() && self.stop.is_none()
+    }
+}
+
+/// The next runs to remove from a schedule.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unschedule {
+    /// How the proposer will know that this has been applied.
+    pub nonce: u64,
+    /// Whose schedule it is.
+    pub duty: Duty,
+    /// The start of the first run that is left.
+    pub from: Vec<u8>,
 }
 
 /// What can expire.

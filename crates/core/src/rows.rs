@@ -3,6 +3,8 @@
 //! | key | value |
 //! |---|---|
 //! | `a` position | an appended [`Value`] |
+//! | `e` duty, first key | when to read a run of keys for [expiry](crate::expiry) |
+//! | `f` duty, that time, first key | nothing: the same runs, by time |
 //! | `h` last position | the [`Op`]s of one batch: history |
 //! | `i` idempotency key | the position and tag of its append, or of a completed upload |
 //! | `j` position | that idempotency key again, so that the oldest can be found |
@@ -21,6 +23,7 @@ use shardwright_api::{Etag, Info, Key, Layout, Name, Op, Pending, Position, Uplo
 use shardwright_code::{Level, Shape};
 
 use crate::contents::Unlisted;
+use crate::expiry::schedule;
 use crate::head::Head;
 use crate::ids::{PackId, Serial, ServerId, SetId};
 use crate::index::{IndexError, Result};
@@ -288,6 +291,7 @@ pub(crate) fn is_well_formed(key: &[u8], row: &[u8]) -> bool {
     let is_number = name.len() == size_of::<u64>();
     match table {
         b'a' => is_number && exactly::<Value>(row).is_some(),
+        b'e' | b'f' => schedule::is_well_formed(key, row),
         b'h' => is_number && exactly::<Vec<Op>>(row).is_some(),
         b'i' => exactly::<(Position, Etag)>(row).is_some(),
         b'j' => is_number && exactly::<String>(row).is_some(),

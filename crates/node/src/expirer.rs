@@ -1,88 +1,132 @@
 //! The leader's search for expired objects. It only proposes: the state machine decides.
 //!
-//! One bounded record is in flight at a time, while the next is looked for on a thread apart. So
-//! however much has expired, a client's write waits behind one such record at most.
+//! One bounded record is in flight at a time. So however much has expired, a client's write waits
+//! behind one such record at most.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join;
+use shardwright_api::Result;
 use shardwright_core::catalog::Catalog;
-use shardwright_core::expiry::{Duty, Schedule};
+use shardwright_core::expiry::{Duty, Leftovers, Search};
 use shardwright_core::head::Head;
-use shardwright_core::record::{Expiry, Record};
+use shardwright_core::record::Record;
 
 use crate::context::Context;
+use crate::message::Room;
 use crate::voter::Voter;
 
 const INTERVAL: Duration = Duration::from_millis(250);
+/// While the voters are down to their reserve, runs are this many times longer. Otherwise the
+/// schedule for a new rule on a large bucket could fill the reserve.
+const RESERVE_RUN_FACTOR: usize = 256;
 
+/// Only the leader of a term changes the schedule in it, which is what a [`Search`] counts on. So
+/// nothing is carried over to another term, not even a record that is under way.
 pub(crate) async fn run(context: Arc<Context>, voter: Arc<Voter>) {
+    loop {
+        let (leader, deposed) = voter.await_leader().await;
+        tokio::select! {
+            biased;
+            () = deposed => {}
+            // The index has failed, and the server is stopping.
+            _ = lead(&context, &voter), if leader == context.seat.me => return,
+        }
+    }
+}
+
+async fn lead(context: &Context, voter: &Voter) -> Result<()> {
     let (host, mut agenda) = (&context.host, Agenda::default());
     loop {
         host.tick(INTERVAL).await;
-        let (mut found, mut is_current) = (None, false);
-        while let Some(due) = agenda.take_due(&voter, host.wall_ms()) {
+        let mut is_current = false;
+        while agenda.is_due(voter, host.wall_ms()) {
             // What a stale state lacks would be taken for not yet written, and looked for too late.
             if !std::mem::replace(&mut is_current, true) {
                 voter.current().await;
             }
-            for (duty, mut schedule) in due {
-                let (state, now_ms, nonce) = (voter.state(), host.wall_ms(), host.random());
-                let search = move || Ok((schedule.step(&state, now_ms, nonce)?, schedule));
-                let both = join(order(&voter, found), voter.read(search));
-                // Otherwise the index has failed, and the server is stopping.
-                let ((), Ok((next, schedule))) = both.await else { return };
-                agenda.schedules.insert(duty, schedule);
-                found = next;
+            let now_ms = host.wall_ms();
+            let due = agenda.searches.extract_if(.., |_, search| search.is_due(now_ms));
+            for (duty, search) in Vec::from_iter(due) {
+                agenda.searches.insert(duty, expire_some(context, voter, search).await?);
+            }
+            if let Some(leftovers) = agenda.leftovers.take() {
+                agenda.leftovers = unschedule_some(context, voter, leftovers).await?;
             }
         }
-        order(&voter, found).await;
     }
 }
 
-async fn order(voter: &Voter, expiry: Option<Expiry>) {
-    if let Some(expiry @ Expiry { nonce, .. }) = expiry {
-        let is_applied = |head: &Head| (head.last_expiry == nonce).then_some(());
-        voter.propose(&Record::Expire(expiry), is_applied).await;
+async fn expire_some(context: &Context, voter: &Voter, mut search: Search) -> Result<Search> {
+    let factor = if voter.room() >= Room::Reserve { RESERVE_RUN_FACTOR } else { 1 };
+    let run_keys = context.settings.expiry_run_keys as usize * factor;
+    let (now_ms, nonce) = (context.host.wall_ms(), context.host.random());
+    let (state, read_before) = (voter.state(), search.read_rows());
+    let step = move || Ok((search.step(&state, now_ms, run_keys, nonce)?, search));
+    let (expiry, search) = voter.read(step).await?;
+    context.counters.expiry_reads.inc_by(search.read_rows() - read_before);
+    if search.read_rows() > read_before {
+        tracing::debug!("read keys to see whether they have expired");
     }
+    if let Some(expiry) = expiry {
+        order(voter, Record::Expire(expiry), nonce).await;
+    }
+    Ok(search)
 }
 
-/// A schedule for each duty in a catalog. To forget one costs only a reading of its keys.
+/// Returns the search if there may be more to remove.
+async fn unschedule_some(
+    context: &Context,
+    voter: &Voter,
+    mut leftovers: Leftovers,
+) -> Result<Option<Leftovers>> {
+    let (state, nonce) = (voter.state(), context.host.random());
+    let step = move || Ok((leftovers.step(&state, nonce)?, leftovers));
+    let (Some(record), leftovers) = voter.read(step).await? else { return Ok(None) };
+    tracing::debug!("removing the schedule of a rule that is gone");
+    order(voter, Record::Unschedule(record), nonce).await;
+    Ok(Some(leftovers))
+}
+
+async fn order(voter: &Voter, record: Record, nonce: u64) {
+    voter.propose(&record, |head: &Head| (head.last_expiry == nonce).then_some(())).await;
+}
+
+/// A search for each duty in a catalog. To forget one costs the reading of a single run at most.
 #[derive(Default)]
 struct Agenda {
     catalog: Arc<Catalog>,
-    schedules: BTreeMap<Duty, Schedule>,
+    searches: BTreeMap<Duty, Search>,
+    leftovers: Option<Leftovers>,
     last_ms: u64,
 }
 
 impl Agenda {
-    fn take_due(&mut self, voter: &Voter, now_ms: u64) -> Option<Vec<(Duty, Schedule)>> {
+    fn is_due(&mut self, voter: &Voter, now_ms: u64) -> bool {
         // What was put off by a clock that has since been set back would be put off for too long.
-        if !voter.is_leader() || now_ms < self.last_ms {
+        if now_ms < self.last_ms {
             *self = Agenda::default();
-            return None;
         }
         self.last_ms = now_ms;
         self.follow(voter.state().head.catalog.clone());
-        let due = self.schedules.extract_if(.., |_, schedule| schedule.is_due(now_ms));
-        Some(Vec::from_iter(due)).filter(|due| !due.is_empty())
+        self.leftovers.is_some() || self.searches.values().any(|search| search.is_due(now_ms))
     }
 
     /// A rule that looks the same may have been away for a moment, just as a record counted on it.
-    /// So schedules are kept only for buckets whose configuration has not been touched.
+    /// So searches are kept only for buckets whose configuration has not been touched.
     fn follow(&mut self, catalog: Arc<Catalog>) {
         if Arc::ptr_eq(&self.catalog, &catalog) {
             return;
         }
         let keep = |duty: Duty| {
-            let [old, new] = [&self.catalog, &catalog].map(|one| one.configs.get(duty.bucket()));
+            let [old, new] = [&self.catalog, &catalog].map(|one| one.configs.get(&duty.bucket));
             let is_same = old.zip(new).is_some_and(|(old, new)| Arc::ptr_eq(old, new));
-            let kept = self.schedules.remove(&duty).filter(|_| is_same);
-            (duty.clone(), kept.unwrap_or_else(|| Schedule::new(duty)))
+            let kept = self.searches.remove(&duty).filter(|_| is_same);
+            (duty.clone(), kept.unwrap_or_else(|| Search::new(duty)))
         };
-        self.schedules = Duty::all(&catalog).map(keep).collect();
+        self.searches = Duty::all(&catalog).map(keep).collect();
+        self.leftovers = Some(Leftovers::default());
         self.catalog = catalog;
     }
 }

@@ -151,6 +151,8 @@ pub struct Settings {
     pub history_bytes: u64,
     /// How many idempotency keys are remembered. The leader's setting counts.
     pub idempotency_keys: u64,
+    /// Expiry's schedule has one time for about this many keys. The leader's setting counts.
+    pub expiry_run_keys: u64,
     /// Once the index is this large, the keys of Raft entries are looked up ahead of applying them.
     pub lookahead_from_bytes: u64,
     /// How many threads do that, and so how many of those reads the disk is given at once.
@@ -214,6 +216,7 @@ impl Default for Settings {
             snapshot_pin_ms: 3_600_000,
             history_bytes: 1024 * MIB,
             idempotency_keys: 1_000_000,
+            expiry_run_keys: 1024,
             lookahead_from_bytes: 1024 * MIB,
             lookahead_threads: 16,
         }
@@ -250,6 +253,7 @@ impl Settings {
             ("foreign_idle_ms", self.foreign_idle_ms, 1000, 86_400_000),
             ("beat_ms", self.beat_ms, 0, 100),
             ("read_spares", self.read_spares, 0, 1000),
+            ("expiry_run_keys", self.expiry_run_keys, 1, 1 << 16),
             ("lookahead_threads", self.lookahead_threads, 1, 256),
             ("feed_rows", self.feed_rows, 1, 1 << 18),
             ("log_keep_bytes", self.log_keep_bytes, 1, 4096 * 1024 * MIB),

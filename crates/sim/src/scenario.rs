@@ -212,6 +212,7 @@ fn settings(dice: &mut Dice) -> Settings {
         feed_rows: dice.pick(&[1, 3, 10, 32_768]),
         stop_notice_ms: dice.pick(&[0, 500]),
         lending_bytes: dice.pick(&[0, 0, 100, u64::MAX]),
+        expiry_run_keys: dice.pick(&[1, 1, 3, 1024]),
         lookahead_from_bytes: dice.pick(&[0, 0, u64::MAX]),
         ballast_bytes: 4000,
         ..Settings::default()

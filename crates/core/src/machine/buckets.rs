@@ -1,15 +1,14 @@
-//! Buckets, their configuration, and the deletions that their lifecycle rules call for.
+//! Buckets and their configuration.
 
 use std::sync::Arc;
 
-use shardwright_api::{BucketConfig, BucketSetting, Condition, Key, Op, Pending, Refusal};
+use shardwright_api::{BucketConfig, BucketSetting, Op, Refusal};
 
 use super::Machine;
 use super::writes::Verdict;
 use crate::catalog::Catalog;
 use crate::index::Result;
-use crate::record::{Expiry, Mortal};
-use crate::rows::{self, ByKey, Value};
+use crate::rows::{self, ByKey};
 
 // Every server keeps a copy of the catalog, and is sent all of it in one message when it changes.
 const MOST_BUCKETS: usize = 10_000;
@@ -67,42 +66,6 @@ impl Machine {
         } else {
             self.catalog().configs.insert(bucket, Arc::new(config));
         }
-        Ok(())
-    }
-
-    /// Takes the proposer's word for nothing but the time.
-    pub(super) fn expire(&mut self, expiry: Expiry) -> Result<()> {
-        let Expiry { nonce, time_ms, bucket, mortal, keys } = expiry;
-        self.head.last_expiry = nonce;
-        let Some(config) = self.head.catalog.configs.get(&bucket).cloned() else { return Ok(()) };
-        let is_over = |key: &Key, start_ms| {
-            let mut lifetimes = config.rules_for(&key.key).filter_map(|r| mortal.lifetime(r));
-            lifetimes.any(|lifetime| lifetime.end_ms(start_ms) <= time_ms)
-        };
-        let mut ops = Vec::new();
-        for (key, number) in keys {
-            let key = Key { bucket: bucket.clone(), key };
-            match mortal {
-                Mortal::Object => {
-                    let row = rows::object(&key);
-                    let Some(Value { info, .. }) = self.draft.get(&row)? else { continue };
-                    if info.position == number && is_over(&key, info.modified_ms) {
-                        self.vacate(&row, &Condition::Always)?.expect("there is no condition");
-                        self.draft.remove(row);
-                        self.head.position += 1;
-                        ops.push(Op::Delete { key });
-                    }
-                }
-                Mortal::Upload => {
-                    let row = rows::upload(&key, number);
-                    let Some(pending) = self.draft.get::<Pending>(&row)? else { continue };
-                    if is_over(&key, pending.begun_ms) {
-                        self.abort(row, &pending);
-                    }
-                }
-            }
-        }
-        self.add_history(&ops);
         Ok(())
     }
 }

@@ -9,6 +9,7 @@
 mod administration;
 mod buckets;
 mod draft;
+mod expiry;
 mod sessions;
 mod sets;
 mod tidy;
@@ -125,6 +126,7 @@ impl Machine {
             }
             Record::Expire(expiry) => self.expire(expiry)?,
             Record::Lead(_) => {}
+            Record::Unschedule(record) => self.unschedule(record)?,
         }
         Ok(())
     }

@@ -4,9 +4,10 @@ use bytes::Bytes;
 use shardwright_api::{
     BucketConfig, BucketSetting, Command, CorsRule, LifecycleRule, Lifetime, Policy,
 };
+use shardwright_core::expiry::Duty;
 use shardwright_core::ids::{BatchId, Incarnation, Owner, PackId, ServerId, SessionId, SetId};
 use shardwright_core::marks::Marks;
-use shardwright_core::record::{Caps, Expiry, Mortal, Record, Rejoin};
+use shardwright_core::record::{Caps, Expiry, Reading, Record, Rejoin, Unschedule};
 use shardwright_core::seal::{BLOCK_BYTES, Label, Sealed, checksum};
 use shardwright_core::session::Release;
 
@@ -20,6 +21,9 @@ const LABEL: Label = Label { pack: PACK, owner: OWNER, layer: 5 };
 #[test]
 fn records_and_rows_are_encoded_as_they_always_were() {
     let mut story = Story::new();
+    let uploads = Some(Lifetime::Days(1));
+    story.rule(LifecycleRule { is_enabled: true, uploads, ..LifecycleRule::default() });
+    let duty = Duty::all(&story.state.head.catalog).next().unwrap();
     let writes = [put("k"), delete("j"), append(1, Some("x")), Command::Trim { before: 2 }];
     let records = [
         Record::Batch(story.batch(1, writes)),
@@ -35,10 +39,11 @@ fn records_and_rows_are_encoded_as_they_always_were() {
         Record::Expire(Expiry {
             nonce: 1,
             time_ms: 2,
-            bucket: "b".into(),
-            mortal: Mortal::Upload,
+            duty: duty.clone(),
             keys: vec![("k".into(), 3)],
+            readings: vec![Reading { start: vec![], stop: Some(vec![4]), due_ms: 5 }],
         }),
+        Record::Unschedule(Unschedule { nonce: 1, duty, from: vec![2] }),
         Record::Batch(
             story.batch(1, [begin("k"), begin("j"), part(1, 1), part(1, 2), complete(1, &[2])]),
         ),
@@ -49,7 +54,7 @@ fn records_and_rows_are_encoded_as_they_always_were() {
     let index: Vec<u8> = rows.into_iter().flat_map(|(key, value)| [key, value].concat()).collect();
     assert_eq!(
         [(log.len(), checksum(&log)), (index.len(), checksum(&index))],
-        [(293, 5701270), (626, 4257156361)]
+        [(313, 2282306416), (698, 3832857368)]
     );
 }
 

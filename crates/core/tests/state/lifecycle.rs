@@ -4,50 +4,51 @@ use shardwright_api::{
     BucketSetting, Change, Command, LifecycleRule, Lifetime, LogRequest, Name, Op, Policy, Refusal,
     Step,
 };
-use shardwright_core::expiry::{Duty, Schedule};
+use shardwright_core::expiry::{Duty, Search};
 use shardwright_core::record::{Expiry, Mortal, Record};
 
 use crate::sets::change;
 use crate::story::{Story, VALUE_BYTES, key, put};
 
-const MINUTE_MS: u64 = 60_000;
+const RUN_KEYS: usize = 1024;
+pub const MINUTE_MS: u64 = 60_000;
 const MINUTE: Option<Lifetime> = Some(Lifetime::Seconds(60));
 
-fn rule(prefix: &str) -> LifecycleRule {
+pub fn rule(prefix: &str) -> LifecycleRule {
     LifecycleRule { prefix: prefix.into(), is_enabled: true, objects: MINUTE, ..Default::default() }
 }
 
 impl Story {
-    fn configure(&mut self, bucket: &str, setting: BucketSetting) -> Result<(), Refusal> {
+    pub fn configure(&mut self, bucket: &str, setting: BucketSetting) -> Result<(), Refusal> {
         change(self, Change::Configure { bucket: bucket.into(), setting })
     }
 
-    /// Replaces the bucket's rules with one. Returns the schedule for it.
-    fn rule(&mut self, rule: LifecycleRule) -> Option<Schedule> {
+    /// Replaces the bucket's rules with one. Returns the search for it.
+    pub fn rule(&mut self, rule: LifecycleRule) -> Option<Search> {
         self.configure("b", BucketSetting::Lifecycle(vec![rule])).unwrap();
-        Duty::all(&self.state.head.catalog).next().map(Schedule::new)
+        Duty::all(&self.state.head.catalog).next().map(Search::new)
     }
 
-    fn write_at(&mut self, time_ms: u64, commands: impl IntoIterator<Item = Command>) {
+    pub fn write_at(&mut self, time_ms: u64, commands: impl IntoIterator<Item = Command>) {
         let mut batch = self.batch(1, commands);
         batch.time_ms = time_ms;
         self.apply(Record::Batch(batch));
     }
 
-    fn catch_up(&mut self, schedule: &mut Schedule, now_ms: u64) {
-        while schedule.is_due(now_ms) {
-            if let Some(expiry) = schedule.step(&self.state, now_ms, 1).unwrap() {
+    fn catch_up(&mut self, search: &mut Search, now_ms: u64) {
+        while search.is_due(now_ms) {
+            if let Some(expiry) = search.step(&self.state, now_ms, RUN_KEYS, 1).unwrap() {
                 assert!(expiry.keys.len() <= 2048);
                 self.apply(Record::Expire(expiry));
             }
         }
     }
 
-    fn holds(&self, name: &str) -> bool {
+    pub fn holds(&self, name: &str) -> bool {
         self.state.value(&Name::Key(key(name))).unwrap().is_ok()
     }
 
-    fn objects(&self) -> u64 {
+    pub fn objects(&self) -> u64 {
         self.state.head.live_bytes() / u64::from(VALUE_BYTES)
     }
 }
@@ -55,9 +56,9 @@ impl Story {
 /// A story in which `live/a` has outlived its rule, and the record that says so.
 fn overdue() -> (Story, Expiry) {
     let mut story = Story::new();
-    let mut schedule = story.rule(rule("live/")).unwrap();
+    let mut search = story.rule(rule("live/")).unwrap();
     story.write_at(0, [put("live/a"), put("kept")]);
-    let expiry = schedule.step(&story.state, MINUTE_MS, 1).unwrap().unwrap();
+    let expiry = search.step(&story.state, MINUTE_MS, RUN_KEYS, 1).unwrap().unwrap();
     assert_eq!(expiry.keys, [("live/a".into(), 2)]);
     (story, expiry)
 }
@@ -76,10 +77,10 @@ fn an_expiry_is_a_delete_with_a_position_and_happens_once() {
 #[test]
 fn large_objects_expire_a_few_to_a_record() {
     let mut story = Story::new();
-    let mut schedule = story.rule(rule("")).unwrap();
+    let mut search = story.rule(rule("")).unwrap();
     (0..20).for_each(|number| story.write_large(put(&format!("{number}")), 1000));
     while story.objects() > 0 {
-        let expiry = schedule.step(&story.state, 2 * MINUTE_MS, 1).unwrap().unwrap();
+        let expiry = search.step(&story.state, 2 * MINUTE_MS, RUN_KEYS, 1).unwrap().unwrap();
         story.apply(Record::Expire(expiry));
         assert!(story.changes.len() <= 5000, "one record freed {} packs", story.changes.len());
     }
@@ -119,24 +120,24 @@ fn days_end_at_the_next_midnight() {
     let day_ms = 24 * 60 * MINUTE_MS;
     let mut story = Story::new();
     let objects = Some(Lifetime::Days(2));
-    let mut schedule = story.rule(LifecycleRule { objects, ..rule("") }).unwrap();
+    let mut search = story.rule(LifecycleRule { objects, ..rule("") }).unwrap();
     story.write_at(day_ms + 5, [put("a")]);
-    story.catch_up(&mut schedule, 4 * day_ms - MINUTE_MS);
+    story.catch_up(&mut search, 4 * day_ms - MINUTE_MS);
     assert!(story.holds("a"));
-    story.catch_up(&mut schedule, 4 * day_ms);
+    story.catch_up(&mut search, 4 * day_ms);
     assert!(!story.holds("a"));
 }
 
 #[test]
 fn an_old_upload_is_aborted_and_takes_no_position() {
     let mut story = Story::new();
-    let mut schedule =
+    let mut search =
         story.rule(LifecycleRule { objects: None, uploads: MINUTE, ..rule("") }).unwrap();
     let step = |step| Command::Multipart { key: key("k"), step: Box::new(step) };
     story.write_at(0, [step(Step::Begin { headers: Vec::new() }), put("k")]);
     story.write_at(1, [step(Step::Begin { headers: Vec::new() })]);
-    let expiry = schedule.step(&story.state, MINUTE_MS, 1).unwrap().unwrap();
-    assert_eq!((expiry.mortal, expiry.keys.len()), (Mortal::Upload, 1));
+    let expiry = search.step(&story.state, MINUTE_MS, RUN_KEYS, 1).unwrap().unwrap();
+    assert_eq!((expiry.duty.mortal, expiry.keys.len()), (Mortal::Upload, 1));
     story.apply(Record::Expire(expiry));
     let aborts = story.write([1, 2].map(|upload| step(Step::Abort { upload })));
     assert_eq!(aborts, [Err(Refusal::NoSuchUpload), Ok(2)]);
@@ -146,16 +147,16 @@ fn an_old_upload_is_aborted_and_takes_no_position() {
 /// Writes 200 keys a second for four minutes. Returns the rows read for each one that expired.
 fn reads_per_expiry(name: fn(u64, u64) -> String) -> f64 {
     let mut story = Story::new();
-    let mut schedule = story.rule(rule("")).unwrap();
+    let mut search = story.rule(rule("")).unwrap();
     for second in 0..240 {
         story.write_at(second * 1000, (0..200).map(|stream| put(&name(stream, second))));
-        story.catch_up(&mut schedule, second * 1000);
+        story.catch_up(&mut search, second * 1000);
         if let Some(oldest) = second.checked_sub(59) {
             assert!((0..200).all(|stream| story.holds(&name(stream, oldest))), "too early");
         }
         assert!(story.objects() <= 200 * 66, "over a tenth of a lifetime late, at {second} s");
     }
-    schedule.read_rows() as f64 / (200 * 240 - story.objects()) as f64
+    search.read_rows() as f64 / (200 * 240 - story.objects()) as f64
 }
 
 #[test]
@@ -169,12 +170,12 @@ fn the_search_reads_few_rows_for_each_that_expires_whatever_the_order_of_keys() 
 #[test]
 fn keys_that_are_not_due_are_read_once() {
     let mut story = Story::new();
-    let mut schedule = story.rule(rule("in/")).unwrap();
+    let mut search = story.rule(rule("in/")).unwrap();
     story.write_at(0, (0..5000).flat_map(|n| [put(&format!("in/{n}")), put(&format!("out/{n}"))]));
-    (0..60).for_each(|second| story.catch_up(&mut schedule, second * 1000));
-    assert_eq!((schedule.read_rows(), story.objects()), (5000, 10_000));
-    story.catch_up(&mut schedule, MINUTE_MS);
-    assert_eq!((schedule.read_rows(), story.objects()), (10_000, 5000));
+    (0..60).for_each(|second| story.catch_up(&mut search, second * 1000));
+    assert_eq!((search.read_rows(), story.objects()), (5000, 10_000));
+    story.catch_up(&mut search, MINUTE_MS);
+    assert_eq!((search.read_rows(), story.objects()), (10_000, 5000));
 }
 
 #[test]

@@ -8,6 +8,7 @@ mod ledger;
 mod lifecycle;
 mod queries;
 mod records;
+mod schedule;
 mod sets;
 mod story;
 mod uploads;

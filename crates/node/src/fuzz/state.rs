@@ -10,6 +10,7 @@ use shardwright_api::{
     Proof, Right, Step, UploadsRequest,
 };
 use shardwright_code::Shape;
+use shardwright_core::expiry::Duty;
 use shardwright_core::head::Head;
 use shardwright_core::ids::{BatchId, Owner, PackId, ServerId, SessionId, SetId};
 use shardwright_core::index::Index;
@@ -17,7 +18,7 @@ use shardwright_core::machine::{Machine, Payload};
 use shardwright_core::marks::Marks;
 use shardwright_core::query::State;
 use shardwright_core::record::{
-    Action, Batch, Caps, Cover, Expiry, Mortal, NewPack, Record, Rejoin, Slice, Write,
+    Action, Batch, Caps, Cover, Expiry, Mortal, NewPack, Reading, Record, Rejoin, Slice, Write,
 };
 use shardwright_core::rows;
 use shardwright_core::session::Release;
@@ -147,7 +148,13 @@ fn any_expiry(random: &mut StdRng, head: &Head) -> Expiry {
         false => (Mortal::Upload, head.last_upload),
     };
     let keys = (0..16).map(|n| (key(n % 4).key, last.saturating_sub(n / 4))).collect();
-    Expiry { nonce: head.applied, time_ms: 1 << 40, bucket: BUCKET.into(), mortal, keys }
+    let duty = Duty::all(&head.catalog).find(|duty| duty.mortal == mortal);
+    let (bucket, lifetime) = (BUCKET.into(), Lifetime::Days(1));
+    let duty = duty.unwrap_or(Duty { bucket, prefix: String::new(), mortal, lifetime });
+    let mut place = || vec![0; random.random_range(0..4)];
+    let reading = |due_ms| Reading { start: place(), stop: Some(place()), due_ms };
+    let readings = (0..4).map(reading).collect();
+    Expiry { nonce: head.applied, time_ms: 1 << 40, duty, keys, readings }
 }
 
 /// A record that makes sense in this state.

@@ -34,6 +34,7 @@ pub(crate) struct Counters {
     pub(crate) snapshot_bytes_received: IntCounter,
     pub(crate) errands: IntCounter,
     pub(crate) early_lookups: IntCounter,
+    pub(crate) expiry_reads: IntCounter,
     pub(crate) relay_changes: IntCounter,
 }
 
@@ -113,6 +114,10 @@ impl Counters {
             early_lookups: all.counter(
                 "early_lookups_total",
                 "Uncached keys that were looked up ahead of applying.",
+            ),
+            expiry_reads: all.counter(
+                "expiry_reads_total",
+                "Keys that were read to see whether they had expired.",
             ),
             relay_changes: all
                 .counter("relay_changes_total", "Times this subscriber turned to another relay."),

@@ -11,6 +11,7 @@ use super::{tell, until};
 use crate::client::{Client, STEADY_BUCKET};
 use crate::cluster::{Cluster, End};
 use crate::history::{Answer, Request, Value};
+use crate::trace::counted;
 use crate::{Options, simulate};
 
 /// About a third of the keys that the workloads use.
@@ -21,10 +22,14 @@ fn key(name: &str) -> Key {
     Key { bucket: STEADY_BUCKET.into(), key: name.into() }
 }
 
-/// Keeps asking server 0 for the rule, until it is known to stand.
 async fn make_rule(cluster: Arc<Cluster>) {
+    make_rule_for(cluster, LIFETIME).await;
+}
+
+/// Keeps asking server 0 for the rule, until it is known to stand.
+async fn make_rule_for(cluster: Arc<Cluster>, lifetime: Duration) {
     cluster.oracle.lock().mortal = Some(key(PREFIX));
-    let objects = Some(Lifetime::Seconds(LIFETIME.as_secs() as u32));
+    let objects = Some(Lifetime::Seconds(lifetime.as_secs() as u32));
     let rule =
         LifecycleRule { prefix: PREFIX.into(), is_enabled: true, objects, ..Default::default() };
     let setting = BucketSetting::Lifecycle(vec![rule]);
@@ -86,5 +91,47 @@ fn a_key_written_just_as_it_expires_keeps_its_new_value_whoever_leads() {
         }
         let live = || Vec::from_iter(cluster.oracle.lock().contents.live().map(|(name, _)| name));
         until(&cluster, || live() == [Name::Key(key("k2"))]).await;
+    });
+}
+
+const KEYS: u64 = 8;
+const READINGS: &str = "server: read keys to see whether they have expired";
+const REMOVALS: &str = "server: removing the schedule of a rule that is gone";
+
+/// Writes some keys and makes a new rule for them. Returns the count of readings once they are read.
+async fn schedule(cluster: &Arc<Cluster>, client: &mut Client, lifetime: Duration) -> u64 {
+    for number in 0..KEYS {
+        client.insist(0, || put(cluster, &format!("{PREFIX}/{number}"))).await;
+    }
+    let readings = counted(READINGS);
+    make_rule_for(cluster.clone(), lifetime).await;
+    until(cluster, || counted(READINGS) > readings).await;
+    cluster.sleep(Duration::from_secs(2)).await;
+    counted(READINGS)
+}
+
+#[test]
+fn a_new_leader_carries_on_with_the_schedule_and_removes_it_with_its_rule() {
+    let lifetime = Duration::from_secs(40);
+    tell(move |cluster| async move {
+        let (mut client, began) = (Client::new(&cluster), cluster.world.now());
+        let readings = schedule(&cluster, &mut client, lifetime).await;
+        for _ in 0..2 {
+            until(&cluster, || cluster.leader().is_some()).await;
+            let leader = cluster.leader().expect("as above");
+            cluster.stop(leader, End::PowerCut);
+            cluster.start(leader);
+            cluster.sleep(Duration::from_secs(5)).await;
+        }
+        assert!(cluster.world.now() < began + lifetime, "the story took too long");
+        // Keys that make a single run have no schedule.
+        let has_schedule = cluster.settings.expiry_run_keys < KEYS;
+        assert_eq!(counted(READINGS) == readings, has_schedule, "only a single run is read again");
+        until(&cluster, || cluster.oracle.lock().contents.live().next().is_none()).await;
+
+        schedule(&cluster, &mut client, lifetime * 2).await;
+        let removals = counted(REMOVALS);
+        make_rule_for(cluster.clone(), lifetime * 3).await;
+        until(&cluster, || counted(REMOVALS) > removals || !has_schedule).await;
     });
 }
