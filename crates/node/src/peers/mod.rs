@@ -13,7 +13,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use shardwright_core::flaws::Flaw;
-use shardwright_core::ids::ServerId;
+use shardwright_core::ids::{COUNTER_LIMIT, ServerId};
 use shardwright_core::recovery::attendance::Stage;
 use shardwright_core::recovery::startup::Ping;
 use shardwright_core::recovery::witness::{Stamp, Witness};
@@ -190,6 +190,8 @@ impl Peers {
             (None, _) => return,
         }
         match body {
+            // A server that is starting would enter this term, and then overflow in counting on.
+            Body::Ping { term, .. } if term >= COUNTER_LIMIT => {}
             Body::Ping { cleared, stage, term, clock, report } => {
                 let is_answer = cleared.is_some() && cleared == self.run();
                 self.pinged(from, stamp, Ping { stage, term, is_answer }, clock, report)
