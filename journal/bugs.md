@@ -366,3 +366,7 @@ without a bound, and the next election overflowed it. Such a ping is now no answ
 **One voter's index grew a third larger than another's, and so keys were refused early** (`--fill`, seed 50069). On a very small disk a table of one long
 key did not count as small, so compaction never joined such tables ([more](full-voters.md#keys-that-were-refused-too-early)).
 Test: `long_keys_that_come_one_at_a_time_do_not_each_keep_a_table_on_a_small_disk`.
+
+**Twelve voters that needed a snapshot waited for each other for over a minute** (25 servers, seed 5). Only the leader had a checkpoint that was new
+enough, and each tried all the others first, for 6 s each. After one failure, a peer whose pings show an old checkpoint now comes last.
+Test: `many_voters_that_need_a_snapshot_do_not_wait_for_each_other_in_turn`.

@@ -161,3 +161,20 @@ fn a_cluster_with_a_voter_down_is_settled_only_once_a_costly_archive_is_gone() {
         assert_eq!(archive(&cluster, gateway), []);
     });
 }
+
+#[test]
+fn many_voters_that_need_a_snapshot_do_not_wait_for_each_other_in_turn() {
+    tell(11, Settings { log_keep_ms: 0, ..short_tail() }, |cluster| async move {
+        check::recovers(&cluster).await;
+        let leader = cluster.leader().expect("a leader");
+        let followers = Vec::from_iter(cluster.ids().filter(|&id| id != leader));
+        let (late, current) = followers.split_at(5);
+        late.iter().for_each(|&id| cluster.stop(id, End::Kill));
+        among_writes(&cluster, leader, cluster.sleep(Duration::from_secs(20))).await;
+        current.iter().for_each(|&id| cluster.stop(id, End::Kill));
+        late.iter().for_each(|&id| cluster.start(id));
+        let snapshots = counted(SNAPSHOTS);
+        cluster.sleep(Duration::from_secs(20)).await;
+        assert_eq!(counted(SNAPSHOTS) - snapshots, 5);
+    });
+}

@@ -134,7 +134,7 @@ async fn fetch(voter: &Arc<Voter>) -> Result<Option<Fetched>, Stop> {
     let (mut failures, mut room_wait, mut cramped_since) = (BTreeMap::new(), None, None);
     while let Some(offer) = voter.unmet_offer() {
         let from = source.get_or_insert_with(|| {
-            Source::new(choose_source(voter, &failures), offer.index, host.now())
+            Source::new(choose_source(voter, offer.index, &failures), offer.index, host.now())
         });
         let (mut pass, began) = (Pass::new(voter, &staged, from.server), host.now());
         let outcome = pass.run(from.least, || room_wait = None).await;
@@ -213,12 +213,14 @@ fn accept(mut offer: Message, head: &Head) -> Option<Message> {
 }
 
 /// Prefers a follower that keeps up and has time and room to spare, and gives every voter its turn.
-fn choose_source(voter: &Voter, failures: &BTreeMap<ServerId, u32>) -> ServerId {
+/// One whose checkpoint is before `least` may be about to take another, and so gets the first turn only.
+fn choose_source(voter: &Voter, least: u64, failures: &BTreeMap<ServerId, u32>) -> ServerId {
     let (peers, host) = (&voter.context.peers, &voter.context.host);
     let sources = peers.of_serving_peers(|report| report.status.snapshot.map(|copy| copy.source));
     let rank = |&peer: &ServerId| {
         let report = peers.report_of(peer).0;
         let is_behind = !report.is_seated
+            || report.checkpointed < least && !failures.is_empty()
             || report.status.snapshot.is_some()
             || report.status.waits_for_room.is_some();
         let (failures, leads) = (failures.get(&peer).copied(), voter.leader() == Some(peer));
