@@ -40,12 +40,20 @@ fn beside(chores: &[Chore], work: impl FnOnce()) {
 }
 
 #[test]
+fn nor_do_hints_and_many_directories() {
+    IS_SPREAD.set(true);
+    reclaiming_disturbs_no_read_append_or_prune();
+}
+
+#[test]
 fn reclaiming_disturbs_no_read_append_or_prune() {
     let disk = MemoryDisk::new(0);
     let (store, appended) = (&open(&disk), &AtomicU64::new(0));
     // Every fourth pack keeps layers 0 and 1 throughout. All else comes and goes.
     let recent = |rng: &mut SmallRng| appended.load(SeqCst).checked_sub(rng.random_range(1..30));
-    let chores: [Chore; 6] = [
+    let has_hints = IS_SPREAD.get();
+    let chores: [Chore; 7] = [
+        &|_| assert!(!has_hints || store.write_hints().is_ok()),
         &|_| assert!(store.recheck().unwrap().packs.is_empty()),
         &|_| assert!(store.reclaim(true).is_ok()),
         &|_| store.scrub(20_000).unwrap(),
