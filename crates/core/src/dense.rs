@@ -32,6 +32,11 @@ impl<K: Ord + Copy, V: Copy> DenseMap<K, V> {
         DenseMap { chunks: chunks.collect() }
     }
 
+    /// Whether it has no entries.
+    pub fn is_empty(&self) -> bool {
+        self.chunks.is_empty()
+    }
+
     /// The value of a key.
     pub fn get(&self, key: K) -> Option<V> {
         self.last_up_to(key).filter(|&(found, _)| found == key).map(|(_, value)| value)
@@ -39,6 +44,7 @@ impl<K: Ord + Copy, V: Copy> DenseMap<K, V> {
 
     /// The last entry whose key is not above this one.
     pub fn last_up_to(&self, key: K) -> Option<(K, V)> {
+        visits::count();
         let (_, chunk) = self.chunks.range(..=key).next_back()?;
         Some(chunk[chunk.partition_point(|&(other, _)| other <= key) - 1])
     }
@@ -54,6 +60,7 @@ impl<K: Ord + Copy, V: Copy> DenseMap<K, V> {
         let entries = self.chunks.range((from, Bound::Unbounded)).flat_map(|(_, chunk)| chunk);
         entries
             .copied()
+            .inspect(|_| visits::count())
             .skip_while(move |(key, _)| !(start, Bound::Unbounded).contains(key))
             .take_while(move |(key, _)| (Bound::Unbounded, end).contains(key))
     }
@@ -96,6 +103,22 @@ impl<K: Ord + Copy, V: Copy> DenseMap<K, V> {
             self.chunks.insert(first, chunk);
         }
         Some(value)
+    }
+}
+
+/// Tests count the entries that are looked at, to show that some work does not grow with a map.
+pub(crate) mod visits {
+    #[cfg(test)]
+    thread_local!(static VISITS: std::cell::Cell<u64> = const { std::cell::Cell::new(0) });
+
+    pub(super) fn count() {
+        #[cfg(test)]
+        VISITS.set(VISITS.get() + 1);
+    }
+
+    #[cfg(test)]
+    pub(crate) fn take() -> u64 {
+        VISITS.take()
     }
 }
 

@@ -46,6 +46,10 @@ pub enum Flaw {
     RelayStale,
     /// A relay sends the changes that it remembers, though it has forgotten some that are needed.
     FeedWithGaps,
+    /// A ledger moves on to a later state while it has only a part of that state's pack table.
+    FollowPartOfTable,
+    /// A subscriber that misses changes while it loads does not go over its earlier pages again.
+    KeepOutdatedPages,
     /// A session that a server has not heard of yet, such as a new guest's, is taken to be closed.
     DropUnheardOf,
     /// A subscriber is believed when it starts from an old copy of its disk.
@@ -120,7 +124,7 @@ pub(crate) fn spoil_table(entries: &mut Vec<Entry>) {
 
 impl Flaw {
     /// Every flaw.
-    pub const ALL: [Flaw; 25] = [
+    pub const ALL: [Flaw; 27] = [
         Flaw::CommitOnMajority,
         Flaw::AnnounceBeforeSync,
         Flaw::CountLostDisk,
@@ -136,6 +140,8 @@ impl Flaw {
         Flaw::RemoveUnemptied,
         Flaw::RelayStale,
         Flaw::FeedWithGaps,
+        Flaw::FollowPartOfTable,
+        Flaw::KeepOutdatedPages,
         Flaw::DropUnheardOf,
         Flaw::TrustOldShares,
         Flaw::KeepIdleGuests,

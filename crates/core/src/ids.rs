@@ -135,6 +135,13 @@ pub struct PackId {
 }
 
 impl PackId {
+    /// The least id.
+    pub const FIRST: PackId =
+        PackId { batch: BatchId { session: SessionId(0), sequence: 0 }, number: 0 };
+    /// An id beyond that of any pack, to end the last range of ids with.
+    pub const END: PackId =
+        PackId { batch: BatchId { session: SessionId(u64::MAX), sequence: 0 }, number: 0 };
+
     /// A fixed encoding that sorts as the ids do.
     pub fn to_bytes(self) -> [u8; 20] {
         let mut bytes = [0; 20];

@@ -51,5 +51,6 @@ pub mod rows;
 pub mod seal;
 pub mod session;
 pub mod set;
+mod shortfall;
 pub mod snapshot;
 pub mod strain;

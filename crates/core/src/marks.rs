@@ -37,12 +37,19 @@ pub struct Gap {
 }
 
 impl Marks {
-    /// Sums up the packs of which a server holds less than the floor, given in order, in a few
-    /// gaps that claim no more than is true. Cutting at wide spaces lets new packs be pruned while
-    /// an old backlog waits; cutting by count lets the backlog be pruned as it is worked through.
+    /// Sums up the packs of which a server holds less than the floor, given one by one and in order.
     pub fn summarize(through: Serial, short: &[(Serial, Option<Level>)]) -> Marks {
-        assert!(short.is_sorted_by(|a, b| a.0 < b.0), "short packs are given in order");
-        let space_before = |at: usize| short[at].0 - short[at - 1].0;
+        let gap = |&(serial, level): &(Serial, _)| Gap { serials: serial..=serial, level };
+        Marks::around(through, &short.iter().map(gap).collect::<Vec<_>>())
+    }
+
+    /// Joins gaps, given in order, into a few that claim no more than is true. Cutting at wide
+    /// spaces lets new packs be pruned while an old backlog waits; cutting by count lets the backlog
+    /// be pruned as it is worked through.
+    pub(crate) fn around(through: Serial, short: &[Gap]) -> Marks {
+        let is_before = |a: &Gap, b: &Gap| a.serials.end() < b.serials.start();
+        assert!(short.is_sorted_by(is_before), "gaps are given in order");
+        let space_before = |at: usize| short[at].serials.start() - short[at - 1].serials.end();
         let mut cuts: Vec<usize> = (1..short.len()).filter(|&at| space_before(at) > 1).collect();
         cuts.sort_by_key(|&at| std::cmp::Reverse(space_before(at)));
         cuts.truncate(CUTS);
@@ -50,8 +57,8 @@ impl Marks {
         cuts.sort_unstable();
         cuts.dedup();
         let gaps = cuts.windows(2).map(|cut| &short[cut[0]..cut[1]]).map(|run| Gap {
-            serials: run[0].0..=run[run.len() - 1].0,
-            level: run.iter().map(|&(_, held)| held).min().flatten(),
+            serials: *run[0].serials.start()..=*run[run.len() - 1].serials.end(),
+            level: run.iter().map(|gap| gap.level).min().flatten(),
         });
         let marks = Marks { through, gaps: gaps.collect() };
         assert!(marks.gaps.len() <= 2 * CUTS, "marks stay small however many packs are short");
@@ -145,7 +152,9 @@ impl Covers {
 }
 
 /// Cuts the serials from 1 on into runs that end at these edges.
-fn runs(edges: impl Iterator<Item = Serial>) -> impl Iterator<Item = RangeInclusive<Serial>> {
+pub(crate) fn runs(
+    edges: impl Iterator<Item = Serial>,
+) -> impl Iterator<Item = RangeInclusive<Serial>> {
     let mut edges: Vec<Serial> = edges.chain([0]).collect();
     edges.sort_unstable();
     edges.dedup();

@@ -1,5 +1,6 @@
 //! Reading the replicated state as it was after one entry.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use shardwright_api::{Line, LogRequest, Name, Op, Position, Refusal};
@@ -7,6 +8,7 @@ use shardwright_api::{Line, LogRequest, Name, Op, Position, Refusal};
 use crate::head::Head;
 use crate::ids::{PackId, SetId};
 use crate::index::{IndexError, Result, Row, View};
+use crate::ledger::Page;
 use crate::rows::{self, ByPosition, Pack, Value};
 
 /// An answer or a refusal, unless the index itself fails.
@@ -82,24 +84,19 @@ impl State {
 
     /// One set's part of the pack table.
     pub fn packs(&self, set: SetId) -> Result<Vec<(PackId, Pack)>> {
-        self.packs_after(set, None, usize::MAX)
+        Ok(self.pack_page(set, PackId::FIRST..PackId::END, usize::MAX)?.rows)
     }
 
-    /// One page of it. There may be millions of packs.
-    pub fn packs_after(
-        &self,
-        set: SetId,
-        after: Option<PackId>,
-        limit: usize,
-    ) -> Result<Vec<(PackId, Pack)>> {
-        let first = rows::packs_of(set);
-        let from = after.map_or(first.clone(), |after| [rows::pack(set, after), vec![0]].concat());
+    /// The first `limit` of its rows in a range of ids. There may be millions of packs.
+    pub fn pack_page(&self, set: SetId, mut ids: Range<PackId>, limit: usize) -> Result<Page> {
         let decode = |(key, row): Row| Ok((rows::pack_in(&key)?, rows::decode(&row)?));
-        self.view
-            .scan(&from, &rows::after_all(&first))
-            .take(limit)
-            .map(|row| decode(row?))
-            .collect()
+        let scan = self.view.scan(&rows::pack(set, ids.start), &rows::pack(set, ids.end));
+        let mut found = scan.map(|row| decode(row?));
+        let rows = found.by_ref().take(limit).collect::<Result<_>>()?;
+        if let Some((next, _)) = found.next().transpose()? {
+            ids.end = next;
+        }
+        Ok(Page { ids, rows })
     }
 
     /// Every row, ending with the head's. It is for comparing small states.

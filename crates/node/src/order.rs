@@ -10,7 +10,7 @@ use shardwright_api::{BucketConfig, Result};
 use shardwright_core::catalog::Catalog;
 use shardwright_core::effect::Effect;
 use shardwright_core::ids::{Incarnation, PackId, ServerId, SetId};
-use shardwright_core::ledger::Contradiction;
+use shardwright_core::ledger::{Contradiction, Page};
 use shardwright_core::question::Question;
 use shardwright_core::record::Record;
 use shardwright_core::rows::Pack;
@@ -28,11 +28,14 @@ const BULK_BYTES: usize = 128 << 10;
 /// Rows of one set's pack table that have changed. `None` means that the pack is dead.
 pub(crate) type Changes = Vec<(PackId, Option<Pack>)>;
 
-/// Whoever follows the set's pack table. It is told of each state before anyone can read that state.
+/// Whoever follows the set's pack table. While that is being loaded, it lags the state that others read.
 pub(crate) trait Follower: Send + Sync {
+    /// Moves on to a later state, of whose table it has every row once it has these changes.
     fn follow(&self, excerpt: Excerpt, changes: Changes) -> Result<(), Contradiction>;
-    /// Jumps to a later state, given its whole table, sorted. This may take a while.
-    fn reload(&self, excerpt: Excerpt, table: Vec<(PackId, Pack)>) -> Result<(), Contradiction>;
+    /// Takes in some rows of a later state, without moving on to it.
+    fn absorb(&self, later: &Excerpt, changes: &Changes) -> Result<(), Contradiction>;
+    /// Likewise for a part of a page, which begins at `from`. Returns the id at which to go on.
+    fn load(&self, later: &Excerpt, page: &Page, from: PackId) -> Result<PackId, Contradiction>;
 }
 
 #[derive(Clone)]

@@ -39,23 +39,20 @@ impl Server {
     pub(crate) async fn start(context: &Arc<Context>, loaded: Loaded) -> Result<Arc<Server>, Stop> {
         let Loaded { contents, moves, term, attendance } = loaded;
         let Contents { incarnation, durable, shares } = contents;
-        let (order, holder) = match durable {
+        let holder = Holder::new(context, incarnation, shares);
+        let order = match durable {
             Some(mut durable) => {
                 durable.enter_term(term);
-                let (excerpt, table) = durable.packs();
-                let holder = Holder::open(context, incarnation, shares, excerpt, table).await?;
                 let voter = Voter::start(context, incarnation, durable, attendance, holder.clone());
                 context.host.spawn(chores::tidy(context.clone(), voter.clone()));
                 context.host.spawn(chores::hold_history(context.clone(), voter.clone()));
                 context.host.spawn(expirer::run(context.clone(), voter.clone()));
-                (Order::Voter(voter), holder)
+                Order::Voter(voter)
             }
             None => {
-                let (subscriber, table) = Subscriber::load(context).await?;
-                let (excerpt, table) = (subscriber.excerpt(), table.into_iter().map(Ok));
-                let holder = Holder::open(context, incarnation, shares, excerpt, table).await?;
-                subscriber.start(incarnation, holder.clone());
-                (Order::Subscriber(subscriber), holder)
+                let (subscriber, feed) = Subscriber::connect(context, holder.clone()).await?;
+                subscriber.start(incarnation, feed);
+                Order::Subscriber(subscriber)
             }
         };
         holder.start(&order);

@@ -80,7 +80,7 @@ pub struct Settings {
     /// How long an unused connection to a server of another set is kept open.
     pub foreign_idle_ms: u64,
     /// How many changes to each other set's pack table a voter remembers. A server that has missed
-    /// more loads the table afresh, in pages of as many rows.
+    /// more loads the parts of the table that have changed, in pages of as many rows.
     pub feed_rows: u64,
 
     /// If this is false when the cluster's second set enlists, the first is drained from then on.
@@ -105,6 +105,8 @@ pub struct Settings {
     pub scrub_round_days: u64,
     /// The bytes of packs that a server has decoded for it at once; a quarter while clients write.
     pub repair_window_bytes: u64,
+    /// How many packs a server looks at in one step of loading, pruning or sweeping its pack table.
+    pub upkeep_packs: u64,
 
     /// How long a pack must have lost no value before it is compacted.
     pub compaction_calm_ms: u64,
@@ -196,6 +198,7 @@ impl Default for Settings {
             scrub_bytes_per_s: 4 * MIB,
             scrub_round_days: 28,
             repair_window_bytes: 32 * MIB,
+            upkeep_packs: 2048,
             compaction_calm_ms: 5000,
             compaction_slack_bytes: MIB / 4,
             merge_after_ms: 3_600_000,
@@ -247,6 +250,7 @@ impl Settings {
             ("directory_segments", self.directory_segments, 1, 16_384),
             ("scrub_round_days", self.scrub_round_days, 1, 3650),
             ("repair_window_bytes", self.repair_window_bytes, 1, 1024 * MIB),
+            ("upkeep_packs", self.upkeep_packs, 1, 1 << 18),
             ("compaction_calm_ms", self.compaction_calm_ms, 0, 3_600_000),
             ("volume_bytes", self.volume_bytes, 64, 64 * MIB),
             ("volume_share_bytes", self.volume_share_bytes, 64, 8 * MIB),

@@ -214,6 +214,7 @@ fn settings(dice: &mut Dice) -> Settings {
         lending_bytes: dice.pick(&[0, 0, 100, u64::MAX]),
         expiry_run_keys: dice.pick(&[1, 1, 3, 1024]),
         lookahead_from_bytes: dice.pick(&[0, 0, u64::MAX]),
+        upkeep_packs: dice.pick(&[2, 5, 2048]),
         ballast_bytes: 4000,
         ..Settings::default()
     }

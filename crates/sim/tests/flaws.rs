@@ -122,6 +122,16 @@ fn a_feed_with_gaps_is_caught() {
 }
 
 #[test]
+fn following_a_state_with_a_part_of_its_table_is_caught() {
+    is_caught(Flaw::FollowPartOfTable, "not durable");
+}
+
+#[test]
+fn keeping_pages_that_missed_changes_is_caught() {
+    is_caught_among(2, Flaw::KeepOutdatedPages, "not durable");
+}
+
+#[test]
 fn dropping_the_pack_of_a_session_not_yet_heard_of_is_caught() {
     is_caught_among(2, Flaw::DropUnheardOf, "not durable");
 }

@@ -8,6 +8,7 @@ mod disks;
 mod namespace;
 mod orphans;
 mod outages;
+mod pack_table;
 mod placement;
 mod relays;
 mod resizing;

@@ -16,7 +16,7 @@ use crate::story::{Story, delete, put};
 
 /// The level held of the one pack that these stories have.
 #[derive(Clone)]
-struct Held(Rc<Cell<Option<Level>>>);
+struct Held(Rc<Cell<Option<Level>>>, PackId);
 
 impl Shelf for Held {
     fn highest_set_aside(&self, _pack: PackId) -> Option<Level> {
@@ -25,6 +25,10 @@ impl Shelf for Held {
 
     fn level(&self, _: PackId) -> Option<Level> {
         self.0.get()
+    }
+
+    fn packs_from(&self, _: PackId, _: usize) -> Vec<PackId> {
+        self.0.get().map(|_| self.1).into_iter().collect()
     }
 
     fn keep(&self, _: PackId, level: Option<Level>) {
@@ -43,9 +47,9 @@ impl Holder {
     /// A pack has been covered at level 2 and not yet ordered.
     fn holding(level: Option<Level>) -> Holder {
         let mut story = Story::new();
-        let (batch, held) = (story.batch(2, [put("k")]), Held(Rc::new(Cell::new(level))));
-        let packs = level.map(|_| PackId { batch: batch.id, number: 0 }).into_iter().collect();
-        let ledger = Ledger::new(held.clone(), packs, story.excerpt(), Vec::new()).unwrap();
+        let batch = story.batch(2, [put("k")]);
+        let held = Held(Rc::new(Cell::new(level)), PackId { batch: batch.id, number: 0 });
+        let ledger = Ledger::new(held.clone(), story.excerpt().shape, 100);
         Holder { story, batch, held, ledger }
     }
 
@@ -54,7 +58,7 @@ impl Holder {
         self.story.apply(record);
         let changes = self.story.changes.iter().map(|(&(_, id), &pack)| (id, pack));
         self.ledger.follow(self.story.excerpt(), changes).unwrap();
-        self.ledger.drop_unclaimed(Duration::ZERO, Duration::ZERO);
+        self.ledger.tend(Duration::ZERO, Duration::ZERO);
         self.held.0.get()
     }
 
@@ -104,7 +108,7 @@ fn the_pack_that_the_fewest_hold_is_repaired_first() {
         ));
     }
     // The first has floor 2 on servers 2 to 4, and the second floor 1 on servers 1 to 4.
-    let wants = holder.ledger.most_urgent(2, &[true, false, true, true, true], |_| true, 9);
+    let wants = holder.ledger.most_urgent(2, &[true, false, true, true, true], 2, 9);
     assert_eq!(wants.iter().map(|want| want.pack.serial).collect::<Vec<_>>(), [2, 1]);
 }
 
@@ -120,12 +124,12 @@ fn a_returning_server_fetches_only_what_will_be_kept_and_recovers_when_that_is_t
     let mut holder = Holder::holding(None);
     holder.commit();
     holder.ledger.caught_up();
-    let want = holder.ledger.wants(0).next().unwrap();
+    let want = holder.ledger.most_urgent(0, &[true; 5], 1, 9)[0];
     assert_eq!(want.level, 0);
 
     holder.held.0.set(Some(0));
     holder.ledger.review(want.id);
-    assert!(holder.ledger.wants(0).next().is_none() && holder.ledger.is_recovering());
+    assert!(holder.ledger.backlog(0).next().is_none() && holder.ledger.is_recovering());
     holder.apply(Record::Marks(ServerId(0), Incarnation::FIRST, holder.ledger.marks()));
     (1..5).for_each(|server| assert_eq!(holder.vouch(server), Some(0)));
     assert!(!holder.ledger.is_recovering() && holder.ledger.is_balanced());
@@ -150,7 +154,7 @@ fn a_state_that_cannot_follow_the_last_is_refused_and_frees_nothing() {
         (&present, (other, Some(Pack { serial: 2, ..pack }))),
     ] {
         assert!(holder.ledger.follow(excerpt.clone(), [change].into_iter()).is_err(), "{change:?}");
-        holder.ledger.drop_unclaimed(Duration::ZERO, Duration::ZERO);
+        holder.ledger.tend(Duration::ZERO, Duration::ZERO);
         assert_eq!(holder.held.0.get(), Some(1));
     }
 }

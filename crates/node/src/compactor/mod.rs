@@ -45,7 +45,7 @@ struct Compactor {
 
 pub(crate) async fn run(server: Arc<Server>) {
     let host = server.context.host.clone();
-    server.order.current().await;
+    server.holder.await_table(server.order.current().await.applied).await;
     let mut compactor =
         Compactor { server, search: Search::default(), drain_from: 0, short_since: None };
     let has_more = |outcome: Result<bool>| {

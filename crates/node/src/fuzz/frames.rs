@@ -25,7 +25,7 @@ use tokio::sync::mpsc;
 
 use super::{assert_no_wild_allocation, mutate, scaled};
 use crate::message::{Body, Envelope, Notice, Purpose, Request, SnapshotRequest};
-use crate::relay::{Errand, Follow, Loaded};
+use crate::relay::{Errand, Follow, Stale};
 use crate::write::Loans;
 use crate::{LsmDir, Node, Seat, Settings, Surroundings, format};
 
@@ -195,7 +195,7 @@ fn rare_requests(body: &Body) -> impl Iterator<Item = Body> + use<> {
                 since: 1,
                 followed: Lineage::default(),
                 is_urgent: true,
-                loaded: Loaded::Through(*id),
+                stale: Some(Stale { from: *id, as_of: 1, again: Some(1) }),
             })),
             Request::Extent { extent: pack.extent(Default::default(), *id), start: 0, end: len },
             Request::Rebuild { id: *id, pack, first_layer: 0, level: 1 },

@@ -15,16 +15,14 @@ use parking_lot::Mutex;
 use shardwright_api::{NodeState, NodeStatus};
 use shardwright_code::Level;
 use shardwright_core::ids::{Incarnation, PackId, ServerId};
-use shardwright_core::index;
-use shardwright_core::ledger::{Contradiction, Ledger, Shelf};
-use shardwright_core::rows::Pack;
+use shardwright_core::ledger::{Backlog, Contradiction, Ledger, Page, Shelf};
 use shardwright_core::set::Excerpt;
 use shardwright_host::{Host, Moment};
 use shardwright_store::ShareStore;
 use tokio::sync::Semaphore;
 
 use self::intake::Intake;
-use crate::context::{Context, Stop};
+use crate::context::Context;
 use crate::message::{Purpose, Reply, Report};
 use crate::order::{Changes, Follower, Order};
 use crate::peers::Responder;
@@ -35,6 +33,7 @@ const READS_IN_FLIGHT: usize = 4096;
 const READ_THREADS: usize = 32;
 
 const QUIET: Duration = Duration::from_secs(2);
+const LOADING_POLL: Duration = Duration::from_millis(20);
 
 pub(crate) struct Holder {
     context: Arc<Context>,
@@ -65,33 +64,30 @@ impl Shelf for Shares {
         self.0.highest_set_aside(pack)
     }
 
+    fn packs_from(&self, first: PackId, limit: usize) -> Vec<PackId> {
+        self.0.packs_from(first, limit)
+    }
+
     fn keep(&self, pack: PackId, level: Option<Level>) {
         self.0.keep(pack, level);
     }
 }
 
 impl Holder {
-    pub(crate) async fn open(
+    /// It stores and serves shares at once. Its ledger is empty until it is told of the pack table.
+    pub(crate) fn new(
         context: &Arc<Context>,
         incarnation: Incarnation,
         shares: ShareStore,
-        excerpt: Excerpt,
-        table: impl Iterator<Item = index::Result<(PackId, Pack)>> + Send + 'static,
-    ) -> Result<Arc<Holder>, Stop> {
-        let shares = Arc::new(shares);
-        let shelf = Shares(shares.clone());
-        let ledger = context.host.blocking(move || {
-            let held = [shelf.0.packs(), shelf.0.packs_set_aside()].concat();
-            let mut failure = None;
-            let table = table.map_while(|row| row.map_err(|error| failure = Some(error)).ok());
-            let ledger = Ledger::new(shelf, held, excerpt, table);
-            failure.map_or(Ok(ledger), Err)
-        });
-        Ok(Arc::new(Holder {
+    ) -> Arc<Holder> {
+        let (shares, step_packs) = (Arc::new(shares), context.settings.upkeep_packs as usize);
+        let mut ledger = Ledger::new(Shares(shares.clone()), context.seat.shape, step_packs);
+        shares.packs_set_aside().into_iter().for_each(|pack| ledger.review(pack));
+        Arc::new(Holder {
             context: context.clone(),
             incarnation,
             shares,
-            ledger: Mutex::new(ledger.await??),
+            ledger: Mutex::new(ledger),
             intake: Intake::new(context),
             reads: Arc::new(Semaphore::new(READS_IN_FLIGHT)),
             read_threads: Arc::new(Semaphore::new(READ_THREADS)),
@@ -101,12 +97,13 @@ impl Holder {
             compaction: Mutex::default(),
             repaired_bytes: AtomicU64::new(0),
             damaged_shares: AtomicU64::new(0),
-        }))
+        })
     }
 
     pub(crate) fn start(self: &Arc<Self>, order: &Order) {
         let context = &self.context;
         context.spawn_vital(intake::run(self.clone()));
+        context.host.spawn(upkeep::tend(self.clone()));
         context.spawn_vital(upkeep::reclaim(self.clone()));
         context.spawn_vital(upkeep::scrub(self.clone()));
         context.spawn_vital(upkeep::recheck(self.clone()));
@@ -114,12 +111,19 @@ impl Holder {
         context.host.spawn(async move {
             // An old checkpoint lists packs that have since died and floors that have since
             // fallen. Repairing by it would be safe, but wasted.
-            order.current().await;
+            holder.await_table(order.current().await.applied).await;
             holder.ledger.lock().caught_up();
             holder.caught_up.store(true, Ordering::Relaxed);
             holder.host().spawn(repair::run(holder.clone()));
             upkeep::announce(holder, order).await;
         });
+    }
+
+    /// Waits until the ledger has the whole pack table of this Raft index, or of a later one.
+    pub(crate) async fn await_table(&self, applied: u64) {
+        while self.ledger.lock().excerpt().applied < applied {
+            self.host().sleep(LOADING_POLL).await;
+        }
     }
 
     pub(crate) fn serve_fragment(&self, pack: PackId, range: Range<usize>, responder: Responder) {
@@ -178,9 +182,11 @@ impl Holder {
             unreadable_files: usage.unreadable_files,
             ..NodeStatus::default()
         };
-        for want in ledger.wants(absent) {
-            status.repair_packs += 1;
-            status.repair_bytes += repair::bytes_wanted(&self.context.code, &want);
+        for Backlog { held, level, packs, pack_bytes } in ledger.backlog(absent) {
+            let mean_len = (pack_bytes / packs) as u32;
+            status.repair_packs += packs;
+            status.repair_bytes +=
+                packs * repair::bytes_wanted(&self.context.code, mean_len, held, level);
         }
         status.repair_seconds = self.pace.lock().seconds_left(
             self.host().now(),
@@ -218,12 +224,22 @@ impl Holder {
 
 impl Follower for Holder {
     fn follow(&self, excerpt: Excerpt, changes: Changes) -> Result<(), Contradiction> {
-        self.ledger.lock().follow(excerpt, changes.iter().copied())?;
-        self.note_shrunk(&changes);
+        self.absorb(&excerpt, &changes)?;
+        self.ledger.lock().follow(excerpt, std::iter::empty())
+    }
+
+    fn absorb(&self, later: &Excerpt, changes: &Changes) -> Result<(), Contradiction> {
+        for step in changes.chunks(self.context.settings.upkeep_packs as usize) {
+            self.ledger.lock().absorb(later, step.iter().copied())?;
+        }
+        self.note_shrunk(changes);
         Ok(())
     }
 
-    fn reload(&self, excerpt: Excerpt, table: Vec<(PackId, Pack)>) -> Result<(), Contradiction> {
-        self.ledger.lock().reload(excerpt, table)
+    fn load(&self, later: &Excerpt, page: &Page, from: PackId) -> Result<PackId, Contradiction> {
+        let next = self.ledger.lock().load(later, page, from)?;
+        let rows_before = |end| page.rows.partition_point(|&(id, _)| id < end) as u64;
+        self.context.counters.loaded_packs.inc_by(rows_before(next) - rows_before(from));
+        Ok(next)
     }
 }

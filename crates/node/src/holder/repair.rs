@@ -3,15 +3,14 @@
 //! Rebuilding a share reads K times what it yields, which would swamp one link. So the server asks
 //! its peers in turn to do the decoding, and receives only finished shares.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use shardwright_code::Code;
-use shardwright_core::ids::{PackId, Serial};
+use shardwright_code::{Code, Level};
+use shardwright_core::ids::Serial;
 use shardwright_core::ledger::Want;
 use shardwright_host::{Lane, Moment};
 use shardwright_store::Delivery;
@@ -33,9 +32,9 @@ const PACK_OVERHEAD_BYTES: u64 = 32 << 10;
 /// While clients write, only this part of the window is used.
 const BUSY_DIVISOR: u64 = 4;
 
-pub(super) fn bytes_wanted(code: &Code, want: &Want) -> u64 {
-    let share = |level| code.share_len(want.pack.len as usize, level) as u64;
-    share(want.level) - want.held.map_or(0, share)
+pub(super) fn bytes_wanted(code: &Code, pack_len: u32, held: Option<Level>, level: Level) -> u64 {
+    let share = |level| code.share_len(pack_len as usize, level) as u64;
+    share(level) - held.map_or(0, share)
 }
 
 /// The recent rate of repair, for telling how long the rest will take.
@@ -64,15 +63,9 @@ impl Pace {
 
 pub(super) async fn run(holder: Arc<Holder>) {
     let (host, mut known) = (holder.host(), 0);
-    let mut failed = BTreeSet::new();
     loop {
         let (started, newest) = (host.now(), holder.last_serial());
-        let wants = holder.most_urgent(known, &failed);
-        if wants.len() < ROUND_PACKS {
-            // There is room to try those again that could not be rebuilt before.
-            failed.clear();
-        }
-        failed.extend(holder.repair_all(&wants).await);
+        holder.repair_all(&holder.most_urgent(known)).await;
         host.sleep(INTERVAL.saturating_sub(host.since(started))).await;
         known = newest;
     }
@@ -91,7 +84,7 @@ impl Holder {
             && !self.ledger.lock().is_recovering()
     }
 
-    fn most_urgent(&self, known: Serial, failed: &BTreeSet<PackId>) -> Vec<Want> {
+    fn most_urgent(&self, known: Serial) -> Vec<Want> {
         if !self.intake.room().admits(Purpose::Upkeep) || self.is_resting() {
             return Vec::new();
         }
@@ -102,16 +95,15 @@ impl Holder {
             .map(|server| self.context.peers.is_serving(server))
             .collect();
         let absent = self.absent();
-        let due = |want: &Want| want.pack.serial <= known && !failed.contains(&want.id);
-        self.ledger.lock().most_urgent(absent, &serving, due, ROUND_PACKS)
+        self.ledger.lock().most_urgent(absent, &serving, known, ROUND_PACKS)
     }
 
-    /// Repairs as many of these packs as a round has time for, and returns those that failed.
-    async fn repair_all(&self, wants: &[Want]) -> Vec<PackId> {
+    /// Repairs as many of these packs as a round has time for.
+    async fn repair_all(&self, wants: &[Want]) {
         let (host, window) = (self.host(), self.context.settings.repair_window_bytes);
         let weight = |want: &Want| u64::from(want.pack.len) + PACK_OVERHEAD_BYTES;
         let (started, mut wants) = (host.now(), wants.iter());
-        let (mut repairs, mut in_flight, mut failed) = (FuturesUnordered::new(), 0, Vec::new());
+        let (mut repairs, mut in_flight) = (FuturesUnordered::new(), 0);
         loop {
             let window = if self.is_quiet() { window } else { window.div_ceil(BUSY_DIVISOR) };
             while in_flight < window
@@ -121,14 +113,16 @@ impl Holder {
                 in_flight += weight(want);
                 repairs.push(self.repair(*want).map(move |done| (want, done)));
             }
-            let Some((want, done)) = repairs.next().await else { return failed };
+            let Some((want, done)) = repairs.next().await else { return };
             in_flight -= weight(want);
-            failed.extend(done.is_none().then_some(want.id));
+            if done.is_none() {
+                self.ledger.lock().postpone(want);
+            }
         }
     }
 
     async fn repair(&self, want: Want) -> Option<()> {
-        let (context, Want { id, pack, held, level }) = (&self.context, want);
+        let (context, Want { id, pack, held, level, .. }) = (&self.context, want);
         assert!(held < Some(level) && level <= pack.level, "a repair adds layers, up to the floor");
         if !self.ledger.lock().is_short(id) {
             return Some(());
@@ -150,7 +144,8 @@ impl Holder {
         let delivery = Delivery { pack: id, first_layer, layers };
         self.take_in(delivery, Purpose::Upkeep, |reply| drop(done.send(reply)));
         let Ok(Reply::Store(now)) = stored.await else { return None };
-        self.repaired_bytes.fetch_add(bytes_wanted(&context.code, &want), Ordering::Relaxed);
+        let bytes = bytes_wanted(&context.code, pack.len, held, level);
+        self.repaired_bytes.fetch_add(bytes, Ordering::Relaxed);
         (now > held).then_some(())
     }
 }

@@ -18,6 +18,9 @@ use crate::message::Room;
 use crate::order::Order;
 
 const PINGS_PER_ANNOUNCEMENT: u32 = 2;
+const TEND_INTERVAL: Duration = Duration::from_millis(250);
+/// Between the steps of a long task, so that the ledger is free for others most of the time.
+const STEP_PAUSE: Duration = Duration::from_millis(1);
 const RECLAIM_INTERVAL: Duration = Duration::from_millis(250);
 /// Under load the store hurries only once a quarter is waste. Beyond this part, which is what the
 /// promise on disk leaves for it, it is made to empty a segment now and then.
@@ -39,9 +42,9 @@ impl Holder {
         (me.incarnation != self.incarnation || me.marks != marks).then_some(marks)
     }
 
-    /// Tells the ledger of damage, has it drop what is dead, and notes whether the log has grown
-    /// beyond the position and serial that were last `written`.
-    fn tend_ledger(&self, written: &mut (Position, Serial)) {
+    /// Tells the ledger of damage, has it prune and drop what is dead, and notes whether the log has
+    /// grown beyond the position and serial that were last `written`. Says whether more is to be done.
+    fn tend_ledger(&self, written: &mut (Position, Serial)) -> bool {
         let (damaged, mut ledger) = (self.shares.take_damaged(), self.ledger.lock());
         for pack in damaged {
             tracing::debug!(%pack, "a share is damaged, and will be repaired");
@@ -51,11 +54,22 @@ impl Holder {
         if self.caught_up.load(Ordering::Relaxed) && !ledger.is_recovering() {
             self.shares.release_damaged();
         }
-        ledger.drop_unclaimed(self.host().now(), GRACE);
         let latest = (ledger.excerpt().position, ledger.excerpt().set.last_serial);
         if std::mem::replace(written, latest) != latest {
             *self.last_write.lock() = self.host().now();
         }
+        ledger.tend(self.host().now(), GRACE)
+    }
+}
+
+pub(super) async fn tend(holder: Arc<Holder>) {
+    let (host, mut written) = (holder.host(), (0, 0));
+    loop {
+        while holder.tend_ledger(&mut written) {
+            tracing::debug!("the ledger's upkeep takes a further step");
+            host.sleep(STEP_PAUSE).await;
+        }
+        host.tick(TEND_INTERVAL).await;
     }
 }
 
@@ -75,9 +89,8 @@ pub(super) async fn reclaim(holder: Arc<Holder>) -> Result<(), Stop> {
     let host = holder.host();
     let segment_bytes = holder.context.settings.segment_bytes;
     let steady_pause = Duration::from_millis(segment_bytes * 1000 / STEADY_BYTES_PER_S);
-    let (mut written, mut last_steady) = ((0, 0), host.now());
+    let mut last_steady = host.now();
     loop {
-        holder.tend_ledger(&mut written);
         let usage = holder.shares.usage();
         let is_steady_due = host.since(last_steady) >= steady_pause
             && usage.waste_bytes > usage.held_bytes / STEADY_WASTE_DIVISOR + 4 * segment_bytes;

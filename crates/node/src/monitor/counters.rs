@@ -36,6 +36,7 @@ pub(crate) struct Counters {
     pub(crate) early_lookups: IntCounter,
     pub(crate) expiry_reads: IntCounter,
     pub(crate) relay_changes: IntCounter,
+    pub(crate) loaded_packs: IntCounter,
 }
 
 impl Counters {
@@ -121,6 +122,10 @@ impl Counters {
             ),
             relay_changes: all
                 .counter("relay_changes_total", "Times this subscriber turned to another relay."),
+            loaded_packs: all.counter(
+                "loaded_packs_total",
+                "Rows of the pack table that this server has loaded, after a start or an absence.",
+            ),
             all: all.0,
         }
     }

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use shardwright_core::catalog::Catalog;
 use shardwright_core::effect::Effect;
 use shardwright_core::ids::{PackId, ServerId, SetId};
+use shardwright_core::ledger::Page;
 use shardwright_core::question::AnyQuestion;
 use shardwright_core::record::Record;
 use shardwright_core::recovery::lineage::Lineage;
@@ -20,7 +21,7 @@ use crate::order::Changes;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Errand {
     /// Would it make a good relay for a server that has followed up to this Raft index?
-    Probe { since: u64 },
+    Probe { since: u64, stale: Option<Stale> },
     /// Propose this until it has had its effect.
     Propose(Record),
     /// Answer these from a state that is current.
@@ -39,15 +40,26 @@ pub(crate) struct Follow {
     pub(crate) followed: Lineage,
     /// The answer must be from a state that is current.
     pub(crate) is_urgent: bool,
-    pub(crate) loaded: Loaded,
+    /// The part of its pack table that has not got as far as `since`.
+    pub(crate) stale: Option<Stale>,
 }
 
-/// How much of the pack table a subscriber has.
+/// How far a subscriber has got with a pass over the pack table, in the order of its ids.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Loaded {
-    Nothing,
-    Through(PackId),
-    All,
+pub(crate) struct Stale {
+    /// The pass goes on at this id.
+    pub(crate) from: PackId,
+    /// The rows from there on are right as of this Raft index. At 0 there were none.
+    pub(crate) as_of: u64,
+    /// If changes were missed during the pass, the earlier rows are right only as of this index, and
+    /// another pass follows.
+    pub(crate) again: Option<u64>,
+}
+
+impl Stale {
+    pub(crate) fn whole_table(as_of: u64) -> Stale {
+        Stale { from: PackId::FIRST, as_of, again: None }
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -64,7 +76,8 @@ pub(crate) enum Relayed {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Standing {
     pub(crate) leader: Option<ServerId>,
-    /// It leads, is strained or leaving, or has a full disk, so another would do better.
+    /// It leads, is strained or leaving, has a full disk, or would have to send the asker its whole
+    /// pack table. So another would do better.
     pub(crate) is_busy: bool,
     /// The room that a majority of the voters has.
     pub(crate) room: Room,
@@ -85,10 +98,10 @@ pub(crate) struct Update {
     /// Unless the asker has it.
     pub(crate) catalog: Option<Arc<Catalog>>,
     pub(crate) sizes: BTreeMap<SetId, Size>,
-    /// The changes since the asker's state are not known, so the table begins again.
-    pub(crate) is_afresh: bool,
-    /// Those changes, and then the table's next page.
+    /// The changes to the pack table since the asker's state, if they are known.
     pub(crate) changes: Changes,
-    /// How much of the table the asker has with these.
-    pub(crate) loaded: Loaded,
+    /// The next parts of the table that the asker needs.
+    pub(crate) pages: Vec<Page>,
+    /// What it lacks even with these.
+    pub(crate) stale: Option<Stale>,
 }

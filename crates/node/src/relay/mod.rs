@@ -6,13 +6,14 @@
 mod backlist;
 mod message;
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use shardwright_api::Phase;
 use shardwright_core::flaws::Flaw;
-use shardwright_core::ids::{ServerId, SetId};
+use shardwright_core::ids::{PackId, ServerId, SetId};
 use shardwright_core::index;
 use shardwright_core::query::State;
 use shardwright_core::question::{AnyQuestion, Reach};
@@ -20,7 +21,7 @@ use shardwright_core::recovery::lineage::Relation;
 use tokio::sync::Semaphore;
 
 pub(crate) use self::backlist::Backlist;
-pub(crate) use self::message::{Errand, Follow, Loaded, News, Relayed, Standing, Update};
+pub(crate) use self::message::{Errand, Follow, News, Relayed, Stale, Standing, Update};
 use crate::admission::Budget;
 use crate::context::Context;
 use crate::divergence;
@@ -75,9 +76,9 @@ impl Relay {
     async fn perform(&self, asker: ServerId, errand: Errand) -> Option<Relayed> {
         let set = asker.set(self.context.seat.shape);
         Some(match errand {
-            Errand::Probe { since } => {
+            Errand::Probe { since, stale } => {
                 self.catch_up(since).await?;
-                Relayed::Probe(self.standing())
+                Relayed::Probe(self.standing(stale))
             }
             Errand::Propose(record) => {
                 let bytes = postcard::experimental::serialized_size(&record).ok()?;
@@ -87,7 +88,8 @@ impl Relay {
             Errand::Ask(questions) => Relayed::Ask(self.answer(questions).await?),
             Errand::Follow(follow) => {
                 let news = self.news(asker, follow).await?;
-                Relayed::Follow(self.standing(), news)
+                let stale = if let News::Update(update) = &news { update.stale } else { None };
+                Relayed::Follow(self.standing(stale), news)
             }
             Errand::IsRemoved => {
                 Relayed::IsRemoved(self.voter.state().head.catalog.is(set, Phase::Removed))
@@ -95,8 +97,12 @@ impl Relay {
         })
     }
 
-    fn standing(&self) -> Standing {
+    fn standing(&self, stale: Option<Stale>) -> Standing {
+        // It may have restarted while the asker was away. Most of the other voters have not.
+        let has_forgotten =
+            |Stale { as_of, .. }| as_of > 0 && !self.voter.backlist.lock().knows_ranges(as_of);
         let is_busy = self.voter.is_leader()
+            || stale.is_some_and(has_forgotten)
             || !self.context.peers.is_fit(self.context.seat.me)
             || self.context.peers.is_lagging(self.context.seat.me)
             || self.voter.own_room() == Room::None && self.voter.room() != Room::None;
@@ -149,38 +155,70 @@ impl Relay {
             let is_removed = state.head.catalog.is(set, Phase::Removed);
             return Some(if is_removed { News::Removed } else { News::Unknown });
         };
-        if (follow.since, follow.loaded) == (excerpt.applied, Loaded::All) {
+        if follow.since == excerpt.applied && follow.stale.is_none() {
             return Some(News::None);
         }
-        let changes = (follow.loaded != Loaded::Nothing)
-            .then(|| voter.backlist.lock().between(set, follow.since, excerpt.applied))
-            .flatten();
-        let is_afresh = changes.is_none();
+        let changes = voter.backlist.lock().between(set, follow.since, excerpt.applied);
         let mut update = Update {
-            catalog: (is_afresh || excerpt.catalog.changed_at > follow.since)
-                .then(|| excerpt.catalog.clone()),
+            catalog: (excerpt.catalog.changed_at > follow.since).then(|| excerpt.catalog.clone()),
             excerpt,
             sizes: state.head.sizes(),
-            is_afresh,
+            stale: if changes.is_some() { follow.stale } else { Some(after_gap(&follow)) },
             changes: changes.unwrap_or_default(),
-            loaded: if is_afresh { Loaded::Nothing } else { follow.loaded },
+            pages: Vec::new(),
         };
-        if update.loaded != Loaded::All {
+        if let Some(Stale { from, as_of, .. }) = update.stale {
+            if from >= PackId::END {
+                return None;
+            }
+            let changed = voter.backlist.lock().changed(set, as_of, from);
+            if changed.0.first().is_none_or(|ids| ids.end < PackId::END) {
+                tracing::debug!("sent only the parts of the pack table that have changed");
+            }
             let rows = self.context.settings.feed_rows as usize;
-            let add = move || add_page(&mut update, &state, set, rows).map(|()| update);
+            let add = move || add_pages(&mut update, &state, set, changed, rows).map(|()| update);
             update = voter.read(add).await.ok()?;
         }
         Some(News::Update(Box::new(update)))
     }
 }
 
-/// Each page is from a later state than the last, and the changes in between come with it. So a
+/// What a subscriber lacks if the latest changes cannot be told. A pass that is under way is not
+/// begun again, or a long one might never end. The next one has only what changed meanwhile.
+fn after_gap(&Follow { since, stale, .. }: &Follow) -> Stale {
+    match stale {
+        None => Stale::whole_table(since),
+        Some(stale) if stale.from == PackId::FIRST || Flaw::KeepOutdatedPages.is_planted() => stale,
+        Some(stale) => {
+            tracing::debug!("a subscriber missed changes while it loaded the pack table");
+            Stale { again: stale.again.or(Some(since)), ..stale }
+        }
+    }
+}
+
+/// Each reply is from a later state than the last, and the changes in between come with it. So a
 /// table of any size is loaded while it changes, and nothing is held still for it.
-fn add_page(update: &mut Update, state: &State, set: SetId, rows: usize) -> index::Result<()> {
-    let after = if let Loaded::Through(last) = update.loaded { Some(last) } else { None };
-    let page = state.packs_after(set, after, rows)?;
-    update.loaded = page.get(rows - 1).map_or(Loaded::All, |&(last, _)| Loaded::Through(last));
-    update.changes.extend(page.into_iter().map(|(id, pack)| (id, Some(pack))));
+fn add_pages(
+    update: &mut Update,
+    state: &State,
+    set: SetId,
+    (ranges, mut next): (Vec<Range<PackId>>, PackId),
+    mut rows: usize,
+) -> index::Result<()> {
+    for ids in ranges {
+        let page = state.pack_page(set, ids, rows)?;
+        let end = page.ids.end;
+        rows -= page.rows.len();
+        update.pages.push(page);
+        if rows == 0 {
+            next = end;
+            break;
+        }
+    }
+    update.stale = update.stale.and_then(|stale| match next {
+        PackId::END => stale.again.map(Stale::whole_table),
+        from => Some(Stale { from, ..stale }),
+    });
     Ok(())
 }
 

@@ -17,10 +17,9 @@ use parking_lot::Mutex;
 use shardwright_api::{Error, Refusal, Result};
 use shardwright_core::catalog::Catalog;
 use shardwright_core::effect::Effect;
-use shardwright_core::ids::{Incarnation, PackId, ServerId, SetId};
+use shardwright_core::ids::{Incarnation, ServerId, SetId};
 use shardwright_core::question::{AnyQuestion, Question, Reach};
 use shardwright_core::record::Record;
-use shardwright_core::rows::Pack;
 use shardwright_core::set::{Excerpt, Size};
 use shardwright_host::Lane;
 use tokio::sync::oneshot;
@@ -48,27 +47,28 @@ pub(crate) struct Subscriber {
 }
 
 impl Subscriber {
-    /// Loads the set's pack table from a voter, for as long as that takes. Nothing more is heard
-    /// until [`Subscriber::start`].
-    pub(crate) async fn load(
+    /// Waits for a voter's first answer, for as long as that takes. Nothing more is heard until
+    /// [`Subscriber::start`].
+    pub(crate) async fn connect(
         context: &Arc<Context>,
-    ) -> Result<(Arc<Subscriber>, Vec<(PackId, Pack)>), Stop> {
+        follower: Arc<dyn Follower>,
+    ) -> Result<(Arc<Subscriber>, Feed), Stop> {
         let uplink = Uplink::start(context);
-        let mut feed = Feed::new(context.clone(), uplink.clone(), None);
-        let (excerpt, table) = feed.load().await?;
+        let mut feed = Feed::new(context.clone(), uplink.clone(), follower);
+        let excerpt = feed.first_excerpt().await?;
         let subscriber = Subscriber {
             context: context.clone(),
             uplink,
             excerpt: Watch::new(excerpt),
-            sizes: Mutex::new(feed.sizes),
+            sizes: Mutex::new(feed.sizes.clone()),
             urgent: Waiting::default(),
             lookups: Waiting::default(),
         };
-        Ok((Arc::new(subscriber), table))
+        Ok((Arc::new(subscriber), feed))
     }
 
-    pub(crate) fn start(self: &Arc<Self>, incarnation: Incarnation, follower: Arc<dyn Follower>) {
-        self.context.spawn_vital(feed::run(self.clone(), incarnation, follower));
+    pub(crate) fn start(self: &Arc<Self>, incarnation: Incarnation, feed: Feed) {
+        self.context.spawn_vital(feed::run(self.clone(), incarnation, feed));
         self.context.host.spawn(lookups::run(self.clone()));
     }
 

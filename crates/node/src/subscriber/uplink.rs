@@ -18,7 +18,7 @@ use tokio::sync::Notify;
 
 use crate::context::Context;
 use crate::message::{Notice, Reply, Request, Room};
-use crate::relay::{Errand, Relayed, Standing};
+use crate::relay::{Errand, Relayed, Stale, Standing};
 use crate::watch::Watch;
 
 /// The least time that a quick errand may take before it is sent again.
@@ -57,6 +57,8 @@ struct Known {
     usual_wait: Duration,
     /// The Raft index that this server has followed up to.
     applied: u64,
+    /// The part of its pack table that is older than that.
+    stale: Option<Stale>,
     /// The voters' room, as a relay last gave it.
     room: Room,
 }
@@ -99,7 +101,9 @@ impl Uplink {
             (&self.context.host, self.relay.get(), self.context.host.now());
         let mut needs_leader = lane == Lane::Order;
         if let Errand::Follow(follow) = &errand {
-            self.known.lock().applied = follow.since.max(follow.followed.last_index());
+            let mut known = self.known.lock();
+            known.applied = follow.since.max(follow.followed.last_index());
+            known.stale = follow.stale;
             needs_leader = follow.is_urgent;
         }
         if needs_leader {
@@ -255,7 +259,8 @@ impl Uplink {
     /// The first of these voters to say that it would make a good relay, or else the best that answers.
     async fn probe(&self, voters: Vec<ServerId>, wait: Duration) -> Option<(Standing, ServerId)> {
         let probe = async |voter| {
-            let errand = Errand::Probe { since: self.known.lock().applied };
+            let Known { applied: since, stale, .. } = *self.known.lock();
+            let errand = Errand::Probe { since, stale };
             (voter, self.context.peers.call(voter, Lane::Order, Request::Relay(errand)).await)
         };
         let (mut replies, mut found) =

@@ -20,6 +20,7 @@ use shardwright_host::Moment;
 use tokio::sync::{mpsc, oneshot};
 
 use super::Voter;
+use super::briefing::Briefing;
 use super::driver::Event;
 use super::log::{ENTRY_OVERHEAD_BYTES, cost};
 use crate::context::Stop;
@@ -56,7 +57,7 @@ struct Applier {
     voter: Arc<Voter>,
     incarnation: Incarnation,
     machine: Machine,
-    follower: Arc<dyn Follower>,
+    briefing: Briefing,
     work: VecDeque<Apply>,
     /// What has been applied since the last checkpoint, and since when.
     dirty: Option<(u64, Moment)>,
@@ -79,7 +80,7 @@ pub(super) fn start(
         voter: voter.clone(),
         incarnation,
         machine,
-        follower,
+        briefing: Briefing::new(follower, voter.context.settings.upkeep_packs as usize),
         work: VecDeque::new(),
         dirty: None,
         sealed,
@@ -101,7 +102,8 @@ async fn run(
     loop {
         let mut work = Vec::new();
         let idle = if voter.is_cramped() { CRAMPED_INTERVAL } else { CHECKPOINT_INTERVAL };
-        if host.timeout(idle, queue.recv_many(&mut work, 64)).await == Some(0) {
+        let is_due = applier.briefing.is_loading() && queue.is_empty();
+        if !is_due && host.timeout(idle, queue.recv_many(&mut work, 64)).await == Some(0) {
             return Ok(());
         }
         applier.work.extend(work);
@@ -161,7 +163,7 @@ impl Applier {
         }
         backlist.retain(|set| state.head.sets.contains_key(&set));
         drop(backlist);
-        self.follower.follow(state.head.voters_excerpt(), ours)?;
+        self.briefing.tell(&state, ours)?;
         self.publish(state)?;
         self.checkpoint_if_due();
         Ok(lacks_room)
@@ -191,7 +193,7 @@ impl Applier {
         tracing::info!(index = state.head.applied, "installed a snapshot");
         self.dirty = Some((0, self.voter.context.host.now()));
         self.voter.backlist.lock().restart(state.head.applied);
-        self.follower.reload(state.head.voters_excerpt(), state.packs(SetId::FIRST)?)?;
+        self.briefing.restart();
         Ok(())
     }
 

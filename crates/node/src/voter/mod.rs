@@ -7,6 +7,7 @@
 
 mod applier;
 mod beat;
+mod briefing;
 mod catch_up;
 mod confirmation;
 mod driver;
@@ -35,7 +36,7 @@ use shardwright_api::{Error, Name, SnapshotProgress};
 use shardwright_core::catalog::Catalog;
 use shardwright_core::flaws::Flaw;
 use shardwright_core::head::Head;
-use shardwright_core::ids::{Incarnation, PackId, ServerId, SetId};
+use shardwright_core::ids::{Incarnation, ServerId};
 use shardwright_core::index::{self, Index, IndexError};
 use shardwright_core::machine::Machine;
 use shardwright_core::membership::{RaftId, raft_id};
@@ -44,9 +45,7 @@ use shardwright_core::question::{Question, Reach};
 use shardwright_core::record::Record;
 use shardwright_core::recovery::attendance::Attendance;
 use shardwright_core::recovery::lineage::Lineage;
-use shardwright_core::rows::Pack;
 use shardwright_core::rows::Value;
-use shardwright_core::set::Excerpt;
 use shardwright_store::archive::{self, ArchiveFile};
 use shardwright_store::{Ballot, Base, LogWrite, RaftLog, Recovered};
 use tokio::sync::mpsc;
@@ -72,9 +71,6 @@ const EVENT_QUEUE: usize = 16_384;
 /// A proposal is sent again after this long, in case it was lost, and then ever less often.
 const FIRST_RETRY: Duration = Duration::from_millis(500);
 const LAST_RETRY: Duration = Duration::from_secs(4);
-
-/// How many rows of the pack table are read at a time.
-const PAGE_ROWS: usize = 4096;
 
 /// A voter's part of the data directory.
 pub(crate) struct Durable {
@@ -144,23 +140,6 @@ impl Durable {
     /// Reads the whole index. Loading has read the Raft log already.
     pub(crate) fn verify(&self) -> Result<(), Stop> {
         Ok(self.index.scrub(u64::MAX)?)
-    }
-
-    /// The first set's excerpt, and its pack table, which is read as it is used.
-    pub(crate) fn packs(
-        &self,
-    ) -> (Excerpt, impl Iterator<Item = index::Result<(PackId, Pack)>> + use<>) {
-        let (state, mut after, mut page) = (self.state.clone(), None, Vec::new().into_iter());
-        let table = std::iter::from_fn(move || {
-            if page.len() == 0 {
-                match state.packs_after(SetId::FIRST, after, PAGE_ROWS) {
-                    Ok(rows) => page = rows.into_iter(),
-                    Err(error) => return Some(Err(error)),
-                }
-            }
-            page.next().inspect(|&(id, _)| after = Some(id)).map(Ok)
-        });
-        (self.state.head.voters_excerpt(), table)
     }
 }
 

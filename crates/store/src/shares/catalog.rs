@@ -91,6 +91,11 @@ impl Catalog {
         self.slots.range((start, Bound::Unbounded)).map(join)
     }
 
+    pub fn packs_from(&self, first: PackId) -> impl Iterator<Item = PackId> {
+        let extents = self.slots.range(key(first, 0)..).map(join);
+        extents.filter(|extent| extent.layer == 0).map(|extent| extent.pack)
+    }
+
     /// Holds a durable extent, unless the layers below it were forgotten while it was written.
     pub fn add(&mut self, extent: Extent) {
         if self.level(extent.pack) == extent.layer.checked_sub(1) {

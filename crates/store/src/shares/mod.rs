@@ -208,6 +208,11 @@ impl ShareStore {
         self.sweep(|extent| (extent.layer == 0).then_some(extent.pack))
     }
 
+    /// The first `limit` of them, from this id on. In memory.
+    pub fn packs_from(&self, first: PackId, limit: usize) -> Vec<PackId> {
+        self.catalog.lock().packs_from(first).take(limit).collect()
+    }
+
     /// The packs of which anything is set aside, sorted. In memory.
     pub fn packs_set_aside(&self) -> Vec<PackId> {
         let catalog = self.catalog.lock();
