@@ -14,6 +14,8 @@ use crate::ids::Serial;
 
 /// Marks are cut at this many of the widest spaces between short packs, and as often by count.
 const CUTS: usize = 8;
+/// Covers that have this many steps get no new step down: see [`Covers::lower`].
+const CROWDED_STEPS: usize = 256;
 
 /// "Of every live pack up to `through` I durably hold the floor, except in these gaps."
 ///
@@ -98,6 +100,10 @@ impl Covers {
     ///
     /// Every voter does this for every server's marks. So it sweeps the runs in order, and looks at
     /// a server's marks again only after one of their own edges.
+    ///
+    /// A server that misses a pack now and then, and repairs none for days, would add two steps each
+    /// time. So once there are many, no run is lowered below the run before it. That bounds the steps
+    /// down, and between two of those are at most F+1 steps up. Pruning then waits for the repair.
     pub fn lower(&mut self, shape: Shape, marks: &[&Marks]) {
         assert_eq!(marks.len(), shape.servers(), "a cover counts each server of the set once");
         let mut edges: Vec<(Serial, usize)> = Vec::new();
@@ -108,6 +114,7 @@ impl Covers {
         let mut vouched: Vec<_> = marks.iter().map(|marks| marks.at(shape, 1)).collect();
         let mut unpassed = edges.iter().peekable();
         let mut steps: Vec<(Serial, Option<Level>)> = Vec::new();
+        let is_crowded = self.steps.len() >= CROWDED_STEPS;
         for run in runs(edges.iter().map(|&(edge, _)| edge).chain(self.edges())) {
             let last = *run.end();
             while let Some(&(_, place)) = unpassed.next_if(|&&(edge, _)| edge < last) {
@@ -115,7 +122,11 @@ impl Covers {
             }
             let cover = match self.at(last) {
                 Some(0) => Some(0),
-                earlier => shape.cover(&vouched).into_iter().chain(earlier).min(),
+                earlier => {
+                    let least = steps.last().filter(|_| is_crowded).map_or(Some(0), |step| step.1);
+                    let now = shape.cover(&vouched).zip(least).map(|(now, least)| now.max(least));
+                    now.into_iter().chain(earlier).min()
+                }
             };
             match steps.last_mut() {
                 Some(step) if step.1 == cover => step.0 = last,
@@ -193,6 +204,23 @@ mod tests {
         let short: Vec<_> = (1..=1000).chain([5000]).map(|serial| (serial, None)).collect();
         let marks = Marks::summarize(5000, &short);
         assert_eq!(marks.at(Shape::new(5).unwrap(), 3000), Some(2));
+    }
+
+    #[test]
+    fn covers_stay_small_while_a_server_misses_packs_and_repairs_none() {
+        let (shape, mut covers, mut short) =
+            (Shape::new(5).unwrap(), Covers::default(), Vec::new());
+        let whole = |through| Marks::summarize(through, &[]);
+        for through in (1..=2000).map(|round| round * (round + 10)) {
+            short.push((through - 5, None));
+            let (lagging, whole) = (Marks::summarize(through, &short), whole(through));
+            covers.lower(shape, &[&lagging, &whole, &whole, &whole, &whole]);
+            assert!(covers.steps.len() <= CROWDED_STEPS + 4 * CUTS);
+            assert_eq!(covers.floor(through - 5, 2), 1);
+            assert!(covers.floor(through, 2) <= 1, "new packs are still pruned as for an absence");
+        }
+        covers.lower(shape, &[&whole(1 << 30); 5]);
+        assert_eq!(covers.steps, [(1 << 30, Some(0))]);
     }
 
     #[test]
