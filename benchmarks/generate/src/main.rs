@@ -2,31 +2,35 @@
 //!
 //! ```sh
 //! cargo build --release -p shardwright-generate
-//! target/release/shardwright-generate --dir shardwright-data --keys 1e8
+//! target/release/shardwright-generate --dir shardwright-data --keys 1e8 --packs 1e6
 //! ```
 //!
-//! It takes the latest checkpoint of any voter, adds [`segments`] to it, and writes the result as
-//! every voter's index. The new checkpoint lies far beyond the Raft logs, so each voter begins its log
+//! It takes the latest checkpoint of any voter, adds [`segments`] and [`packs`] to it, and writes the
+//! result as every voter's index. The new checkpoint lies far beyond the Raft logs, so each voter begins its log
 //! anew there, as after a snapshot. Writes that no checkpoint held yet are lost, so this is only for
 //! benchmarks. A data directory may be a symbolic link to another file system.
 
+mod packs;
 mod segments;
 
-use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Instant;
+use std::{fs, process, thread};
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use serde::Deserialize;
-use shardwright_code::Shape;
+use shardwright_api::Phase;
+use shardwright_code::{Code, Level, Shape};
 use shardwright_core::head::Head;
-use shardwright_core::ids::{Owner, ServerId};
+use shardwright_core::ids::{Owner, ServerId, SetId};
 use shardwright_core::index::{Change, Index};
 use shardwright_core::rows;
-use shardwright_store::{IndexSizes, LsmIndex, OsDisk};
+use shardwright_core::set::Set;
+use shardwright_store::{IndexSizes, LsmIndex, OsDisk, ShareOptions, ShareStore};
 
+use self::packs::Packs;
 use self::segments::{Rows, Segments};
 
 #[global_allocator]
@@ -42,7 +46,7 @@ struct Args {
     #[arg(long)]
     dir: PathBuf,
     /// How many keys to add, such as 1e9.
-    #[arg(long)]
+    #[arg(long, default_value_t = 0.)]
     keys: f64,
     /// How many streams wrote them, in turn.
     #[arg(long, default_value_t = 1000)]
@@ -53,6 +57,18 @@ struct Args {
     /// What their rows hold.
     #[arg(long, value_enum, default_value = "compact")]
     rows: Rows,
+    /// How many small packs to add, such as 2e7. Their servers get real shares of them.
+    #[arg(long, default_value_t = 0.)]
+    packs: f64,
+    /// The set that holds them. It must never have held another.
+    #[arg(long, default_value_t = 0)]
+    pack_set: u16,
+    /// The level at which its servers hold them.
+    #[arg(long, default_value_t = 0)]
+    pack_level: Level,
+    /// Adds nothing, but compares this stopped server's shares with those of the packs.
+    #[arg(long, value_name = "SERVER")]
+    check_shares: Option<usize>,
 }
 
 /// What is needed of a server's configuration.
@@ -67,6 +83,17 @@ struct Config {
 fn main() -> Result<()> {
     let (args, began) = (Args::parse(), Instant::now());
     let shape = Shape::new(read_config(&args.dir, 0)?.peers.len())?;
+    let packs = Packs {
+        count: args.packs as u64,
+        set: SetId(args.pack_set),
+        level: args.pack_level,
+        code: Code::new(shape),
+    };
+    if let Some(id) = args.check_shares {
+        let (shares, owner) = open_shares(&args.dir, id)?;
+        println!("{}", serde_json::json!({ "right_shares": packs.check(&shares, owner)? }));
+        return Ok(());
+    }
     let open = |id| open_index(&args.dir, id);
     let voters: Vec<_> = (0..shape.servers()).map(open).collect::<Result<_>>()?;
     let (mut head, mut changes) = latest_checkpoint(&voters, shape)?;
@@ -80,18 +107,34 @@ fn main() -> Result<()> {
         shape,
     };
     advance(&mut head, &segments)?;
+    if packs.count > 0 {
+        enter_packs(&mut head, &packs)?;
+        changes.extend(packs.keys(head.position));
+    }
     changes.push((rows::HEAD.to_vec(), Some(rows::encode_head(&head))));
     for index in &voters {
-        index.import(segments.levels(&IndexSizes::default()))?;
+        let mut levels = segments.levels(&IndexSizes::default());
+        match levels.first_mut() {
+            Some(bottom) => bottom.stretches.extend(packs.table().stretches),
+            None => levels.push(packs.table()),
+        }
+        index.import(levels)?;
         index.write(changes.clone());
         index.seal();
         ensure!(index.flush()?, "the disk is full");
     }
 
-    let bytes = voters[0].disk_bytes();
+    let (bytes, voter_count) = (voters[0].disk_bytes(), voters.len());
+    // Only one handle can have a data directory open.
+    drop(voters);
+    if packs.count > 0 {
+        store_packs(&args.dir, &packs)?;
+    }
+
     let summary = serde_json::json!({
         "keys": segments.count,
-        "voters": voters.len(),
+        "packs": packs.count,
+        "voters": voter_count,
         "index_bytes": bytes,
         "bytes_per_key": bytes as f64 / segments.count as f64,
         "seconds": began.elapsed().as_secs_f64(),
@@ -106,11 +149,34 @@ fn read_config(dir: &Path, id: usize) -> Result<Config> {
     Ok(toml::from_str(&text)?)
 }
 
-fn open_index(dir: &Path, id: usize) -> Result<LsmIndex> {
+fn open_disk(dir: &Path, id: usize) -> Result<(Arc<OsDisk>, Owner)> {
     let config = read_config(dir, id)?;
     let owner = Owner { cluster: u64::from_str_radix(&config.cluster, 16)?, server: config.id };
-    let disk = OsDisk::open(&dir.join(config.data_dir))?;
-    Ok(LsmIndex::open(Arc::new(disk), owner, IndexSizes::default())?)
+    Ok((Arc::new(OsDisk::open(&dir.join(config.data_dir))?), owner))
+}
+
+fn open_index(dir: &Path, id: usize) -> Result<LsmIndex> {
+    let (disk, owner) = open_disk(dir, id)?;
+    Ok(LsmIndex::open(disk, owner, IndexSizes::default())?)
+}
+
+fn open_shares(dir: &Path, id: usize) -> Result<(ShareStore, Owner)> {
+    let (disk, owner) = open_disk(dir, id)?;
+    // A segment of the usual size would list millions of such small shares.
+    let options = ShareOptions { segment_bytes: 1 << 20, ..ShareOptions::default() };
+    Ok((ShareStore::open(disk, owner, process::id().into(), options)?, owner))
+}
+
+fn store_packs(dir: &Path, packs: &Packs) -> Result<()> {
+    let store = |server: ServerId| {
+        let (shares, owner) = open_shares(dir, server.0.into())?;
+        packs.store(&shares, owner)
+    };
+    thread::scope(|scope| {
+        let servers = packs.set.servers(packs.code.shape());
+        let workers: Vec<_> = servers.map(|server| scope.spawn(move || store(server))).collect();
+        workers.into_iter().try_for_each(|worker| worker.join().expect("a worker panicked"))
+    })
 }
 
 /// The head and the other rows of the voter that has got furthest.
@@ -135,9 +201,26 @@ fn advance(head: &mut Head, segments: &Segments) -> Result<()> {
     (0..SKIPPED_ENTRIES).for_each(|_| head.lineage.extend(head.term, None));
     head.position += segments.count;
     head.retained.trimmed_before = head.position + 1;
+    head.retained.history_from = head.position + 1;
     let catalog = Arc::make_mut(&mut head.catalog);
     catalog.changed_at = head.applied;
     let is_new = catalog.buckets.insert(segments.bucket.clone(), segments::FIRST_MS).is_none();
     ensure!(is_new, "the bucket {} exists", segments.bucket);
+    Ok(())
+}
+
+/// Likewise for the packs.
+fn enter_packs(head: &mut Head, packs: &Packs) -> Result<()> {
+    let set = head.sets.entry(packs.set).or_insert_with(|| Arc::new(Set::founded(head.shape)));
+    let set = Arc::make_mut(set);
+    ensure!(set.last_serial == 0, "set {} has held packs before", packs.set);
+    (set.last_serial, set.size.packs) = (packs.count, packs.count);
+    set.size.live_bytes = packs.count * u64::from(packs::PACK_BYTES);
+    head.position += 1;
+    head.retained.trimmed_before = head.position + 1;
+    head.retained.history_from = head.position + 1;
+    let catalog = Arc::make_mut(&mut head.catalog);
+    catalog.phases.insert(packs.set, Phase::Active);
+    catalog.buckets.insert(packs::BUCKET.into(), segments::FIRST_MS);
     Ok(())
 }

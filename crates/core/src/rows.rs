@@ -254,7 +254,8 @@ pub(crate) fn name_in(row: &[u8]) -> Result<Name> {
     Ok(Name::Key(Key { bucket: bucket.into(), key: key.into() }))
 }
 
-pub(crate) fn pack(set: SetId, pack: PackId) -> Vec<u8> {
+/// The key of a pack's row.
+pub fn pack(set: SetId, pack: PackId) -> Vec<u8> {
     [b"p", &set.0.to_be_bytes()[..], &pack.to_bytes()].concat()
 }
 

@@ -65,7 +65,8 @@ pub struct Member {
 }
 
 impl Set {
-    pub(crate) fn founded(shape: Shape) -> Set {
+    /// A set that has just enlisted.
+    pub fn founded(shape: Shape) -> Set {
         let founder = Member { incarnation: Incarnation::FIRST, ..Member::default() };
         Set {
             members: Arc::new(vec![founder; shape.servers()]),
