@@ -4,6 +4,8 @@ use std::iter::repeat_n;
 use std::time::Duration;
 
 use anyhow::ensure;
+use futures::{StreamExt, stream};
+use shardwright_client::Condition;
 
 use crate::harness::monitoring::watch;
 use crate::harness::{Cluster, KIB, MIB, UNCACHED, Values, eventually};
@@ -40,6 +42,20 @@ async fn await_packs(cluster: &Cluster, most: u64) -> u64 {
     .await
 }
 
+/// Writes some keys, and then overwrites each just once, while its first value is being merged. The
+/// second value stays, so a move that undoes it is seen in the end.
+async fn write_twice(recorder: &Recorder, round: usize) {
+    const KEYS: usize = 1500;
+    // The second pass goes in another order than the first, and so than the merging.
+    for stride in [1, 701] {
+        let put = async |turn: usize| {
+            let key = format!("twice/{round}/{}", turn * stride % KEYS);
+            recorder.put(recorder.any_server(), &key, 4 * KIB, Condition::Always).await;
+        };
+        stream::iter(0..KEYS).for_each_concurrent(16, put).await;
+    }
+}
+
 #[tokio::test]
 async fn merging_goes_on_in_an_outage_and_its_small_volumes_are_joined_afterwards() {
     // A volume holds 3 MiB with all five servers, and 1 MiB with three.
@@ -74,7 +90,8 @@ async fn merging_survives_crashes_and_a_lost_disk_among_readers_overwrites_and_d
         segment_share: 0.5,
     };
     let traffic = Traffic::start(&recorder, mix);
-    for loses_disk in [false, true, false] {
+    for (round, loses_disk) in [false, true, false].into_iter().enumerate() {
+        write_twice(&recorder, round).await;
         await_merge(&mut cluster).await;
         let doomed = cluster.leader_and_others(2).await;
         cluster.kill(&doomed);

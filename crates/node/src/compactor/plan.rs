@@ -43,7 +43,7 @@ impl Compactor {
     /// The emptiest packs, if the dead bytes are over their allowance.
     pub(super) fn plan_compaction(&self) -> Round {
         let (context, up) = (&self.server.context, self.up());
-        let (shape, room) = (context.seat.shape, self.room(&up));
+        let (shape, room) = (context.seat.shape, self.rooms(&up).max().unwrap_or_default());
         let (absent, partitions) = ((shape.servers() - up.len()) as Level, self.partitions(&up));
         let per_mille = compaction::allowance_per_mille(shape, absent, room != Room::Plenty);
         let set_bytes = self.server.order.excerpt().set.size.live_bytes;
@@ -85,7 +85,8 @@ impl Compactor {
         let (server, mut workers) = (self.server.clone(), self.up());
         let (context, short_since) = (&server.context, self.short_since.take());
         // Copies take room for a while and free none. A set that is this full takes few new packs.
-        if self.room(&workers) != Room::Plenty {
+        let roomy = self.rooms(&workers).filter(|&room| room == Room::Plenty).count();
+        if roomy < context.seat.shape.threshold() {
             return None;
         }
         // Every request waits for the leader's messages, which would queue behind its volumes.
@@ -130,15 +131,17 @@ impl Compactor {
         servers.filter(|&server| server == seat.me || peers.is_serving(server)).collect()
     }
 
-    /// The room of the fullest of these servers.
-    fn room(&self, servers: &[ServerId]) -> Room {
-        let room = |&server: &ServerId| self.server.context.peers.report_of(server).0.room;
-        servers.iter().map(room).max().unwrap_or_default()
+    fn rooms(&self, servers: &[ServerId]) -> impl Iterator<Item = Room> {
+        servers.iter().map(|&server| self.server.context.peers.report_of(server).0.room)
     }
 
-    fn partitions(&self, workers: &[ServerId]) -> Vec<Partition> {
-        let (me, shape) = (self.server.context.seat.me, self.server.context.seat.shape);
-        let places: Vec<_> = workers.iter().map(|worker| worker.place(shape)).collect();
+    /// This server's part of the work that these servers share. One that lags behind the order
+    /// could not do its part, and may lag for hours.
+    fn partitions(&self, servers: &[ServerId]) -> Vec<Partition> {
+        let (seat, peers) = (self.server.context.seat, &self.server.context.peers);
+        let (me, shape) = (seat.me, seat.shape);
+        let workers = servers.iter().filter(|&&server| !peers.is_lagging(server));
+        let places: Vec<_> = workers.map(|worker| worker.place(shape)).collect();
         candidates::partitions_of(me.place(shape), &places, shape.servers())
     }
 }
