@@ -1,5 +1,7 @@
 //! Shares come from other machines. This is what is checked before any arithmetic trusts them.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 
 use crate::{Code, Level};
@@ -40,15 +42,13 @@ pub enum DecodeError {
 }
 
 impl Code {
-    /// The lowest level at which these shares rebuild their pack, if they are well formed.
+    /// The lowest level at which these shares rebuild their pack, if they are well formed. Each
+    /// should have these `columns` of its layers.
     pub(crate) fn check_shares(
         &self,
-        pack_len: usize,
+        columns: &[Range<usize>],
         shares: &[(usize, Vec<Bytes>)],
     ) -> Result<Level, DecodeError> {
-        if pack_len == 0 {
-            return Err(DecodeError::EmptyPack);
-        }
         self.check_rows(shares.iter().map(|share| share.0))?;
         let mut held = Vec::with_capacity(shares.len());
         for (row, layers) in shares {
@@ -56,7 +56,7 @@ impl Code {
                 return Err(DecodeError::TooManyLayers(*row));
             }
             for (layer, bytes) in (0..).zip(layers) {
-                check_len(*row, layer, bytes, self.layer_len(pack_len, layer))?;
+                check_len(*row, layer, bytes, columns[usize::from(layer)].len())?;
             }
             held.push((layers.len() as Level).checked_sub(1));
         }

@@ -88,26 +88,74 @@ impl Code {
         pack_len: usize,
         shares: &[(usize, Vec<Bytes>)],
     ) -> Result<Bytes, DecodeError> {
-        let level = usize::from(self.check_shares(pack_len, shares)?);
-        let spans: Vec<_> = self.spans(pack_len).take(level + 1).collect();
-        let mut stand_ins = Vec::with_capacity(level);
-        for layer in (1..=level).rev() {
-            let share = self.decode_layer(layer, &spans[layer], shares, &stand_ins);
-            stand_ins.push((self.stand_in_row(layer), share));
+        let columns = 0..self.layer_len(pack_len, 0);
+        Ok(self.decode_columns(pack_len, columns, shares)?.slice(..pack_len))
+    }
+
+    /// For each layer, the range of it that is needed to decode these columns of layer 0.
+    ///
+    /// A stand-in must supply the same range of each lower layer as the servers do. Those bytes are
+    /// spread over the columns of the layer that codes it, so the ranges widen towards the top.
+    ///
+    /// # Panics
+    /// If `columns` is empty, or ends beyond layer 0.
+    pub fn columns_by_layer(&self, pack_len: usize, columns: Range<usize>) -> Vec<Range<usize>> {
+        let spans: Vec<_> = self.spans(pack_len).collect();
+        assert!(!columns.is_empty() && columns.end <= spans[0].len(), "the columns are in layer 0");
+        let mut by_layer = vec![columns];
+        for len in spans[1..].iter().map(Range::len) {
+            let needed = by_layer.iter().zip(&spans).map(|(columns, span)| {
+                let start = (span.start + columns.start) % len;
+                let end = start + columns.len();
+                if end <= len { start..end } else { 0..len }
+            });
+            let hull = needed.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end));
+            by_layer.push(hull.expect("layer 0 is below every other"));
         }
-        Ok(self.decode_layer(0, &spans[0], shares, &stand_ins).slice(..pack_len))
+        by_layer
+    }
+
+    /// The same `columns` of all K plain fragments, end to end. Each share has only the ranges of its
+    /// layers that [`columns_by_layer`](Self::columns_by_layer) names. It fails as
+    /// [`decode`](Self::decode) does.
+    ///
+    /// # Panics
+    /// If `columns` is empty, or ends beyond layer 0, in a pack that is not empty.
+    pub fn decode_columns(
+        &self,
+        pack_len: usize,
+        columns: Range<usize>,
+        shares: &[(usize, Vec<Bytes>)],
+    ) -> Result<Bytes, DecodeError> {
+        if pack_len == 0 {
+            return Err(DecodeError::EmptyPack);
+        }
+        let columns = self.columns_by_layer(pack_len, columns);
+        let level = usize::from(self.check_shares(&columns, shares)?);
+        let spans: Vec<_> = self.spans(pack_len).collect();
+        // Each stand-in with the layer that codes it, and the decoded columns of that layer.
+        let mut stand_ins: Vec<(usize, Bytes)> = Vec::with_capacity(level + 1);
+        for layer in (0..=level).rev() {
+            let start = spans[layer].start + columns[layer].start;
+            let worked_out = stand_ins.iter().map(|(above, decoded)| {
+                let (len, kept) = (spans[*above].len(), &columns[*above]);
+                let at = start / len * kept.len() + start % len - kept.start;
+                (self.stand_in_row(*above), &decoded[at..at + columns[layer].len()])
+            });
+            let decoded = self.decode_layer(layer, shares, worked_out);
+            stand_ins.push((layer, decoded));
+        }
+        Ok(stand_ins.pop().expect("layer 0 is decoded last").1)
     }
 
     /// The message that `layer` codes, from the servers that hold it and the stand-ins above it.
-    fn decode_layer(
+    fn decode_layer<'a>(
         &self,
         layer: usize,
-        span: &Range<usize>,
-        shares: &[(usize, Vec<Bytes>)],
-        stand_ins: &[(usize, Bytes)],
+        shares: &'a [(usize, Vec<Bytes>)],
+        worked_out: impl Iterator<Item = Piece<'a>>,
     ) -> Bytes {
         let held = shares.iter().filter_map(|(row, layers)| Some((*row, &layers.get(layer)?[..])));
-        let worked_out = stand_ins.iter().map(|(row, share)| (*row, &share[span.clone()]));
         let mut known: Vec<Piece> = held.chain(worked_out).collect();
         // Plain pieces sort first, and each of them is one fewer to compute.
         known.sort_unstable_by_key(|piece| piece.0);
@@ -167,7 +215,8 @@ impl Code {
 
     /// Where each layer lies in a share whose layers are put end to end.
     fn spans(&self, pack_len: usize) -> impl Iterator<Item = Range<usize>> {
-        let (mut message_len, mut end) = (pack_len, 0);
+        // No share fits a length as absurd as this, and sums of it do not overflow.
+        let (mut message_len, mut end) = (pack_len.min(usize::MAX / 4), 0);
         self.layers.iter().map(move |code| {
             let start = end;
             end += message_len.div_ceil(code.threshold());

@@ -188,8 +188,8 @@ pub(crate) enum Request {
     Recent { pack: PackId, start: u32, end: u32 },
     /// The checksum of each chunk of those bytes.
     RecentSums { pack: PackId, start: u32, end: u32, chunk_bytes: u32 },
-    /// All the layers held.
-    Share { pack: PackId },
+    /// Of all the layers held, the blocks that are needed to decode these columns of layer 0.
+    Share { pack: PackId, pack_len: u32, start: u32, end: u32 },
     /// Decode this pack, and code these layers of the asker's share.
     Rebuild { id: PackId, pack: Pack, first_layer: Level, level: Level },
     /// To the leader: how far must a reader have applied?
@@ -209,6 +209,12 @@ pub(crate) enum Request {
 }
 
 impl Request {
+    /// Whether this asks for bytes of a value or of a share, on behalf of a read.
+    pub(crate) fn asks_for_bytes(&self) -> bool {
+        use Request::{Extent, Fragment, Recent, Share};
+        matches!(self, Extent { .. } | Fragment { .. } | Recent { .. } | Share { .. })
+    }
+
     /// Whether a server of another set may ask this. The rest rely on its disk having been witnessed.
     pub(crate) fn is_for_anyone(&self) -> bool {
         use Request::{Disperse, Extent, Fitness, Recent, RecentSums, Rejoin, Relay, Roll};

@@ -109,6 +109,9 @@ impl Handler for Server {
     }
 
     fn request(&self, request: Request, responder: Responder) {
+        if request.asks_for_bytes() {
+            self.context.counters.peer_reads.of(responder.lane).inc();
+        }
         match request {
             Request::Pack(parcel) => self.gateway.pack_for(*parcel, responder),
             Request::Disperse { pack, bytes } => self.gateway.disperse_for(pack, bytes, responder),
@@ -148,7 +151,9 @@ impl Handler for Server {
             Request::Extent { extent, start, end } => {
                 self.reader.serve(extent, start..end, responder)
             }
-            Request::Share { pack } => self.holder.serve_share(pack, responder),
+            Request::Share { pack, pack_len, start, end } => {
+                self.holder.serve_share(pack, pack_len, start as usize..end as usize, responder)
+            }
             Request::Rebuild { id, pack, first_layer, level } => {
                 self.reader.rebuild_for(id, pack, first_layer..=level, responder);
             }

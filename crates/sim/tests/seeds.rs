@@ -100,6 +100,8 @@ fn hundreds_of_seeds_pass_and_reach_every_fault_and_recovery() {
         "server: borrowed a pack to code its own share",
         "server: changing Raft's membership",
         "server: compacted the index",
+        "server: reading a volume in steps",
+        "server: fewer than K servers gave a pack's fragments, so upper layers are read",
         "server: dropped a proposal, since a copy of it is waiting for room",
         "server: the index has three levels or more",
         "server: a flush of the index waits for compaction",

@@ -53,3 +53,40 @@ fn any_columns_of_any_plain_rows_are_rebuilt_from_any_others() {
         }
     }
 }
+
+#[test]
+fn any_columns_are_decoded_from_those_parts_of_the_fewest_shares_of_any_level() {
+    let mut rng = StdRng::seed_from_u64(2);
+    for servers in [1, 3, 5, 9, 25, 51] {
+        let (code, mut rows) = (code(servers), (0..servers).collect::<Vec<_>>());
+        let k = code.shape().threshold();
+        for _ in 0..300 {
+            let most_bytes = *[3 * k, 20_000].choose(&mut rng).unwrap();
+            let pack = pack(rng.random_range(1..=most_bytes));
+            let level = rng.random_range(0..=code.shape().faults());
+            let shares = code.encode(&pack, level);
+            let start = rng.random_range(0..shares[0][0].len());
+            let most_columns = *[1, 10, usize::MAX].choose(&mut rng).unwrap();
+            let columns =
+                start..start + rng.random_range(1..=most_columns.min(shares[0][0].len() - start));
+
+            let by_layer = code.columns_by_layer(pack.len(), columns.clone());
+            let part = |&row: &usize| {
+                let layers = shares[row].iter().zip(&by_layer);
+                (row, layers.map(|(layer, range)| layer.slice(range.clone())).collect())
+            };
+            rows.shuffle(&mut rng);
+            let parts: Vec<_> = rows[..k - usize::from(level)].iter().map(part).collect();
+            let expected: Vec<_> = shares[..k].iter().map(|it| &it[0][columns.clone()]).collect();
+            let decoded = code.decode_columns(pack.len(), columns, &parts).unwrap();
+            assert!(decoded == expected.concat(), "level {level} of {servers}, {by_layer:?}");
+        }
+    }
+}
+
+#[test]
+fn a_segment_in_a_volume_needs_a_fraction_of_twelve_shares_of_level_one() {
+    let (code, volume_bytes) = (code(25), 64 << 20);
+    let by_layer = code.columns_by_layer(volume_bytes, 1 << 20..3 << 19);
+    assert!(12 * (by_layer[0].len() + by_layer[1].len()) < volume_bytes / 5);
+}

@@ -167,7 +167,7 @@ fn rare_requests(body: &Body) -> impl Iterator<Item = Body> + use<> {
         let pack =
             Pack { serial: 1, len, checksum, level: 1, live_bytes, value_bytes, born_s, is_volume };
         requests = vec![
-            Request::Share { pack: *id },
+            Request::Share { pack: *id, pack_len: len, start: 0, end: 1 },
             Request::Lend { pack: *id, start: 0, bytes: bytes.clone() },
             Request::Borrow {
                 to: Incarnation::FIRST,

@@ -1,5 +1,8 @@
 //! Putting shares on disk. Whatever has arrived shares one sync, and nothing is acknowledged or
 //! vouched for before that sync has returned.
+//!
+//! The large shares that compaction and repair bring have a queue, a memory budget and a writer of
+//! their own, so that a client's share neither waits behind them nor is refused for their sake.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,7 +12,7 @@ use shardwright_code::Level;
 use shardwright_core::rows::MAX_PACK_BYTES;
 use shardwright_core::seal::{Label, Sealed};
 use shardwright_host::{Moment, Space};
-use shardwright_store::{Delivery, StoreError};
+use shardwright_store::{Delivery, ShareStore, StoreError};
 use tokio::sync::Notify;
 
 use super::Holder;
@@ -21,14 +24,20 @@ use crate::message::{Purpose, Reply, Room};
 const QUEUE_BYTES: u64 = 96 << 20;
 // A share of the top level is as large as its pack.
 const _: () = assert!(QUEUE_BYTES > MAX_PACK_BYTES as u64);
+/// Every other server of a set may be sending a share of a volume at once, and a refusal would raise that
+/// volume's level. This has room for 25 of the usual size.
+const VOLUME_QUEUE_BYTES: u64 = 144 << 20;
+/// A share for upkeep counts as a volume's from this part of `volume_share_bytes` on.
+const VOLUME_DIVISOR: u64 = 8;
 const SHARE_OVERHEAD_BYTES: u64 = 512;
 /// How often an idle server looks at its free space.
 const SPACE_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(super) struct Intake {
-    queue: Mutex<Vec<Arrival>>,
-    arrived: Notify,
-    memory: Budget,
+    ordinary: Queue,
+    volumes: Queue,
+    /// Held while the store's progress is read and published, so that a lower count never follows.
+    publishing: Mutex<()>,
     room: Mutex<Room>,
     /// The file system or the quota, whichever has less left.
     space: Mutex<Space>,
@@ -38,6 +47,26 @@ pub(super) struct Intake {
     usual_write: Mutex<Duration>,
 }
 
+struct Queue {
+    arrivals: Mutex<Vec<Arrival>>,
+    arrived: Notify,
+    memory: Budget,
+}
+
+impl Queue {
+    fn new(context: &Context, bytes: u64) -> Queue {
+        let memory = Budget::new(context.host.clone(), bytes);
+        Queue { arrivals: Mutex::default(), arrived: Notify::new(), memory }
+    }
+
+    fn take(&self) -> Vec<Arrival> {
+        std::mem::take(&mut self.arrivals.lock())
+    }
+}
+
+/// One of the store's ways to append.
+type Append = fn(&ShareStore, &[Delivery]) -> Result<(), StoreError>;
+
 struct Arrival {
     delivery: Delivery,
     reply: Box<dyn FnOnce(Reply) + Send>,
@@ -46,11 +75,10 @@ struct Arrival {
 
 impl Intake {
     pub(super) fn new(context: &Context) -> Intake {
-        let memory = Budget::new(context.host.clone(), QUEUE_BYTES);
         Intake {
-            queue: Mutex::default(),
-            arrived: Notify::new(),
-            memory,
+            ordinary: Queue::new(context, QUEUE_BYTES),
+            volumes: Queue::new(context, VOLUME_QUEUE_BYTES),
+            publishing: Mutex::default(),
             room: Mutex::default(),
             space: Mutex::default(),
             writing_since: Mutex::default(),
@@ -85,12 +113,17 @@ impl Holder {
             return reply(Reply::Full);
         }
         let bytes: usize = delivery.layers.iter().map(|layer| layer.bytes.len()).sum();
-        let memory = self.intake.memory.try_reserve(bytes as u64 + SHARE_OVERHEAD_BYTES);
+        let is_large = bytes as u64 >= self.context.settings.volume_share_bytes / VOLUME_DIVISOR;
+        let queue = match purpose {
+            Purpose::Upkeep if is_large => &self.intake.volumes,
+            _ => &self.intake.ordinary,
+        };
+        let memory = queue.memory.try_reserve(bytes as u64 + SHARE_OVERHEAD_BYTES);
         let Some(memory) = memory.filter(|_| self.is_intact(&delivery)) else {
             return reply(Reply::Refused);
         };
-        self.intake.queue.lock().push(Arrival { delivery, reply: Box::new(reply), memory });
-        self.intake.arrived.notify_one();
+        queue.arrivals.lock().push(Arrival { delivery, reply: Box::new(reply), memory });
+        queue.arrived.notify_one();
     }
 
     fn is_intact(&self, Delivery { pack, first_layer, layers }: &Delivery) -> bool {
@@ -102,17 +135,18 @@ impl Holder {
         fits && layers.iter().zip(*first_layer..).all(opens)
     }
 
-    fn write(&self, arrivals: Vec<Arrival>) -> Result<(), Stop> {
+    fn write(&self, arrivals: Vec<Arrival>, append: Append) -> Result<(), Stop> {
         let (deliveries, waiting): (Vec<_>, Vec<_>) = arrivals
             .into_iter()
             .map(|arrival| (arrival.delivery, (arrival.reply, arrival.memory)))
             .unzip();
-        let stored = match self.shares.append(&deliveries) {
+        let stored = match append(&self.shares, &deliveries) {
             Ok(()) => true,
             Err(StoreError::Full) => false,
             Err(error) => return Err(Stop::Fatal(error.to_string())),
         };
         if !self.context.seat.is_voter() {
+            let _publishing = self.intake.publishing.lock();
             self.context.peers.set_progress(self.shares.progress());
         }
         for (Delivery { pack, .. }, (reply, _memory)) in deliveries.iter().zip(waiting) {
@@ -149,17 +183,30 @@ impl Holder {
 
 pub(super) async fn run(holder: Arc<Holder>) -> Result<(), Stop> {
     loop {
-        let (writer, arrivals) = (holder.clone(), std::mem::take(&mut *holder.intake.queue.lock()));
+        let (writer, arrivals) = (holder.clone(), holder.intake.ordinary.take());
         let (intake, started) = (&holder.intake, holder.host().now());
         *intake.writing_since.lock() = Some(started);
         let has_shares = !arrivals.is_empty();
-        holder.host().blocking(move || writer.write(arrivals)).await?;
+        holder.host().blocking(move || writer.write(arrivals, ShareStore::append)).await?;
         *intake.writing_since.lock() = None;
         if has_shares {
             holder.context.counters.sync_time.observe(holder.host().since(started).as_secs_f64());
         }
         let usual = (*intake.usual_write.lock() * 3 + holder.host().since(started)) / 4;
         *intake.usual_write.lock() = usual;
-        holder.host().timeout(SPACE_INTERVAL, holder.intake.arrived.notified()).await;
+        holder.host().timeout(SPACE_INTERVAL, intake.ordinary.arrived.notified()).await;
+    }
+}
+
+/// Nobody waits for these shares, so the time that they take says nothing about strain.
+pub(super) async fn run_volumes(holder: Arc<Holder>) -> Result<(), Stop> {
+    let queue = &holder.intake.volumes;
+    loop {
+        queue.arrived.notified().await;
+        let (writer, arrivals) = (holder.clone(), queue.take());
+        if !arrivals.is_empty() {
+            let write = move || writer.write(arrivals, ShareStore::append_volumes);
+            holder.host().blocking(write).await?;
+        }
     }
 }

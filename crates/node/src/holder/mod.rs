@@ -104,6 +104,7 @@ impl Holder {
         let context = &self.context;
         context.spawn_vital(intake::run(self.clone()));
         context.host.spawn(upkeep::tend(self.clone()));
+        context.spawn_vital(intake::run_volumes(self.clone()));
         context.spawn_vital(upkeep::reclaim(self.clone()));
         context.spawn_vital(upkeep::scrub(self.clone()));
         context.spawn_vital(upkeep::recheck(self.clone()));
@@ -130,16 +131,27 @@ impl Holder {
         self.context.counters.fragment_reads.inc();
         // What was written lately is still in the page cache, and not worth waking a thread for.
         match self.shares.read_cached(pack, 0, range.clone()) {
-            Ok(blocks) => responder.reply(blocks.map_or(Reply::Refused, Reply::Fragment)),
+            Ok(blocks) => answer(&self.context, responder, blocks.map(Reply::Fragment)),
             Err(_) => self
                 .serve(responder, move |shares| shares.read(pack, 0, range).map(Reply::Fragment)),
         }
     }
 
-    pub(crate) fn serve_share(&self, pack: PackId, responder: Responder) {
+    pub(crate) fn serve_share(
+        &self,
+        pack: PackId,
+        pack_len: u32,
+        columns: Range<usize>,
+        responder: Responder,
+    ) {
+        let code = &self.context.code;
+        if columns.is_empty() || columns.end > code.layer_len(pack_len as usize, 0) {
+            return responder.reply(Reply::Refused);
+        }
+        let by_layer = code.columns_by_layer(pack_len as usize, columns);
         self.serve(responder, move |shares| {
-            let layers = (0..=shares.level(pack)?)
-                .map_while(|layer| shares.read(pack, layer, 0..usize::MAX));
+            let layers = (0..=shares.level(pack)?).zip(by_layer);
+            let layers = layers.map_while(|(layer, columns)| shares.read(pack, layer, columns));
             Some(Reply::Share(layers.collect()))
         });
     }
@@ -152,11 +164,11 @@ impl Holder {
         let Ok(permit) = self.reads.clone().try_acquire_owned() else {
             return responder.reply(Reply::Refused);
         };
-        let (shares, host) = (self.shares.clone(), self.host().clone());
+        let (shares, context) = (self.shares.clone(), self.context.clone());
         let thread = self.read_threads.clone().acquire_owned();
         self.host().spawn(async move {
             let _permits = (permit, thread.await);
-            responder.reply(host.blocking(move || read(&shares)).await.unwrap_or(Reply::Refused));
+            answer(&context, responder, context.host.blocking(move || read(&shares)).await);
         });
     }
 
@@ -220,6 +232,17 @@ impl Holder {
     fn host(&self) -> &Host {
         &self.context.host
     }
+}
+
+/// Sends the blocks that were read for a peer, and counts them.
+fn answer(context: &Context, responder: Responder, reply: Option<Reply>) {
+    let bytes = match &reply {
+        Some(Reply::Fragment(blocks)) => blocks.bytes.len(),
+        Some(Reply::Share(layers)) => layers.iter().map(|blocks| blocks.bytes.len()).sum(),
+        _ => 0,
+    };
+    context.counters.share_read_bytes.of(responder.lane).inc_by(bytes as u64);
+    responder.reply(reply.unwrap_or(Reply::Refused));
 }
 
 impl Follower for Holder {

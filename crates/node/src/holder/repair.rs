@@ -12,6 +12,7 @@ use futures::{FutureExt, StreamExt};
 use shardwright_code::{Code, Level};
 use shardwright_core::ids::Serial;
 use shardwright_core::ledger::Want;
+use shardwright_core::rows::MAX_PACK_BYTES;
 use shardwright_host::{Lane, Moment};
 use shardwright_store::Delivery;
 use tokio::sync::oneshot;
@@ -31,6 +32,8 @@ const ROUND_TIME: Duration = Duration::from_secs(5);
 const PACK_OVERHEAD_BYTES: u64 = 32 << 10;
 /// While clients write, only this part of the window is used.
 const BUSY_DIVISOR: u64 = 4;
+/// For every so many bytes of a pack, its helper gets as long again as a client's request may take.
+const BYTES_PER_TIMEOUT: u32 = 32 << 20;
 
 pub(super) fn bytes_wanted(code: &Code, pack_len: u32, held: Option<Level>, level: Level) -> u64 {
     let share = |level| code.share_len(pack_len as usize, level) as u64;
@@ -101,7 +104,9 @@ impl Holder {
     /// Repairs as many of these packs as a round has time for.
     async fn repair_all(&self, wants: &[Want]) {
         let (host, window) = (self.host(), self.context.settings.repair_window_bytes);
-        let weight = |want: &Want| u64::from(want.pack.len) + PACK_OVERHEAD_BYTES;
+        // A helper reads a volume a few MiB at a time, so that is all that it has in flight.
+        let weight =
+            |want: &Want| u64::from(want.pack.len.min(MAX_PACK_BYTES)) + PACK_OVERHEAD_BYTES;
         let (started, mut wants) = (host.now(), wants.iter());
         let (mut repairs, mut in_flight) = (FuturesUnordered::new(), 0);
         loop {
@@ -134,9 +139,8 @@ impl Holder {
             Lane::Background,
             Request::Rebuild { id, pack, first_layer, level },
         );
-        let Reply::Rebuild(layers) =
-            context.host.timeout(context.settings.request_timeout(), reply).await?
-        else {
+        let limit = context.settings.request_timeout() * (1 + pack.len / BYTES_PER_TIMEOUT);
+        let Reply::Rebuild(layers) = context.host.timeout(limit, reply).await? else {
             return None;
         };
 

@@ -4,6 +4,7 @@ use prometheus::core::Collector;
 use prometheus::proto::MetricFamily;
 use prometheus::{Histogram, HistogramOpts, HistogramVec, IntCounter, IntCounterVec, Opts};
 use shardwright_code::Shape;
+use shardwright_host::Lane;
 
 const BUCKETS_S: [f64; 12] = [0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1., 2.5, 5.];
 pub(super) const VALID: &str = "our metrics' names, labels and buckets are valid";
@@ -29,6 +30,8 @@ pub(crate) struct Counters {
     pub(crate) hedges: IntCounter,
     pub(crate) column_decodes: IntCounter,
     pub(crate) share_decodes: IntCounter,
+    pub(crate) peer_reads: ByCause,
+    pub(crate) share_read_bytes: ByCause,
     pub(crate) elections: IntCounter,
     pub(crate) snapshot_bytes_sent: IntCounter,
     pub(crate) snapshot_bytes_received: IntCounter,
@@ -37,6 +40,18 @@ pub(crate) struct Counters {
     pub(crate) expiry_reads: IntCounter,
     pub(crate) relay_changes: IntCounter,
     pub(crate) loaded_packs: IntCounter,
+}
+
+/// A count of reads, kept apart for those of clients and those of repair and compaction.
+pub(crate) struct ByCause {
+    clients: IntCounter,
+    upkeep: IntCounter,
+}
+
+impl ByCause {
+    pub(crate) fn of(&self, lane: Lane) -> &IntCounter {
+        if lane == Lane::Background { &self.upkeep } else { &self.clients }
+    }
 }
 
 impl Counters {
@@ -56,7 +71,7 @@ impl Counters {
             all.counters("cache_lookups_total", "Extents sought in the cache.", &["result"]);
         let decodes = all.counters(
             "decodes_total",
-            "Reads that had to decode: from other fragments' columns, or from whole shares.",
+            "Reads that had to decode: from other fragments' columns, or from all layers of shares.",
             &["from"],
         );
         let syncs = all.histograms(
@@ -105,6 +120,12 @@ impl Counters {
                 .counter("hedges_total", "Times that a read was late, and others were asked."),
             column_decodes: decodes.with_label_values(&["columns"]),
             share_decodes: decodes.with_label_values(&["shares"]),
+            peer_reads: all.by_cause(
+                "peer_reads_total",
+                "Requests for bytes of values or shares that this server got, also from itself.",
+            ),
+            share_read_bytes: all
+                .by_cause("share_read_bytes_total", "Bytes of shares that it read to answer them."),
             elections: all
                 .counter("elections_total", "Times that this voter has come to know a leader."),
             snapshot_bytes_sent: all
@@ -146,6 +167,12 @@ impl Maker {
 
     fn counters(&mut self, name: &str, help: &str, labels: &[&str]) -> IntCounterVec {
         self.keep(IntCounterVec::new(named(name, help), labels))
+    }
+
+    fn by_cause(&mut self, name: &str, help: &str) -> ByCause {
+        let counters = self.counters(name, help, &["for"]);
+        let [clients, upkeep] = ["clients", "upkeep"].map(|it| counters.with_label_values(&[it]));
+        ByCause { clients, upkeep }
     }
 
     fn histograms(&mut self, name: &str, help: &str, labels: &[&str]) -> HistogramVec {

@@ -87,7 +87,7 @@ impl Peers {
 pub(crate) struct Responder {
     peers: Arc<Peers>,
     pub(crate) asker: ServerId,
-    lane: Lane,
+    pub(crate) lane: Lane,
     id: u64,
 }
 

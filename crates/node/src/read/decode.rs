@@ -1,88 +1,142 @@
-//! Decoding a pack from whole shares.
+//! Decoding from all the layers of shares, when layer 0 alone is not enough.
+//!
+//! Only the wanted columns of layer 0 are fetched, with the parts of the upper layers that they depend
+//! on. So a value in a volume is read without decoding the volume.
+
+use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, Stream, StreamExt};
 use shardwright_code::{Code, Level};
-use shardwright_core::rows::Extent;
-use shardwright_core::seal::{Label, Sealed, checksum};
+use shardwright_core::rows::{Extent, MAX_PACK_BYTES};
+use shardwright_core::seal::checksum;
 use shardwright_host::Lane;
 
 use super::Reader;
+use super::fetch::transfer_time;
+use super::strip::Cut;
 use crate::message::{Reply, Request};
 
 /// How many random orders of the shares are tried after their rotations. Of 25 shares at level 0,
 /// three wrong ones are then got round 998 times in 1,000.
 const SHUFFLES: usize = 64;
 
-/// A row of the code, and its layers from 0 on.
+/// A row of the code, and the needed columns of its layers from 0 on.
 type Share = (usize, Vec<Bytes>);
 
 impl Reader {
-    /// An extent's whole pack, from the first shares to come.
-    pub(super) async fn decode_shares(&self, extent: &Extent, lane: Lane) -> Option<Bytes> {
-        // Shares can be as large as the pack, and several may come before enough have.
-        let _memory = self.decodes.reserve(u64::from(extent.pack_len) * 4).await.ok()?;
-        let mut arrivals = self.ask_for_shares(extent, lane);
-        let decode = async {
-            let mut shares = Vec::new();
-            loop {
-                shares.push(arrivals.next().await?);
-                if let Ok(bytes) = self.context.code.decode(extent.pack_len as usize, &shares) {
-                    return Some(bytes);
-                }
+    /// The pieces of a cut, end to end, from the first shares to come.
+    pub(super) async fn decode_shares(
+        &self,
+        extent: &Extent,
+        cut: &Cut,
+        lane: Lane,
+    ) -> Option<Bytes> {
+        self.context.counters.share_decodes.inc();
+        tracing::debug!("fewer than K servers gave a pack's fragments, so upper layers are read");
+        // Shares can be as large as a client's pack, and several may come before enough have.
+        let shape = self.context.seat.shape;
+        let decoded_bytes = (cut.columns.len() * shape.threshold()) as u64;
+        let bytes = decoded_bytes.max(extent.pack_len.min(MAX_PACK_BYTES).into()) * 4;
+        let _memory = self.decodes.reserve(bytes).await.ok()?;
+        let mut arrivals = self.ask_for_shares(extent, &cut.columns, lane);
+        let gather = async move {
+            let (mut shares, mut levels) = (Vec::new(), Vec::new());
+            while shape.rebuild_level(&levels).is_none() {
+                let share = arrivals.next().await?;
+                levels.push(Some((share.1.len() - 1) as Level));
+                shares.push(share);
             }
+            Some(shares)
         };
-        self.context.host.timeout(self.patience() * 2, decode).await?
+        let limit = self.patience(lane) + self.wait_for_shares(extent, lane);
+        let shares = self.context.host.timeout(limit, gather).await??;
+        let (context, pack_len, cut) = (self.context.clone(), extent.pack_len, cut.clone());
+        let decode = move || decode_from_fewest(&context.code, pack_len, &cut, &shares);
+        self.compute(pack_len, decode).await.map(Bytes::from)
     }
 
-    /// An extent, from any shares that give bytes with its checksum. Which of them are wrong is not
-    /// known, so it gathers all that it can, and tries them in many orders.
+    /// An extent whose intact blocks have failed its checksum, so that a share was wrong before it was
+    /// sealed. Which one is not known, so this gathers all that it can, and tries them in many orders.
     pub(super) async fn search_shares(&self, extent: &Extent, lane: Lane) -> Option<Bytes> {
-        let (host, servers) = (&self.context.host, self.context.seat.shape.servers() as u64);
-        let _memory = self.decodes.reserve(u64::from(extent.pack_len) * servers).await.ok()?;
-        let arrivals = self.ask_for_shares(extent, lane).take_until(host.sleep(self.patience()));
-        let mut shares: Vec<Share> = arrivals.collect().await;
+        tracing::error!(pack = %extent.pack, "intact fragments gave the wrong bytes; trying others");
+        let (host, servers) = (&self.context.host, self.context.seat.shape.servers());
+        let _memory =
+            self.decodes.reserve(u64::from(extent.pack_len) * servers as u64).await.ok()?;
+        let gather = async |cut: Cut| {
+            let arrivals = self.ask_for_shares(extent, &cut.columns, lane);
+            let limit = host.sleep(self.wait_for_shares(extent, lane));
+            (cut, arrivals.take_until(limit).collect::<Vec<_>>().await)
+        };
+        let cuts = Cut::across(&self.context.code, extent, 0..extent.len as usize);
+        let mut gathered = join_all(cuts.into_iter().map(gather)).await;
         let (context, extent) = (self.context.clone(), *extent);
         host.blocking(move || {
-            (0..shares.len() + SHUFFLES).find_map(|attempt| {
-                if attempt < shares.len() {
-                    shares.rotate_left(1);
+            // For each row, how soon its share is used.
+            let mut ranks: Vec<u64> = (0..servers as u64).collect();
+            (0..servers + SHUFFLES).find_map(|attempt| {
+                if attempt < servers {
+                    ranks.rotate_right(1);
                 } else {
-                    shares.sort_by_cached_key(|_| context.host.random());
+                    ranks.fill_with(|| context.host.random());
                 }
-                decode_from_fewest(&context.code, &extent, &shares)
+                let decode = |(cut, shares): &mut (Cut, Vec<Share>)| {
+                    shares.sort_by_key(|&(row, _)| ranks[row]);
+                    decode_from_fewest(&context.code, extent.pack_len, cut, shares)
+                };
+                let bytes = gathered.iter_mut().map(decode).collect::<Option<Vec<_>>>()?.concat();
+                (checksum(&bytes) == extent.checksum).then(|| bytes.into())
             })
         })
         .await
     }
 
-    /// Asks every server of the set for its share, and yields the intact layers of each.
-    fn ask_for_shares(&self, extent: &Extent, lane: Lane) -> impl Stream<Item = Share> + Unpin {
-        let (seat, pack) = (self.context.seat, extent.pack);
+    /// All the shares together are about twice the pack.
+    fn wait_for_shares(&self, extent: &Extent, lane: Lane) -> Duration {
+        self.patience(lane) + transfer_time(2 * extent.pack_len as usize)
+    }
+
+    /// Asks every server of the set for what these columns need of its share, and yields the intact
+    /// layers of each.
+    fn ask_for_shares(
+        &self,
+        extent: &Extent,
+        columns: &Range<usize>,
+        lane: Lane,
+    ) -> impl Stream<Item = Share> + Unpin + use<'_> {
+        let (shape, extent) = (self.context.seat.shape, *extent);
+        let Extent { pack, pack_len, .. } = extent;
+        let by_layer = self.context.code.columns_by_layer(pack_len as usize, columns.clone());
+        let (start, end) = (columns.start as u32, columns.end as u32);
         let ask = |server| {
-            self.context.peers.call(server, lane, Request::Share { pack }).map(move |reply| {
-                let Reply::Share(layers) = reply else { return None };
-                let owner = seat.owner_of(server);
-                let open = |(sealed, layer): (&Sealed, Level)| {
-                    sealed.open(Label { pack, owner, layer }, 0).ok().cloned()
-                };
-                let layers: Vec<_> =
-                    layers.iter().zip(0..=seat.shape.faults()).map_while(open).collect();
-                let row = pack.row(seat.shape, server.place(seat.shape));
-                (!layers.is_empty()).then_some((row, layers))
-            })
+            let request = Request::Share { pack, pack_len, start, end };
+            self.context.peers.call(server, lane, request).map(move |reply| (server, reply))
         };
-        let replies: FuturesUnordered<_> = extent.set.servers(seat.shape).map(ask).collect();
-        replies.filter_map(std::future::ready)
+        let replies: FuturesUnordered<_> = extent.set.servers(shape).map(ask).collect();
+        replies.filter_map(move |(server, reply)| {
+            let sent = if let Reply::Share(layers) = reply { layers } else { Vec::new() };
+            let layers = by_layer.iter().zip(&sent).zip(0..);
+            let layers: Vec<_> = layers
+                .map_while(|((range, sealed), layer)| {
+                    self.open(&extent, server, layer, range, sealed)
+                })
+                .collect();
+            let row = pack.row(shape, server.place(shape));
+            std::future::ready((!layers.is_empty()).then_some((row, layers)))
+        })
     }
 }
 
-/// An extent from as few of the first shares as suffice, if it has the right checksum.
-fn decode_from_fewest(code: &Code, extent: &Extent, shares: &[Share]) -> Option<Bytes> {
-    let decode = |count| code.decode(extent.pack_len as usize, &shares[..count]).ok();
-    let pack = (1..=shares.len()).find_map(decode)?;
-    let in_pack = extent.offset as usize..(extent.offset + extent.len) as usize;
-    let bytes = &pack[in_pack];
-    (checksum(bytes) == extent.checksum).then(|| Bytes::copy_from_slice(bytes))
+/// The pieces of a cut, end to end, from as few of the first shares as suffice.
+fn decode_from_fewest(code: &Code, pack_len: u32, cut: &Cut, shares: &[Share]) -> Option<Vec<u8>> {
+    let Cut { columns, pieces } = cut;
+    let decode = |count| code.decode_columns(pack_len as usize, columns.clone(), &shares[..count]);
+    let decoded = (1..=shares.len()).find_map(|count| decode(count).ok())?;
+    let piece = |(row, range): &(usize, Range<usize>)| {
+        &decoded[row * columns.len() + range.start - columns.start..][..range.len()]
+    };
+    Some(pieces.iter().map(piece).collect::<Vec<_>>().concat())
 }

@@ -2,13 +2,13 @@
 //!
 //! The code is systematic, so that is a plain read from the one or few servers whose fragments the
 //! extent lies in. If one of them is slow or away, the same columns are read from K others. If fewer
-//! than K servers hold the pack at all, whole shares are decoded, as they are if a value fails its
-//! checksum. Servers are always asked side by side, never one after another.
+//! than K servers hold the pack at all, those columns are decoded from all layers, as they are if a value fails
+//! its checksum. Servers are always asked side by side, never one after another.
 //!
 //! A whole value may have a *shortcut*: one server that probably has it in memory. That is its gateway
 //! while it is new, and otherwise its home. If the shortcut is late, the fragments are read as well.
 
-use std::ops::{Range, RangeInclusive};
+use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -17,31 +17,30 @@ use std::time::Duration;
 use bytes::Bytes;
 use shardwright_api::Result;
 use shardwright_code::Level;
-use shardwright_core::contents::MAX_TABLE_BYTES;
-use shardwright_core::ids::{PackId, ServerId};
-use shardwright_core::rows::{Extent, MAX_PACK_BYTES, Pack};
-use shardwright_core::seal::{checksum_of, seal_layers};
+use shardwright_core::ids::ServerId;
+use shardwright_core::rows::Extent;
+use shardwright_core::seal::{Label, Sealed, checksum_of, whole_blocks};
 use shardwright_host::Lane;
 
 use super::cache::Cache;
 use super::home::HitRate;
+use super::rebuild::REBUILD_BYTES;
 use super::recent::Chunks;
 use super::shelf::{Claim, Shelf};
-use super::strip::{self, Strip};
+use super::strip::{Cut, Strip, TooFew};
 use crate::admission::{Budget, Limiter, Reservation};
 use crate::context::Context;
-use crate::message::Reply;
 use crate::order::Order;
-use crate::peers::Responder;
 
 /// The least time for which a server that has been asked is waited for, when nobody is left to ask.
 const LEAST_PATIENCE: Duration = Duration::from_secs(1);
-/// The memory for packs that are being decoded from whole shares.
+/// The memory for columns that are being decoded from all layers.
 const DECODE_BYTES: u64 = 64 << 20;
 const RETRY_WAIT: Duration = Duration::from_millis(100);
-/// The memory for packs that are being decoded for other servers' repairs.
-const REBUILD_BYTES: u64 = 64 << 20;
-const _: () = assert!(REBUILD_BYTES >= MAX_PACK_BYTES as u64);
+/// The usual wait covers a reply of up to this size.
+const USUAL_BYTES: usize = 512 << 10;
+/// A larger one gets this much longer for each further byte, which is the time at 50 MB/s.
+const BYTE_TIME: Duration = Duration::from_nanos(20);
 
 pub(crate) struct Reader {
     pub(super) context: Arc<Context>,
@@ -50,10 +49,12 @@ pub(crate) struct Reader {
     pub(super) homes: HitRate,
     pub(super) limiter: Arc<Limiter>,
     pub(crate) shelf: Arc<Shelf>,
-    rebuilds: Budget,
+    pub(super) rebuilds: Budget,
     pub(super) decodes: Budget,
     /// A moving average of the time that a fragment takes to come, in microseconds.
     usual_us: AtomicU64,
+    /// The same on the background lane, where fragments wait behind shares of volumes.
+    usual_background_us: AtomicU64,
 }
 
 /// Some bytes, end to end; or `None` if too few servers gave their fragments.
@@ -82,6 +83,7 @@ impl Reader {
             rebuilds: Budget::new(context.host.clone(), REBUILD_BYTES),
             decodes: Budget::new(context.host.clone(), DECODE_BYTES),
             usual_us: AtomicU64::new(0),
+            usual_background_us: AtomicU64::new(0),
             context,
             order,
         }
@@ -171,8 +173,8 @@ impl Reader {
     ) -> Fetched {
         let (host, mut shortcut) = (&self.context.host, pin!(shortcut));
         let started = host.now();
-        let answer = host.timeout(self.hedge_after(), shortcut.as_mut()).await;
-        self.observe(host.since(started));
+        let answer = host.timeout(self.hedge_after(Lane::Read), shortcut.as_mut()).await;
+        self.observe(Lane::Read, host.since(started));
         let long_way = || Box::pin(self.fetch_from_set(extent, 0..extent.len as usize));
         match answer {
             Some(Some(bytes)) => Ok(Some(vec![bytes])),
@@ -197,99 +199,77 @@ impl Reader {
         }
     }
 
-    /// A whole extent, for repair or compaction. A peer may have named it.
-    pub(crate) async fn read_in_background(&self, extent: &Extent) -> Option<Bytes> {
-        if !extent.is_sound(self.context.seat.shape) {
-            return None;
-        }
-        Some(self.fetch(extent, 0..extent.len as usize, Lane::Background).await?.concat().into())
-    }
-
-    /// The table of contents of a pack in this set, if it has one and that can be read.
-    pub(crate) async fn read_contents(&self, id: PackId, pack: &Pack) -> Option<Vec<u8>> {
-        let range = pack.value_bytes as usize..pack.len as usize;
-        if !(1..=MAX_TABLE_BYTES as usize).contains(&range.len()) {
-            return None;
-        }
-        let extent = pack.extent(self.context.seat.set(), id);
-        Some(self.fetch(&extent, range, Lane::Background).await?.concat())
-    }
-
     /// Waits a little before a read is tried again.
     pub(crate) async fn back_off(&self) {
         self.context.host.sleep(RETRY_WAIT).await;
     }
 
-    /// Decodes a pack, and answers with some layers of the asker's share of it.
-    pub(crate) fn rebuild_for(
-        self: &Arc<Self>,
-        id: PackId,
-        pack: Pack,
-        layers: RangeInclusive<Level>,
-        responder: Responder,
-    ) {
-        let (reader, shape, server) = (self.clone(), self.context.seat.shape, responder.asker);
-        let sane = pack.is_sound(shape) && !layers.is_empty() && *layers.end() <= shape.faults();
-        self.context.host.spawn(async move {
-            let rebuild = async {
-                let _memory =
-                    reader.rebuilds.reserve(sane.then_some(pack.len.into())?).await.ok()?;
-                let extent = pack.extent(server.set(shape), id);
-                let bytes = reader.read_in_background(&extent).await?;
-                let row = id.row(shape, server.place(shape));
-                let share = reader.context.code.encode_row(&bytes, row, *layers.end());
-                Some(Reply::Rebuild(seal_layers(
-                    id,
-                    reader.context.seat.owner_of(server),
-                    &share,
-                    layers,
-                )))
-            };
-            responder.reply(rebuild.await.unwrap_or(Reply::Refused));
-        });
-    }
-
+    /// A range of an extent of this server's set.
     pub(super) async fn fetch(
         &self,
         extent: &Extent,
         range: Range<usize>,
         lane: Lane,
     ) -> Option<Vec<Bytes>> {
-        let start = extent.offset as usize + range.start;
-        let in_pack = start..start + range.len();
-        let strips = Strip::across(self, extent, in_pack.clone(), lane);
-        let pieces = match futures::future::try_join_all(strips.into_iter().map(Strip::read)).await
-        {
-            Ok(strips) => strips.concat(),
-            Err(strip::TooFew) => {
-                self.context.counters.share_decodes.inc();
-                vec![Bytes::copy_from_slice(&self.decode_shares(extent, lane).await?[in_pack])]
-            }
-        };
-        // Every block has been checked already, so a share was wrong before it was sealed.
+        let cuts = Cut::across(&self.context.code, extent, range.clone());
+        let reads = cuts.iter().map(|cut| self.read_cut(extent, cut, lane));
+        let pieces = futures::future::try_join_all(reads).await.ok()?.concat();
         if range.len() == extent.len as usize && checksum_of(&pieces) != extent.checksum {
-            tracing::error!(pack = %extent.pack, "intact fragments gave the wrong bytes; trying others");
             return Some(vec![self.search_shares(extent, lane).await?]);
         }
         Some(pieces)
     }
 
+    async fn read_cut(&self, extent: &Extent, cut: &Cut, lane: Lane) -> Result<Vec<Bytes>, TooFew> {
+        match Strip::new(self, extent, cut, lane).read().await {
+            Ok(pieces) => Ok(pieces),
+            Err(TooFew) => Ok(vec![self.decode_shares(extent, cut, lane).await.ok_or(TooFew)?]),
+        }
+    }
+
+    /// A range of one of a server's layers, if the blocks that it sent are the right ones.
+    pub(super) fn open(
+        &self,
+        extent: &Extent,
+        server: ServerId,
+        layer: Level,
+        range: &Range<usize>,
+        sealed: &Sealed,
+    ) -> Option<Bytes> {
+        let layer_len = self.context.code.layer_len(extent.pack_len as usize, layer);
+        let blocks = whole_blocks(range.clone(), layer_len);
+        let label = Label { pack: extent.pack, owner: self.context.seat.owner_of(server), layer };
+        let bytes =
+            sealed.open(label, blocks.start).ok().filter(|bytes| bytes.len() == blocks.len())?;
+        Some(bytes.slice(range.start - blocks.start..range.end - blocks.start))
+    }
+
     /// How long to wait for a fragment before asking others. It follows the usual wait, or a busy
     /// cluster would answer slowness with K times the load.
-    pub(super) fn hedge_after(&self) -> Duration {
-        let usual = Duration::from_micros(self.usual_us.load(Ordering::Relaxed));
+    pub(super) fn hedge_after(&self, lane: Lane) -> Duration {
+        let usual = Duration::from_micros(self.usual_us(lane).load(Ordering::Relaxed));
         (usual * 4).max(Duration::from_millis(self.context.settings.hedge_ms))
     }
 
-    pub(super) fn patience(&self) -> Duration {
-        LEAST_PATIENCE.max(self.hedge_after() * 2)
+    pub(super) fn patience(&self, lane: Lane) -> Duration {
+        LEAST_PATIENCE.max(self.hedge_after(lane) * 2)
     }
 
     /// One slow answer counts as no more than twice the hedge, so the average rises only if most are.
-    pub(super) fn observe(&self, waited: Duration) {
+    pub(super) fn observe(&self, lane: Lane, waited: Duration) {
         let waited =
-            waited.min(self.hedge_after() * 2).min(self.context.settings.request_timeout() / 4);
-        let usual = self.usual_us.load(Ordering::Relaxed);
-        self.usual_us.store((usual * 31 + waited.as_micros() as u64) / 32, Ordering::Relaxed);
+            waited.min(self.hedge_after(lane) * 2).min(self.context.settings.request_timeout() / 4);
+        let usual = self.usual_us(lane).load(Ordering::Relaxed);
+        self.usual_us(lane).store((usual * 31 + waited.as_micros() as u64) / 32, Ordering::Relaxed);
     }
+
+    fn usual_us(&self, lane: Lane) -> &AtomicU64 {
+        if lane == Lane::Background { &self.usual_background_us } else { &self.usual_us }
+    }
+}
+
+/// How much longer than usual a reply of this size may take. One piece of a volume can be 4 MiB, and
+/// hedging it costs K times that.
+pub(super) fn transfer_time(bytes: usize) -> Duration {
+    BYTE_TIME * bytes.saturating_sub(USUAL_BYTES) as u32
 }

@@ -15,12 +15,21 @@ use shardwright_host::Lane;
 use super::fetch::Reader;
 use crate::message::{Reply, Request};
 
+/// A value in a volume lies in no more fragments than this.
+const FEW_FRAGMENTS: usize = 2;
+
 impl Reader {
     /// The holder of an extent's first byte. Asking always that one makes a set's caches add up.
     pub(super) fn first_holder(&self, extent: &Extent) -> ServerId {
         let (shape, start) = (self.context.seat.shape, extent.offset as usize);
         let first = self.context.code.locate(extent.pack_len as usize, start..start + 1).next();
         extent.set.server(shape, extent.pack.place(shape, first.map_or(0, |(row, _)| row)))
+    }
+
+    /// How many plain fragments an extent lies in.
+    pub(super) fn fragments_of(&self, extent: &Extent) -> usize {
+        let in_pack = extent.offset as usize..(extent.offset + extent.len) as usize;
+        self.context.code.locate(extent.pack_len as usize, in_pack).count()
     }
 
     /// `None` if too few servers gave their fragments.
@@ -31,17 +40,19 @@ impl Reader {
     ) -> Result<Option<Bytes>> {
         let (host, peers, started) =
             (&self.context.host, &self.context.peers, self.context.host.now());
-        let contacts =
-            peers.contacts(extent.set, Some(self.first_holder(extent)), self.order.leader());
+        // A holder of a large part of the value would be asked for that anyway, even if it leads.
+        let spared = self.order.leader().filter(|_| self.fragments_of(extent) > FEW_FRAGMENTS);
+        let contacts = peers.contacts(extent.set, Some(self.first_holder(extent)), spared);
         let request = || Request::Extent {
             extent: *extent,
             start: range.start as u32,
             end: range.end as u32,
         };
         // Whoever is asked may have to hedge first.
-        let asked = peers.ask_any(contacts, (Lane::Read, request), self.hedge_after() * 2, Some);
-        let reply = host.timeout(self.patience() * 4, asked).await.flatten();
-        self.observe(host.since(started));
+        let asked =
+            peers.ask_any(contacts, (Lane::Read, request), self.hedge_after(Lane::Read) * 2, Some);
+        let reply = host.timeout(self.patience(Lane::Read) * 4, asked).await.flatten();
+        self.observe(Lane::Read, host.since(started));
         let is_right = |bytes: &Bytes| {
             bytes.len() == range.len()
                 && (range.len() < extent.len as usize || checksum(bytes) == extent.checksum)

@@ -65,9 +65,7 @@ impl Reader {
     }
 
     fn is_scattered(&self, extent: &Extent) -> bool {
-        let in_pack = extent.offset as usize..(extent.offset + extent.len) as usize;
-        let fragments = self.context.code.locate(extent.pack_len as usize, in_pack).count();
-        extent.len <= MOST_BYTES && fragments >= LEAST_FRAGMENTS
+        extent.len <= MOST_BYTES && self.fragments_of(extent) >= LEAST_FRAGMENTS
     }
 
     pub(super) async fn ask_home(&self, home: ServerId, extent: &Extent) -> Option<Bytes> {

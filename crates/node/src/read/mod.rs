@@ -5,6 +5,8 @@
 //!    took it ([`recent`]); from its [`home`]; through another set ([`foreign`]); or from its fragments
 //!    ([`strip`], and failing that [`decode`]). Only then is anything promised to the client.
 //! 3. The rest follows at the client's own pace ([`flow`]). Fetched bytes wait on the [`shelf`].
+//!
+//! Repair and compaction read through [`rebuild`].
 
 mod cache;
 mod decode;
@@ -13,6 +15,7 @@ mod flow;
 mod foreign;
 mod home;
 mod portions;
+mod rebuild;
 mod recent;
 mod shelf;
 mod strip;

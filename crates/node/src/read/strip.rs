@@ -7,12 +7,13 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use shardwright_code::Code;
 use shardwright_core::ids::ServerId;
 use shardwright_core::rows::Extent;
-use shardwright_core::seal::{Label, whole_blocks};
 use shardwright_host::Lane;
 
 use super::Reader;
+use super::fetch::transfer_time;
 use crate::message::{Reply, Request};
 
 /// Fewer than K servers gave these columns.
@@ -20,6 +21,38 @@ pub(super) struct TooFew;
 
 /// A row of the code, and a range of its fragment.
 type Piece = (usize, Range<usize>);
+
+/// Some pieces of plain fragments, and the columns that they all lie in.
+#[derive(Clone)]
+pub(super) struct Cut {
+    pub(super) columns: Range<usize>,
+    pub(super) pieces: Vec<Piece>,
+}
+
+impl Cut {
+    /// The cuts of a range of an extent. A range shorter than a fragment may still end one and begin
+    /// the next; as one cut, that would take whole fragments to rebuild.
+    pub(super) fn across(code: &Code, extent: &Extent, range: Range<usize>) -> Vec<Cut> {
+        let (pack_len, start) = (extent.pack_len as usize, extent.offset as usize + range.start);
+        let fragment_len = code.layer_len(pack_len, 0);
+        let pieces = code.locate(pack_len, start..start + range.len());
+        if range.len() >= fragment_len {
+            vec![Cut { columns: 0..fragment_len, pieces: pieces.collect() }]
+        } else {
+            pieces.map(|piece| Cut { columns: piece.1.clone(), pieces: vec![piece] }).collect()
+        }
+    }
+
+    /// The same pieces, in cuts of at most `width` columns.
+    pub(super) fn narrowed(&self, width: usize) -> impl Iterator<Item = Cut> {
+        self.columns.clone().step_by(width).map(move |start| {
+            let end = self.columns.end.min(start + width);
+            let clip = |(row, range): &Piece| (*row, range.start.max(start)..range.end.min(end));
+            let pieces = self.pieces.iter().map(clip).filter(|(_, range)| !range.is_empty());
+            Cut { columns: start..end, pieces: pieces.collect() }
+        })
+    }
+}
 
 pub(super) struct Strip<'a> {
     reader: &'a Reader,
@@ -37,38 +70,25 @@ pub(super) struct Strip<'a> {
 }
 
 impl<'a> Strip<'a> {
-    /// The strips of a range of a pack. A range shorter than a fragment may still end one and begin
-    /// the next; as one strip, that would take whole fragments to rebuild.
-    pub(super) fn across(
-        reader: &'a Reader,
-        extent: &'a Extent,
-        range: Range<usize>,
-        lane: Lane,
-    ) -> Vec<Strip<'a>> {
-        let code = &reader.context.code;
-        let fragment_len = code.layer_len(extent.pack_len as usize, 0);
-        let strip = |columns, pieces: Vec<Piece>| Strip {
+    pub(super) fn new(reader: &'a Reader, extent: &'a Extent, cut: &Cut, lane: Lane) -> Strip<'a> {
+        Strip {
             reader,
             extent,
             lane,
-            columns,
-            wanted: pieces.into_iter().map(|piece| (piece, None)).collect(),
+            columns: cut.columns.clone(),
+            wanted: cut.pieces.iter().map(|piece| (piece.clone(), None)).collect(),
             rows: Vec::new(),
-            asked: vec![false; code.shape().servers()],
+            asked: vec![false; reader.context.seat.shape.servers()],
             expected: 0,
             replies: FuturesUnordered::new(),
-        };
-        let pieces = code.locate(extent.pack_len as usize, range.clone());
-        if range.len() >= fragment_len {
-            vec![strip(0..fragment_len, pieces.collect())]
-        } else {
-            pieces.map(|piece| strip(piece.1.clone(), vec![piece])).collect()
         }
     }
 
     pub(super) async fn read(mut self) -> Result<Vec<Bytes>, TooFew> {
         let (reader, host) = (self.reader, &self.reader.context.host);
         let (started, mut degraded) = (host.now(), false);
+        let (lane, transfer) = (self.lane, transfer_time(self.columns.len()));
+        let observe = || reader.observe(lane, host.since(started).saturating_sub(transfer));
         // Going round a strained server is cheap only if most of the K rows are wanted anyway.
         let sparing = self.wanted.len() * 2 > self.threshold();
         for piece in self.wanted.iter().map(|(piece, _)| piece.clone()).collect::<Vec<_>>() {
@@ -78,7 +98,7 @@ impl<'a> Strip<'a> {
                 degraded = true;
             }
         }
-        let mut timer = host.sleep(reader.hedge_after());
+        let mut timer = host.sleep(reader.hedge_after(lane) + transfer);
         let mut last_wait = false;
         while !self.is_complete() {
             if degraded {
@@ -92,7 +112,7 @@ impl<'a> Strip<'a> {
             if let Some(reply) = reply {
                 degraded |= !self.take(reply);
             } else if last_wait {
-                reader.observe(host.since(started));
+                observe();
                 return Err(TooFew);
             } else {
                 reader.context.counters.hedges.inc();
@@ -100,11 +120,11 @@ impl<'a> Strip<'a> {
                 self.ask_enough();
                 last_wait = (0..self.asked.len())
                     .all(|row| self.asked[row] || !self.is_worth_asking(row, false));
-                timer =
-                    host.sleep(if last_wait { reader.patience() } else { reader.hedge_after() });
+                let wait = if last_wait { reader.patience(lane) } else { reader.hedge_after(lane) };
+                timer = host.sleep(wait + transfer);
             }
         }
-        reader.observe(host.since(started));
+        observe();
         self.finish()
     }
 
@@ -113,7 +133,7 @@ impl<'a> Strip<'a> {
     }
 
     /// Asks more rows, until K have come or are expected. Servers that seem to be away are not
-    /// waited for: if the others are too few, it is whole shares that are needed.
+    /// waited for: if the others are too few, the upper layers are needed too.
     fn ask_enough(&mut self) {
         for sparing in [true, false] {
             for row in 0..self.asked.len() {
@@ -161,13 +181,7 @@ impl<'a> Strip<'a> {
 
     fn open(&self, row: usize, range: &Range<usize>, reply: Reply) -> Option<Bytes> {
         let Reply::Fragment(sealed) = reply else { return None };
-        let fragment_len = self.reader.context.code.layer_len(self.extent.pack_len as usize, 0);
-        let blocks = whole_blocks(range.clone(), fragment_len);
-        let owner = self.reader.context.seat.owner_of(self.server(row));
-        let label = Label { pack: self.extent.pack, owner, layer: 0 };
-        let bytes =
-            sealed.open(label, blocks.start).ok().filter(|bytes| bytes.len() == blocks.len())?;
-        Some(bytes.slice(range.start - blocks.start..range.end - blocks.start))
+        self.reader.open(self.extent, self.server(row), 0, range, &sealed)
     }
 
     fn finish(self) -> Result<Vec<Bytes>, TooFew> {

@@ -23,7 +23,7 @@ const SMALL_BYTES: u64 = 1 << 20;
 const BUSY_DIVISOR: u64 = 4;
 /// In quiet times it may reach this one.
 const QUIET_DIVISOR: u64 = 128;
-/// The appender and the reclaimer have two each.
+/// The appender and the reclaimer have two each. Those of volumes seldom have waste.
 const OPEN_SEGMENTS: u64 = 4;
 /// Under load segments die about as fast as they are begun, so a few spares are enough.
 const MAX_SPARES: usize = 2;
@@ -115,6 +115,11 @@ impl Ledger {
 
     pub fn progress(&self) -> u64 {
         self.progress
+    }
+
+    /// Notes that an append's number is durable, outside any segment.
+    pub fn reach(&mut self, progress: u64) {
+        self.progress = self.progress.max(progress);
     }
 
     pub fn usage(&self) -> Usage {

@@ -33,7 +33,7 @@ mod segment;
 mod writer;
 
 use std::collections::BTreeMap;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
@@ -133,10 +133,13 @@ pub struct ShareStore {
     rechecker: Mutex<Rechecker>,
     scrubber: Mutex<Scrubber>,
     reclaimer: Mutex<Reclaimer>,
+    volume_appender: Mutex<Writer>,
     appender: Mutex<Writer>,
     mark: Mutex<Mark>,
     catalog: Mutex<Catalog>,
     damaged_layers: AtomicU64,
+    /// The last number that an append of volumes has taken. It may not be durable yet.
+    taken_number: AtomicU64,
 }
 
 impl ShareStore {
@@ -160,10 +163,12 @@ impl ShareStore {
             rechecker: Mutex::default(),
             scrubber: Mutex::new(scrubber),
             reclaimer: Mutex::default(),
+            volume_appender: Mutex::default(),
             appender: Mutex::default(),
             mark: Mutex::new(mark),
             catalog: Mutex::new(catalog),
             damaged_layers: AtomicU64::new(0),
+            taken_number: AtomicU64::new(0),
         };
         store.take_back_all()?;
         Ok(store)
@@ -188,9 +193,35 @@ impl ShareStore {
             if pieces.is_empty() {
                 return Ok(());
             }
-            let progress = self.progress() + 1;
+            let progress = self.next_number(&writer);
             writer.commit(self, &pieces, progress, |catalog, _, extent| catalog.add(extent))
         })
+    }
+
+    /// The same for shares of volumes. They have a writer of their own, so [`ShareStore::append`]
+    /// does not wait for them, and they are not copied when the young packs around them die.
+    ///
+    /// A copy of the disk that lacks them must show less progress. Other appends may overtake this
+    /// one, so it takes its number only when its bytes are durable, and saves that in the mark. It
+    /// does so even if all was held already, since a crash may have come between those two steps.
+    pub fn append_volumes(&self, deliveries: &[Delivery]) -> Result<()> {
+        let mut writer = self.volume_appender.lock();
+        self.unless_failed(|| {
+            let pieces = self.new_pieces(deliveries);
+            writer.commit(self, &pieces, 0, |catalog, _, extent| catalog.add(extent))?;
+            let appender = self.appender.lock();
+            let number = self.next_number(&appender);
+            self.taken_number.store(number, Ordering::Relaxed);
+            drop(appender);
+            self.mark.lock().reach(&self.files, number, number)?;
+            self.catalog.lock().ledger.reach(number);
+            Ok(())
+        })
+    }
+
+    /// Appends are numbered under the lock of the `appender`.
+    fn next_number(&self, _appender: &Writer) -> u64 {
+        self.progress().max(self.taken_number.load(Ordering::Relaxed)) + 1
     }
 
     /// The longest durable prefix of a pack's layers. In memory.
@@ -232,7 +263,7 @@ impl ShareStore {
         self.catalog.lock().quarantine.take_damaged()
     }
 
-    /// How many appends have ever stored something. No honest crash lowers it. In memory.
+    /// A count that rises with every append that stores something. No honest crash lowers it. In memory.
     pub fn progress(&self) -> u64 {
         self.catalog.lock().ledger.progress()
     }

@@ -66,6 +66,7 @@ impl ShareStore {
         let take_spare = || self.catalog.lock().ledger.take_spare();
         std::iter::from_fn(take_spare).try_for_each(|spare| self.files.remove(spare.id))?;
         reclaimer.writer.trim(self)?;
+        self.volume_appender.lock().trim(self)?;
         self.appender.lock().trim(self)
     }
 
@@ -92,8 +93,10 @@ impl ShareStore {
     fn start_emptying(&self, reclaimer: &mut Reclaimer, id: SegmentId) -> Result<()> {
         self.catalog.lock().ledger.doom(id);
         reclaimer.writer.close_spent(self)?;
-        if self.catalog.lock().ledger.account(id).is_some_and(|account| account.open) {
-            self.appender.lock().close_spent(self)?;
+        for writer in [&self.volume_appender, &self.appender] {
+            if self.catalog.lock().ledger.account(id).is_some_and(|account| account.open) {
+                writer.lock().close_spent(self)?;
+            }
         }
         if let Some(segment) = self.visit(id)? {
             reclaimer.to_copy = self.list(&segment)?;

@@ -1,7 +1,7 @@
 //! Group commits: one write and one sync for each of the two streams that has anything to add.
 //!
-//! New layers and reclaimed ones go through a writer each, so that copying never holds up an
-//! append, and so that long-lived layers come to lie together.
+//! New layers, those of volumes and reclaimed ones go through a writer each, so that neither of the latter
+//! holds up an append, and so that long-lived layers come to lie together.
 
 use std::collections::BTreeSet;
 
@@ -134,7 +134,7 @@ fn route(store: &ShareStore, pieces: &[Piece], progress: u64) -> [Vec<usize>; 2]
     let (base, upper): (Vec<_>, Vec<_>) =
         (0..pieces.len()).partition(|&number| pieces[number].layer == 0);
     let upper_bytes = upper.iter().map(|&number| pieces[number].sealed.bytes.len() as u64).sum();
-    // Copies have outlived a segment already, and nobody waits for their syncs.
+    // Copies and volumes have no number. They will live long, and nobody waits for their syncs.
     let saves_a_wait = progress > 0 && !base.is_empty();
     if saves_a_wait && store.catalog.lock().ledger.mingle(upper_bytes) {
         return [(0..pieces.len()).collect(), Vec::new()];

@@ -18,6 +18,8 @@ struct Run {
     /// The layers that were acknowledged and not forgotten.
     levels: BTreeMap<u64, Level>,
     progress: u64,
+    /// Whether some of the appends are of volumes.
+    has_volumes: bool,
 }
 
 impl Run {
@@ -52,7 +54,9 @@ impl Run {
             })
             .collect();
         let deliveries = wanted.iter().map(|&(first, last, number)| mixed(number, first..=last));
-        self.store.append(&deliveries.collect::<Vec<_>>())?;
+        let is_volume = self.has_volumes && self.rng.random();
+        let append = if is_volume { ShareStore::append_volumes } else { ShareStore::append };
+        append(&self.store, &deliveries.collect::<Vec<_>>())?;
 
         let before = self.levels.clone();
         wanted.sort_unstable();
@@ -62,7 +66,7 @@ impl Run {
                 self.levels.insert(number, level.map_or(last, |level| level.max(last)));
             }
         }
-        self.progress += u64::from(self.levels != before);
+        self.progress += u64::from(is_volume || self.levels != before);
         Ok(())
     }
 
@@ -173,11 +177,20 @@ fn nor_does_any_with_many_directories_and_hints() {
 
 #[test]
 fn no_fault_loses_a_promised_layer_or_shows_a_torn_one() {
+    run_seeds(false);
+}
+
+#[test]
+fn nor_does_any_among_appends_of_volumes() {
+    run_seeds(true);
+}
+
+fn run_seeds(has_volumes: bool) {
     for seed in 0..400 {
         println!("seed {seed}");
         let disk = MemoryDisk::new(seed);
         let (rng, store) = (SmallRng::seed_from_u64(seed), open(&disk));
-        let mut run = Run { rng, disk, store, levels: BTreeMap::new(), progress: 0 };
+        let mut run = Run { rng, disk, store, levels: BTreeMap::new(), progress: 0, has_volumes };
         (0..300).for_each(|_| run.step());
 
         run.disk.kill();

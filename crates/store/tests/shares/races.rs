@@ -1,5 +1,6 @@
 //! Every call at once, on threads.
 
+use std::sync::Mutex;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::thread;
@@ -111,4 +112,35 @@ fn writing_over_dead_files_disturbs_no_read_or_scrub() {
         }
     });
     assert_eq!(store.take_damaged(), []);
+}
+
+/// A server's peers would otherwise not notice if its disk were replaced by that copy.
+#[test]
+fn a_copy_of_the_disk_that_lacks_a_share_of_either_writer_shows_less_progress() {
+    const SHARES: u64 = 300;
+    let disk = MemoryDisk::new(0);
+    let (store, copies) = (&open(&disk), &Mutex::new(Vec::new()));
+    let copy = |_: &mut SmallRng| {
+        let copy = open(&disk.durable_copy());
+        copies.lock().unwrap().push((copy.progress(), copy.packs()));
+    };
+    let write = |first: u64, append: fn(&ShareStore, &[Delivery]) -> Result<()>| {
+        let write_one = |number| {
+            append(store, &[delivery(number, 0, &[100])]).unwrap();
+            (pack(number), store.progress())
+        };
+        (first..first + SHARES).map(write_one).collect::<Vec<_>>()
+    };
+    let mut acknowledged = Vec::new();
+    beside(&[&copy], || {
+        thread::scope(|scope| {
+            let volumes = scope.spawn(|| write(SHARES, ShareStore::append_volumes));
+            acknowledged = [write(0, ShareStore::append), volumes.join().unwrap()].concat();
+        });
+    });
+    for (copied, held) in copies.lock().unwrap().iter() {
+        for (pack, progress) in &acknowledged {
+            assert!(copied < progress || held.binary_search(pack).is_ok(), "{pack} is missing");
+        }
+    }
 }

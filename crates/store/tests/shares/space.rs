@@ -162,3 +162,16 @@ fn a_crash_while_a_file_is_written_over_leaves_only_sound_layers() {
         }
     }
 }
+
+#[test]
+fn shares_of_volumes_are_not_copied_when_the_young_packs_around_them_die() {
+    let store = open(&MemoryDisk::new(0));
+    for number in 0..50 {
+        store.append(&[delivery(number, 0, &[5000])]).unwrap();
+        store.append_volumes(&[delivery(100 + number, 0, &[5000])]).unwrap();
+    }
+    let written_bytes = store.usage().written_bytes;
+    (0..50).for_each(|number| store.keep(pack(number), None));
+    settle(&store);
+    assert_eq!(store.usage().written_bytes, written_bytes);
+}

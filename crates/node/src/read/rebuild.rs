@@ -1,0 +1,128 @@
+//! Reading whole extents and packs, for compaction and for other servers' repairs.
+//!
+//! A volume is read a few columns at a time, into one buffer. Each step is as large as the read of an
+//! ordinary pack, so it needs no larger frames, queues or timeouts, and a hedge repeats only that step.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{FutureExt, StreamExt, stream};
+use shardwright_code::Level;
+use shardwright_core::contents::MAX_TABLE_BYTES;
+use shardwright_core::ids::PackId;
+use shardwright_core::rows::{Extent, MAX_VOLUME_BYTES, Pack};
+use shardwright_core::seal::{checksum, seal_layers};
+use shardwright_host::{Lane, MAX_FRAME_BYTES};
+
+use super::Reader;
+use super::strip::{Cut, Strip, TooFew};
+use crate::message::Reply;
+use crate::peers::Responder;
+
+/// The memory for packs that are being decoded for other servers' repairs: two volumes.
+pub(super) const REBUILD_BYTES: u64 = 2 * MAX_VOLUME_BYTES as u64;
+/// A volume is read in steps of `pack_bytes`, but in no more than this many.
+const MOST_STEPS: usize = 64;
+const STEPS_IN_FLIGHT: usize = 2;
+
+impl Reader {
+    /// A whole extent, verified. A peer may have named it.
+    pub(crate) async fn read_in_background(&self, extent: &Extent) -> Option<Bytes> {
+        let (code, len, lane) = (&self.context.code, extent.len as usize, Lane::Background);
+        if !extent.is_sound(self.context.seat.shape) {
+            return None;
+        }
+        let cuts = Cut::across(code, extent, 0..len);
+        let ([cut], true) = (&cuts[..], self.is_large(extent.len)) else {
+            return Some(self.fetch(extent, 0..len, lane).await?.concat().into());
+        };
+        let bytes = match self.read_in_steps(extent, cut).await {
+            Ok(bytes) => bytes,
+            // Nearly every step would need the whole of the upper layers, so they are read just once.
+            Err(TooFew) => self.decode_shares(extent, cut, lane).await?,
+        };
+        let expected = extent.checksum;
+        match self
+            .compute(extent.len, move || (checksum(&bytes) == expected).then_some(bytes))
+            .await
+        {
+            Some(bytes) => Some(bytes),
+            None => self.search_shares(extent, lane).await,
+        }
+    }
+
+    /// The table of contents of a pack in this set, if it has one and that can be read.
+    pub(crate) async fn read_contents(&self, id: PackId, pack: &Pack) -> Option<Vec<u8>> {
+        let range = pack.value_bytes as usize..pack.len as usize;
+        if !(1..=MAX_TABLE_BYTES as usize).contains(&range.len()) {
+            return None;
+        }
+        let extent = pack.extent(self.context.seat.set(), id);
+        Some(self.fetch(&extent, range, Lane::Background).await?.concat())
+    }
+
+    async fn read_in_steps(&self, extent: &Extent, whole: &Cut) -> Result<Bytes, TooFew> {
+        tracing::debug!("reading a volume in steps");
+        let fragment_len = self.context.code.layer_len(extent.pack_len as usize, 0);
+        let width = (self.context.settings.pack_bytes as usize).div_ceil(whole.pieces.len());
+        let steps: Vec<Cut> = whole.narrowed(width.max(fragment_len / MOST_STEPS)).collect();
+        let read = |cut: Cut| {
+            Strip::new(self, extent, &cut, Lane::Background).read().map(|pieces| (cut, pieces))
+        };
+        let mut reads = stream::iter(steps).map(read).buffered(STEPS_IN_FLIGHT);
+        let mut bytes = vec![0; extent.len as usize];
+        while let Some((cut, pieces)) = reads.next().await {
+            for ((row, range), piece) in cut.pieces.iter().zip(pieces?) {
+                let start = row * fragment_len + range.start - extent.offset as usize;
+                bytes[start..start + piece.len()].copy_from_slice(&piece);
+            }
+        }
+        Ok(bytes.into())
+    }
+
+    /// Decodes a pack, and answers with some layers of the asker's share of it.
+    pub(crate) fn rebuild_for(
+        self: &Arc<Self>,
+        id: PackId,
+        pack: Pack,
+        layers: RangeInclusive<Level>,
+        responder: Responder,
+    ) {
+        let (reader, context, server) = (self.clone(), self.context.clone(), responder.asker);
+        let (shape, level) = (context.seat.shape, *layers.end());
+        let is_sane = pack.is_sound(shape) && !layers.is_empty() && level <= shape.faults();
+        if !is_sane || context.code.share_len(pack.len as usize, level) > MAX_FRAME_BYTES / 2 {
+            return responder.reply(Reply::Refused);
+        }
+        self.context.host.spawn(async move {
+            let rebuild = async {
+                let _memory = reader.rebuilds.reserve(pack.len.into()).await.ok()?;
+                let bytes = reader.read_in_background(&pack.extent(server.set(shape), id)).await?;
+                let code = move || {
+                    let row = id.row(shape, server.place(shape));
+                    let mut share = context.code.encode_row(&bytes, row, level);
+                    // A plain fragment would keep the whole pack in memory while it waits to be sent.
+                    share[0] = Bytes::copy_from_slice(&share[0]);
+                    seal_layers(id, context.seat.owner_of(server), &share, layers)
+                };
+                Some(Reply::Rebuild(reader.compute(pack.len, code).await))
+            };
+            responder.reply(rebuild.await.unwrap_or(Reply::Refused));
+        });
+    }
+
+    /// Does arithmetic on a pack. For a volume that takes tens of milliseconds, so it is kept off the
+    /// threads that serve clients.
+    pub(super) async fn compute<T: Send + 'static>(
+        &self,
+        len: u32,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        if self.is_large(len) { self.context.host.blocking(work).await } else { work() }
+    }
+
+    fn is_large(&self, len: u32) -> bool {
+        u64::from(len) > 2 * self.context.settings.pack_bytes
+    }
+}
