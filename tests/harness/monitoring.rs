@@ -20,6 +20,17 @@ pub async fn watch(cluster: &Cluster, id: usize, route: &str) -> String {
     body
 }
 
+/// A metric's total over these servers.
+pub async fn total(cluster: &Cluster, ids: &[usize], metric: &str) -> u64 {
+    let (name, mut total) = (format!("shardwright_{metric}"), 0);
+    for &id in ids {
+        let text = watch(cluster, id, "metrics").await;
+        let line = text.lines().find(|line| line.starts_with(&name)).expect("the metric exists");
+        total += line.rsplit(' ').next().unwrap().parse::<f64>().unwrap() as u64;
+    }
+    total
+}
+
 pub async fn two_sets_of_three() -> Cluster {
     let mut cluster = Cluster::formatted_sets(2, 3).await;
     cluster.open().await;

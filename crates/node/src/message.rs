@@ -190,6 +190,8 @@ pub(crate) enum Request {
     RecentSums { pack: PackId, start: u32, end: u32, chunk_bytes: u32 },
     /// Of all the layers held, the blocks that are needed to decode these columns of layer 0.
     Share { pack: PackId, pack_len: u32, start: u32, end: u32 },
+    /// The receiver's share of this pack may have been miscoded. Nobody waits for the reply.
+    Doubt { pack: PackId },
     /// Decode this pack, and code these layers of the asker's share.
     Rebuild { id: PackId, pack: Pack, first_layer: Level, level: Level },
     /// To the leader: how far must a reader have applied?
@@ -268,6 +270,7 @@ pub(crate) enum Reply {
     Recent(Bytes),
     RecentSums(Vec<u32>),
     Share(Vec<Sealed>),
+    Doubt,
     Rebuild(Vec<Sealed>),
     ReadIndex(Commit),
     Tables {

@@ -7,20 +7,9 @@ use anyhow::ensure;
 use futures::{StreamExt, stream};
 use shardwright_client::Condition;
 
-use crate::harness::monitoring::watch;
+use crate::harness::monitoring::total;
 use crate::harness::{Cluster, KIB, MIB, UNCACHED, Values, eventually};
 use crate::history::{Mix, Recorder, Traffic};
-
-/// A metric's total over these servers.
-async fn total(cluster: &Cluster, ids: &[usize], metric: &str) -> u64 {
-    let (name, mut total) = (format!("shardwright_{metric}"), 0);
-    for &id in ids {
-        let text = watch(cluster, id, "metrics").await;
-        let line = text.lines().find(|line| line.starts_with(&name)).expect("the metric exists");
-        total += line.rsplit(' ').next().unwrap().parse::<f64>().unwrap() as u64;
-    }
-    total
-}
 
 async fn await_merge(cluster: &mut Cluster) {
     cluster.serving().await;

@@ -16,6 +16,7 @@ pub mod proxy;
 mod pruning;
 mod raft_log;
 pub mod stall;
+mod volumes;
 
 use std::time::Duration;
 

@@ -17,6 +17,11 @@ impl<S: Shelf> Ledger<S> {
         self.serials.get(id).is_some()
     }
 
+    /// A pack's row, if it is in the table.
+    pub fn pack(&self, id: PackId) -> Option<Pack> {
+        Some(self.row(self.serials.get(id)?).1)
+    }
+
     /// The live packs from a serial on, oldest first.
     pub fn packs_from(&self, first: Serial) -> impl Iterator<Item = (PackId, Pack)> {
         self.packs.range(first..).map(|(_, row)| row)

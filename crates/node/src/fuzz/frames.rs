@@ -180,6 +180,7 @@ fn rare_requests(body: &Body) -> impl Iterator<Item = Body> + use<> {
                     lenders: vec![ServerId(0); 3],
                 },
             },
+            Request::Doubt { pack: *id },
             Request::Roll,
             Request::RecentSums { pack: *id, start: 0, end: len, chunk_bytes: 8 },
             Request::Relay(Errand::Ask(vec![

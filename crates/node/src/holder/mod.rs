@@ -2,6 +2,7 @@
 //! floor of every live pack. What to prune and repair is decided by the core's `Ledger`.
 
 mod intake;
+mod miscoded;
 mod repair;
 mod sparse;
 mod upkeep;
@@ -41,6 +42,7 @@ pub(crate) struct Holder {
     shares: Arc<ShareStore>,
     ledger: Mutex<Ledger<Shares>>,
     intake: Intake,
+    doubts: miscoded::Doubts,
     reads: Arc<Semaphore>,
     read_threads: Arc<Semaphore>,
     /// Whether the ledger has been current at least once since the start.
@@ -89,6 +91,7 @@ impl Holder {
             shares,
             ledger: Mutex::new(ledger),
             intake: Intake::new(context),
+            doubts: miscoded::Doubts::default(),
             reads: Arc::new(Semaphore::new(READS_IN_FLIGHT)),
             read_threads: Arc::new(Semaphore::new(READ_THREADS)),
             caught_up: AtomicBool::new(false),
@@ -105,6 +108,7 @@ impl Holder {
         context.spawn_vital(intake::run(self.clone()));
         context.host.spawn(upkeep::tend(self.clone()));
         context.spawn_vital(intake::run_volumes(self.clone()));
+        context.spawn_vital(miscoded::run(self.clone()));
         context.spawn_vital(upkeep::reclaim(self.clone()));
         context.spawn_vital(upkeep::scrub(self.clone()));
         context.spawn_vital(upkeep::recheck(self.clone()));

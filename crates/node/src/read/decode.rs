@@ -74,7 +74,7 @@ impl Reader {
         let cuts = Cut::across(&self.context.code, extent, 0..extent.len as usize);
         let mut gathered = join_all(cuts.into_iter().map(gather)).await;
         let (context, extent) = (self.context.clone(), *extent);
-        host.blocking(move || {
+        let search = move || {
             // For each row, how soon its share is used.
             let mut ranks: Vec<u64> = (0..servers as u64).collect();
             (0..servers + SHUFFLES).find_map(|attempt| {
@@ -88,10 +88,23 @@ impl Reader {
                     decode_from_fewest(&context.code, extent.pack_len, cut, shares)
                 };
                 let bytes = gathered.iter_mut().map(decode).collect::<Option<Vec<_>>>()?.concat();
-                (checksum(&bytes) == extent.checksum).then(|| bytes.into())
+                let is_right = checksum(&bytes) == extent.checksum;
+                is_right.then(|| (contradicted(&gathered, &bytes), Bytes::from(bytes)))
             })
-        })
-        .await
+        };
+        let (rows, bytes) = host.blocking(search).await?;
+        self.raise_doubts(&extent, rows);
+        Some(bytes)
+    }
+
+    /// Tells the holders of these rows to check their shares. If no plain fragment was wrong, any other
+    /// layer that was used may have been, so all are told.
+    fn raise_doubts(&self, extent: &Extent, rows: Vec<usize>) {
+        let (shape, pack) = (self.context.seat.shape, extent.pack);
+        for row in (0..shape.servers()).filter(|row| rows.is_empty() || rows.contains(row)) {
+            let server = extent.set.server(shape, pack.place(shape, row));
+            drop(self.context.peers.call(server, Lane::Background, Request::Doubt { pack }));
+        }
     }
 
     /// All the shares together are about twice the pack.
@@ -139,4 +152,19 @@ fn decode_from_fewest(code: &Code, pack_len: u32, cut: &Cut, shares: &[Share]) -
         &decoded[row * columns.len() + range.start - columns.start..][..range.len()]
     };
     Some(pieces.iter().map(piece).collect::<Vec<_>>().concat())
+}
+
+/// The plain rows whose pieces differ from the `right` bytes of all the cuts, end to end.
+fn contradicted(gathered: &[(Cut, Vec<Share>)], mut right: &[u8]) -> Vec<usize> {
+    let mut rows = Vec::new();
+    for (Cut { columns, pieces }, shares) in gathered {
+        for (row, range) in pieces {
+            let expected = right.split_off(..range.len()).expect("the bytes are those of the cuts");
+            let differs = |(given, layers): &Share| {
+                given == row && layers[0][range.start - columns.start..][..range.len()] != *expected
+            };
+            rows.extend(shares.iter().any(differs).then_some(*row));
+        }
+    }
+    rows
 }

@@ -153,6 +153,7 @@ impl Gateway {
     ) -> Result<NewPack> {
         let (context, excerpt) = (&self.context, self.order.excerpt());
         let mut dispersal = self.plan_volume();
+        tracing::debug!(bytes = bytes.len(), level = dispersal.level(), "dispersing a volume");
         let is_viable = |dispersal: &Dispersal| {
             !dispersal.is_hopeless() && Some(dispersal.level()) <= top_level
         };

@@ -13,7 +13,12 @@ use crate::client::STEADY_BUCKET;
 use crate::cluster::Cluster;
 use crate::history::Value;
 
-async fn put(cluster: &Cluster, gateway: usize, value: Value, is_bulk: bool) -> Result<Position> {
+pub(super) async fn put(
+    cluster: &Cluster,
+    gateway: usize,
+    value: Value,
+    is_bulk: bool,
+) -> Result<Position> {
     let node = cluster.process(gateway).expect("it runs").1;
     let size = Some(value.size);
     let mut upload = if is_bulk { node.upload_bulk(size) } else { node.upload(size) }.await?;

@@ -14,6 +14,7 @@ mod restarts;
 mod sets;
 mod strain;
 mod uploads;
+mod volumes;
 
 use std::sync::Arc;
 use std::time::Duration;

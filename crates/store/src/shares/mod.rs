@@ -219,6 +219,27 @@ impl ShareStore {
         })
     }
 
+    /// Puts the right bytes in place of held layers that are intact, but were wrong before they were
+    /// sealed. The old ones are given up once the new are durable, and their files are then emptied,
+    /// so that no later restart finds them. Layers that are not held at that length are skipped.
+    pub fn replace(&self, pack: PackId, layers: &[(Level, Sealed)]) -> Result<()> {
+        let mut writer = self.volume_appender.lock();
+        self.unless_failed(|| {
+            let (mut wrong, mut pieces) = (Vec::new(), Vec::new());
+            for &(layer, ref sealed) in layers {
+                let fits = |it: &Extent| (it.layer, it.len as usize) == (layer, sealed.bytes.len());
+                if let Some(extent) = self.catalog.lock().find(pack, layer).filter(fits) {
+                    pieces.push(Piece { pack, layer, top: extent.top, sealed });
+                    wrong.push(extent);
+                }
+            }
+            writer.commit(self, &pieces, 0, |catalog, number, copy| {
+                catalog.relocate(&wrong[number], copy);
+                catalog.ledger.doom(wrong[number].segment);
+            })
+        })
+    }
+
     /// Appends are numbered under the lock of the `appender`.
     fn next_number(&self, _appender: &Writer) -> u64 {
         self.progress().max(self.taken_number.load(Ordering::Relaxed)) + 1
