@@ -337,6 +337,10 @@ append is skipped. Test: `a_follower_that_can_write_nothing_serves_reads_after_i
 **Such a follower used up the other voters' ballast.** It never saw its session open, so it asked again every four seconds, and
 each repeat was logged. A leader with no room now drops the repeats. Test: the simulator's `--fill`.
 
+**Three superseded voters kept 25 from electing a leader.** With no leader to admit them, each gave up its disk for 5 s, took it back, and began again.
+Each turn counted as a return from being down, so candidates waited for it afresh, and never reached the limit of 30 s. The wait now goes on from where it was
+while a peer can be heard. Test: `a_peer_that_keeps_giving_up_its_disk_is_not_waited_for_afresh_but_one_that_was_down_is`.
+
 **Repeated proposals piled up while the leader waited for full followers,** and all the copies entered the log when it gave up waiting.
 Six deletes then left three of seven voters behind, with no room for a snapshot. A leader whose log may not grow now keeps one copy of each.
 Test: the simulator's ending with full voters. Voters can [still be left behind](full-voters.md#open-failures) by records that differ.

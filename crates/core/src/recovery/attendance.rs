@@ -57,7 +57,7 @@ struct Peer {
     /// `None` while it cannot be heard.
     stage: Option<Stage>,
     silent_for: Duration,
-    /// How long the set has been without a leader since this peer last counted as down.
+    /// How long it has been waited for, since the set had a leader or it was last down and unheard.
     waited_for: Duration,
 }
 
@@ -80,8 +80,14 @@ impl Attendance {
         for peer in self.peers.values_mut() {
             let is_silent = has_majority && peer.stage.is_none_or(|stage| stage == Stage::Diskless);
             peer.silent_for = if is_silent { peer.silent_for + elapsed } else { Duration::ZERO };
-            let is_waiting = has_majority && peer.silent_for < self.silence_limit;
-            peer.waited_for = if is_waiting { peer.waited_for + elapsed } else { Duration::ZERO };
+            peer.waited_for = match peer.stage {
+                _ if !has_majority => Duration::ZERO,
+                _ if peer.silent_for < self.silence_limit => peer.waited_for + elapsed,
+                // It has been heard all along. If its wait began again each time that it gave up its
+                // disk and took it back, it could hold up elections for ever.
+                Some(_) => peer.waited_for,
+                None => Duration::ZERO,
+            };
         }
     }
 
@@ -105,5 +111,28 @@ impl Attendance {
     /// How long a peer must be silent to count as down.
     pub fn silence_limit(&self) -> Duration {
         self.silence_limit
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    /// Whether server 2 is overdue after a minute in which it is `away` for six seconds in every ten.
+    fn is_overdue_after_flapping(away: Option<Stage>) -> bool {
+        let mut peers = Attendance::new(Shape::new(3).unwrap(), ServerId(0), SECOND * 5);
+        for second in 0..60 {
+            let is_away = |peer| peer == ServerId(2) && second % 10 < 6;
+            peers.tick(SECOND, |peer| if is_away(peer) { away } else { Some(Stage::Voting) });
+        }
+        peers.is_overdue(ServerId(2))
+    }
+
+    #[test]
+    fn a_peer_that_keeps_giving_up_its_disk_is_not_waited_for_afresh_but_one_that_was_down_is() {
+        assert!(is_overdue_after_flapping(Some(Stage::Diskless)));
+        assert!(!is_overdue_after_flapping(None));
     }
 }
