@@ -40,6 +40,8 @@ The baseline is commit `d21590e`. Later versions are compared with [its figures]
 
 ## Keeping a year
 
+- [A share store with 1.5 million segments](many-segments.md)
+- [Voters that hold no values, and their room for the index](dedicated-voters.md)
 - [Tables of contents in packs](tables-of-contents.md), and [merging old packs into volumes](merging.md)
 
 ## Clients
