@@ -25,6 +25,10 @@ pub trait Runtime: Send + Sync + 'static {
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()>;
     /// Runs a task until it ends or the process does.
     fn spawn(&self, task: BoxFuture<'static, ()>);
+    /// The same, on a thread that runs nothing else, if the runtime has threads.
+    fn spawn_alone(&self, _name: &str, task: BoxFuture<'static, ()>) {
+        self.spawn(task);
+    }
     /// Runs work that waits for the disk, where it holds up no task.
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>);
     /// 64 random bits.

@@ -1,9 +1,11 @@
 //! The runtime of a real server.
 
+use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, select};
 use tokio::runtime::Handle;
+use tokio::sync::oneshot;
 
 use crate::{Moment, Runtime};
 
@@ -35,6 +37,18 @@ impl Runtime for TokioRuntime {
 
     fn spawn(&self, task: BoxFuture<'static, ()>) {
         self.handle.spawn(task);
+    }
+
+    fn spawn_alone(&self, name: &str, task: BoxFuture<'static, ()>) {
+        // The runtime drops its tasks before its timers, and so ends the thread in time.
+        let (running, ended) = oneshot::channel::<()>();
+        self.handle.spawn(async move {
+            let _running = running;
+            std::future::pending::<()>().await;
+        });
+        let handle = self.handle.clone();
+        let run = move || drop(handle.block_on(select(ended, task)));
+        thread::Builder::new().name(name.into()).spawn(run).expect("a thread can be started");
     }
 
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>) {

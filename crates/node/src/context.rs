@@ -131,12 +131,20 @@ impl Context {
         self: &Arc<Self>,
         task: impl Future<Output = Result<(), Stop>> + Send + 'static,
     ) {
+        self.host.spawn(self.vital(task));
+    }
+
+    /// A task that stops the server if it fails.
+    pub(crate) fn vital<F: Future<Output = Result<(), Stop>>>(
+        self: &Arc<Self>,
+        task: F,
+    ) -> impl Future<Output = ()> + use<F> {
         let context = self.clone();
-        self.host.spawn(async move {
+        async move {
             if let Err(stop) = task.await {
                 context.stop(stop);
             }
-        });
+        }
     }
 
     /// Silences the server at once, and asks for its process to end. The first reason counts.

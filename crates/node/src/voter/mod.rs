@@ -208,7 +208,8 @@ impl Voter {
         let id = raft_id(context.seat.me, incarnation);
         let driver =
             Driver::new(voter.clone(), id, recovered, archived, attendance, writes, applies);
-        context.spawn_vital(driver.run(inbox));
+        // Even a cached lookup can wait for a lock, so none shares Raft's thread.
+        context.host.spawn_alone("raft", Box::pin(context.vital(driver.run(inbox))));
         context.spawn_vital(snapshot::run(voter.clone()));
         context.host.spawn(snapshot::source::run(voter.clone()));
         context.host.spawn(room::run(voter.clone()));
