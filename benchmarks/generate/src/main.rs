@@ -107,9 +107,11 @@ fn main() -> Result<()> {
         shape,
     };
     advance(&mut head, &segments)?;
+    changes.extend(count_row(&segments.bucket, segments.count));
     if packs.count > 0 {
         enter_packs(&mut head, &packs)?;
         changes.extend(packs.keys(head.position));
+        changes.extend(count_row(packs::BUCKET, packs.keys(head.position).count() as u64));
     }
     changes.push((rows::HEAD.to_vec(), Some(rows::encode_head(&head))));
     for index in &voters {
@@ -141,6 +143,11 @@ fn main() -> Result<()> {
     });
     println!("{summary}");
     Ok(())
+}
+
+/// The row that counts a bucket's objects. An empty bucket has none.
+fn count_row(bucket: &str, objects: u64) -> Option<Change> {
+    (objects > 0).then(|| (rows::count(bucket), Some(rows::encode(&objects))))
 }
 
 fn read_config(dir: &Path, id: usize) -> Result<Config> {

@@ -3,6 +3,7 @@
 //! | key | value |
 //! |---|---|
 //! | `a` position | an appended [`Value`] |
+//! | `c` bucket | how many objects it has, if any |
 //! | `e` duty, first key | when to read a run of keys for [expiry](crate::expiry) |
 //! | `f` duty, that time, first key | nothing: the same runs, by time |
 //! | `h` last position | the [`Op`]s of one batch: history |
@@ -206,6 +207,11 @@ pub fn object(key: &Key) -> Vec<u8> {
     ByKey::Objects.start(&key.bucket, &key.key)
 }
 
+/// The key of the row that counts a bucket's objects.
+pub fn count(bucket: &str) -> Vec<u8> {
+    [b"c", bucket.as_bytes()].concat()
+}
+
 pub(crate) fn upload(key: &Key, upload: UploadId) -> Vec<u8> {
     [&ByKey::Uploads.start(&key.bucket, &key.key), &[0][..], &upload.to_be_bytes()].concat()
 }
@@ -288,6 +294,7 @@ pub(crate) fn is_well_formed(key: &[u8], row: &[u8]) -> bool {
     let is_number = name.len() == size_of::<u64>();
     match table {
         b'a' => is_number && exactly::<Value>(row).is_some(),
+        b'c' => exactly::<u64>(row).is_some(),
         b'e' | b'f' => schedule::is_well_formed(key, row),
         b'h' => is_number && exactly::<Vec<Op>>(row).is_some(),
         b'i' => exactly::<(Position, Etag)>(row).is_some(),

@@ -8,7 +8,7 @@ use super::Machine;
 use super::writes::Verdict;
 use crate::catalog::Catalog;
 use crate::index::Result;
-use crate::rows::{self, ByKey};
+use crate::rows;
 
 // Every server keeps a copy of the catalog, and is sent all of it in one message when it changes.
 const MOST_BUCKETS: usize = 10_000;
@@ -45,14 +45,35 @@ impl Machine {
         if !self.head.catalog.buckets.contains_key(&bucket) {
             return Ok(Verdict::Refused(Refusal::NoSuchBucket));
         }
-        let first = ByKey::Objects.start(&bucket, "");
-        let object = self.view().scan(&first, &rows::after_all(&first)).next().transpose()?;
-        if object.is_some() || !self.abort_all(&bucket)? {
+        self.save_counts()?;
+        if self.draft.get::<u64>(&rows::count(&bucket))?.is_some() || !self.abort_all(&bucket)? {
             return Ok(Verdict::Refused(Refusal::BucketNotEmpty));
         }
         self.catalog().buckets.remove(&bucket);
         self.catalog().configs.remove(&bucket);
         Ok(Verdict::New(Op::DeleteBucket { bucket }))
+    }
+
+    /// Notes that a bucket has gained or lost objects. They are counted because a scan for the first
+    /// would pass over the tombstones of all that have been deleted, while nothing else is applied.
+    pub(super) fn count_objects(&mut self, bucket: &str, change: i64) {
+        match self.count_changes.get_mut(bucket) {
+            Some(sum) => *sum += change,
+            None => _ = self.count_changes.insert(bucket.into(), change),
+        }
+    }
+
+    pub(super) fn save_counts(&mut self) -> Result<()> {
+        while let Some((bucket, change)) = self.count_changes.pop_first() {
+            if change != 0 {
+                let row = rows::count(&bucket);
+                match self.draft.get::<u64>(&row)?.unwrap_or(0).wrapping_add_signed(change) {
+                    0 => self.draft.remove(row),
+                    count => self.draft.put(row, &count),
+                }
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn configure(

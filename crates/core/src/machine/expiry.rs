@@ -44,6 +44,7 @@ impl Machine {
                     if info.position == number && is_over(&key, info.modified_ms) {
                         self.vacate(&row, &Condition::Always)?.expect("there is no condition");
                         self.draft.remove(row);
+                        self.count_objects(&bucket, -1);
                         self.head.position += 1;
                         ops.push(Op::Delete { key });
                     }

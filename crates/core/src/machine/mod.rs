@@ -57,6 +57,8 @@ pub struct Machine {
     packs: PackChanges,
     /// How many extents the entry that is being applied has freed so far.
     freed_extents: usize,
+    /// What it has done to each bucket's number of objects, and is not in the draft yet.
+    count_changes: BTreeMap<String, i64>,
     audit_events: Vec<Event>,
 }
 
@@ -69,7 +71,15 @@ impl Machine {
             None => Head::genesis(shape),
         };
         let (draft, packs) = (Draft::new(view), PackChanges::new());
-        Ok(Machine { index, head, draft, packs, freed_extents: 0, audit_events: Vec::new() })
+        Ok(Machine {
+            index,
+            head,
+            draft,
+            packs,
+            freed_extents: 0,
+            count_changes: BTreeMap::new(),
+            audit_events: Vec::new(),
+        })
     }
 
     /// Applies the next entry. Nobody sees its effect until [`Machine::publish`].
@@ -86,7 +96,7 @@ impl Machine {
             Payload::Membership(membership) => self.head.membership = Arc::new(membership),
             Payload::Record(record) => self.apply_record(record)?,
         }
-        Ok(())
+        self.save_counts()
     }
 
     /// Writes what has been applied to the index. Returns the new state, and what changed in the

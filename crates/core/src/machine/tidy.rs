@@ -7,8 +7,9 @@ use crate::index::{IndexError, Result};
 use crate::record::Caps;
 use crate::rows::{self, ByPosition, Value};
 
-/// The most rows that one record removes from each table.
-const ROWS: usize = 1024;
+/// The most rows that one record removes from each table. The leader proposes one such record at a
+/// time, some 25 a second under load, and 1,000 gateways add 50,000 rows of history in a second.
+const ROWS: usize = 8192;
 /// One record frees no further value once it has seen this many extents, or values without any.
 pub(super) const EXTENTS: usize = 1024;
 /// Nor does it remove more history once it has removed this much. A row can have a megabyte.

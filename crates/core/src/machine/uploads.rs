@@ -94,8 +94,9 @@ impl Machine {
             return Ok(Verdict::Refused(Refusal::PartsChanged));
         };
         let row = rows::object(&key);
-        if let Err(refusal) = self.vacate(&row, condition)? {
-            return Ok(Verdict::Refused(refusal));
+        match self.vacate(&row, condition)? {
+            Ok(was_held) => self.count_objects(&key.bucket, i64::from(!was_held)),
+            Err(refusal) => return Ok(Verdict::Refused(refusal)),
         }
         if parts != pending.parts {
             self.queue_sweep(layout.clone());

@@ -158,6 +158,7 @@ impl Machine {
             Ok(was_held) => was_held,
             Err(refusal) => return Ok(Verdict::Refused(refusal)),
         };
+        self.count_objects(&key.bucket, i64::from(new.is_some()) - i64::from(was_held));
         Ok(Verdict::New(match new {
             Some((attributes, incoming)) => {
                 let (size, etag) = self.keep(row, attributes, incoming);

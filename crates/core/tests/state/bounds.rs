@@ -1,9 +1,12 @@
 //! No record is slow to apply, and what is sent whole stays small, whatever clients have done.
 
 use shardwright_api::{Command, Refusal};
+use shardwright_core::machine::Payload;
 use shardwright_core::record::{Caps, Record};
 
+use crate::lifecycle::{MINUTE_MS, rule};
 use crate::story::{SCANNED_BYTES, Story, VALUE_BYTES, append, delete, put};
+use crate::uploads::{begin, complete, part};
 
 const ROOMY: Caps = Caps { history_bytes: u64::MAX, idempotency_keys: u64::MAX };
 
@@ -62,4 +65,39 @@ fn the_catalog_holds_ten_thousand_buckets_and_no_more() {
     assert!(story.write((1..10_000).map(create)).iter().all(Result::is_ok));
     let results = story.write([create(0), Command::DeleteBucket { bucket: "b".into() }, create(0)]);
     assert!(matches!(results[..], [Err(Refusal::TooManyBuckets), Ok(_), Ok(_)]), "{results:?}");
+}
+
+#[test]
+fn tidying_keeps_up_with_a_thousand_gateways() {
+    let mut story = Story::new();
+    for number in 0..5000 {
+        let batch = story.batch(1, [delete("k")]);
+        let index = story.state.head.applied + 1 + number;
+        story.machine.apply(index, 1, Payload::Record(Record::Batch(batch))).unwrap();
+    }
+    story.state = story.machine.publish().0;
+    story.apply(Record::Tidy(Caps { history_bytes: 0, ..ROOMY }));
+    assert_eq!(story.state.head.retained.history_bytes, 0, "a tenth of a second's records");
+}
+
+#[test]
+fn a_bucket_is_known_to_be_empty_without_a_scan_however_its_objects_came_and_went() {
+    let remove = || Command::DeleteBucket { bucket: "b".into() };
+    let mut story = Story::new();
+    let mut search = story.rule(rule("old")).unwrap();
+    story.write_at(0, [put("old"), put("a"), put("a"), delete("never"), put("j")]);
+    for upload in [1, 2] {
+        let results = story.write([begin("k"), part(upload, 1), complete(upload, &[1])]);
+        assert!(results.iter().all(Result::is_ok), "{results:?}");
+    }
+    story.apply(Record::Expire(search.step(&story.state, MINUTE_MS, 9, 1).unwrap().unwrap()));
+    for name in ["a", "k", "j"] {
+        assert!(story.holds(name));
+        SCANNED_BYTES.set(0);
+        assert_eq!(story.write([remove()]), [Err(Refusal::BucketNotEmpty)]);
+        assert_eq!(SCANNED_BYTES.get(), 0);
+        story.write([delete(name), delete(name)]);
+    }
+    let results = story.write([put("a"), remove(), delete("a"), remove()]);
+    assert!(matches!(results[..], [Ok(_), Err(Refusal::BucketNotEmpty), Ok(_), Ok(_)]));
 }
