@@ -124,6 +124,9 @@ pub struct Settings {
     pub beat_ms: u64,
     /// A round with this many writes, or with reads from this many servers, counts as load.
     pub beat_from_requests: u64,
+    /// This many writes make a round cheap for each, so they do not wait for the beat. Otherwise it
+    /// would cap the rate of clients that wait for each answer.
+    pub full_round_writes: u64,
     /// How many voters beyond a majority the leader asks to confirm a round of reads.
     pub read_spares: u64,
     /// How much of the Raft log is applied between checkpoints of the index, at most.
@@ -206,6 +209,7 @@ impl Default for Settings {
             volume_share_bytes: 8 * MIB,
             beat_ms: 20,
             beat_from_requests: 8,
+            full_round_writes: 200,
             read_spares: 2,
             checkpoint_bytes: 8 * MIB,
             log_keep_ms: 6 * 3_600_000,

@@ -28,9 +28,6 @@ use crate::message::{Commit, Notice, Reply, Room};
 const ROUNDS_IN_FLIGHT: usize = 2;
 /// A round of reads alone writes nothing and asks fewer voters, so its beat is this many times shorter.
 const READ_BEAT_DIVISOR: u32 = 10;
-/// This many writes make a round cheap for each, so they do not wait for the beat. Otherwise it
-/// would cap the rate of clients that wait for each answer.
-const FULL_ROUND_WRITES: usize = 200;
 /// A proposal is dropped while this much is uncommitted, or waiting to enter the log. Its proposer
 /// sends it again, as if the network had lost it.
 const MAX_UNCOMMITTED_BYTES: u64 = 16 << 20;
@@ -52,6 +49,7 @@ pub(super) struct Leading {
     proposals: VecDeque<Proposal>,
     proposal_bytes: u64,
     proposal_writes: usize,
+    full_round_writes: usize,
     /// While the log may not grow for lack of room, the proposals that have come since. Their proposers
     /// keep sending them, and every copy would take room in the end.
     held_back: Option<BTreeSet<Bytes>>,
@@ -86,6 +84,7 @@ impl Leading {
             proposals: VecDeque::new(),
             proposal_bytes: 0,
             proposal_writes: 0,
+            full_round_writes: context.settings.full_round_writes as usize,
             held_back: None,
             rounds: VecDeque::new(),
             write_beat: beat(period),
@@ -112,7 +111,7 @@ impl Leading {
         self.proposal_bytes += cost(&proposal.data);
         self.proposal_writes += proposal.writes;
         self.proposals.push_back(proposal);
-        if self.proposal_writes >= FULL_ROUND_WRITES {
+        if self.proposal_writes >= self.full_round_writes {
             self.write_beat.skip();
         }
     }
