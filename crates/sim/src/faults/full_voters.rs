@@ -9,6 +9,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use shardwright_api::{Command, Condition, Error, Key, Name, RoomFor, Service, Status};
 use shardwright_host::{Disk, DiskImage};
+use shardwright_node::IndexDir;
 use shardwright_store::RaftLog;
 
 use super::replace_disk;
@@ -214,7 +215,9 @@ async fn reads_go_on(cluster: &Arc<Cluster>, servers: &[usize], keys: &[Key]) {
 fn is_stranded(cluster: &Cluster, id: usize) -> bool {
     let Some(leader) = cluster.leader() else { return false };
     let log = |id| RaftLog::open(cluster.disk(id).copy().shared(), owner(id)).expect("a log").1;
-    let index_bytes = cluster.table_bytes(leader);
+    // Its directory also holds tables that have been replaced, while a snapshot is copied from it.
+    let index = cluster.index_on(leader, &cluster.disk(leader).copy()).real.open();
+    let index_bytes = index.expect("an index").stored_bytes();
     let own = log(id);
     own.base.index + (own.entries.len() as u64) < log(leader).base.index
         && cluster.disk(id).space().expect("the disk works").free_bytes < index_bytes
