@@ -108,10 +108,14 @@ impl Run {
         self.table_for(table.last_key()).is_some_and(|found| found.id() == table.id())
     }
 
-    /// Its tables that `other` lacks.
+    /// Its tables that `other` lacks. A compaction changes one stretch of a run, so only the tables
+    /// between the start and the end that both have in common are searched for.
     pub fn without<'a>(&'a self, other: &'a Run) -> impl Iterator<Item = &'a Arc<Table>> {
-        let tables = if self.is(other) { &[] } else { &self[..] };
-        tables.iter().filter(|table| !other.has(table))
+        let same = |(a, b): &(&Arc<Table>, &Arc<Table>)| Arc::ptr_eq(a, b);
+        let own = if self.is(other) { &[] } else { &self[..] };
+        let own = &own[own.iter().zip(other.iter()).take_while(same).count()..];
+        let common_end = own.iter().rev().zip(other.iter().rev()).take_while(same).count();
+        own[..own.len() - common_end].iter().filter(|table| !other.has(table))
     }
 
     /// Becomes a run without these tables. It stays the same run if it has none of them.

@@ -119,10 +119,11 @@ impl Tree {
         Totals::of_runs(self.runs().chain([&self.inventory]))
     }
 
-    /// Its tables that `other` lacks. The runs that both have are not looked into.
+    /// Its tables that `other` lacks.
     pub fn without(&self, other: &Tree) -> Vec<Arc<Table>> {
-        let is_shared = |run: &&Run| other.runs().any(|theirs| theirs.is(run));
-        let rows = self.runs().filter(|run| !is_shared(run)).flat_map(|run| run.iter());
+        let levels =
+            self.levels.iter().zip(&other.levels).flat_map(|(own, theirs)| own.without(theirs));
+        let rows = levels.chain(self.fresh.iter().flat_map(|run| run.iter()));
         let rows = rows.filter(|table| !other.runs().any(|run| run.has(table)));
         rows.chain(self.inventory.without(&other.inventory)).cloned().collect()
     }
