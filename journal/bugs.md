@@ -367,6 +367,9 @@ next one. Test: `a_layer_that_is_found_late_is_not_mistaken_for_the_empty_one_be
 **A garbled ping could make a starting voter panic** (1 of 3,000 seeds with `--garble`). The start-up check adopted its peers' highest term
 without a bound, and the next election overflowed it. Such a ping is now no answer. Test: `an_impossible_term_is_no_answer`.
 
+**A learner reported no problem although more than F disks were lost** (1 of 300 seeds). It had just installed a snapshot, and took its
+deposed sender for the leader. Lost disks are now reported whoever seems to lead. Test: the simulator's ending with lost disks; it has no story of its own.
+
 **One voter's index grew a third larger than another's, and so keys were refused early** (`--fill`, seed 50069). On a very small disk a table of one long
 key did not count as small, so compaction never joined such tables ([more](full-voters.md#keys-that-were-refused-too-early)).
 Test: `long_keys_that_come_one_at_a_time_do_not_each_keep_a_table_on_a_small_disk`.
