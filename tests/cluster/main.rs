@@ -38,6 +38,8 @@ mod senseless_requests;
 #[cfg(target_os = "linux")]
 mod sets;
 mod slow_clients;
+#[cfg(target_os = "linux")]
+mod snapshots;
 mod space;
 #[cfg(target_os = "linux")]
 mod unreadable_shares;

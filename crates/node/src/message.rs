@@ -239,8 +239,8 @@ impl Request {
 pub(crate) enum SnapshotRequest {
     /// A page of the list of tables. The first page begins the pass.
     Tables { from: u32 },
-    /// Some bytes of the table at this place in the list.
-    Chunk { table: u32, offset: u64, len: u32 },
+    /// Some bytes of the table with this id.
+    Chunk { table: u64, offset: u64, len: u32 },
     /// The pass is over.
     Release,
 }

@@ -149,7 +149,7 @@ pub struct Settings {
     /// How much of the tables that compaction has replaced a voter keeps for those who copy from it.
     /// It is never taken to be more than a quarter of the free space.
     pub snapshot_pin_bytes: u64,
-    /// How long it keeps them for one pass of a copy, at most.
+    /// How long it keeps them, at most.
     pub snapshot_pin_ms: u64,
     /// The cap on history: the log's lines other than appends. The leader's setting counts. It is
     /// never taken to be more than an eighth of the leader's file system.

@@ -191,6 +191,13 @@ impl Cluster {
         self.server(id).own_status(id)
     }
 
+    /// One of a server's counters, which begin at 0 whenever it starts.
+    pub fn counter(&self, id: usize, name: &str) -> u64 {
+        let metrics = self.process(id).map(|(_, node)| node.metrics()).unwrap_or_default();
+        let found = metrics.iter().find(|metric| metric.name().ends_with(name));
+        found.map_or(0, |metric| metric.get_metric()[0].get_counter().get_value() as u64)
+    }
+
     /// Makes a server's disk small. If it is a voter's, history may from now on be cut to a
     /// sixteenth of the reserve, which is an eighth of the disk.
     pub fn limit_disk(&self, id: usize, capacity_bytes: u64) {

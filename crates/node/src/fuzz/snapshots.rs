@@ -58,6 +58,7 @@ const FALSE_LISTS: [fn(&mut Vec<Listed>); 5] = [
     |tables| tables.insert(0, tables[0]),
     |tables| tables.push(Listed { id: u64::MAX, ..tables[0] }),
     |tables| tables.clear(),
+    // To the receiver, this is a table that has rotted.
     |tables| tables[0].sum ^= 1,
 ];
 
@@ -102,7 +103,7 @@ impl Forgery {
                 Reply::Tables { summary, tables: self.tables.clone() }
             }
             SnapshotRequest::Chunk { table, offset, len } => {
-                let table = self.tables[table as usize];
+                let table = self.tables.iter().find(|listed| listed.id == table).unwrap();
                 let bytes = &self.files[&table.sum][offset as usize..][..len as usize];
                 let sum = snapshot::chunk_sum(table.id, offset, bytes);
                 Reply::Chunk { bytes: Bytes::copy_from_slice(bytes), sum }
@@ -112,16 +113,19 @@ impl Forgery {
     }
 }
 
-#[derive(Default)]
+/// The forgery for a pass, if any, given its number and whether it asks the first source that was chosen.
+type Forge = fn(&State, usize, bool) -> Option<Forgery>;
+
 struct Liar {
+    forge: Forge,
     nodes: Mutex<Vec<Arc<Node>>>,
-    /// The passes that have been asked for. The first ones get one forgery each.
+    /// The passes that have been asked for.
     passes: Mutex<BTreeMap<u64, Option<Forgery>>>,
 }
 
 impl Liar {
     async fn carry(self: Arc<Self>, mut wire: mpsc::UnboundedReceiver<Sent>) {
-        let mut answers = BTreeMap::new();
+        let (mut answers, mut first_source) = (BTreeMap::new(), None);
         while let Some(Sent { from, to, lane, frame }) = wire.recv().await {
             let Some(node) = self.nodes.lock().get(usize::from(to.0)).cloned() else { continue };
             let mut envelope = Envelope::decode(&frame).unwrap();
@@ -131,7 +135,7 @@ impl Liar {
                     let number = passes.len();
                     let forgery = passes.entry(pass).or_insert_with(|| {
                         let state = node.server.get().unwrap().order.voter().unwrap().state();
-                        (number < FORGERIES).then(|| Forgery::new(&state, number))
+                        (self.forge)(&state, number, *first_source.get_or_insert(to) == to)
                     });
                     answers.extend(forgery.as_ref().map(|it| ((from, id), it.answer(request))));
                 }
@@ -147,10 +151,10 @@ impl Liar {
     }
 }
 
-#[tokio::test]
-async fn a_senseless_snapshot_is_refused_and_a_sound_one_is_fetched() {
+/// Has a follower catch up from a snapshot, and returns how many passes that took.
+async fn catch_up(forge: Forge) -> usize {
     let (wire, sent) = mpsc::unbounded_channel();
-    let liar = Arc::new(Liar::default());
+    let liar = Arc::new(Liar { forge, nodes: Mutex::default(), passes: Mutex::default() });
     tokio::spawn(liar.clone().carry(sent));
     let add_server = |id| {
         let settings = Settings { log_keep_bytes: 2000, ..Settings::default() };
@@ -172,6 +176,23 @@ async fn a_senseless_snapshot_is_refused_and_a_sound_one_is_fetched() {
         }
     };
     tokio::time::timeout(PATIENCE, story).await.expect("the follower does not catch up");
-    let passes = liar.passes.lock().len();
+    liar.passes.lock().len()
+}
+
+#[tokio::test]
+async fn a_senseless_snapshot_is_refused_and_a_sound_one_is_fetched() {
+    let forge: Forge = |state, number, _| (number < FORGERIES).then(|| Forgery::new(state, number));
+    let passes = catch_up(forge).await;
     assert!(passes > FORGERIES, "the follower caught up after {passes} passes");
+}
+
+/// As under steady writes, that source has new tables to give at every pass.
+#[tokio::test]
+async fn a_source_with_a_rotten_table_is_given_up() {
+    let forge: Forge = |state, number, is_first_source| {
+        let mut rotten = Forgery::new(state, FORGERIES - 1);
+        rotten.tables.iter_mut().for_each(|table| table.id += 1000 * number as u64);
+        is_first_source.then_some(rotten)
+    };
+    assert!(catch_up(forge).await > 1);
 }

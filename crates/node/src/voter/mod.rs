@@ -211,7 +211,7 @@ impl Voter {
         // Even a cached lookup can wait for a lock, so none shares Raft's thread.
         context.host.spawn_alone("raft", Box::pin(context.vital(driver.run(inbox))));
         context.spawn_vital(snapshot::run(voter.clone()));
-        context.host.spawn(snapshot::source::run(voter.clone()));
+        context.spawn_vital(snapshot::source::run(voter.clone()));
         context.host.spawn(room::run(voter.clone()));
         context.host.spawn(lookahead::run(voter.clone()));
         context.host.spawn(reads::run(voter.clone()));

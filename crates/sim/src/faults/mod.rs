@@ -14,6 +14,7 @@ mod index;
 mod lasting;
 mod setbacks;
 mod silence;
+mod snapshots;
 mod stops;
 
 use std::sync::Arc;
@@ -56,6 +57,7 @@ enum Fault {
     ForeignShares,
     OldIndex,
     Wipe,
+    InterruptedSnapshot,
     Rollback,
     LostTail,
     FoundDisk,
@@ -91,6 +93,7 @@ impl Menace {
             (ForeignShares, 1),
             (OldIndex, 1),
             (Wipe, 5),
+            (InterruptedSnapshot, 2),
             (Rollback, 3),
             (LostTail, 2),
             (FoundDisk, 2),
@@ -224,6 +227,7 @@ impl Saboteur {
                 };
                 self.outage(&victims, End::PowerCut, wipe).await;
             }
+            Fault::InterruptedSnapshot => self.interrupt_snapshot().await,
             Fault::Rollback => self.roll_back(victims).await,
             Fault::LostTail => self.lose_tails(victims).await,
             Fault::FoundDisk => self.lose_and_find(victims).await,

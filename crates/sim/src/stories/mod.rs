@@ -12,6 +12,7 @@ mod keys;
 mod lasting;
 mod restarts;
 mod sets;
+mod snapshots;
 mod strain;
 mod uploads;
 mod volumes;

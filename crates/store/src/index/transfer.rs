@@ -10,7 +10,7 @@
 //!
 //! The receipt is a frame that says whose table this was. It is written only after the copy has
 //! been verified and synced. So a file that no manifest names, and that ends in a receipt, is worth
-//! keeping after a crash, and no other record of the transfer is needed.
+//! keeping after a crash, and no other record of the transfer is needed. Installing cuts the receipts off.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
@@ -218,6 +218,7 @@ impl Staged for Replacement {
             }
             return Err(error.into());
         }
+        // A killed process may have left the name of its last copy in place but not yet durable.
         shelf.directory.sync_names()?;
         // The directory may have been another one when some of them were written.
         for table in runs.iter().flat_map(|run| run.iter()) {
@@ -252,6 +253,12 @@ struct TableCopy {
     is_kept: bool,
 }
 
+impl TableCopy {
+    fn sync(&self) -> Result<()> {
+        self.file.sync().map_err(|error| StoreError::sync(&table_path(self.id), error))
+    }
+}
+
 impl Arriving for TableCopy {
     fn append(&mut self, bytes: &[u8]) -> index::Result<()> {
         let written = self.file.write_at(self.len, &[bytes]);
@@ -266,12 +273,13 @@ impl Arriving for TableCopy {
         if !table.verify(is_sound)? {
             return Err(IndexError::Invalid("a row is malformed".into()));
         }
-        self.file.sync().map_err(|error| StoreError::sync(&table_path(self.id), error))?;
+        self.sync()?;
         let mut body = [0; RECEIPT_BODY_BYTES];
         postcard::to_slice(&self.original, &mut body).expect("a receipt fits");
         let place = receipt_place(&self.shelf, self.id, self.len);
-        // If a crash takes the receipt, that only costs a second copy of this table.
         self.append(&frame::encode(place, RECEIPT_KIND, &body))?;
+        self.sync()?;
+        self.shelf.directory.sync_names()?;
         self.is_kept = true;
         let twin = self.copies.0.lock().insert(self.original, table);
         remove(&self.shelf, twin.into_iter());

@@ -27,7 +27,7 @@ const ATTEMPTS: u32 = 4;
 /// Why a pass did not end with a whole checkpoint. The tables that it finished are kept.
 #[derive(Clone, Copy)]
 pub(super) enum Failure {
-    /// The source does not answer, or has released the checkpoint.
+    /// The source does not answer, or no longer has a table of the checkpoint.
     Source,
     /// The source has sent a table that is damaged, or something senseless.
     Unsound,
@@ -101,7 +101,7 @@ impl<'a> Pass<'a> {
         let (pass, tables) = (&*self, &tables);
         let mut copies = stream::iter(missing)
             .take_while(|_| std::future::ready(failure.lock().is_none()))
-            .map(|at| async move { (at, pass.copy_table(at, tables[at], total_bytes).await) })
+            .map(|at| async move { (at, pass.copy_table(tables[at], total_bytes).await) })
             .buffer_unordered(TABLES_AT_ONCE);
         while let Some((at, copied)) = copies.next().await {
             match copied {
@@ -143,14 +143,14 @@ impl<'a> Pass<'a> {
         }
     }
 
-    async fn copy_table(&self, at: usize, table: Listed, total_bytes: u64) -> Result<(), Failure> {
+    async fn copy_table(&self, table: Listed, total_bytes: u64) -> Result<(), Failure> {
         let (context, staged, source) = (&self.voter.context, self.staged.clone(), self.source);
         let judge = |error| self.judge(error, total_bytes);
         let receive = context.host.blocking(move || staged.receive(source, &table));
         let mut file = receive.await.map_err(judge)?;
         let offsets = (0..table.bytes).step_by(context.settings.snapshot_page_bytes as usize);
         let mut chunks = stream::iter(offsets)
-            .map(|offset| self.fetch_chunk(at, table, offset))
+            .map(|offset| self.fetch_chunk(table, offset))
             .buffered(CHUNKS_OF_A_TABLE_AT_ONCE);
         while let Some(chunk) = chunks.next().await {
             let append = move || match chunk {
@@ -163,14 +163,14 @@ impl<'a> Pass<'a> {
         context.host.blocking(move || file.finish(snapshot::is_sound_row)).await.map_err(judge)
     }
 
-    async fn fetch_chunk(&self, at: usize, table: Listed, offset: u64) -> Result<Bytes, Failure> {
+    async fn fetch_chunk(&self, table: Listed, offset: u64) -> Result<Bytes, Failure> {
         let context = &self.voter.context;
         if self.voter.unmet_offer().is_none() {
             return Err(Failure::Needless);
         }
         let len = context.settings.snapshot_page_bytes.min(table.bytes - offset);
         self.pace(len).await;
-        let request = SnapshotRequest::Chunk { table: at as u32, offset, len: len as u32 };
+        let request = SnapshotRequest::Chunk { table: table.id, offset, len: len as u32 };
         let bytes = self.ask(request, |reply| match reply {
             Reply::Chunk { bytes, sum } => {
                 let is_whole = bytes.len() as u64 == len;

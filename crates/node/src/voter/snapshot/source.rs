@@ -1,8 +1,9 @@
 //! Serving snapshots: the tables of this voter's last checkpoint, to the peers that copy them.
 //!
 //! Each pass of a copy pins one checkpoint, and with it the tables that compaction replaces
-//! meanwhile. The pin is released when those take too much room, when it is too old, or when the peer
-//! falls silent. The peer keeps what it has, and its next pass asks only for the tables that it lacks.
+//! meanwhile. The pin is released if the peer falls silent. If it grows too old or too costly, it moves
+//! to the latest checkpoint. The peer can then finish every table that is still in use, however large,
+//! and its next pass asks only for those that it lacks.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use shardwright_core::snapshot::{self, Summary};
 use shardwright_host::Moment;
 use tokio::sync::Semaphore;
 
+use crate::context::Stop;
 use crate::message::{Reply, SnapshotRequest};
 use crate::peers::Responder;
 use crate::settings::MAX_SNAPSHOT_PAGE_BYTES;
@@ -46,11 +48,38 @@ struct Pin {
     pass: u64,
     summary: Summary,
     checkpoint: Arc<dyn Exported>,
+    /// The place of each table in the checkpoint's list, by its id.
+    places: Arc<BTreeMap<u64, usize>>,
     began: Moment,
     used: Moment,
 }
 
+impl Pin {
+    /// Pins the last checkpoint, if there is one.
+    fn new(voter: &Voter, pass: u64) -> index::Result<Option<Pin>> {
+        let checkpoint = voter.index.export()?;
+        let Some(head) = checkpoint.view().get(rows::HEAD)? else { return Ok(None) };
+        let summary = Summary::of(rows::decode_head(&head)?.applied, checkpoint.tables());
+        let places = Arc::new(checkpoint.tables().iter().map(|table| table.id).zip(0..).collect());
+        let now = voter.context.host.now();
+        Ok(Some(Pin { pass, summary, checkpoint, places, began: now, used: now }))
+    }
+}
+
+// Dropping a pin may free large tables, so each is dropped outside the lock.
 impl Exports {
+    fn begin(&self, asker: ServerId, pin: Pin) {
+        let _earlier = self.pins.lock().insert(asker, pin);
+    }
+
+    /// Puts a new pin in the place of its pass's old one, unless that pass is over.
+    fn renew(&self, asker: ServerId, mut pin: Pin) {
+        if let Some(old) = self.pins.lock().get_mut(&asker).filter(|old| old.pass == pin.pass) {
+            pin.used = old.used;
+            std::mem::swap(old, &mut pin);
+        }
+    }
+
     fn find(&self, asker: ServerId, pass: u64, now: Moment) -> Option<Pin> {
         let mut pins = self.pins.lock();
         let pin = pins.get_mut(&asker).filter(|pin| pin.pass == pass)?;
@@ -92,10 +121,12 @@ fn answer(
     request: SnapshotRequest,
 ) -> index::Result<Option<Reply>> {
     let pin = match voter.exports.find(asker, pass, voter.context.host.now()) {
-        None if request == (SnapshotRequest::Tables { from: 0 }) => pin(voter, asker, pass)?,
+        None if request == (SnapshotRequest::Tables { from: 0 }) => {
+            Pin::new(voter, pass)?.inspect(|pin| voter.exports.begin(asker, pin.clone()))
+        }
         found => found,
     };
-    let Some(Pin { summary, checkpoint, .. }) = pin else { return Ok(None) };
+    let Some(Pin { summary, checkpoint, places, .. }) = pin else { return Ok(None) };
     match request {
         SnapshotRequest::Tables { from } => {
             let count =
@@ -104,16 +135,14 @@ fn answer(
             Ok(Some(Reply::Tables { summary, tables: tables.copied().collect() }))
         }
         SnapshotRequest::Chunk { table, offset, len } => {
-            let is_inside = |listed: &&Listed| {
-                u64::from(len) <= MAX_SNAPSHOT_PAGE_BYTES.min(listed.bytes.saturating_sub(offset))
-                    && len > 0
-            };
-            let Some(listed) = checkpoint.tables().get(table as usize).filter(is_inside) else {
+            let Some(&at) = places.get(&table) else { return Ok(None) };
+            let left_bytes = checkpoint.tables()[at].bytes.saturating_sub(offset);
+            if !(1..=left_bytes.min(MAX_SNAPSHOT_PAGE_BYTES)).contains(&len.into()) {
                 return Ok(None);
-            };
-            let bytes = checkpoint.read(table as usize, offset, len as usize)?;
+            }
+            let bytes = checkpoint.read(at, offset, len as usize)?;
             voter.context.counters.snapshot_bytes_sent.inc_by(len.into());
-            let sum = snapshot::chunk_sum(listed.id, offset, &bytes);
+            let sum = snapshot::chunk_sum(table, offset, &bytes);
             Ok(Some(Reply::Chunk { bytes: bytes.into(), sum }))
         }
         SnapshotRequest::Release => {
@@ -123,45 +152,34 @@ fn answer(
     }
 }
 
-/// Pins the last checkpoint for a new pass, if there is a checkpoint.
-fn pin(voter: &Arc<Voter>, asker: ServerId, pass: u64) -> index::Result<Option<Pin>> {
-    let checkpoint = voter.index.export()?;
-    let Some(head) = checkpoint.view().get(rows::HEAD)? else { return Ok(None) };
-    let summary = Summary::of(rows::decode_head(&head)?.applied, checkpoint.tables());
-    let now = voter.context.host.now();
-    let pin = Pin { pass, summary, checkpoint, began: now, used: now };
-    let _dropped_outside_the_lock = voter.exports.pins.lock().insert(asker, pin.clone());
-    Ok(Some(pin))
-}
-
-/// Releases the pins that are no longer used, or that cost too much.
-pub(in crate::voter) async fn run(voter: Arc<Voter>) {
+/// Keeps the pins within their limits.
+pub(in crate::voter) async fn run(voter: Arc<Voter>) -> Result<(), Stop> {
     let host = &voter.context.host;
     loop {
         host.tick(CHECK_INTERVAL).await;
         if !voter.exports.pins.lock().is_empty() {
             let voter = voter.clone();
-            host.blocking(move || release_excess(&voter)).await;
+            host.blocking(move || limit_pins(&voter)).await?;
         }
     }
 }
 
-fn release_excess(voter: &Voter) {
+fn limit_pins(voter: &Voter) -> index::Result<()> {
     let (context, pins) = (&voter.context, voter.exports.pins.lock().clone());
     let free_bytes = context.disk.space().map_or(0, |space| space.free_bytes);
     let mut room_bytes = context.settings.snapshot_pin_bytes.min(free_bytes / PIN_DIVISOR);
     let longest = Duration::from_millis(context.settings.snapshot_pin_ms);
     for (asker, Pin { pass, checkpoint, began, used, .. }) in pins {
+        let replaced_bytes = checkpoint.replaced_bytes();
         if context.host.since(used) >= LINGER {
             tracing::info!(%asker, "released a snapshot whose receiver has fallen silent");
-        } else if context.host.since(began) >= longest {
-            tracing::debug!(%asker, "ended a pass of a snapshot that took too long");
-        } else if let Some(left_bytes) = room_bytes.checked_sub(checkpoint.replaced_bytes()) {
-            room_bytes = left_bytes;
-            continue;
-        } else {
-            tracing::debug!(%asker, "ended a pass of a snapshot that pinned too much");
+            voter.exports.release(asker, pass);
+        } else if replaced_bytes <= room_bytes && context.host.since(began) < longest {
+            room_bytes -= replaced_bytes;
+        } else if let Some(pin) = Pin::new(voter, pass)? {
+            tracing::debug!(%asker, replaced_bytes, "let go of a snapshot's replaced tables");
+            voter.exports.renew(asker, pin);
         }
-        voter.exports.release(asker, pass);
     }
+    Ok(())
 }

@@ -83,6 +83,10 @@ fn a_second_pass_fetches_only_what_is_new_and_the_copy_is_its_receivers_own() {
     let files = disk.files().into_iter().filter(|(name, _)| name.ends_with(".table"));
     let inventory = index.shared.basis().unwrap().tree.inventory.len();
     assert_eq!(files.count(), second.tables().len() + inventory);
+    for table in index.shared.basis().unwrap().tree.tables() {
+        let file = disk.open(&files::table_path(table.id())).unwrap();
+        assert_eq!(file.size().unwrap(), table.file_bytes(), "its receipt is gone");
+    }
     assert!(matches!(LsmIndex::open(disk.shared(), SOURCE, TINY), Err(IndexError::Foreign(_))));
 }
 
@@ -148,7 +152,7 @@ fn senseless_rows_missing_tables_and_overlapping_runs_are_never_installed() {
 }
 
 #[test]
-fn copies_outlast_a_full_disk_and_go_when_discarded_or_when_the_source_changes() {
+fn copies_outlast_a_full_disk_and_a_power_cut_and_go_when_discarded_or_when_the_source_changes() {
     let (export, disk) = (sample().1.export().unwrap(), MemoryDisk::new(0));
     let index = create(&disk);
     let (files, count) = (disk.files(), export.tables().len());
@@ -157,7 +161,9 @@ fn copies_outlast_a_full_disk_and_go_when_discarded_or_when_the_source_changes()
     disk.set_capacity(Some(disk.used_bytes()));
     assert_eq!(pass(&*staged, &*export), Err(IndexError::Full));
     disk.set_capacity(None);
-    drop(staged);
+    drop((staged, index));
+    disk.crash();
+    let index = LsmIndex::open(disk.shared(), TEST_OWNER, TINY).unwrap();
     assert_eq!(pass(&*index.stage(), &*export), Ok(count - 1));
     index.discard_copies();
     assert_eq!(disk.files(), files);
