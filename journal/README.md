@@ -43,6 +43,7 @@ The baseline is commit `d21590e`. Later versions are compared with [its figures]
 - [A share store with 1.5 million segments](many-segments.md)
 - [Voters that hold no values, and their room for the index](dedicated-voters.md)
 - [The index at 10^9 keys and beyond](index.md#a-year-of-keys), and [the alternatives to it](index.md#other-ways-to-hold-a-year)
+- [Snapshots as table files](snapshots.md)
 - [Tables of contents in packs](tables-of-contents.md), and [merging old packs into volumes](merging.md)
 
 ## Clients

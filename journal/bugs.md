@@ -186,7 +186,7 @@ What was wrong, how it was found, and the test that now guards against it.
   `a_share_whose_sync_failed_is_not_believed_after_a_kill`, `a_commit_whose_sync_failed_is_not_built_on_after_a_kill`.
 
 **Snapshot rows out of order made the follower panic** (outside testing). Rows that could not be decoded, or a head with an
-impossible membership, were not checked either. Each page is now checked before it is stored, and a bad one ends the transfer.
+impossible membership, were not checked either. Each table is now checked before it is installed, and a bad one ends the pass.
 Test: `a_senseless_snapshot_is_refused_and_a_sound_one_is_fetched`.
 
 **The index trusted whatever directory it found** (review). It committed checkpoints into an empty mount point, removed files
@@ -377,3 +377,6 @@ Test: `long_keys_that_come_one_at_a_time_do_not_each_keep_a_table_on_a_small_dis
 **Twelve voters that needed a snapshot waited for each other for over a minute** (25 servers, seed 5). Only the leader had a checkpoint that was new
 enough, and each tried all the others first, for 6 s each. After one failure, a peer whose pings show an old checkpoint now comes last.
 Test: `many_voters_that_need_a_snapshot_do_not_wait_for_each_other_in_turn`.
+
+**A copy of the index began again after a power cut, and could be starved by its source's limits** (simulator; [more](snapshots.md#what-failed)).
+Tests: `a_copy_resumes_after_a_power_cut_of_its_receiver_and_of_its_source`, `a_copy_ends_though_its_source_keeps_replaced_tables_for_only_a_second`.
