@@ -44,6 +44,8 @@ The baseline is commit `d21590e`. Later versions are compared with [its figures]
 - [Voters that hold no values, and their room for the index](dedicated-voters.md)
 - [The index at 10^9 keys and beyond](index.md#a-year-of-keys), and [the alternatives to it](index.md#other-ways-to-hold-a-year)
 - [Snapshots as table files](snapshots.md)
+- [Lookups ahead of applying](lookahead.md), and [what limits the order](order-rate.md)
+- [Expiry's schedule in the index](expiry-schedule.md), and [what else grew with the keys](bounded-upkeep.md)
 - [Tables of contents in packs](tables-of-contents.md), and [merging old packs into volumes](merging.md)
 
 ## Clients

@@ -380,3 +380,6 @@ Test: `many_voters_that_need_a_snapshot_do_not_wait_for_each_other_in_turn`.
 
 **A copy of the index began again after a power cut, and could be starved by its source's limits** (simulator; [more](snapshots.md#what-failed)).
 Tests: `a_copy_resumes_after_a_power_cut_of_its_receiver_and_of_its_source`, `a_copy_ends_though_its_source_keeps_replaced_tables_for_only_a_second`.
+
+**Deleting a large bucket could stop all applying, and history could outgrow its cap** (review; [more](bounded-upkeep.md)).
+Tests: `a_bucket_is_known_to_be_empty_without_a_scan_however_its_objects_came_and_went`, `tidying_keeps_up_with_a_thousand_gateways`.

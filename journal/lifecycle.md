@@ -25,6 +25,8 @@ voters' clocks would narrow this, but not cure a gateway that stamps its writes 
 | Scan the prefix again and again | Under steady writing something is always due, so a large bucket is never left alone. |
 | **Remember, for each run of 1,024 keys, when to read it again** | Nothing on the path of a write, and a key and a time in memory for each run. A new leader reads everything once. |
 
+The schedule has since [moved into the index](expiry-schedule.md), and its search no longer overlaps its record.
+
 Only the last was built; the others were ruled out on paper. With keys in no order of age every run is always nearly due,
 so a run rests for a tenth of the lifetime. In the state machine's test (200 keys a second, for 60 s each) the search reads
 3.9 rows for each expiry if keys sort by age, and 11.3 if they sort by stream. Keys that are not due are read once.
