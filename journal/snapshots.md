@@ -31,7 +31,7 @@ further until the whole checkpoint fits.
 
 ## The runs
 
-`benchmarks/snapshot`, on tmpfs and loopback, under 10,000 mutations/s. The machine was shared with several builds, at a load of 60 to 130 on its
+`benchmarks/snapshot`, on tmpfs and loopback, under 10,000 mutations/s unless stated. The machine was shared with several builds, at a load of 60 to 190 on its
 32 cores, so counts are reliable and times are not. Every run installed one snapshot, and no request failed or was answered wrongly.
 [The raw runs](../benchmarks/results/snapshot.jsonl) have the rest.
 
@@ -50,6 +50,9 @@ These have five voters and 4 x 10^7 keys, which took 640 MiB in the format of ta
 | the source, for 3 s | 9.4 | 1.00 | 16, 118 | 15, 23 |
 | the receiver, for 3 s | 12.3 | 1.02 | 19, 28 | 32, 113 |
 | the source, for good | 22.5 | **1.54** | 17, 79 | 26, 87 |
+
+At 70% of that machine's peak (12,000 and 21,000 mutations/s), with 210 MiB copied at 16 MiB/s, the voter was back after 15 s and 1.02 copies when
+the leader was killed, and after 20 s and 1.07 copies when the source was.
 
 **Pacing showed no gain here.** With 1.2 GB of index, three runs at the default of 128 MiB/s had a median p99 of 24, 44 and 26 ms, and took 11 to 12 s.
 Three without a limit had 26, 27 and 28 ms, and took 6 to 7 s. Neither a link nor a disk can be saturated in this setting. The limit stays because a real
