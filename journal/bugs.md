@@ -383,3 +383,9 @@ Tests: `a_copy_resumes_after_a_power_cut_of_its_receiver_and_of_its_source`, `a_
 
 **Deleting a large bucket could stop all applying, and history could outgrow its cap** (review; [more](bounded-upkeep.md)).
 Tests: `a_bucket_is_known_to_be_empty_without_a_scan_however_its_objects_came_and_went`, `tidying_keeps_up_with_a_thousand_gateways`.
+
+**Repair was quadratic.** Every ping, announcement and round walked all missing packs under one lock, so a wiped server with millions
+of them refilled slowly and looked dead ([more](pack-ledger.md)). Test: `no_call_does_more_work_with_thirty_times_as_many_packs`.
+
+**A set's covers grew without bound while one server missed packs and repaired none,** by two steps for each. They are in every
+excerpt and checkpoint. This was found by reading. Test: `covers_stay_small_while_a_server_misses_packs_and_repairs_none`.
