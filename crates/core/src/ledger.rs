@@ -16,16 +16,17 @@
 //! loaded in pages, into the same maps. Meanwhile the ledger keeps its old state, and so neither
 //! vouches for a pack that it has yet to hear of, nor takes that pack's share for an orphan.
 
+mod following;
 mod rewrites;
 
-use std::collections::{BTreeMap, VecDeque};
-use std::ops::{Range, RangeInclusive};
+use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use shardwright_code::{Level, Shape};
 
+pub use self::following::{Contradiction, Page};
 use crate::candidates::Candidates;
 use crate::dense::DenseMap;
 use crate::flaws::{self, Flaw};
@@ -63,20 +64,6 @@ pub struct Want {
     turn: Turn,
 }
 
-/// All the rows that a pack table has in one range of ids.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Page {
-    /// The range.
-    pub ids: Range<PackId>,
-    /// Its rows, in order.
-    pub rows: Vec<(PackId, Pack)>,
-}
-
-/// A state that no log could have led to from the one before it. The ledger has not taken it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("the pack table contradicts itself: {0}")]
-pub struct Contradiction(&'static str);
-
 /// One server's account of its set's packs.
 pub struct Ledger<S> {
     shelf: S,
@@ -85,8 +72,9 @@ pub struct Ledger<S> {
     excerpt: Excerpt,
     /// Those of the latest state that it has had rows from.
     covers: Arc<Covers>,
-    packs: DenseMap<Serial, (PackId, Pack)>,
-    serials: DenseMap<PackId, Serial>,
+    /// A table is loaded in the order of its ids, so that is the order of the larger entries.
+    packs: DenseMap<PackId, Pack>,
+    ids: DenseMap<Serial, PackId>,
     short: Shortfall,
     candidates: Candidates,
     /// With the time at which each was first seen to be decided.
@@ -111,7 +99,7 @@ impl<S: Shelf> Ledger<S> {
             excerpt: Head::genesis(shape).voters_excerpt(),
             covers: Arc::default(),
             packs: DenseMap::default(),
-            serials: DenseMap::default(),
+            ids: DenseMap::default(),
             short: Shortfall::default(),
             candidates: Candidates::default(),
             unclaimed: DenseMap::default(),
@@ -127,95 +115,10 @@ impl<S: Shelf> Ledger<S> {
         &self.excerpt
     }
 
-    /// Moves on to a later state, given the rows of the pack table that changed on the way.
-    pub fn follow(
-        &mut self,
-        excerpt: Excerpt,
-        changes: impl Iterator<Item = (PackId, Option<Pack>)> + Clone,
-    ) -> Result<(), Contradiction> {
-        self.absorb(&excerpt, changes)?;
-        self.excerpt = excerpt;
-        Ok(())
-    }
-
-    /// Takes in some of the rows of a later state, without moving on to it.
-    pub fn absorb(
-        &mut self,
-        later: &Excerpt,
-        changes: impl Iterator<Item = (PackId, Option<Pack>)> + Clone,
-    ) -> Result<(), Contradiction> {
-        self.check(later, changes.clone())?;
-        let earlier = std::mem::replace(&mut self.covers, later.set.covers.clone());
-        if earlier != self.covers {
-            self.lowered.extend(self.covers.changed_since(&earlier));
-            self.review_lowered();
-        }
-        for (id, pack) in changes {
-            match pack {
-                Some(pack) => self.enter(id, pack),
-                None => self.forget(id),
-            }
-        }
-        Ok(())
-    }
-
-    /// Takes in a page of a later state's table from the id `from` on, as far as one step goes, and
-    /// returns the id at which to go on. Packs that the page lacks are dead.
-    pub fn load(
-        &mut self,
-        later: &Excerpt,
-        page: &Page,
-        from: PackId,
-    ) -> Result<PackId, Contradiction> {
-        let rows = &page.rows[page.rows.partition_point(|&(id, _)| id < from)..];
-        let known = |end| self.serials.range(from..end).map(|(id, _)| id);
-        let end = rows.get(self.step_packs).map_or(page.ids.end, |&(id, _)| id);
-        let end = known(end).nth(self.step_packs).unwrap_or(end);
-        let rows = &rows[..rows.partition_point(|&(id, _)| id < end)];
-        let is_dead = |id: &PackId| rows.binary_search_by_key(id, |&(id, _)| id).is_err();
-        let dead: Vec<_> = known(end).filter(is_dead).map(|id| (id, None)).collect();
-        self.absorb(
-            later,
-            dead.into_iter().chain(rows.iter().map(|&(id, pack)| (id, Some(pack)))),
-        )?;
-        if Flaw::FollowPartOfTable.is_planted() {
-            self.excerpt = later.clone();
-        }
-        Ok(end)
-    }
-
-    fn check(
-        &self,
-        later: &Excerpt,
-        changes: impl Iterator<Item = (PackId, Option<Pack>)>,
-    ) -> Result<(), Contradiction> {
-        let (was, is) = (&self.excerpt.set, &later.set);
-        let is_later = later.applied >= self.excerpt.applied && is.last_serial >= was.last_serial;
-        ensure(is_later, "it is older than the last one")?;
-        let has_fallen = is.covers == self.covers || is.covers.is_at_or_below(&self.covers);
-        ensure(has_fallen, "a floor has risen")?;
-        let (mut new_ids, mut new_serials) = (BTreeMap::new(), BTreeMap::new());
-        for (id, pack) in changes.filter_map(|(id, pack)| Some((id, pack?))) {
-            check_row(later, &pack)?;
-            if let Some(serial) = self.serials.get(id) {
-                let expected = Pack { live_bytes: pack.live_bytes, ..self.row(serial).1 };
-                ensure(pack == expected, "more of a pack has changed than its live bytes")?;
-            } else {
-                let is_new = pack.serial > was.last_serial || Flaw::FollowPartOfTable.is_planted();
-                ensure(is_new, "a dead pack has come back")?;
-                let is_unique = self.packs.get(pack.serial).is_none()
-                    && *new_ids.entry(pack.serial).or_insert(id) == id
-                    && *new_serials.entry(id).or_insert(pack.serial) == pack.serial;
-                ensure(is_unique, "two rows have one id or one serial")?;
-            }
-        }
-        Ok(())
-    }
-
     /// Looks at a pack again, after its share or its floor has changed.
     pub fn review(&mut self, id: PackId) {
-        match self.serials.get(id) {
-            Some(serial) => self.review_live(id, &self.row(serial).1),
+        match self.packs.get(id) {
+            Some(pack) => self.review_live(id, &pack),
             None => {
                 let is_stored = self.shelf.level(id).or(self.shelf.highest_set_aside(id)).is_some();
                 if is_stored && self.unclaimed.get(id).is_none() {
@@ -236,7 +139,7 @@ impl<S: Shelf> Ledger<S> {
     /// Notes that a share was found damaged.
     pub fn damaged(&mut self, id: PackId) {
         self.review(id);
-        self.owed_through = self.owed_through.max(self.serials.get(id).unwrap_or(0));
+        self.owed_through = self.owed_through.max(self.packs.get(id).map_or(0, |pack| pack.serial));
     }
 
     /// Notes that the ledger has caught up with the log after a start. The server cannot know what
@@ -260,14 +163,14 @@ impl<S: Shelf> Ledger<S> {
         while left > 0
             && let Some(run) = self.lowered.pop_front()
         {
-            let mut rows: Vec<_> = self.packs.range(run.clone()).take(left + 1).collect();
+            let mut rows: Vec<_> = self.ids.range(run.clone()).take(left + 1).collect();
             if rows.len() > left
                 && let Some((next, _)) = rows.pop()
             {
                 self.lowered.push_front(next..=*run.end());
             }
             left -= rows.len().max(1);
-            rows.into_iter().for_each(|(_, (id, pack))| self.review_live(id, &pack));
+            rows.into_iter().for_each(|(_, id)| self.review(id));
         }
     }
 
@@ -278,7 +181,7 @@ impl<S: Shelf> Ledger<S> {
         };
         let mut held = self.shelf.packs_from(first, self.step_packs + 1);
         self.searched_to = if held.len() > self.step_packs { held.pop() } else { None };
-        held.retain(|&id| self.serials.get(id).is_none());
+        held.retain(|&id| !self.is_live(id));
         held.into_iter().for_each(|id| self.review(id));
         self.searched_to.is_some()
     }
@@ -294,8 +197,7 @@ impl<S: Shelf> Ledger<S> {
             let is_fenced = self.excerpt.is_decided(id.batch) || Flaw::DropUnfenced.is_planted();
             let Some(since) = decided.or(is_fenced.then_some(now)) else { continue };
             if now >= since + grace {
-                let is_live = self.serials.get(id).is_some();
-                assert!(!is_live, "the share of a live pack is never dropped");
+                assert!(!self.is_live(id), "the share of a live pack is never dropped");
                 self.shelf.keep(id, None);
                 self.unclaimed.remove(id);
                 has_worked = true;
@@ -350,7 +252,7 @@ impl<S: Shelf> Ledger<S> {
 
     /// Whether a pack is live, and held below its floor.
     pub fn is_short(&self, id: PackId) -> bool {
-        self.serials.get(id).is_some_and(|serial| self.short.contains(serial))
+        self.packs.get(id).is_some_and(|pack| self.short.contains(pack.serial))
     }
 
     /// Whether this server still counts as one of the tolerated failures.
@@ -366,50 +268,33 @@ impl<S: Shelf> Ledger<S> {
     }
 
     fn enter(&mut self, id: PackId, pack: Pack) {
-        let was = self.packs.insert(pack.serial, (id, pack)).map(|(_, was)| was);
+        let was = self.packs.insert(id, pack);
         self.candidates.update(was.as_ref(), Some(&pack));
         if was.is_none() {
-            let earlier = self.serials.insert(id, pack.serial);
-            assert_eq!(earlier, None, "a pack has one serial");
+            let earlier = self.ids.insert(pack.serial, id);
+            assert_eq!(earlier, None, "a serial belongs to one pack");
             self.unclaimed.remove(id);
             self.review_live(id, &pack);
         }
     }
 
     fn forget(&mut self, id: PackId) {
-        if let Some(serial) = self.serials.remove(id) {
-            let (_, pack) = self.packs.remove(serial).expect("a live pack has a row");
+        if let Some(pack) = self.packs.remove(id) {
+            self.ids.remove(pack.serial);
             self.candidates.update(Some(&pack), None);
-            self.short.remove(serial, pack.len);
+            self.short.remove(pack.serial, pack.len);
         }
         self.review(id);
     }
 
     fn row(&self, serial: Serial) -> (PackId, Pack) {
-        self.packs.get(serial).expect("only live packs are listed anywhere")
+        let row = self.ids.get(serial).and_then(|id| Some((id, self.packs.get(id)?)));
+        row.expect("only live packs are listed anywhere")
     }
 
     fn floor(&self, pack: &Pack) -> Level {
         self.covers.floor(pack.serial, pack.level)
     }
-}
-
-impl Page {
-    /// Whether its rows are in order, and within its range. One that a peer sent may not be.
-    pub fn is_sound(&self) -> bool {
-        let ids = self.rows.iter().map(|&(id, _)| id);
-        let is_within = ids.clone().all(|id| self.ids.contains(&id));
-        !self.ids.is_empty() && is_within && ids.is_sorted_by(|a, b| a < b)
-    }
-}
-
-fn check_row(excerpt: &Excerpt, pack: &Pack) -> Result<(), Contradiction> {
-    let is_given_out = (1..=excerpt.set.last_serial).contains(&pack.serial);
-    ensure(is_given_out && pack.is_sound(excerpt.shape), "a row is impossible")
-}
-
-fn ensure(holds: bool, otherwise: &'static str) -> Result<(), Contradiction> {
-    holds.then_some(()).ok_or(Contradiction(otherwise))
 }
 
 #[cfg(test)]

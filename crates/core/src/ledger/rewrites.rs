@@ -14,17 +14,17 @@ impl<S: Shelf> Ledger<S> {
 
     /// Whether a pack is in the table.
     pub fn is_live(&self, id: PackId) -> bool {
-        self.serials.get(id).is_some()
+        self.packs.get(id).is_some()
     }
 
     /// A pack's row, if it is in the table.
     pub fn pack(&self, id: PackId) -> Option<Pack> {
-        Some(self.row(self.serials.get(id)?).1)
+        self.packs.get(id)
     }
 
     /// The live packs from a serial on, oldest first.
     pub fn packs_from(&self, first: Serial) -> impl Iterator<Item = (PackId, Pack)> {
-        self.packs.range(first..).map(|(_, row)| row)
+        self.ids.range(first..).map(|(_, id)| (id, self.packs.get(id).expect("it is live")))
     }
 
     /// The sparse packs of some partitions, emptiest first.
@@ -47,7 +47,7 @@ impl<S: Shelf> Ledger<S> {
 
     /// Has a pack wait to be merged as if it were born now, if it is still live.
     pub fn postpone_merging(&mut self, serial: Serial, now_s: u32) {
-        if let Some((_, pack)) = self.packs.get(serial) {
+        if let Some(pack) = self.ids.get(serial).and_then(|id| self.packs.get(id)) {
             self.candidates.postpone(&pack, now_s);
         }
     }

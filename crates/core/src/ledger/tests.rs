@@ -1,7 +1,7 @@
 //! The ledger against a twin that looks at every pack, and the work that it does at two sizes.
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use rand::rngs::StdRng;
