@@ -389,3 +389,6 @@ of them refilled slowly and looked dead ([more](pack-ledger.md)). Test: `no_call
 
 **A set's covers grew without bound while one server missed packs and repaired none,** by two steps for each. They are in every
 excerpt and checkpoint. This was found by reading. Test: `covers_stay_small_while_a_server_misses_packs_and_repairs_none`.
+
+**A packer filled clients' packs to the size of a volume** (found by reading, minutes after volumes were added). A pack of over 8 MiB would have stopped its server.
+Test: `values_that_would_fill_the_largest_pack_leave_room_for_its_table_of_contents`.

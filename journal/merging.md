@@ -31,3 +31,31 @@ These were reasoned, and only the chosen option was built.
   disk is not enough to stop it, since writes go on without that server.
 
 The pack's row has grown by a birth time, the length of its values and one flag. That is 8 bytes of memory for each pack.
+
+## Figures
+
+These are from 25 servers on one shared machine, with two to four times as many runnable threads as cores. So the counts can be trusted, CPU time
+roughly, and latency not at all. The raw runs are in `benchmarks/results/kept-writes.jsonl` and `merging-cost.jsonl`.
+
+`benchmarks/kept-writes` merges after 10 s while servers crash, and verifies every value. Write amplification is all that went to files of shares, for each byte put.
+
+| run | packs for each 64 MiB | settled disk | write amplification | cold reads of 300 that asked at most two servers |
+|---|---|---|---|---|
+| 0.5 MB, 1.3 GB in 2 minutes, volumes in the same files as young packs | 1.07 | 1.96x | 7.3 | 300 |
+| 0.5 MB, 1.4 GB in 4 minutes | 1.07 | 1.94x | 4.4 | 297 |
+| 64 KiB, 0.6 GB in 30 s | 1.34 | 2.00x | 6.3 | 297; the other three hedged |
+
+Each value was moved once. Two writes at 1.92x make 3.85 the least possible amplification. In the second run, the median server's memory stayed
+between 103 and 109 MiB from the 90th second on, and one that was writing a volume reached 294 MiB.
+
+**The cost to `live`** at 100 MB/s, in CPU-seconds for each GB, was 40 to 55 with merging off, 36 to 70 with merging after 10 s, and 40 to 51 with merging
+after 1 s. Four more runs, two of them with merging off, failed requests because the machine was swamped. So no difference shows above the noise. But `live` deletes
+its segments after 6 s, and leaves little to merge.
+
+**Merging itself** took 11 and 12 CPU-seconds for each GB in two runs on an otherwise idle cluster, and one server merged about 100 MB/s. So if every segment is kept,
+merging adds about a quarter to the CPU that the main job takes. Its profile is flat: context switches, fresh pages, copies and checksums take 5 to 10% each.
+
+## Wrong guesses
+
+- **"Recorded traffic with overwrites tests the move's condition."** With the condition removed, that test still passed: its contended keys were overwritten again
+  within milliseconds, which hid the damage. It now also overwrites 1,500 keys just once, during their merge, and failed both runs without the condition.

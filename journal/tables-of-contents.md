@@ -37,7 +37,21 @@ Three kinds of value are named by the pack's row in the index instead.
 - **A small value that is alone in its pack** is coded straight from the buffer that received it. Adding a table would mean copying it, so
   it is treated like a large one. A pack with several values is copied together anyway. So no write is copied more often than before.
 
+A packer stops joining values 2 MiB short of the largest legal pack, to leave room for the table.
+
 A large value that is deleted may wait for a sweep under another name. If bytes are missing while sweeps are queued, those few rows are read too.
+
+## Figures
+
+`benchmarks/compaction-round` compacts about 72 MB in a second set, and then drains 90 MB from it, beside three voters with generated keys.
+The table gives the CPU-seconds of the voters together, which include their idle work. The machine was shared and overloaded. There was one run
+with the scan and two with tables, and the raw runs are in `benchmarks/results/compaction-round*.jsonl`.
+
+| keys | compaction, by scan | by tables | drain, by scan | by tables |
+|---|---|---|---|---|
+| 10^6 | 2.33 | 0.42, 0.40 | 1.29 | 0.49, 0.51 |
+| 10^7 | 11.42 | 0.47, 0.39 | 8.10 | 0.49, 0.51 |
+| 10^8 | not finished within the time allowed | 0.67, 0.51 | | 0.67, 0.55 |
 
 ## Testing
 

@@ -153,6 +153,13 @@ async fn a_full_cluster_recovers_when_scattered_values_are_deleted() {
 }
 
 #[tokio::test]
+async fn values_that_would_fill_the_largest_pack_leave_room_for_its_table_of_contents() {
+    let cluster = Cluster::tuned(3, &[SHARED_PACKS, ("pack_bytes", 8 * MIB)]).await;
+    let values = Values::write(&cluster.client_of(&[0]), repeat_n(512 * KIB, 256)).await;
+    values.check(&cluster.client()).await;
+}
+
+#[tokio::test]
 async fn packs_are_not_rewritten_into_larger_shares_while_servers_are_away() {
     let mut cluster = Cluster::tuned(5, &[&EAGER[..], &UNCACHED].concat()).await;
     let mut values = Values::write(&cluster.client_of(&[0]), repeat_n(64 * KIB, 1000)).await;
