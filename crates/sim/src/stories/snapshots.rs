@@ -1,9 +1,10 @@
 //! Stories of a wiped voter whose copy of the index is interrupted halfway, while writes go on.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use futures::future::{join_all, select};
+use futures::future::{join, join_all};
 use shardwright_api::{Command, Condition, Key, NodeState, RoomFor, SnapshotProgress};
 use shardwright_host::Disk;
 use shardwright_node::Settings;
@@ -88,6 +89,8 @@ async fn copy(
 ) {
     fill(cluster).await;
     let receiver = follower(cluster);
+    // A write that was abandoned would be missing from the history, so the last one is awaited.
+    let is_over = AtomicBool::new(false);
     let story = async {
         trace::begin(false);
         trace::finish();
@@ -106,9 +109,10 @@ async fn copy(
             (earlier_bytes + received_bytes(cluster, receiver)) as f64 / total_bytes as f64;
         assert!((1.0..most_copies).contains(&copies), "it copied the index {copies} times");
         assert_eq!(counted(INSTALLS), 1);
+        is_over.store(true, Ordering::Relaxed);
     };
     let write = async {
-        for turn in 0.. {
+        for turn in (0..).take_while(|_| !is_over.load(Ordering::Relaxed)) {
             let gateway = turn % cluster.size();
             if gateway != receiver && cluster.process(gateway).is_some() {
                 let request = put(cluster, "steady".into());
@@ -117,7 +121,7 @@ async fn copy(
             cluster.sleep(Duration::from_millis(200)).await;
         }
     };
-    select(Box::pin(story), Box::pin(write)).await;
+    join(story, write).await;
     // The receiver is now needed for a majority.
     let others = cluster.ids().filter(|&id| id != receiver && cluster.process(id).is_some());
     Vec::from_iter(others.skip(2)).into_iter().for_each(|id| cluster.stop(id, End::Kill));
