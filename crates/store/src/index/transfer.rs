@@ -128,6 +128,14 @@ fn receipt_place(shelf: &Shelf, id: u64, offset: u64) -> Place {
     Place { owner: shelf.directory.owner, file: id, offset }
 }
 
+/// An installed copy must take no more room than its original, which may have had little to spare. A
+/// receipt that stays does no other harm.
+fn cut_receipt(shelf: &Shelf, table: &Table) {
+    if let Ok(file) = shelf.directory.open_table(table.id()) {
+        let _ = file.truncate(table.file_bytes());
+    }
+}
+
 /// A copy that cannot be read for any reason is simply fetched again.
 fn reopen(shelf: &Shelf, id: u64) -> Option<(Original, Arc<Table>)> {
     let file = shelf.directory.open_table(id).ok()?;
@@ -224,6 +232,7 @@ impl Staged for Replacement {
         for table in runs.iter().flat_map(|run| run.iter()) {
             shelf.directory.open_table(table.id())?;
         }
+        let tables: Vec<_> = runs.iter().flat_map(|run| run.iter()).cloned().collect();
         let replace = |tree: &mut Tree, _| tree.replace(runs);
         let outcome =
             self.shared.commit(None, &mut RunBuilder::new(shelf), replace, State::begin_epoch);
@@ -231,7 +240,9 @@ impl Staged for Replacement {
             // Even after a failure a manifest may name them, so they must never be discarded.
             self.copies.0.lock().clear();
         }
-        Ok(outcome?)
+        outcome?;
+        tables.iter().for_each(|table| cut_receipt(shelf, table));
+        Ok(())
     }
 }
 
