@@ -119,14 +119,25 @@ fn a_voter_that_lags_is_recovering_and_not_spare() {
 /// Nothing at all is kept for a voter that is away, and the copy lasts for many tails of log.
 #[test]
 fn the_log_that_follows_a_slow_snapshot_is_still_there() {
-    let settings = Settings { log_keep_ms: 0, snapshot_page_bytes: 200, ..short_tail() };
+    let settings = Settings {
+        log_keep_ms: 0,
+        snapshot_bytes_per_s: 2048,
+        snapshot_page_bytes: 1000,
+        ..short_tail()
+    };
     tell(3, settings, |cluster| async move {
         let (late, gateway) = leave_behind(&cluster, 20).await;
-        cluster.server(late).timing.lock().disk_delay = Duration::from_millis(300);
+        // Keys that do not compress make the copy take 20 s or more.
+        for _ in 0..40 {
+            let letter = |_| cluster.world.roll(|dice| char::from(b'a' + dice.below(26) as u8));
+            let key = Key { bucket: STEADY_BUCKET.into(), key: (0..1000).map(letter).collect() };
+            let delete = Request::Write(Command::Delete { key, condition: Condition::Always });
+            Client::new(&cluster).insist(gateway, || delete.clone()).await;
+        }
         wipe(&cluster, late);
         let kept_bytes = || archive(&cluster, gateway).iter().map(|file| file.1).sum::<u64>();
-        among_writes(&cluster, gateway, until(&cluster, || kept_bytes() > 10 * TAIL_BYTES)).await;
-        cluster.server(late).timing.lock().disk_delay = Duration::ZERO;
+        among_writes(&cluster, gateway, until(&cluster, || kept_bytes() > 5 * TAIL_BYTES)).await;
+        assert_eq!(counted(SNAPSHOTS), 0, "the story does not go as told");
         catch_up(&cluster, late, gateway).await;
         archives_are_emptied(&cluster).await;
         assert_eq!(counted(SNAPSHOTS), 1);
