@@ -21,7 +21,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use super::Voter;
 use super::briefing::Briefing;
-use super::driver::Event;
+use super::event::Event;
 use super::log::{ENTRY_OVERHEAD_BYTES, cost};
 use crate::context::Stop;
 use crate::order::{self, Follower};

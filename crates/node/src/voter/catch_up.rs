@@ -18,7 +18,7 @@ use shardwright_store::archive::Bookmark;
 use shardwright_store::{Entry, StoreError};
 
 use super::Voter;
-use super::driver::Event;
+use super::event::Event;
 use super::log::Log;
 
 /// The most that one append carries.

@@ -3,71 +3,42 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use protobuf::Message as _;
-use raft::eraftpb::{self, ConfChangeV2, EntryType, Message, MessageType};
+use raft::eraftpb::{Message, MessageType};
 use raft::{RawNode, Ready, StateRole};
-use shardwright_core::ids::ServerId;
 use shardwright_core::membership::{RaftId, server_of};
 use shardwright_core::recovery::attendance::{Attendance, Stage};
-use shardwright_core::recovery::lineage::Lineage;
 use shardwright_core::recovery::startup::should_retire;
 use shardwright_store::archive::ArchiveFile;
-use shardwright_store::{Ballot, Base, Entry, LogWrite, Recovered};
-use tokio::sync::{mpsc, oneshot};
+use shardwright_store::{Base, Recovered};
+use tokio::sync::mpsc;
 
-use super::applier::{Apply, Committed};
-use super::catch_up::{APPEND_BYTES, Feeder, Page, Throttle};
+use super::applier::Apply;
+use super::backpressure::{Backpressure, promises_nothing, skip_entries_through};
+use super::catch_up::{APPEND_BYTES, Feeder, Throttle};
 use super::confirmation::Confirmation;
 use super::election::{self, Election, TICK};
+use super::event::Event;
+use super::handoff::Handoff;
 use super::history::History;
-use super::leading::{Leading, Proposal};
+use super::leading::Leading;
 use super::log::Log;
 use super::pacing::Pacing;
-use super::retention::{Archived, Retention, TAIL_OVERDRAFT};
+use super::persistence::Persistence;
+use super::retention::Retention;
 use super::snapshot::Fetched;
-use super::unpersisted::{Held, Unpersisted};
+use super::unpersisted::Held;
 use super::votes::Votes;
 use super::wire::{Compressor, Received};
 use super::writer::Job;
-use super::{Leadership, RaftMessage, Voter, wire};
+use super::{Leadership, RaftMessage, Voter};
 use crate::context::Stop;
 use crate::message::{Commit, Notice, Room};
 use crate::order;
-use crate::peers::Responder;
 
 /// The most events taken in before their effects go out.
 const EVENTS_PER_ROUND: usize = 1024;
 /// Slow housekeeping is done every this many ticks.
 const HOUSEKEEPING_TICKS: u64 = 10;
-/// A commit index gets a write of its own when the log has had none for this many ticks.
-const IDLE_TICKS: u64 = 3;
-/// A leader resigns when its disk has held it up for this many ticks on end: ten seconds.
-const STALL_TICKS: u64 = 500;
-
-pub(super) enum Event {
-    Tick,
-    Message(Box<Received>),
-    /// A history that a peer has sent, and whether it is that peer's own.
-    History {
-        from: ServerId,
-        history: Lineage,
-        is_own: bool,
-    },
-    Propose(Proposal),
-    Committed(Commit),
-    ReadIndex(Responder),
-    Lost(ServerId),
-    /// This many more of the writer's jobs are durable.
-    Persisted(usize),
-    /// The index is durable up to here.
-    Checkpointed(u64),
-    /// A job on the archive is over.
-    Archived(Box<Archived>),
-    /// Archived entries have been read for a follower.
-    Page(Box<Page>),
-    /// A snapshot has arrived. The sender is told when Raft has taken it or declined it.
-    Fetched(Box<Fetched>, oneshot::Sender<()>),
-}
 
 pub(super) struct Driver {
     voter: Arc<Voter>,
@@ -81,19 +52,11 @@ pub(super) struct Driver {
     retention: Retention,
     feeder: Feeder,
     throttle: Throttle,
-    applies: mpsc::UnboundedSender<Apply>,
-    unpersisted: Unpersisted,
+    handoff: Handoff,
+    persistence: Persistence,
+    backpressure: Backpressure,
     compressor: Compressor,
-    /// The last entry given to the applier.
-    handed: u64,
-    checkpointed: u64,
     ticks: u64,
-    /// The last tick at which the writer was idle or finished something.
-    wrote_at: u64,
-    /// The last tick at which the log was not overdrawn.
-    fitted_at: u64,
-    /// The last commit index given to the writer, and the tick at which it was.
-    saved_commit: (u64, u64),
 }
 
 impl Driver {
@@ -115,7 +78,7 @@ impl Driver {
             skip_bcast_commit: true,
             ..election::config(&context.settings)
         };
-        let saved_commit = (recovered.ballot.commit, 0);
+        let persistence = Persistence::new(writes, recovered.ballot.commit);
         let log = Log::new(recovered, archived, &head.membership, context.host.now());
         let quiet = slog::Logger::root(slog::Discard, slog::o!());
         Driver {
@@ -129,15 +92,11 @@ impl Driver {
             retention: Retention::default(),
             feeder: Feeder::default(),
             throttle: Throttle::default(),
-            applies,
-            unpersisted: Unpersisted::new(writes),
+            handoff: Handoff::new(applies, head.applied),
+            persistence,
+            backpressure: Backpressure::new(voter.clone(), head.applied),
             compressor: Compressor::default(),
-            handed: head.applied,
-            checkpointed: head.applied,
             ticks: 0,
-            wrote_at: 0,
-            fitted_at: 0,
-            saved_commit,
             voter,
         }
     }
@@ -164,7 +123,7 @@ impl Driver {
                 self.handle(event)?;
             }
             self.advance(None)?;
-            self.save_commit_if_idle();
+            self.persistence.save_commit_if_idle(&self.raft);
             self.feeder.read_pages(&self.voter, &self.raft.raft);
         }
     }
@@ -186,21 +145,22 @@ impl Driver {
             Event::ReadIndex(responder) => self.confirmation.read(responder),
             Event::Lost(peer) => self.election.lost(&mut self.raft.raft, peer),
             Event::Persisted(jobs) => {
-                self.wrote_at = self.ticks;
+                self.backpressure.note_write();
                 for _ in 0..jobs {
-                    let done = self.unpersisted.finish_oldest();
+                    let done = self.persistence.unpersisted.finish_oldest();
                     self.persisted(done);
                 }
             }
             Event::Checkpointed(index) => {
-                self.checkpointed = self.checkpointed.max(index);
+                self.backpressure.note_checkpoint(index);
                 if self.voter.is_cramped() {
                     self.compact_log();
                 }
             }
             Event::Archived(job) => {
-                let base = self.retention.finish_job(self.raft.mut_store(), *job);
-                self.save_base(base);
+                if let Some(base) = self.retention.finish_job(self.raft.mut_store(), *job) {
+                    self.persistence.save_base(base, self.backpressure.checkpointed());
+                }
             }
             Event::Page(page) => {
                 let now = self.voter.context.host.now();
@@ -236,47 +196,27 @@ impl Driver {
         self.votes.tick(&self.raft.raft);
         self.release_votes();
         self.leading.tick();
+        self.persistence.tick();
         self.confirmation.tick(&mut self.raft.raft);
-        let is_behind = || is_applier_behind(&self.voter, self.raft.store(), self.handed);
+        let is_behind = || self.handoff.is_applier_behind(&self.voter, self.raft.store());
         if let Some(acknowledgement) = self.throttle.release(is_behind) {
             self.send(vec![acknowledgement]);
         }
         self.judge_room();
-        self.resign_if_stalled();
+        self.backpressure.tick(&mut self.raft.raft, self.persistence.unpersisted.is_empty());
         if self.ticks.is_multiple_of(HOUSEKEEPING_TICKS) {
             self.leading.keep_house(&mut self.raft, &self.voter.state().head);
             self.compact_log();
             self.election.hand_over_if_unfit(&mut self.raft);
         }
         let (context, raft) = (&self.voter.context, &self.raft.raft);
-        let is_stuck =
-            TICK * (self.ticks - self.wrote_at) as u32 >= context.settings.silence_limit();
-        let answers_candidates = raft.promotable() && !is_stuck;
+        let answers_candidates = raft.promotable() && !self.backpressure.is_writer_stuck();
         context.peers.set_stage(if answers_candidates { Stage::Voting } else { Stage::Following });
         let is_superseded = self.voter.is_superseded.load(Ordering::Relaxed);
         if is_superseded && should_retire(context.seat.shape, context.peers.seated_peers()) {
             return Err(order::superseded());
         }
         Ok(())
-    }
-
-    /// The commit index is saved with the next entries, if they come soon. Otherwise it gets a write
-    /// of its own: after a crash it is what tells a committed history from one that may be replaced.
-    fn save_commit_if_idle(&mut self) {
-        let (saved, saved_at) = self.saved_commit;
-        if self.raft.raft.raft_log.committed > saved
-            && self.ticks >= saved_at + IDLE_TICKS
-            && self.unpersisted.is_empty()
-        {
-            let job = Job { after: None, writes: vec![self.ballot()] };
-            self.after_persisting(Some(job), Held::default());
-        }
-    }
-
-    fn ballot(&mut self) -> LogWrite {
-        let eraftpb::HardState { term, vote, commit, .. } = self.raft.raft.hard_state();
-        self.saved_commit = (commit, self.ticks);
-        LogWrite::Ballot(Ballot { term, vote, commit })
     }
 
     /// Gives Raft the votes that it has been granted, if they may elect this server.
@@ -289,32 +229,9 @@ impl Driver {
 
     fn judge_room(&mut self) {
         let before = self.voter.room();
-        self.voter.judge_room(self.raft.store().bytes_after(self.checkpointed));
+        self.voter.judge_room(self.raft.store().bytes_after(self.backpressure.checkpointed()));
         if before != Room::None && self.voter.room() == Room::None {
             self.leading.drop_proposals();
-        }
-    }
-
-    /// The followers can commit without the leader's disk, so Raft would keep it in office. But it
-    /// would apply nothing, and so seat no new incarnation, and its log would fill its memory.
-    /// If most disks are full, though, there may be no room to elect another, and reads need a leader.
-    fn resign_if_stalled(&mut self) {
-        if self.unpersisted.is_empty() {
-            self.wrote_at = self.ticks;
-        }
-        if !self.is_overdrawn() && self.voter.own_room() != Room::None {
-            self.fitted_at = self.ticks;
-        }
-        let raft = &mut self.raft.raft;
-        let stalled_ticks = self.ticks - self.wrote_at.min(self.fitted_at);
-        if raft.state == StateRole::Leader
-            && stalled_ticks >= STALL_TICKS
-            && !self.voter.is_majority_waiting_for_room()
-        {
-            tracing::warn!("this server's disk is not keeping up, so it resigns as leader");
-            raft.become_follower(raft.term, raft::INVALID_ID);
-            // If nobody does better, it may be elected again, and must then be given time.
-            self.fitted_at = self.ticks;
         }
     }
 
@@ -370,6 +287,11 @@ impl Driver {
         }
     }
 
+    /// Whether this follower must drop the entries that it is sent.
+    fn is_swamped(&self) -> bool {
+        self.persistence.unpersisted.is_full() || self.backpressure.refuses_entries(&self.raft.raft)
+    }
+
     /// Carries out everything that Raft wants done.
     fn advance(&mut self, mut fetched: Option<Fetched>) -> Result<(), Stop> {
         loop {
@@ -378,7 +300,9 @@ impl Driver {
                 self.judge_room();
             }
             self.pacing.update(&self.voter, &self.raft.raft, self.ticks);
-            let allowance_bytes = self.allowance_bytes();
+            let checkpointed = self.backpressure.checkpointed();
+            let allowance_bytes =
+                self.pacing.allowance_bytes(&self.voter, self.raft.store(), checkpointed);
             self.leading.flush(
                 &mut self.raft,
                 &mut self.confirmation,
@@ -400,9 +324,13 @@ impl Driver {
             self.send(prompt);
             let job = self.store(&mut ready, fetched.take());
             self.raft.advance_append_async(ready);
-            self.after_persisting(job, Held { ready: number, messages });
+            if let Some(free) =
+                self.persistence.unpersisted.push(job, Held { ready: number, messages })
+            {
+                self.persisted(free);
+            }
             let offered = committed.last().map(|entry| entry.index);
-            self.commit(committed)?;
+            self.handoff.commit(&mut self.raft, committed)?;
             offered.into_iter().for_each(|index| self.raft.advance_apply_to(index));
         }
         self.voter.look_ahead(self.raft.store());
@@ -422,39 +350,26 @@ impl Driver {
         Ok(())
     }
 
-    /// Puts a `Ready`'s snapshot and entries in the log in memory, and makes the job that will put
-    /// them on disk. A commit index alone is not worth a write.
+    /// Takes a `Ready`'s snapshot and entries into the log, and makes the job that will put them on
+    /// disk. A commit index alone is not worth a write.
     fn store(&mut self, ready: &mut Ready, fetched: Option<Fetched>) -> Option<Job> {
         if !ready.must_sync() {
             return None;
         }
-        let mut job = Job::default();
+        let mut installed = None;
         if !ready.snapshot().is_empty() {
             let metadata = ready.snapshot().get_metadata();
             let base = Base { index: metadata.index, term: metadata.term };
             let staged = fetched.expect("Raft is only given snapshots that are here").staged;
-            let (done, installed) = oneshot::channel();
-            let _ = self.applies.send(Apply::Snapshot { staged, done });
+            installed = Some(self.handoff.install(staged, base));
             self.retention.forget_archive(self.raft.mut_store());
             self.raft.mut_store().reset(base);
-            self.handed = base.index;
-            job = Job { after: Some(installed), writes: vec![LogWrite::Reset(base)] };
         }
-        let entries: Vec<_> = ready.take_entries().into_iter().map(wire::stored_entry).collect();
-        if let Some(first) = entries.first() {
-            assert!(first.index > self.handed, "a committed entry is never replaced");
-            self.raft.mut_store().append(&entries, self.voter.context.host.now());
-            job.writes.push(LogWrite::Entries(entries));
-        }
-        job.writes.push(self.ballot());
-        Some(job)
-    }
-
-    /// Holds messages back until `job`, and every job before it, is durable.
-    fn after_persisting(&mut self, job: Option<Job>, held: Held) {
-        if let Some(free) = self.unpersisted.push(job, held) {
-            self.persisted(free);
-        }
+        let is_new =
+            ready.entries().first().is_none_or(|first| first.index > self.handoff.handed());
+        assert!(is_new, "a committed entry is never replaced");
+        let now = self.voter.context.host.now();
+        Some(self.persistence.store(&mut self.raft, ready, installed, now))
     }
 
     fn persisted(&mut self, Held { ready, messages }: Held) {
@@ -468,51 +383,9 @@ impl Driver {
         self.send(messages);
     }
 
-    /// Hands committed entries to the applier. Raft offers them, as `entries`, only once they are on
-    /// this server's disk, and its configuration changes then. But they are on a majority's disks
-    /// already, so ordinary entries go at once: a slow disk here need not slow this server's clients.
-    fn commit(&mut self, entries: Vec<eraftpb::Entry>) -> Result<(), Stop> {
-        let mut committed = Vec::new();
-        for eraftpb::Entry { entry_type, index, term, data, .. } in entries {
-            if index <= self.handed {
-                continue;
-            }
-            assert_eq!(index, self.handed + 1, "the applier is handed every entry, in order");
-            self.handed = index;
-            let mut membership = None;
-            if entry_type == EntryType::EntryConfChangeV2 {
-                let change = ConfChangeV2::parse_from_bytes(&data).map_err(raft::Error::from);
-                let state = change.and_then(|change| self.raft.apply_conf_change(&change));
-                let state =
-                    state.map_err(|error| Stop::Fatal(format!("Raft entry {index}: {error}")))?;
-                membership = Some(wire::membership(state));
-                self.retire_if_unseated();
-            }
-            committed.push(Committed { index, term, data, membership });
-        }
-        let ahead = self.raft.store().between(self.handed, self.raft.raft.raft_log.committed);
-        for entry in ahead.take_while(|entry| entry.kind == EntryType::EntryNormal as u8) {
-            let Entry { index, term, data, .. } = entry.clone();
-            committed.push(Committed { index, term, data, membership: None });
-            self.handed = index;
-        }
-        if !committed.is_empty() {
-            let _ = self.applies.send(Apply::Entries(committed.into()));
-        }
-        Ok(())
-    }
-
-    /// The library lets a leader stay in office after its own removal, and then panics.
-    fn retire_if_unseated(&mut self) {
-        let raft = &mut self.raft.raft;
-        if !raft.promotable() && raft.state != StateRole::Follower {
-            raft.become_follower(raft.term, raft::INVALID_ID);
-        }
-    }
-
     fn send(&mut self, messages: Vec<Message>) {
         for message in messages {
-            let is_behind = || is_applier_behind(&self.voter, self.raft.store(), self.handed);
+            let is_behind = || self.handoff.is_applier_behind(&self.voter, self.raft.store());
             let Some(message) = self.throttle.pass(message, is_behind) else { continue };
             if self.leading.is_needless(&self.raft.raft, &message) {
                 continue;
@@ -533,75 +406,9 @@ impl Driver {
     }
 
     fn compact_log(&mut self) {
-        let expendable = self.expendable();
-        let base = self.retention.trim(&self.voter, self.raft.mut_store(), expendable);
-        self.save_base(base);
-    }
-
-    /// Has the log on disk let go of what the tail has let go of.
-    fn save_base(&mut self, base: Option<Base>) {
-        if let Some(base) = base {
-            assert!(base.index <= self.checkpointed, "an entry stays until a checkpoint holds it");
-            let job = Job { after: None, writes: vec![LogWrite::Compact(base)] };
-            self.after_persisting(Some(job), Held::default());
+        let expendable = self.backpressure.expendable(&self.raft.raft);
+        if let Some(base) = self.retention.trim(&self.voter, self.raft.mut_store(), expendable) {
+            self.persistence.save_base(base, self.backpressure.checkpointed());
         }
-    }
-
-    /// The last entry that the log could let go of. A checkpoint can be ahead of the log's disk.
-    fn expendable(&self) -> u64 {
-        self.checkpointed.min(self.raft.raft.raft_log.applied)
-    }
-
-    fn allowance_bytes(&self) -> u64 {
-        self.pacing.allowance_bytes(&self.voter, self.raft.store(), self.checkpointed)
-    }
-
-    /// Whether this follower must drop entries, for lack of memory or of room on disk. A new leader
-    /// answers no reads until it has committed an entry, so its first ones are always taken.
-    fn is_swamped(&self) -> bool {
-        self.unpersisted.is_full() || self.is_overdrawn() && self.raft.raft.commit_to_current_term()
-    }
-
-    /// Whether this follower must stop taking entries until it has checkpointed the ones it has.
-    fn is_overdrawn(&self) -> bool {
-        let log = self.raft.store();
-        let lacks_memory =
-            log.bytes() > self.voter.context.settings.log_tail_bytes() * TAIL_OVERDRAFT;
-        let lacks_room =
-            || log.bytes_after(self.checkpointed) > 2 * self.voter.limits().backlog_bytes();
-        let is_over = match self.voter.own_room() {
-            Room::Plenty => lacks_memory,
-            Room::Tight | Room::Reserve => lacks_room(),
-            // There is no room left to save, and entries in memory let it go on serving reads.
-            Room::None => lacks_memory && lacks_room(),
-        };
-        is_over && self.expendable() < self.raft.raft.raft_log.committed
-    }
-}
-
-/// Whether the applier has been handed more than a checkpoint's worth that it has yet to apply.
-fn is_applier_behind(voter: &Voter, log: &Log, handed: u64) -> bool {
-    let applied = voter.state.peek(|state| state.head.applied);
-    log.bytes_after(applied) > log.bytes_after(handed) + voter.context.settings.checkpoint_bytes
-}
-
-/// Whether a follower's message says nothing about its disk, and so need not wait for it. Reads wait
-/// for the answers to heartbeats. A refusal of entries makes the leader send those that the follower
-/// lacks, and one whose disk is full serves reads by applying them from memory.
-fn promises_nothing(message: &Message) -> bool {
-    match message.msg_type {
-        MessageType::MsgHeartbeatResponse => true,
-        MessageType::MsgAppendResponse => message.reject,
-        _ => false,
-    }
-}
-
-/// Raft ignores an append that begins before the follower's commit index. But a leader that has had
-/// no acknowledgement begins each at the same place, so a follower whose disk is full would get no more.
-fn skip_entries_through(index: u64, append: &mut Message) {
-    if let Some(at) = append.entries.iter().position(|entry| entry.index == index) {
-        append.index = index;
-        append.log_term = append.entries[at].term;
-        append.entries = append.entries.as_slice()[at + 1..].into();
     }
 }

@@ -6,17 +6,21 @@
 //! record, to get a state that is current, and to follow the pack table.
 
 mod applier;
+mod backpressure;
 mod beat;
 mod briefing;
 mod catch_up;
 mod confirmation;
 mod driver;
 mod election;
+mod event;
+mod handoff;
 mod history;
 mod leading;
 mod log;
 mod lookahead;
 mod pacing;
+mod persistence;
 mod reads;
 mod retention;
 mod room;
@@ -50,7 +54,8 @@ use shardwright_store::archive::{self, ArchiveFile};
 use shardwright_store::{Ballot, Base, LogWrite, RaftLog, Recovered};
 use tokio::sync::mpsc;
 
-use self::driver::{Driver, Event};
+use self::driver::Driver;
+use self::event::Event;
 use self::leading::Proposal;
 use self::lookahead::Lookahead;
 use self::reads::Reads;

@@ -17,7 +17,7 @@ use shardwright_store::archive::ArchiveFile;
 use shardwright_store::{Base, Entry, StoreError};
 
 use super::Voter;
-use super::driver::Event;
+use super::event::Event;
 use super::log::Log;
 use super::room::ArchiveRoom;
 use crate::context::Context;

@@ -10,7 +10,7 @@ use shardwright_store::{LogWrite, RaftLog, StoreError, ballast};
 use tokio::sync::{mpsc, oneshot};
 
 use super::Voter;
-use super::driver::Event;
+use super::event::Event;
 use crate::context::Stop;
 
 const FULL_RETRY: Duration = Duration::from_millis(200);

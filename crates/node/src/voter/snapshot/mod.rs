@@ -31,7 +31,7 @@ use shardwright_store::Base;
 use tokio::sync::oneshot;
 
 use self::pass::{Failure, Pass};
-use super::driver::Event;
+use super::event::Event;
 use super::{Voter, wire};
 use crate::context::Stop;
 
