@@ -62,10 +62,7 @@ pub fn open(disk: &dyn Disk, owner: Owner, base: Base) -> Result<Vec<ArchiveFile
     };
     let found = names.iter().filter_map(|name| ArchiveFile::parse(owner, name));
     let (mut files, later): (Vec<_>, Vec<_>) = found.partition(|f| f.after.index < base.index);
-    if !later.is_empty() {
-        later.iter().try_for_each(|file| file.remove(disk))?;
-        disk.sync_dir(DIR).map_err(|error| StoreError::sync(DIR, error))?;
-    }
+    remove(disk, &later)?;
     for file in &mut files {
         // One that cannot be opened counts as empty, and its reader gives it up.
         file.bytes = disk.open(&file.path()).and_then(|opened| opened.size()).unwrap_or(0);
@@ -76,6 +73,16 @@ pub fn open(disk: &dyn Disk, owner: Owner, base: Base) -> Result<Vec<ArchiveFile
 /// Removes all of this server's files, durably.
 pub fn clear(disk: &dyn Disk, owner: Owner) -> Result<()> {
     open(disk, owner, Base::default()).map(drop)
+}
+
+/// Removes files durably, so that a power cut cannot bring them back onto a disk that has filled since.
+pub fn remove(disk: &dyn Disk, files: &[ArchiveFile]) -> Result<()> {
+    if files.is_empty() {
+        return Ok(());
+    }
+    let outcomes: Vec<_> = files.iter().map(|file| file.remove(disk)).collect();
+    disk.sync_dir(DIR).map_err(|error| StoreError::sync(DIR, error))?;
+    outcomes.into_iter().collect()
 }
 
 impl ArchiveFile {
@@ -156,8 +163,8 @@ impl ArchiveFile {
         Ok(entries)
     }
 
-    /// Removes the file, if it is there. A crash may bring it back.
-    pub fn remove(&self, disk: &dyn Disk) -> Result<()> {
+    /// Removes the file, if it is there.
+    fn remove(&self, disk: &dyn Disk) -> Result<()> {
         match disk.remove(&self.path()) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
             removed => removed.map_err(|error| StoreError::io(&self.path(), error)),

@@ -26,14 +26,17 @@ pub fn refill(disk: &dyn Disk, bytes: u64) -> io::Result<()> {
     disk.sync_dir("")
 }
 
-/// Gives up to `bytes` back to the file system. Returns `false` if none were left.
-pub fn release(disk: &dyn Disk, bytes: u64) -> io::Result<bool> {
+/// Gives up to `bytes` back to the file system, but keeps `kept_bytes`. Returns `false` if it has no
+/// more than that.
+pub fn release(disk: &dyn Disk, bytes: u64, kept_bytes: u64) -> io::Result<bool> {
     let Some(file) = open(disk)? else { return Ok(false) };
     let len = file.size()?;
-    if len > 0 {
-        file.truncate(len.saturating_sub(bytes))?;
+    if len > kept_bytes {
+        file.truncate(len.saturating_sub(bytes).max(kept_bytes))?;
+        // Otherwise a power cut could bring back bytes whose room has been used.
+        file.sync()?;
     }
-    Ok(len > 0)
+    Ok(len > kept_bytes)
 }
 
 fn open(disk: &dyn Disk) -> io::Result<Option<Arc<dyn File>>> {
@@ -58,13 +61,15 @@ mod tests {
     #[test]
     fn its_room_outlasts_a_crash_and_is_given_back_in_steps() {
         let disk = MemoryDisk::new(0);
-        assert!(!release(&disk, 1).unwrap());
+        assert!(!release(&disk, 1, 0).unwrap());
         refill(&disk, 1000).unwrap();
         disk.crash();
         disk.set_capacity(Some(disk.used_bytes()));
-        assert!(release(&disk, 600).unwrap());
+        assert!(release(&disk, 600, 0).unwrap());
         assert_eq!((len(&disk).unwrap(), disk.space().unwrap().free_bytes), (400, 600));
-        assert!(release(&disk, 600).unwrap());
-        assert!(!release(&disk, 600).unwrap());
+        assert!(release(&disk, 600, 300).unwrap() && !release(&disk, 600, 300).unwrap());
+        assert_eq!(len(&disk).unwrap(), 300);
+        assert!(release(&disk, 600, 0).unwrap());
+        assert!(!release(&disk, 600, 0).unwrap());
     }
 }

@@ -16,6 +16,9 @@ use crate::message::Room;
 
 /// A leader resigns when its disk has held it up for this many ticks on end: ten seconds.
 const STALL_TICKS: u64 = 500;
+/// A follower with no room takes entries until it has at least this much in memory, however short
+/// its tail is set to be. That is more than the others can log once their own disks are full.
+const LEAST_MEMORY_BYTES: u64 = 4 << 20;
 
 pub(super) struct Backpressure {
     voter: Arc<Voter>,
@@ -97,7 +100,7 @@ impl Backpressure {
             Room::Plenty => lacks_memory,
             Room::Tight | Room::Reserve => lacks_room(),
             // There is no room left to save, and entries in memory let it go on serving reads.
-            Room::None => lacks_memory && lacks_room(),
+            Room::None => lacks_memory && log.bytes() > LEAST_MEMORY_BYTES && lacks_room(),
         };
         is_over && self.expendable(raft) < raft.raft_log.committed
     }

@@ -302,7 +302,7 @@ impl Driver {
             self.pacing.update(&self.voter, &self.raft.raft, self.ticks);
             let checkpointed = self.backpressure.checkpointed();
             let allowance_bytes =
-                self.pacing.allowance_bytes(&self.voter, self.raft.store(), checkpointed);
+                self.pacing.allowance_bytes(&self.voter, &self.raft.raft, checkpointed);
             self.leading.flush(
                 &mut self.raft,
                 &mut self.confirmation,
@@ -339,6 +339,10 @@ impl Driver {
         let is_silent = raft.election_elapsed > 2 * raft.election_timeout() && !raft.promotable();
         let leader =
             (raft.leader_id != raft::INVALID_ID && !is_silent).then(|| server_of(raft.leader_id));
+        // A follower whose log is stuck cannot stand either, so it too goes on believing.
+        let is_overdue = raft.election_elapsed >= raft.election_timeout();
+        let is_electing = leader.is_none() || is_overdue || !raft.commit_to_current_term();
+        self.voter.is_electing.store(is_electing, Ordering::Relaxed);
         let leadership = Leadership { leader, term: raft.term };
         if leadership != self.voter.leadership.get() {
             if raft.state == StateRole::Leader {
@@ -406,7 +410,10 @@ impl Driver {
     }
 
     fn compact_log(&mut self) {
-        let expendable = self.backpressure.expendable(&self.raft.raft);
+        // Shortening the tail costs a write, which could take the ballast that an election needs.
+        let is_saving = self.voter.is_electing.load(Ordering::Relaxed)
+            && self.voter.own_room() >= Room::Reserve;
+        let expendable = if is_saving { 0 } else { self.backpressure.expendable(&self.raft.raft) };
         if let Some(base) = self.retention.trim(&self.voter, self.raft.mut_store(), expendable) {
             self.persistence.save_base(base, self.backpressure.checkpointed());
         }

@@ -174,6 +174,8 @@ pub(crate) struct Voter {
     archive_bytes: AtomicU64,
     /// Its seat has passed to a later incarnation.
     is_superseded: AtomicBool,
+    /// It knows of no leader that has committed an entry of its own.
+    is_electing: AtomicBool,
     gauge: Gauge,
 }
 
@@ -206,6 +208,7 @@ impl Voter {
             log_disk_bytes: AtomicU64::new(log.disk_bytes()),
             archive_bytes: AtomicU64::new(archived.iter().map(|file| file.bytes).sum()),
             is_superseded: AtomicBool::new(false),
+            is_electing: AtomicBool::new(true),
             gauge: Gauge::new(limits),
         });
         let writes = writer::start(&voter, log, owed);

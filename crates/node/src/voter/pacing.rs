@@ -63,15 +63,26 @@ impl Pacing {
     }
 
     /// How much the leader may add to its log, of which it has checkpointed this much.
-    pub(super) fn allowance_bytes(&self, voter: &Voter, log: &Log, checkpointed: u64) -> u64 {
-        // With no room, the only records that are let in are the few that must not wait.
-        if matches!(voter.room(), Room::Plenty | Room::None) {
-            return u64::MAX;
-        }
-        if self.is_paused {
-            return 0;
-        }
+    pub(super) fn allowance_bytes(
+        &self,
+        voter: &Voter,
+        raft: &Raft<Log>,
+        checkpointed: u64,
+    ) -> u64 {
+        let (log, limits) = (raft.store(), voter.limits());
         let hindmost = self.slowest.map_or(checkpointed, |(index, _)| index.min(checkpointed));
-        voter.limits().backlog_bytes().saturating_sub(log.bytes_after(hindmost))
+        let paced = || match self.is_paused {
+            true => 0,
+            false => limits.backlog_bytes().saturating_sub(log.bytes_after(hindmost)),
+        };
+        let inheritable =
+            || limits.uncommitted_bytes().saturating_sub(log.bytes_after(raft.raft_log.committed));
+        match voter.room() {
+            Room::Plenty => u64::MAX,
+            Room::Tight => paced(),
+            Room::Reserve => paced().min(inheritable()),
+            // The only records that are let in are the few that must not wait for a checkpoint.
+            Room::None => inheritable(),
+        }
     }
 }

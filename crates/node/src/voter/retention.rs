@@ -13,7 +13,7 @@ use std::time::Duration;
 use shardwright_core::ids::ServerId;
 use shardwright_core::retention::{Budget, Need};
 use shardwright_host::{Disk, Moment};
-use shardwright_store::archive::ArchiveFile;
+use shardwright_store::archive::{self, ArchiveFile};
 use shardwright_store::{Base, Entry, StoreError};
 
 use super::Voter;
@@ -47,6 +47,8 @@ pub(super) struct Archived {
 /// What the other voters need of this one's log, and what it can afford.
 struct Demand {
     needs: Vec<Need>,
+    /// The oldest checkpoint of a voter that is running or restarting, and that the log can help.
+    of_live: u64,
     budget: Budget,
 }
 
@@ -111,17 +113,21 @@ impl Retention {
 
     fn demand(&mut self, voter: &Voter, log: &Log, now: Moment) -> Demand {
         let Context { seat, peers, settings, .. } = &*voter.context;
+        let (base, mut of_live) = (log.base().index, u64::MAX);
         let need = |peer| {
             // One that has not been heard since this server started may need all that there is.
-            let (checkpointed, is_running) =
-                peers.checkpoint_of(peer).unwrap_or((log.base().index, false));
+            let (checkpointed, is_running) = peers.checkpoint_of(peer).unwrap_or((base, false));
             if is_running {
                 self.away_since.remove(&peer);
-                return Need { checkpointed, away: None };
             }
-            let since = *self.away_since.entry(peer).or_insert(now);
-            Need { checkpointed, away: Some(now.saturating_sub(since)) }
+            let away = (!is_running).then(|| now - *self.away_since.entry(peer).or_insert(now));
+            let is_live = peers.is_serving(peer) || away < Some(settings.silence_limit());
+            if is_running || is_live && checkpointed >= base {
+                of_live = of_live.min(checkpointed);
+            }
+            Need { checkpointed, away }
         };
+        let needs = seat.peers().map(need).collect();
         let ArchiveRoom { room_bytes, cheap_bytes } = voter.archive_room();
         let budget = Budget {
             room_bytes,
@@ -130,7 +136,7 @@ impl Retention {
             grace: Duration::from_millis(settings.log_grace_ms),
             keep: Duration::from_millis(settings.log_keep_ms),
         };
-        Demand { needs: seat.peers().map(need).collect(), budget }
+        Demand { needs, of_live, budget }
     }
 
     /// The last entry that should leave the tail now.
@@ -147,17 +153,19 @@ impl Retention {
         }
         let limits = voter.limits();
         // Whoever leads next must have all that a follower which kept pace may lack.
-        let mut least_bytes = if voter.is_cramped() { 2 * limits.backlog_bytes() } else { 0 };
-        // With no room for an archive, the tail is all that can follow a snapshot.
-        let is_copying = |need: &Need| need.away.is_none() && need.checkpointed < log.base().index;
-        if demand.budget.room_bytes == 0 && demand.needs.iter().any(is_copying) {
-            least_bytes = least_bytes.max(limits.log_bytes * (TAIL_OVERDRAFT - 1));
-        }
+        let least_bytes = if voter.is_cramped() { 2 * limits.backlog_bytes() } else { 0 };
+        // With no room for an archive, a longer tail is all that can save a voter from a snapshot, or
+        // follow one.
+        let most_bytes = limits.log_bytes * (TAIL_OVERDRAFT - 1);
+        let is_held = |index, bytes| {
+            demand.budget.room_bytes < most_bytes && index > demand.of_live && bytes <= most_bytes
+        };
         let age = TAIL_AGE.min(demand.budget.keep);
         log.last_of_oldest(|index, arrived, bytes| {
             index <= expendable
                 && (now >= arrived + age || bytes > limits.log_bytes)
                 && bytes > least_bytes
+                && !is_held(index, bytes)
         })
     }
 
@@ -175,7 +183,7 @@ impl Retention {
         let (voter, context) = (voter.clone(), voter.context.clone());
         let work = move || {
             let disk = &*context.disk;
-            for error in unwanted.iter().filter_map(|file| file.remove(disk).err()) {
+            if let Err(error) = archive::remove(disk, &unwanted) {
                 tracing::warn!(%error, "a file of the archive stays until the next start");
             }
             let new_file = |after, term| ArchiveFile::new(context.seat.owner(), after, term);

@@ -16,7 +16,9 @@
 //!
 //! Values are refused at the whole reserve, so a first set that is full of values still has room for
 //! the keys of other sets' values. Reads write nothing, but they need a leader, and an election
-//! writes a vote and an entry. The second half of the ballast is kept for that.
+//! writes a vote and an entry. The second half of the ballast is kept for that. The leader
+//! learns late that the first half is spent, so each voter also keeps the last third for itself, and
+//! releases it only during an election.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -56,6 +58,10 @@ const LEAST_CHECKPOINT_BYTES: u64 = 512;
 const BALLAST_DIVISOR: u64 = 32;
 /// When history stops growing, it may still have this part of the reserve.
 const LEAST_HISTORY_DIVISOR: u64 = 16;
+/// This part of the ballast is released only during an election.
+const ELECTION_DIVISOR: u64 = 3;
+/// With the reserve reached, about this part of the ballast may be uncommitted.
+const UNCOMMITTED_DIVISOR: u64 = 8;
 /// A write to the log that finds no room first gets this part of the ballast.
 const RELEASE_DIVISOR: u64 = 128;
 
@@ -94,6 +100,17 @@ impl Limits {
     /// disk with no room for a checkpoint, that still leaves deletes their part of the ballast.
     pub(super) fn backlog_bytes(&self) -> u64 {
         self.checkpoint_log_bytes + self.checkpoint_log_bytes.max(self.ballast_bytes)
+    }
+
+    /// What only an election may take of the ballast.
+    pub(super) fn election_bytes(&self) -> u64 {
+        self.ballast_bytes / ELECTION_DIVISOR
+    }
+
+    /// How much may be uncommitted when disks may have nothing but their ballast. A new leader must
+    /// commit all that it inherits, so that has to fit in [`Limits::election_bytes`].
+    pub(super) fn uncommitted_bytes(&self) -> u64 {
+        (self.ballast_bytes / UNCOMMITTED_DIVISOR).max(1)
     }
 
     /// What to release from the ballast at first. Whatever else writes to the disk may take what the

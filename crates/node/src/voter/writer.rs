@@ -14,6 +14,8 @@ use super::event::Event;
 use crate::context::Stop;
 
 const FULL_RETRY: Duration = Duration::from_millis(200);
+/// Each release of ballast adds this part of those before it, since what a commit leaves may be lost.
+const RELEASE_GROWTH_DIVISOR: u64 = 8;
 const SCRUB_INTERVAL: Duration = Duration::from_secs(1);
 /// A large index is read faster than the setting says, so that a round takes a month at most.
 const LONGEST_SCRUB_ROUND_S: u64 = 30 * 24 * 3600;
@@ -94,13 +96,18 @@ fn commit_with_ballast(
     error: StoreError,
 ) -> Result<(), StoreError> {
     let mut outcome = Err(error);
-    let mut release_bytes = voter.limits().release_bytes();
-    while outcome == Err(StoreError::Full)
-        && ballast::release(&*voter.context.disk, release_bytes).unwrap_or(false)
-    {
+    let (limits, disk) = (voter.limits(), &*voter.context.disk);
+    let is_electing = voter.is_electing.load(Ordering::Relaxed);
+    let kept_bytes = if is_electing { 0 } else { limits.election_bytes() };
+    let mut released_bytes = 0;
+    while outcome == Err(StoreError::Full) {
+        let step_bytes = limits.release_bytes().max(released_bytes / RELEASE_GROWTH_DIVISOR);
+        if !ballast::release(disk, step_bytes, kept_bytes).unwrap_or(false) {
+            break;
+        }
         tracing::debug!("released ballast for the Raft log");
+        released_bytes += step_bytes;
         outcome = log.commit(writes);
-        release_bytes *= 2;
     }
     outcome
 }

@@ -189,3 +189,25 @@ fn many_voters_that_need_a_snapshot_do_not_wait_for_each_other_in_turn() {
         assert_eq!(counted(SNAPSHOTS) - snapshots, 5);
     });
 }
+
+#[test]
+fn with_no_room_for_an_archive_a_longer_tail_saves_a_stuck_voter_from_a_snapshot() {
+    tell(3, short_tail(), |cluster| async move {
+        check::recovers(&cluster).await;
+        trace::finish();
+        for id in cluster.ids() {
+            // Two and a half reserves are free.
+            cluster.limit_disk(id, 8 << 20);
+            cluster.disk(id).set_other_bytes((11 << 19) - cluster.disk(id).used_bytes());
+        }
+        let (leader, late) = (cluster.leader().expect("a leader"), follower(&cluster));
+        cluster.server(late).timing.lock().disk_delay = Duration::from_secs(60);
+        among_writes(&cluster, leader, cluster.sleep(Duration::from_secs(3))).await;
+        cluster.sleep(Duration::from_secs(3)).await;
+        cluster.stop(late, End::PowerCut);
+        cluster.server(late).timing.lock().disk_delay = Duration::ZERO;
+        cluster.start(late);
+        catch_up(&cluster, late, leader).await;
+        assert_eq!((counted(PAGES), counted(SNAPSHOTS)), (0, 0));
+    });
+}

@@ -10,10 +10,10 @@ use shardwright_code::Shape;
 use shardwright_node::Settings;
 
 use super::restarts::links_between;
-use super::wipe;
+use super::{until, wipe};
 use crate::check;
 use crate::client::{Client, STEADY_BUCKET};
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, End};
 use crate::dice::Dice;
 use crate::history::{Answer, Request, Value};
 use crate::network::Weather;
@@ -96,6 +96,31 @@ fn a_follower_that_can_write_nothing_serves_reads_after_it_has_missed_entries() 
             client.insist(leader, || check::put(&cluster)).await;
             client.insist(full, || Request::Buckets).await;
         }
+    });
+}
+
+#[test]
+fn a_follower_that_can_write_nothing_serves_reads_however_short_its_tail() {
+    let settings = Settings { log_memory_bytes: 1000, ballast_bytes: 0, ..Settings::default() };
+    tell(3, settings, |cluster| async move {
+        let (leader, full) = (cluster.leader().unwrap(), follower(&cluster));
+        fill_disks(&cluster, &[full], leader).await;
+        Client::new(&cluster).insist(full, || Request::Buckets).await;
+    });
+}
+
+#[test]
+fn a_follower_keeps_the_last_of_its_ballast_for_an_election() {
+    tell(3, Settings { ballast_bytes: 900, ..Settings::default() }, |cluster| async move {
+        let (leader, full) = (cluster.leader().unwrap(), follower(&cluster));
+        let ballast_bytes = || cluster.disk(full).contents("ballast").expect("a ballast").len();
+        check::recovers(&cluster).await;
+        cluster.limit_disk(full, 1 << 30);
+        cluster.disk(full).set_other_bytes((1 << 30) - cluster.disk(full).used_bytes());
+        fill_disks(&cluster, &[], leader).await;
+        assert_eq!(ballast_bytes(), 300);
+        cluster.stop(leader, End::Kill);
+        until(&cluster, || ballast_bytes() < 300).await;
     });
 }
 

@@ -34,6 +34,7 @@ use self::pass::{Failure, Pass};
 use super::event::Event;
 use super::{Voter, wire};
 use crate::context::Stop;
+use crate::message::Room;
 
 /// The rest before a pass, if the one before it was of no use.
 const RETRY_WAIT: Duration = Duration::from_millis(100);
@@ -249,7 +250,9 @@ fn make_room(voter: &Voter, needed_bytes: u64) -> Result<(), Stop> {
         && !seat.peers().any(|peer| peer < seat.me && is_stranded(peer));
     let free_bytes = context.disk.space()?.free_bytes;
     let would_fit = (free_bytes + 1..=free_bytes + voter.disk_bytes()).contains(&needed_bytes);
-    if is_our_turn && would_fit && voter.state().head.applied > 0 {
+    // Voters with no room at all would not commit the rejoin record.
+    let can_rejoin = voter.room() != Room::None;
+    if is_our_turn && would_fit && can_rejoin && voter.state().head.applied > 0 {
         return Err(Stop::Restart("its outdated index leaves no room for a snapshot".into()));
     }
     Ok(())
