@@ -46,6 +46,7 @@ The baseline is commit `d21590e`. Later versions are compared with [its figures]
 - [Snapshots as table files](snapshots.md)
 - [Lookups ahead of applying](lookahead.md), and [what limits the order](order-rate.md)
 - [Expiry's schedule in the index](expiry-schedule.md), and [what else grew with the keys](bounded-upkeep.md)
+- [The Raft log served from disk, and servers that lag](log-archive.md)
 - [Tables of contents in packs](tables-of-contents.md), and [merging old packs into volumes](merging.md)
 - [Packs of 64 MiB on every path](volumes.md)
 - [The ledger of 20 million packs](pack-ledger.md), and [what a subscriber loads after an absence](subscriber-reload.md)
