@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use raft::eraftpb::{Message, MessageType};
-use raft::{Raft, StateRole};
+use raft::{ProgressState, Raft, StateRole};
 
 use super::Voter;
 use super::election::TICK;
@@ -124,5 +124,20 @@ pub(super) fn skip_entries_through(index: u64, append: &mut Message) {
         append.index = index;
         append.log_term = append.entries[at].term;
         append.entries = append.entries.as_slice()[at + 1..].into();
+    }
+}
+
+/// A leader that is probing such a follower would never get further than one append past its last
+/// acknowledgement. But what the follower has committed matches the leader's log, so the probe can begin there.
+pub(super) fn probe_after_commit(raft: &mut Raft<Log>, answer: &Message) {
+    let is_current = answer.msg_type == MessageType::MsgHeartbeatResponse
+        && raft.state == StateRole::Leader
+        && answer.term == raft.term
+        && answer.commit <= raft.raft_log.committed;
+    if is_current
+        && let Some(peer) = raft.mut_prs().get_mut(answer.from)
+        && peer.state == ProgressState::Probe
+    {
+        peer.next_idx = peer.next_idx.max(answer.commit + 1);
     }
 }

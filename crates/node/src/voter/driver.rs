@@ -13,7 +13,9 @@ use shardwright_store::{Base, Recovered};
 use tokio::sync::mpsc;
 
 use super::applier::Apply;
-use super::backpressure::{Backpressure, promises_nothing, skip_entries_through};
+use super::backpressure::{
+    Backpressure, probe_after_commit, promises_nothing, skip_entries_through,
+};
 use super::catch_up::{APPEND_BYTES, Feeder, Throttle};
 use super::confirmation::Confirmation;
 use super::election::{self, Election, TICK};
@@ -254,6 +256,8 @@ impl Driver {
         }
         self.confirmation.receive(raft, &message, round);
         self.throttle.receive(&message);
+        probe_after_commit(&mut self.raft.raft, &message);
+        let raft = &self.raft.raft;
         match message.msg_type {
             MessageType::MsgHeartbeat
                 if message.term >= raft.term && message.commit > raft.raft_log.last_index() =>
