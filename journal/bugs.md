@@ -392,3 +392,14 @@ excerpt and checkpoint. This was found by reading. Test: `covers_stay_small_whil
 
 **A packer filled clients' packs to the size of a volume** (found by reading, minutes after volumes were added). A pack of over 8 MiB would have stopped its server.
 Test: `values_that_would_fill_the_largest_pack_leave_room_for_its_table_of_contents`.
+## Found while keeping the log on disk
+
+**A voter that needed a snapshot never caught up under steady writes,** and was called up meanwhile ([more](log-archive.md)).
+Tests: `the_log_that_follows_a_slow_snapshot_is_still_there`, `a_voter_that_lags_is_recovering_and_not_spare`.
+
+**Full voters could stop serving reads in four ways** ([more](full-voters.md#elections-and-full-followers)).
+Tests: `a_follower_that_can_write_nothing_serves_reads_however_short_its_tail`, `a_follower_keeps_the_last_of_its_ballast_for_an_election`,
+`with_no_room_for_an_archive_a_longer_tail_saves_a_stuck_voter_from_a_snapshot`, and the simulator's `--fill`.
+
+**The simulator blamed a server for stopping after its Raft log had been hidden.** It had just rejoined, and the simulator took its new incarnation for a
+recovery from the later fault. The simulator now reads the incarnation from the disk.

@@ -65,18 +65,28 @@ And it was measured against `table_bytes`, although no table ends by that settin
 A table is now judged by what it holds, against the size that tables really reach. The seed then took 698 keys, where it had taken 504. By our reckoning the default
 sizes were affected only on disks of a few MiB.
 
+## Elections and full followers
+
+Of the `--fill` seeds below 1,500, six failed with `no progress`: 906, 915, 961, 1079, 1203 and 1337. After other changes they were 358, 795 and 1398. In each, other
+programs had filled every voter's disk.
+
+| failure | cause | what changed |
+|---|---|---|
+| A full follower stops taking entries. | It could hold four tails of log in memory, which with the simulator's settings is less than the others' ballast. | It holds at least 4 MiB. |
+| The same. | It cannot acknowledge, so a leader that was probing it began every append at the same place. | The probe begins at the commit index that the follower reports. |
+| No leader after a power cut. | The leader learns late that half the ballast is spent. And released ballast and removed files could come back in a power cut, after their room had been taken. | Each voter releases the last third only during an election, in smaller steps, and syncs each release. At the reserve, about an eighth of the ballast may be uncommitted. |
+| A voter is stranded. | The others dropped entries that it had only in memory. It then tried again and again to rejoin, which they had no room to record. | With no room for an archive they keep up to three tails for it. It does not rejoin while they have no room. |
+
+We first guessed that futile elections were spending the ballast. They were not: the rounds never got past the pre-vote, which writes nothing.
+Our first version also left a follower with a stuck log believing in its dead leader, so it never released its third. A story found that.
+
+Snapshots by files added one more failure, in 10 of 300 seeds. The receipts at the ends of the copied tables made the copy 4% larger than its source, since the simulator's
+tables are tiny, and so left no room for repair. They are now cut off. After these changes 1,500 seeds passed.
+
 ## Open failures
 
-Of the `--fill` seeds below 1,500, six fail with `no progress`, both before that fix and after it: 906, 915, 961, 1079, 1203 and 1337. In each, other programs
-have filled every voter's disk, and one voter then answers no read for a minute.
-
-- In 906, 915, 1079 and 1203 a follower that cannot checkpoint has over four times `log_keep_bytes` in memory, so it takes no more entries and stays a few behind.
-  The check excuses that only at one moment, and only by counting its own deletes. We have not settled whether the server or the check should change.
-- In 961 all three voters remain pre-candidates after the power cut, although two have the same complete log. We do not know why.
-- In 1337 a voter has been left behind with no room for a snapshot, and giving up its index does not make enough.
-
-Before the fix 1041 failed in the same way, and in 206 a voter
-gave up its index although the check found room for a snapshot. The fix only changed the course of those two.
+A voter that can write nothing is still left behind once the others have logged three tails beyond its checkpoint, if it then restarts. In seed 206 of an earlier build a voter
+gave up its index although the check found room for a snapshot; that was seen once more, and is not explained.
 
 While the voters are full a record can take over 10 s to commit. A voter that gives up its index may then take it back after 5 s, be superseded, and ask
 again, several times over. That costs time and incarnations, and nothing else.

@@ -27,7 +27,14 @@ snapshot. Nothing scrubs the archive, so rot there is found only when it is read
 
 ## Measurements
 
-RESULTS
+`benchmarks/catch-up` kills a follower under `bench order`, and starts it again later. All servers shared one 32-core machine and one disk
+with builds and tests, at a load average of 60 to 150, so the counts can be trusted and the times cannot. Latency is the median of each second's p99.
+
+| keys | voters | mutations/s | stopped | archive | snapshots | caught up in | p99 while stopped | p99 while catching up |
+|---|---|---|---|---|---|---|---|---|
+| 10^6 | 3 | 19,852 | 30 s | 5 MiB | 0 | 7.5 s | 89 ms | 238 ms |
+| 10^7 | 3 | 19,445 | 300 s | 245 MiB | 0 | 87 s | 85 ms | 5,161 ms, and 3,278 requests failed |
+
 
 ## What failed
 
