@@ -279,6 +279,7 @@ was open, and helped the last leader to commit. Votes now name the runs that the
 **A rejoin overwrote a volume of another cluster or version that was mounted late** (review, then the simulator). A directory's origin
 was checked once, on the empty mount point. It is now checked at every load, and again before anything is replaced. Tests:
 `a_late_volume_of_another_cluster_is_not_overwritten_by_a_rejoin`, `a_late_volume_of_another_version_is_not_overwritten_by_a_rejoin`.
+
 ## Found on full disks
 
 [Voters that fill](full-voters.md) has the whole story.
@@ -296,6 +297,7 @@ was checked once, on the empty mount point. It is now checked at every load, and
 
 **One old disk outvoted volumes that were two seconds late** (review, then the simulator). A voter without a disk counted as failed at
 once, while one that was switched off got 5 s. Both now get 5 s. Test: `an_old_disk_does_not_outvote_volumes_that_are_a_moment_late`.
+
 ## Found by assertions and garbled frames
 
 **A lone server aborted if its disk hung for ten seconds.** It resigned as leader, stood again, and won at once, with
@@ -392,6 +394,7 @@ excerpt and checkpoint. This was found by reading. Test: `covers_stay_small_whil
 
 **A packer filled clients' packs to the size of a volume** (found by reading, minutes after volumes were added). A pack of over 8 MiB would have stopped its server.
 Test: `values_that_would_fill_the_largest_pack_leave_room_for_its_table_of_contents`.
+
 ## Found while keeping the log on disk
 
 **A voter that needed a snapshot never caught up under steady writes,** and was called up meanwhile ([more](log-archive.md)).

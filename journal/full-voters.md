@@ -81,9 +81,12 @@ We first guessed that futile elections were spending the ballast. They were not:
 Our first version also left a follower with a stuck log believing in its dead leader, so it never released its third. A story found that.
 
 Snapshots by files added one more failure, in 10 of 300 seeds. The receipts at the ends of the copied tables made the copy 4% larger than its source, since the simulator's
-tables are tiny, and so left no room for repair. They are now cut off. After these changes 1,500 seeds passed.
+tables are tiny, and so left no room for repair. They are now cut off. With all but the change to probing, 1,500 seeds passed, before the index and the share store were reworked.
 
 ## Open failures
+
+In a later, partial sweep, seed 147 elected a leader that then had no room for its first entry: after the power cut, two voters needed their whole ballast for a few small writes. We suspect other
+files that a power cut brings back, which leaves the simulated disk more than full.
 
 A voter that can write nothing is still left behind once the others have logged three tails beyond its checkpoint, if it then restarts. In seed 206 of an earlier build a voter
 gave up its index although the check found room for a snapshot; that was seen once more, and is not explained.

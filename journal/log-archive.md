@@ -34,6 +34,11 @@ with builds and tests, at a load average of 60 to 150, so the counts can be trus
 |---|---|---|---|---|---|---|---|---|
 | 10^6 | 3 | 19,852 | 30 s | 5 MiB | 0 | 7.5 s | 89 ms | 238 ms |
 | 10^7 | 3 | 19,445 | 300 s | 245 MiB | 0 | 87 s | 85 ms | 5,161 ms, and 3,278 requests failed |
+| 10^7 | 3 | 19,326 | 300 s | 250 MiB | 0 | 45 s | 1,778 ms | 1,221 ms |
+| 10^6 | 5, and the leader is killed halfway | 15,005 | 300 s | 191 MiB | 0 | 40 s | 199 ms | 483 ms |
+
+The late voter replayed 86,000 to 149,000 mutations a second, and stayed under 410 MiB. These runs do not show that catching up leaves the clients' latency
+alone. We suspect the other load, since the third run was as slow before the voter was stopped, but that needs a quiet machine.
 
 
 ## What failed
@@ -41,6 +46,8 @@ with builds and tests, at a load average of 60 to 150, so the counts can be trus
 - The first version kept six hours of log for any absent voter, even one that the log no longer reached. We found that by reading it against promise 5.
 - The rule for elections on full disks at first stopped all trimming, including that of the archive. A power cut brings back files whose removal was not synced, so
   four of 300 `--fill` seeds ended with no room for a vote. Removals are now synced ([more](full-voters.md#elections-and-full-followers)).
+- We let the leader probe any follower from its commit index. That got round the delayed acknowledgements, so a follower was fed with no regard to its applier. The test with
+  a stalled log showed it. Only a follower whose log has no room is now probed so.
 
 ## What is left
 

@@ -7,6 +7,8 @@ use std::sync::Arc;
 
 use raft::eraftpb::{Message, MessageType};
 use raft::{ProgressState, Raft, StateRole};
+use shardwright_api::RoomFor;
+use shardwright_core::membership::server_of;
 
 use super::Voter;
 use super::election::TICK;
@@ -129,7 +131,8 @@ pub(super) fn skip_entries_through(index: u64, append: &mut Message) {
 
 /// A leader that is probing such a follower would never get further than one append past its last
 /// acknowledgement. But what the follower has committed matches the leader's log, so the probe can begin there.
-pub(super) fn probe_after_commit(raft: &mut Raft<Log>, answer: &Message) {
+/// Other followers are not helped so, since their acknowledgements set the pace of catching up.
+pub(super) fn probe_after_commit(voter: &Voter, raft: &mut Raft<Log>, answer: &Message) {
     let is_current = answer.msg_type == MessageType::MsgHeartbeatResponse
         && raft.state == StateRole::Leader
         && answer.term == raft.term
@@ -137,6 +140,8 @@ pub(super) fn probe_after_commit(raft: &mut Raft<Log>, answer: &Message) {
     if is_current
         && let Some(peer) = raft.mut_prs().get_mut(answer.from)
         && peer.state == ProgressState::Probe
+        && let (report, _) = voter.context.peers.report_of(server_of(answer.from))
+        && report.status.waits_for_room == Some(RoomFor::Log)
     {
         peer.next_idx = peer.next_idx.max(answer.commit + 1);
     }

@@ -256,7 +256,7 @@ impl Driver {
         }
         self.confirmation.receive(raft, &message, round);
         self.throttle.receive(&message);
-        probe_after_commit(&mut self.raft.raft, &message);
+        probe_after_commit(&self.voter, &mut self.raft.raft, &message);
         let raft = &self.raft.raft;
         match message.msg_type {
             MessageType::MsgHeartbeat
