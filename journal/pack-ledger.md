@@ -34,7 +34,7 @@ Only the third was built.
 ## Results
 
 `benchmarks/packs`, one run each ([raw](../benchmarks/results/packs.jsonl)): three servers on tmpfs, beside about 35 writes a second. The 32-core
-machine was shared with builds and tests, at a load of 85 to 170, so the times are high and noisy. Every repaired share was compared with the right bytes.
+machine was shared with builds and tests, at a load of 60 to 170, so the times are high and noisy. Every repaired share was compared with the right bytes.
 
 | packs | MiB, settled / peak | restart until serving / up, s | repair, packs/s | own CPU µs a pack | looks that found a server down | slowest write, ms |
 |---|---|---|---|---|---|---|
@@ -43,6 +43,7 @@ machine was shared with builds and tests, at a load of 85 to 170, so the times a
 | 2,000,000 | 421 / 566 | 0.7 / 5.0 | 33,698 | 22 | 0 of 683 | 33 |
 | 20,000,000 | 2,906 / 3,267 | 4.6 / 39.5 | 21,863, first 240 s | 20 | 0 of 3,146 | 195 |
 | 6,000,000, on subscribers | 907 / 934 | 3.2 / 17.6 | 33,071, first 5 s | 22 | 0 of 354 | 62 |
+| 20,000,000, on subscribers | 2,818 / 2,898 | 4.4 / 39.1 | 46,989, first 30 s | 23 | 0 of 1,095 | 30 |
 | 2,000,000, all pruned at the first start | 514 / 530 | 0.7 / 4.0 | 31,599, first 5 s | 20 | 0 of 135 | 25 |
 
 ![Memory, restart and repair against the number of packs](../docs/plots/packs.png)
