@@ -85,8 +85,8 @@ tables are tiny, and so left no room for repair. They are now cut off. With all 
 
 ## Open failures
 
-In a later, partial sweep, seed 147 elected a leader that then had no room for its first entry: after the power cut, two voters needed their whole ballast for a few small writes. We suspect other
-files that a power cut brings back, which leaves the simulated disk more than full.
+In two later, partial sweeps, `--fill` seeds 147 and 0 each failed with `no progress`. After the power cut, two of three voters released all that was left of their ballast, and still had no room
+for a vote or for the leader's first entry. We suspect other files whose removal was not synced: a power cut brings them back, which leaves the simulated disk more than full.
 
 A voter that can write nothing is still left behind once the others have logged three tails beyond its checkpoint, if it then restarts. In seed 206 of an earlier build a voter
 gave up its index although the check found room for a snapshot; that was seen once more, and is not explained.
