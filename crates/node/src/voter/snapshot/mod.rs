@@ -158,6 +158,10 @@ async fn fetch(voter: &Arc<Voter>) -> Result<Option<Fetched>, Stop> {
                 CHECKPOINT_WAIT
             }
             Err(Failure::Behind) => CHECKPOINT_WAIT,
+            Err(Failure::Outdated { least }) => {
+                from.least = least;
+                CHECKPOINT_WAIT
+            }
             Err(Failure::Source) => Duration::ZERO,
             Err(Failure::Unsound) => {
                 from.unsound_passes += 1;

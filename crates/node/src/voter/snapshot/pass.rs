@@ -33,6 +33,8 @@ pub(super) enum Failure {
     Unsound,
     /// The source's checkpoint is too old to be worth copying.
     Behind,
+    /// The leader's log has let go of what follows the checkpoint. It has only what follows `least`.
+    Outdated { least: u64 },
     /// The whole checkpoint would need this much.
     NoRoom { needed_bytes: u64 },
     /// This server's own disk has failed.
@@ -109,6 +111,10 @@ impl<'a> Pass<'a> {
                     stored_bytes += tables[at].bytes;
                     show(held_bytes + stored_bytes);
                     on_table();
+                    // A later checkpoint will be needed, and may not have the tables that are left.
+                    if let Some(offer) = self.voter.unmet_offer().filter(|it| it.index > applied) {
+                        failure.lock().get_or_insert(Failure::Outdated { least: offer.index });
+                    }
                 }
                 Err(why) => _ = failure.lock().get_or_insert(why),
             }
