@@ -6,7 +6,7 @@
 
 mod tree;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
@@ -87,9 +87,8 @@ impl State {
 
     /// Changes a directory durably, behind the process's back.
     fn tamper(&mut self, directory: &str, naming: Naming) {
-        let directory = self.tree.directory(directory).expect("a directory to tamper with");
-        directory.change(naming);
-        directory.settle(|| true);
+        let changed = self.tree.change(directory, naming);
+        changed.and_then(|()| self.tree.directory(directory)).expect("a directory").sync();
     }
 
     fn free_bytes(&self) -> u64 {
@@ -103,10 +102,7 @@ impl State {
         if self.capacity_bytes == UNLIMITED_BYTES {
             return 0;
         }
-        let named: BTreeSet<Inode> = self.tree.files().map(|(_, _, inode)| inode).collect();
-        let unnamed = self.open_handles.keys().filter(|inode| !named.contains(inode));
-        let contents = unnamed.filter_map(|inode| self.tree.contents.get(inode));
-        contents.map(|content| content.bytes().len() as u64).sum()
+        self.tree.unnamed_bytes(|inode| self.open_handles.contains_key(&inode))
     }
 
     fn restart(&mut self) {
@@ -346,9 +342,8 @@ impl Disk for MemoryDisk {
         let (directory, name) = split(path);
         let inode = state.next_inode;
         let add = Some((name.into(), Target::File(inode)));
-        state.tree.directory(directory)?.change(Naming { remove: None, add });
+        state.tree.change(directory, Naming { remove: None, add })?;
         state.next_inode += 1;
-        state.tree.contents.insert(inode, Content::default());
         Ok(self.handle(&mut state, path, inode))
     }
 
@@ -375,8 +370,7 @@ impl Disk for MemoryDisk {
         let tree = &mut self.operate()?.tree;
         tree.inode(path)?;
         let (directory, name) = split(path);
-        tree.directory(directory)?.change(Naming { remove: Some(name.into()), add: None });
-        Ok(())
+        tree.change(directory, Naming { remove: Some(name.into()), add: None })
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
@@ -384,8 +378,7 @@ impl Disk for MemoryDisk {
         let ((directory, old), (to_directory, new)) = (split(from), split(to));
         assert_eq!(directory, to_directory, "a rename stays within its directory");
         let add = Some((new.into(), Target::File(tree.inode(from)?)));
-        tree.directory(directory)?.change(Naming { remove: Some(old.into()), add });
-        Ok(())
+        tree.change(directory, Naming { remove: Some(old.into()), add })
     }
 
     fn create_dir(&self, path: &str) -> io::Result<()> {
@@ -393,7 +386,7 @@ impl Disk for MemoryDisk {
         if !tree.directories.contains_key(path) {
             let (parent, name) = split(path);
             let add = Some((name.into(), Target::Directory));
-            tree.directory(parent)?.change(Naming { remove: None, add });
+            tree.change(parent, Naming { remove: None, add })?;
             tree.directories.insert(path.into(), Default::default());
         }
         Ok(())
@@ -406,7 +399,7 @@ impl Disk for MemoryDisk {
     fn sync_dir(&self, path: &str) -> io::Result<()> {
         let state = &mut *self.operate()?;
         state.try_sync()?;
-        state.tree.directory(path)?.settle(|| true);
+        state.tree.directory(path)?.sync();
         state.tree.collect(|inode| state.open_handles.contains_key(&inode));
         Ok(())
     }
@@ -477,9 +470,11 @@ impl File for MemoryFile {
         }
         if !data.is_empty() {
             let range = offset as usize..offset as usize + data.len();
-            let bytes = state.content(self.inode).change(range.clone());
-            bytes.resize(bytes.len().max(range.end), 0);
-            bytes[range].copy_from_slice(&data);
+            state.tree.edit(self.inode, |content| {
+                let bytes = content.change(range.clone());
+                bytes.resize(bytes.len().max(range.end), 0);
+                bytes[range].copy_from_slice(&data);
+            });
         }
         result
     }
@@ -487,7 +482,8 @@ impl File for MemoryFile {
     fn truncate(&self, len: u64) -> io::Result<()> {
         let mut state = self.state()?;
         state.operate()?;
-        state.content(self.inode).change(len as usize..usize::MAX).resize(len as usize, 0);
+        let len = len as usize;
+        state.tree.edit(self.inode, |content| content.change(len..usize::MAX).resize(len, 0));
         Ok(())
     }
 

@@ -139,3 +139,25 @@ fn a_moved_directory_keeps_its_open_files_and_replaces_what_is_in_its_way() {
     assert!(disk.move_entry("aside", "dir"));
     assert_eq!(disk.files(), [("dir/old".to_string(), 3)]);
 }
+
+#[test]
+fn the_room_in_use_is_that_of_the_files_whatever_happens_to_them() {
+    let (disk, rng) = (MemoryDisk::new(0), &mut SmallRng::seed_from_u64(0));
+    for _ in 0..20_000 {
+        let [path, other] = [(); 2].map(|()| ["a", "b", "c"][rng.random_range(0..3)]);
+        let len = rng.random_range(0..100);
+        let _ = match rng.random_range(0..10) {
+            0 | 1 => disk.create(path).map(drop),
+            2 | 3 => disk.open(path).and_then(|file| file.write_at(len, &[b"bytes"])),
+            4 => disk.open(path).and_then(|file| file.truncate(len).and_then(|()| file.sync())),
+            5 | 6 => disk.rename(path, other),
+            7 => disk.remove(path),
+            8 => disk.sync_dir(""),
+            _ => {
+                disk.crash();
+                Ok(())
+            }
+        };
+        assert_eq!(disk.used_bytes(), disk.files().iter().map(|file| file.1).sum::<u64>());
+    }
+}

@@ -16,6 +16,8 @@ pub type Inode = u64;
 pub struct Content {
     bytes: Arc<Vec<u8>>,
     synced_len: usize,
+    /// How many names it has. A power cut among renames may leave it more than one.
+    links: u64,
     /// Counts its writes, and the power cuts that may have undone some.
     pub changes: u64,
     /// The durable bytes, set aside only once `bytes` no longer begins with them.
@@ -127,6 +129,12 @@ pub enum Target {
     Directory,
 }
 
+impl Target {
+    fn inode(self) -> Option<Inode> {
+        if let Target::File(inode) = self { Some(inode) } else { None }
+    }
+}
+
 /// A change to a directory, which a power cut keeps or loses whole.
 #[derive(Clone)]
 pub struct Naming {
@@ -135,11 +143,11 @@ pub struct Naming {
 }
 
 impl Naming {
-    fn apply(&self, names: &mut BTreeMap<String, Target>) {
-        if let Some(name) = &self.remove {
-            names.remove(name);
-        }
-        names.extend(self.add.clone());
+    /// Returns the files that lose a name.
+    fn apply(&self, names: &mut BTreeMap<String, Target>) -> [Option<Inode>; 2] {
+        let removed = self.remove.as_ref().and_then(|name| names.remove(name));
+        let replaced = self.add.clone().and_then(|(name, target)| names.insert(name, target));
+        [removed, replaced].map(|target| target?.inode())
     }
 }
 
@@ -148,37 +156,41 @@ pub struct Directory {
     pub names: BTreeMap<String, Target>,
     synced: BTreeMap<String, Target>,
     unsynced: Vec<Naming>,
+    /// The files to which a power cut may give a name back.
+    unlinked: BTreeSet<Inode>,
 }
 
 impl Directory {
-    pub fn change(&mut self, naming: Naming) {
-        naming.apply(&mut self.names);
-        self.unsynced.push(naming);
+    pub fn sync(&mut self) {
+        self.unsynced.drain(..).for_each(|naming| _ = naming.apply(&mut self.synced));
+        self.unlinked.clear();
     }
 
     /// Makes the chosen changes durable, and undoes the rest.
-    pub fn settle(&mut self, mut keep: impl FnMut() -> bool) {
-        if self.unsynced.is_empty() {
-            return;
+    fn settle(&mut self, mut keep: impl FnMut() -> bool) {
+        if !self.unsynced.is_empty() {
+            self.unsynced.retain(|_| keep());
+            self.sync();
+            self.names = self.synced.clone();
         }
-        for naming in self.unsynced.drain(..).filter(|_| keep()) {
-            naming.apply(&mut self.synced);
-        }
-        self.names = self.synced.clone();
     }
 }
 
-/// Everything on a disk.
+/// Everything on a disk. It keeps running totals, so that no write or sync goes over all the files.
 #[derive(Clone)]
 pub struct Tree {
     pub directories: BTreeMap<String, Directory>,
     pub contents: BTreeMap<Inode, Content>,
+    /// The total length of the files, counted once for each name.
+    used_bytes: u64,
+    /// The contents that have no name.
+    unnamed: BTreeSet<Inode>,
 }
 
 impl Default for Tree {
     fn default() -> Tree {
         let directories = BTreeMap::from([(String::new(), Directory::default())]);
-        Tree { directories, contents: BTreeMap::new() }
+        Tree { directories, contents: BTreeMap::new(), used_bytes: 0, unnamed: BTreeSet::new() }
     }
 }
 
@@ -212,14 +224,46 @@ impl Tree {
     }
 
     pub fn used_bytes(&self) -> u64 {
-        self.files().map(|(_, _, inode)| self.contents[&inode].bytes.len() as u64).sum()
+        self.used_bytes
+    }
+
+    /// The total length of the files that are open and have no name.
+    pub fn unnamed_bytes(&self, is_open: impl Fn(Inode) -> bool) -> u64 {
+        let open = self.unnamed.iter().filter(|&&inode| is_open(inode));
+        open.map(|inode| self.contents[inode].bytes.len() as u64).sum()
+    }
+
+    /// Changes a directory. A file that is new to the tree is empty.
+    pub fn change(&mut self, path: &str, naming: Naming) -> io::Result<()> {
+        let added = naming.add.as_ref().and_then(|(_, target)| target.inode());
+        let directory = self.directory(path)?;
+        let unlinked = naming.apply(&mut directory.names).into_iter().flatten();
+        directory.unlinked.extend(unlinked.clone());
+        directory.unsynced.push(naming);
+        unlinked.for_each(|inode| self.edit(inode, |content| content.links -= 1));
+        if let Some(inode) = added {
+            self.contents.entry(inode).or_default();
+            self.edit(inode, |content| content.links += 1);
+        }
+        Ok(())
+    }
+
+    /// Makes a change that may alter a file's length.
+    pub fn edit(&mut self, inode: Inode, change: impl FnOnce(&mut Content)) {
+        let content = self.contents.get_mut(&inode).expect("an open or named file has contents");
+        self.used_bytes -= content.links * content.bytes.len() as u64;
+        change(content);
+        self.used_bytes += content.links * content.bytes.len() as u64;
+        match content.links {
+            0 => self.unnamed.insert(inode),
+            _ => self.unnamed.remove(&inode),
+        };
     }
 
     pub fn move_entry(&mut self, from: &str, to: &str) -> bool {
-        let root = self.directories.get_mut("").expect("the root");
-        let Some(&target) = root.names.get(from) else { return false };
-        root.change(Naming { remove: Some(from.into()), add: Some((to.into(), target)) });
-        root.settle(|| true);
+        let Some(&target) = self.directories[""].names.get(from) else { return false };
+        let naming = Naming { remove: Some(from.into()), add: Some((to.into(), target)) };
+        self.change("", naming).and_then(|()| self.directory("")).expect("the root").sync();
         let is_under = |path: &str, top: &str| path.split('/').next() == Some(top);
         self.directories.retain(|path, _| !is_under(path, to));
         let moved: Vec<_> =
@@ -227,6 +271,7 @@ impl Tree {
         for (path, directory) in moved {
             self.directories.insert(format!("{to}{}", &path[from.len()..]), directory);
         }
+        self.recount();
         true
     }
 
@@ -234,6 +279,7 @@ impl Tree {
     pub fn tear(&mut self, rng: &mut impl Rng) {
         self.directories.values_mut().for_each(|directory| directory.settle(|| rng.random()));
         self.contents.values_mut().for_each(|content| content.tear(rng));
+        self.recount();
         self.collect(|_| false);
     }
 
@@ -241,11 +287,20 @@ impl Tree {
     pub fn drop_unsynced(&mut self) {
         self.directories.values_mut().for_each(|directory| directory.settle(|| false));
         self.contents.values_mut().for_each(Content::drop_unsynced);
+        self.recount();
         self.collect(|_| false);
     }
 
     /// Frees what is not open and has no name, nor could have one after a power cut.
     pub fn collect(&mut self, is_open: impl Fn(Inode) -> bool) {
+        let could_return = |inode| self.directories.values().any(|it| it.unlinked.contains(&inode));
+        for inode in self.unnamed.extract_if(.., |&inode| !is_open(inode) && !could_return(inode)) {
+            self.contents.remove(&inode);
+        }
+    }
+
+    /// Works the totals out again, after whole directories have changed.
+    fn recount(&mut self) {
         // A parent sorts before its children, so one pass drops a whole lost subtree.
         for path in self.directories.keys().skip(1).cloned().collect::<Vec<_>>() {
             let (parent, name) = split(&path);
@@ -253,15 +308,10 @@ impl Tree {
                 self.directories.remove(&path);
             }
         }
-        let mut named = BTreeSet::new();
-        for directory in self.directories.values() {
-            let added = directory.unsynced.iter().flat_map(|naming| &naming.add).map(|add| &add.1);
-            for target in directory.synced.values().chain(added) {
-                if let Target::File(inode) = target {
-                    named.insert(*inode);
-                }
-            }
+        self.contents.values_mut().for_each(|content| content.links = 0);
+        (self.used_bytes, self.unnamed) = (0, self.contents.keys().copied().collect());
+        for inode in self.files().map(|(_, _, inode)| inode).collect::<Vec<_>>() {
+            self.edit(inode, |content| content.links += 1);
         }
-        self.contents.retain(|inode, _| named.contains(inode) || is_open(*inode));
     }
 }
