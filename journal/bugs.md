@@ -406,3 +406,9 @@ Tests: `a_follower_that_can_write_nothing_serves_reads_however_short_its_tail`, 
 
 **The simulator blamed a server for stopping after its Raft log had been hidden.** It had just rejoined, and the simulator took its new incarnation for a
 recovery from the later fault. The simulator now reads the incarnation from the disk.
+
+**Seeds with full voters took minutes.** We suspected a loop in compaction, but there were only about 2.5 compactions on each voter for each write, since the
+simulator's tables hold a row or two. A profile showed two costs that grew with the number of tables. The index listed all its tables after every few edits, and
+began that again at every commit while there was no room to finish (39% of the time). And the disk in memory went over all its files at each write and each sync
+of a directory (35%, partly within the former); it now keeps running totals.
+Tests: `an_index_of_many_tables_does_not_list_them_all_after_every_few_edits`, `the_room_in_use_is_that_of_the_files_whatever_happens_to_them`.

@@ -141,7 +141,8 @@ The middle column is a projection from the sizes in the code.
 **The manifest.** A log of edits, as in LevelDB, was the other option. It would need recovery from a torn tail, and each commit
 could no longer read the manifest back to see that the directory is still ours. The inventory is a run of ordinary tables, so
 checksums, ownership, the scrub and the removal of orphans cover it with no further code. If there is no room for one, the edits
-just accumulate, so a full disk does not stop the commit that would make room.
+just accumulate, so a full disk does not stop the commit that would make room, and the next attempt waits for as many edits again.
+Beyond 65,536 tables the limit on edits grows with the square root of their number, which balances the cost of commits against that of inventories.
 
 **Large tables** make a compaction long: one table and those below it are over 2 GB, and flushes stall after 24 checkpoints. Such a
 compaction therefore pauses between tables, and the fresh runs are merged meanwhile. It keeps its unfinished table open, since

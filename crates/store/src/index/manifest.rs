@@ -80,7 +80,7 @@ impl Manifest {
     pub fn save(shelf: &Shelf, old: &Tree, tree: &mut Tree) -> Result<()> {
         let mut manifest = Manifest::clone(&old.manifest);
         manifest.record_edits(old, tree);
-        let mut builder = manifest.shorten(shelf, tree)?;
+        let mut builder = manifest.shorten(shelf, old.manifest.edits(), tree)?;
         let labels = |run: &Run| run.iter().map(|table| table.label).collect();
         manifest.fresh = tree.fresh.iter().map(labels).collect();
         manifest.inventory = labels(&tree.inventory);
@@ -93,6 +93,10 @@ impl Manifest {
         }
         tree.manifest = Arc::new(manifest);
         saved
+    }
+
+    fn edits(&self) -> usize {
+        self.added.len() + self.removed.len()
     }
 
     /// Looks only at the levels that have changed.
@@ -114,15 +118,24 @@ impl Manifest {
 
     /// Writes a new inventory if there are too many edits, and drops that of a tree that has become
     /// small. Returns the builder whose files the manifest now names. If there is no room for an
-    /// inventory the edits stay, since this commit may be the one that makes room.
-    fn shorten(&mut self, shelf: &Shelf, tree: &mut Tree) -> Result<Option<RunBuilder>> {
-        let most_edits = shelf.sizes.manifest_edits;
-        if tree.levels.iter().map(|run| run.len()).sum::<usize>() <= most_edits {
+    /// inventory the edits stay, since this commit may be the one that makes room. The next attempt is
+    /// made once there are as many edits again, because one that fails has written much for nothing.
+    fn shorten(
+        &mut self,
+        shelf: &Shelf,
+        old_edits: usize,
+        tree: &mut Tree,
+    ) -> Result<Option<RunBuilder>> {
+        let tables = tree.levels.iter().map(|run| run.len()).sum::<usize>();
+        // Every commit pays for the edits, and every inventory for the tables. The sum is least when the
+        // edits grow with the square root of the tables.
+        let most_edits = shelf.sizes.manifest_edits.max(2 * tables.isqrt());
+        if tables <= shelf.sizes.manifest_edits {
             if !tree.inventory.is_empty() {
                 self.forget_edits(tree, Run::default());
                 tree.levels.iter().zip(0..).for_each(|(run, level)| self.add(level, run.iter()));
             }
-        } else if self.added.len() + self.removed.len() > most_edits {
+        } else if self.edits() / most_edits > old_edits / most_edits {
             match write_inventory(shelf, tree) {
                 Ok((builder, inventory)) => {
                     tracing::debug!("wrote an inventory of the index's tables");
@@ -146,7 +159,8 @@ impl Manifest {
 fn write_inventory(shelf: &Shelf, tree: &Tree) -> Result<(RunBuilder, Run)> {
     // It may take a part of the free space only, so that compaction and the Raft log keep theirs.
     let most_bytes = shelf.free_bytes()? / 8;
-    let mut builder = RunBuilder::new(shelf);
+    // It is read whole and listed in every manifest, so its tables are as large as is allowed.
+    let mut builder = RunBuilder::for_level(shelf, u64::MAX);
     for (run, level) in tree.levels.iter().zip(0u8..) {
         for (table, place) in run.iter().zip(0u32..) {
             let key = [&[level], &place.to_be_bytes()[..]].concat();

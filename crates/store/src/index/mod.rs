@@ -85,7 +85,8 @@ pub struct IndexSizes {
     pub slack_bytes: u64,
     /// With this many fresh runs, a flush first compacts them, or reads would grow ever slower.
     pub max_fresh_runs: usize,
-    /// How many tables the manifest may name. Beyond that they are listed in other files.
+    /// How many tables the manifest may name. Beyond that they are listed in other files. In an index
+    /// of very many tables, the limit grows with the square root of their number.
     pub manifest_edits: usize,
     /// How many tables are kept open.
     pub open_files: usize,

@@ -121,6 +121,21 @@ fn the_manifest_stays_small_and_upkeep_never_lists_the_directory() {
 }
 
 #[test]
+fn an_index_of_many_tables_does_not_list_them_all_after_every_few_edits() {
+    let (disk, _, mut model) = large(TEST_OWNER, 0);
+    let sizes = IndexSizes { manifest_edits: 1, ..TINY };
+    let index = LsmIndex::open(disk.shared(), TEST_OWNER, sizes).unwrap();
+    let (rng, mut inventories) = (&mut SmallRng::seed_from_u64(0), BTreeMap::new());
+    for _ in 0..300 {
+        write_random(&index, &mut model, rng);
+        checkpoint(&index);
+        settle(&index);
+        inventories.insert(index.shared.basis().unwrap().tree.inventory[0].id(), ());
+    }
+    assert!(inventories.len() < 50, "{}", inventories.len());
+}
+
+#[test]
 fn a_view_reads_tables_that_were_replaced_before_it_opened_them() {
     let (disk, _, old) = large(TEST_OWNER, 0);
     let index = open(&disk);
