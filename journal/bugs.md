@@ -187,7 +187,7 @@ What was wrong, how it was found, and the test that now guards against it.
 
 **Snapshot rows out of order made the follower panic** (outside testing). Rows that could not be decoded, or a head with an
 impossible membership, were not checked either. Each table is now checked before it is installed, and a bad one ends the pass.
-Test: `a_senseless_snapshot_is_refused_and_a_sound_one_is_fetched`.
+Tests: `a_senseless_snapshot_is_refused_and_a_sound_one_is_fetched`, `a_table_whose_keys_do_not_ascend_is_refused`.
 
 **The index trusted whatever directory it found** (review). It committed checkpoints into an empty mount point, removed files
 as it opened, and emptied another cluster's directory in a rejoin. [The entry](index.md#files-that-are-missing-old-or-foreign)
@@ -370,7 +370,7 @@ next one. Test: `a_layer_that_is_found_late_is_not_mistaken_for_the_empty_one_be
 without a bound, and the next election overflowed it. Such a ping is now no answer. Test: `an_impossible_term_is_no_answer`.
 
 **A learner reported no problem although more than F disks were lost** (1 of 300 seeds). It had just installed a snapshot, and took its
-deposed sender for the leader. Lost disks are now reported whoever seems to lead. Test: the simulator's ending with lost disks; it has no story of its own.
+deposed sender for the leader. Lost disks are now reported whoever seems to lead. Test: `too_many_lost_disks_are_reported_though_a_leader_is_still_believed_in`.
 
 **One voter's index grew a third larger than another's, and so keys were refused early** (`--fill`, seed 50069). On a very small disk a table of one long
 key did not count as small, so compaction never joined such tables ([more](full-voters.md#keys-that-were-refused-too-early)).

@@ -514,3 +514,27 @@ in four forks of five servers made by a separate script, the runbook gave back e
 outlasted 3 s. The servers were not at fault. The simulator's client stops after one piece of an upload in twenty, and on those seeds it stopped for 6.6,
 4.0 and 3.3 s, before the gateway could begin to disperse the value. That write now comes from a client that does not stop. The limit of 3 s and every
 assertion are as they were. The story then passed 1,000 seeds, and with the comparison of runs taken out it still failed with `it was elected`.
+
+## Tests that changed for keeping a year, by a second reader
+
+Every change to an existing test since `67f1b9e` was read, and a fault was planted where reading left a doubt. Five checks were too weak, and have been mended.
+
+| change | verdict |
+|---|---|
+| The forged snapshots are tables, not pages of rows | **Weaker.** None had keys out of order, which once made a follower panic. `a_table_whose_keys_do_not_ascend_is_refused` restores that, and is the only test of the index that fails without the check. |
+| Dead bytes are bounded by `value_bytes`, not by the pack's length | **Weaker.** A table of contents is not dead, but the server's word was taken for its size: packs that were padded to twice their length passed 60 seeds. The simulator now decodes what follows the values, and catches the padding at seed 0. |
+| An empty first set may be draining | **Weaker.** A first set that was drained unasked passed 60 seeds. The operator or the settings must now have asked for it, and that fault is caught at seed 1. |
+| The log that follows a slow snapshot reaches five tails, not ten | **Weaker** than it had to be. Ten are restored, and the story fails if the archive stops at seven. |
+| Lost disks are reported whoever seems to lead (`09d966a`) | It mended the server and changed no test. But 600 seeds passed with it undone, so it now has a story, which fails without it. |
+| The forgotten vote's client does not pause | As strict. With the comparison of runs taken out, the story fails with `it was elected`. |
+| The stalled gateway's last chunk is held back | As strict. The staging had a race, and the assertions are unchanged. The story fails if the download ends at the stall. |
+| The story of a slow volume writes without the simulator's client | Sound, since that client may pause for 8 s. The story fails if clients' packs wait for the volume. |
+| `write_volume` writes one value at a time | Sound. Merging leaves packs of very unequal sizes apart by design, and these tests need exactly one volume. |
+| A doubtful server's incarnation is read from its disk | Sound. The simulator had taken an earlier rejoin for a recovery from a later fault. The server still counts among the F failures. |
+| `is_stranded` takes the index's size from the manifest | Stricter. That size is smaller than the directory's, so fewer voters are excused. |
+| The share store's model counts all files, and syncs all directories | As strict. The count is still exact and now covers hints, and the sync only prepares the next step. |
+| A copied index's files include those that list its tables | As strict. The count is still exact. |
+| Tables that were written while the directory was away | As strict. It fails if an install does not look for its files. |
+| The five-minute absence has three servers, not five | Accepted. It passes with five too, and with three the late voter is needed for a majority. |
+| The tests of a search that finds too many, of pages that must continue, and of a dropped replacement are gone | Obsolete with their code. Their successors cover a search in pages, a list in pages, and copies that are refused or discarded. |
+| Draining the first set is no longer refused | Obsolete by design. The refusal to drain the last active set is tested instead. |

@@ -8,8 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use shardwright_code::{Code, Level};
+use shardwright_core::contents;
 use shardwright_core::ids::{PackId, ServerId};
-use shardwright_core::rows::Extent;
+use shardwright_core::rows::{self, Extent};
 use shardwright_host::MemoryDisk;
 use shardwright_store::{ShareOptions, ShareStore};
 
@@ -25,6 +26,12 @@ pub fn open_shares(copy: MemoryDisk, id: usize) -> ShareStore {
     put_files_back(&copy, id);
     ShareStore::open(copy.shared(), owner(id), 0, ShareOptions::tiny())
         .expect("damage never fails it")
+}
+
+/// What follows a pack's values does not count as dead, so it may be nothing but a table of contents.
+fn assert_is_table(rest: &[u8]) {
+    let is_table = rest.is_empty() || rows::encode(&contents::decode(rest)) == rest;
+    assert!(is_table, "wasted: a pack ends with {} bytes that nothing accounts for", rest.len());
 }
 
 pub struct Auditor {
@@ -60,7 +67,10 @@ impl Auditor {
                 );
                 if !unchanged.contains(&extent.pack) && !packs.contains_key(&extent.pack) {
                     match self.rebuild(&stores, extent) {
-                        Some(pack) => drop(packs.insert(extent.pack, pack)),
+                        Some(pack) => {
+                            assert_is_table(&pack[oracle.value_bytes[&extent.pack] as usize..]);
+                            packs.insert(extent.pack, pack);
+                        }
                         None => drop(unchanged.insert(extent.pack)),
                     }
                 }

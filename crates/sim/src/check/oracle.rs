@@ -23,7 +23,8 @@ pub struct Oracle {
     pub contents: Contents,
     /// Where the value of each position is now.
     pub extents: BTreeMap<Position, Vec<Extent>>,
-    /// How many bytes of values each pack was made with, dead ones included.
+    /// How many bytes of values each pack was made with, dead ones included. The audit of
+    /// durability confirms it, since the rest of the pack must be its table of contents.
     pub value_bytes: BTreeMap<PackId, u32>,
     /// Where each part is now, or last was.
     parts: BTreeMap<(UploadId, u16), Vec<Extent>>,
@@ -138,9 +139,10 @@ impl Oracle {
             ([b'p', _, _, id @ ..], Some(row)) => {
                 let pack: rows::Pack = postcard::from_bytes(row).expect("a pack's row");
                 let id = PackId::from_bytes(id.try_into().expect("a pack's id"));
-                if self.value_bytes.insert(id, pack.value_bytes).is_none() && pack.is_volume {
+                if !self.value_bytes.contains_key(&id) && pack.is_volume {
                     count("check: volumes written");
                 }
+                self.value_bytes.entry(id).or_insert(pack.value_bytes);
             }
             _ => {}
         }

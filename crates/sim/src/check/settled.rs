@@ -4,11 +4,13 @@ use std::collections::BTreeMap;
 
 use shardwright_api::{NodeState, Phase, Service, Status};
 use shardwright_code::Code;
+use shardwright_core::head::Head;
 use shardwright_core::ids::{PackId, ServerId, SetId};
 use shardwright_store::RaftLog;
 
 use super::durability::open_shares;
 use crate::cluster::{Cluster, owner};
+use crate::sets::Stage;
 
 /// Says why the cluster is not at rest, if it is not.
 pub async fn check(cluster: &Cluster) -> Result<(), String> {
@@ -69,7 +71,7 @@ fn sets_are_in_order(cluster: &Cluster) -> Result<(), String> {
         return Err(format!("server {id} has not left with its set"));
     }
     for set in cluster.sets().into_iter().map(|set| SetId(set as u16)) {
-        let is_only_voting = set == SetId::FIRST && head.sets[&set].size.packs == 0;
+        let is_only_voting = set == SetId::FIRST && first_set_is_drained(cluster, &head);
         if !head.catalog.is(set, Phase::Active) && !is_only_voting {
             return Err(format!("set {set} is {:?}", head.catalog.phases.get(&set)));
         }
@@ -84,6 +86,14 @@ fn sets_are_in_order(cluster: &Cluster) -> Result<(), String> {
         }
     }
     Ok(())
+}
+
+/// The first set stays to vote, so its drain ends when it is empty. Somebody must have asked for that.
+fn first_set_is_drained(cluster: &Cluster, head: &Head) -> bool {
+    let is_wanted =
+        cluster.stages.lock()[0] != Stage::Kept || !cluster.settings.first_set_holds_values;
+    let is_empty = head.sets[&SetId::FIRST].size.packs == 0;
+    is_wanted && is_empty && head.catalog.is(SetId::FIRST, Phase::Draining)
 }
 
 /// Whether the catalog names the machine that has each seat now, which shuts out those before it.

@@ -136,7 +136,7 @@ fn the_log_that_follows_a_slow_snapshot_is_still_there() {
         }
         wipe(&cluster, late);
         let kept_bytes = || archive(&cluster, gateway).iter().map(|file| file.1).sum::<u64>();
-        among_writes(&cluster, gateway, until(&cluster, || kept_bytes() > 5 * TAIL_BYTES)).await;
+        among_writes(&cluster, gateway, until(&cluster, || kept_bytes() > 10 * TAIL_BYTES)).await;
         assert_eq!(counted(SNAPSHOTS), 0, "the story does not go as told");
         catch_up(&cluster, late, gateway).await;
         archives_are_emptied(&cluster).await;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::join_all;
-use shardwright_api::{Command, Condition, Key, NodeState, RoomFor};
+use shardwright_api::{Command, Condition, Key, NodeState, RoomFor, Service};
 use shardwright_code::Shape;
 use shardwright_node::Settings;
 
@@ -121,6 +121,21 @@ fn a_follower_keeps_the_last_of_its_ballast_for_an_election() {
         assert_eq!(ballast_bytes(), 300);
         cluster.stop(leader, End::Kill);
         until(&cluster, || ballast_bytes() < 300).await;
+    });
+}
+
+/// The leader has a long time to go before it resigns, and its follower before it doubts it.
+#[test]
+fn too_many_lost_disks_are_reported_though_a_leader_is_still_believed_in() {
+    let settings = Settings { election_timeout_ms: 10_000, ..Settings::default() };
+    tell(5, settings, |cluster| async move {
+        let leader = cluster.leader().unwrap();
+        let [witness, lost @ ..] = [1, 2, 3, 4].map(|step| (leader + step) % 5);
+        lost.into_iter().for_each(|id| wipe(&cluster, id));
+        let status = || cluster.process(witness).expect("it runs").1.status();
+        until(&cluster, || status().problem.is_some_and(|it| it.contains("lost their disks")))
+            .await;
+        assert_eq!(status().leader, Some(leader as u16), "it spoke only once the leader was gone");
     });
 }
 

@@ -97,6 +97,13 @@ impl RunBuilder {
         if is_full { self.end_table() } else { Ok(()) }
     }
 
+    /// Adds an entry wherever its key belongs, as only a faulty server would.
+    #[cfg(test)]
+    pub fn add_in_any_order(&mut self, entry: Entry) -> Result<()> {
+        self.last_key = None;
+        self.add(entry, 0)
+    }
+
     /// Whether a table holds far less than those that this makes. Its file may not show that, since
     /// even a table of one entry repeats the key three times.
     pub fn is_small(&self, table: &Table) -> bool {

@@ -4,6 +4,9 @@ use shardwright_core::ids::ServerId;
 use shardwright_core::index::Listed;
 
 use super::*;
+use crate::index::builder::RunBuilder;
+use crate::index::shared::State;
+use crate::index::tree::Tree;
 
 const SOURCE: Owner = Owner { server: ServerId(77), ..TEST_OWNER };
 
@@ -149,6 +152,30 @@ fn senseless_rows_missing_tables_and_overlapping_runs_are_never_installed() {
     assert_eq!(staged.plan(SOURCE.server, &one_run), [0; 0]);
     assert!(is_invalid(staged.install()));
     assert_eq!(rows(&*index.view()), Ok(Model::new()));
+}
+
+/// The checksums are sound, so only a look at the keys can tell.
+#[test]
+fn a_table_whose_keys_do_not_ascend_is_refused() {
+    // With large values each row has a block to itself, and three blocks make a chapter.
+    for value_bytes in [1, TINY.block_bytes] {
+        let copy = |numbers: [u32; 5]| {
+            let source = create_source(&MemoryDisk::new(0));
+            let mut builder = RunBuilder::new(&source.shared.shelf);
+            for number in numbers {
+                let entry = (key(number).into(), Some(vec![0; value_bytes].into()));
+                builder.add_in_any_order(entry).unwrap();
+            }
+            let run = builder.finish().unwrap();
+            let place = |tree: &mut Tree, _| tree.replace(vec![run]);
+            source.shared.commit(None, &mut builder, place, State::begin_epoch).unwrap();
+            pass(&*create(&MemoryDisk::new(0)).stage(), &*source.export().unwrap())
+        };
+        assert_eq!(copy([1, 2, 3, 4, 5]), Ok(1));
+        for numbers in [[2, 1, 3, 4, 5], [1, 1, 3, 4, 5], [1, 2, 4, 3, 5], [1, 2, 3, 4, 1]] {
+            assert!(is_damaged(copy(numbers)), "{numbers:?}");
+        }
+    }
 }
 
 #[test]
