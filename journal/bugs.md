@@ -395,6 +395,9 @@ excerpt and checkpoint. This was found by reading. Test: `covers_stay_small_whil
 **A packer filled clients' packs to the size of a volume** (found by reading, minutes after volumes were added). A pack of over 8 MiB would have stopped its server.
 Test: `values_that_would_fill_the_largest_pack_leave_room_for_its_table_of_contents`.
 
+**An empty server took one share beyond its quota, however large.** It judged its room by what was free, and not by what was arriving. So the test of a full volume
+failed when repair was quick enough to give a share to a server with a quota of one byte. Test: `a_share_that_is_larger_than_the_whole_quota_is_refused`.
+
 ## Found while keeping the log on disk
 
 **A voter that needed a snapshot never caught up under steady writes,** and was called up meanwhile ([more](log-archive.md)).

@@ -1,8 +1,9 @@
 //! Disk use, as `du` sees it, and that what is left after pruning is enough.
 
 use std::iter::repeat_n;
+use std::time::Duration;
 
-use crate::harness::{BUCKET, Cluster, KIB, MIB, Value, Values};
+use crate::harness::{BUCKET, Cluster, KIB, MIB, Value, Values, files};
 
 /// From 64 KiB to over a pack, in lengths that divide by nothing in particular: about 240 MiB.
 fn mixed_sizes() -> impl Iterator<Item = usize> {
@@ -59,6 +60,21 @@ async fn disk_stays_under_the_promise_with_three_servers_away() {
 #[tokio::test]
 async fn disk_stays_under_the_promise_with_four_servers_away() {
     write_while_away(4).await;
+}
+
+/// An empty server has all its quota free, and so does not yet say that it is full.
+#[tokio::test]
+async fn a_share_that_is_larger_than_the_whole_quota_is_refused() {
+    let mut cluster = Cluster::formatted_sets(1, 3).await;
+    cluster.tune(&[2], &[("capacity_bytes", 256 * KIB)]);
+    cluster.open().await;
+    cluster.recovered().await;
+    let values = Values::write(&cluster.client_of(&[0]), [2 * MIB]).await;
+    // Repair gets its chance too.
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    let share_bytes = files::allocated_bytes(&cluster.data_dir(2).join("shares"));
+    assert!(share_bytes <= 256 * KIB as u64, "its shares take {share_bytes} bytes");
+    values.check(&cluster.client()).await;
 }
 
 #[tokio::test]

@@ -109,10 +109,10 @@ impl Holder {
         purpose: Purpose,
         reply: impl FnOnce(Reply) + Send + 'static,
     ) {
-        if !self.intake.room().admits(purpose) {
+        let bytes: usize = delivery.layers.iter().map(|layer| layer.bytes.len()).sum();
+        if !self.intake.room().admits(purpose) || self.would_exceed_quota(bytes as u64) {
             return reply(Reply::Full);
         }
-        let bytes: usize = delivery.layers.iter().map(|layer| layer.bytes.len()).sum();
         let is_large = bytes as u64 >= self.context.settings.volume_share_bytes / VOLUME_DIVISOR;
         let queue = match purpose {
             Purpose::Upkeep if is_large => &self.intake.volumes,
@@ -124,6 +124,12 @@ impl Holder {
         };
         queue.arrivals.lock().push(Arrival { delivery, reply: Box::new(reply), memory });
         queue.arrived.notify_one();
+    }
+
+    /// A file system refuses a share that is larger than all its free space, and so must a quota.
+    pub(super) fn would_exceed_quota(&self, bytes: u64) -> bool {
+        let quota_bytes = self.context.settings.capacity_bytes;
+        quota_bytes > 0 && self.shares.usage().disk_bytes + bytes > quota_bytes
     }
 
     fn is_intact(&self, Delivery { pack, first_layer, layers }: &Delivery) -> bool {

@@ -132,6 +132,10 @@ impl Holder {
         if !self.ledger.lock().is_short(id) {
             return Some(());
         }
+        let bytes = bytes_wanted(&context.code, pack.len, held, level);
+        if self.would_exceed_quota(bytes) {
+            return None;
+        }
         let helper = context.peers.any(Peers::is_fit)?;
         let first_layer = held.map_or(0, |held| held + 1);
         let reply = context.peers.call(
@@ -148,7 +152,6 @@ impl Holder {
         let delivery = Delivery { pack: id, first_layer, layers };
         self.take_in(delivery, Purpose::Upkeep, |reply| drop(done.send(reply)));
         let Ok(Reply::Store(now)) = stored.await else { return None };
-        let bytes = bytes_wanted(&context.code, pack.len, held, level);
         self.repaired_bytes.fetch_add(bytes, Ordering::Relaxed);
         (now > held).then_some(())
     }
