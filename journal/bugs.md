@@ -415,3 +415,11 @@ simulator's tables hold a row or two. A profile showed two costs that grew with 
 began that again at every commit while there was no room to finish (39% of the time). And the disk in memory went over all its files at each write and each sync
 of a directory (35%, partly within the former); it now keeps running totals.
 Tests: `an_index_of_many_tables_does_not_list_them_all_after_every_few_edits`, `the_room_in_use_is_that_of_the_files_whatever_happens_to_them`.
+
+**Compaction and merging could fill a set for good** (review). A round sorts its values by lifetime and bucket, so no old pack died until its last
+volume was written. If the disks filled before that, nothing was freed and no further move had room. Merging did this to small disks that were a third empty.
+A round is now sized by the room that is left, and fewer servers compact when that is little. Tests: `a_full_cluster_recovers_though_its_packs_have_values_of_several_lifetimes`,
+`merging_does_not_fill_disks_that_were_a_third_empty`, and their neighbours.
+
+**An outage had the last hour's packs merged into shares up to 13 times as large** (review). Packs whose shares would more than double now wait.
+Test: `an_outage_does_not_have_earlier_packs_merged_into_far_larger_shares`.

@@ -27,6 +27,7 @@ These were reasoned, and only the chosen option was built.
   different powers of two never share one. Buckets do share one when they are too small to fill their own, or 10,000 buckets would mean 10,000 leftovers.
 - **Outages.** Volumes shrink with their shares' limit, to 8 MiB with 12 of 25 away. Those under two fifths of the full size are merged again
   afterwards. The half-size volumes of a zone's outage are not, so that they do not compete with its repair.
+  Packs from before the outage are left alone if their shares would more than double: with 12 away they would take 13 times their size.
 - **A nearly full set does not merge.** Copies would take the room that compaction needs, and such a set takes few new packs anyway. One full
   disk is not enough to stop it, since writes go on without that server.
 

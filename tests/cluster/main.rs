@@ -33,6 +33,8 @@ mod operations;
 mod order;
 mod outages;
 mod recovery;
+#[cfg(target_os = "linux")]
+mod scarce_room;
 mod security;
 mod senseless_requests;
 #[cfg(target_os = "linux")]

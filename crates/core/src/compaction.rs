@@ -16,6 +16,9 @@ const DISK_PER_MILLE: u64 = 2360;
 const MOST_DEAD_PER_MILLE: u64 = 150;
 /// Fewer than this would copy 50 bytes to free one.
 const LEAST_DEAD_PER_MILLE: u64 = 20;
+/// The rounds of all servers together take at most this part of the room that a disk has for copies.
+/// The rest is for the rounds that follow before that room is given back, and for the store's own copying.
+const ROOM_DIVISOR: u64 = 4;
 
 /// A live pack with dead bytes in it.
 #[derive(Clone, Copy, Debug)]
@@ -34,10 +37,19 @@ impl Sparse {
     /// A share is 1/(K−L) of its pack, and a new pack's level is at least `absent`. With 12 of 25
     /// away, rewriting a pack that is half dead would make its shares six times larger.
     pub fn is_worth_moving(&self, shape: Shape, absent: Level) -> bool {
-        let needed = |level: Level| shape.threshold().saturating_sub(level.into()) as u64;
-        u64::from(self.pack.live_bytes) * needed(self.floor)
-            < u64::from(self.pack.value_bytes) * needed(absent)
+        u64::from(self.pack.live_bytes) * needed(shape, self.floor)
+            < u64::from(self.pack.value_bytes) * needed(shape, absent)
     }
+}
+
+/// Whether a pack with this floor would take over twice the room if written now, with `absent` servers away.
+pub fn would_swell(shape: Shape, floor: Level, absent: Level) -> bool {
+    needed(shape, floor) > 2 * needed(shape, absent)
+}
+
+/// How many shares of a level rebuild a pack. Each is that part of it.
+fn needed(shape: Shape, level: Level) -> u64 {
+    shape.threshold().saturating_sub(level.into()) as u64
 }
 
 /// Whether shares alone take 2.5 times their pack or more, while `absent` servers are away.
@@ -60,6 +72,20 @@ pub fn allowance_per_mille(shape: Shape, absent: Level, is_tight: bool) -> u64 {
     }
     let room = (DISK_PER_MILLE * needed / holders).saturating_sub(1000);
     room.clamp(LEAST_DEAD_PER_MILLE, MOST_DEAD_PER_MILLE)
+}
+
+/// The live bytes that one server may take on in a round, given the room for copies on each server
+/// that is up. It is never 0.
+///
+/// A round sorts its values into new packs, so an old pack may die only with the last of those. If the
+/// disks filled before that, nothing would be freed, and there would be no room to go on. A minority
+/// of full disks only counts as away, and does not hold the others back.
+pub fn affordable_bytes(shape: Shape, mut room_bytes: Vec<u64>) -> u64 {
+    room_bytes.sort_unstable_by(|a, b| b.cmp(a));
+    let Some(room) = room_bytes.get(shape.threshold() - 1) else { return 1 };
+    let workers = room_bytes.len() as u64;
+    let needed = workers - u64::from(shape.faults());
+    (room / ROOM_DIVISOR / workers * needed).max(1)
 }
 
 /// The emptiest of one server's sparse packs.
@@ -125,6 +151,15 @@ mod tests {
         let found = [(0, 0), (4, 4), (0, 4), (0, 12), (0, 13)]
             .map(|(floor, absent)| fullest_moved(floor, absent));
         assert_eq!(found, [Some(99), Some(99), Some(69), Some(7), None]);
+    }
+
+    #[test]
+    fn the_rounds_of_all_servers_take_a_quarter_of_the_room_that_a_majority_has() {
+        let affordable = |rooms: &[u64]| affordable_bytes(Shape::new(5).unwrap(), rooms.into());
+        assert_eq!(affordable(&[2000; 5]), 300);
+        assert_eq!(affordable(&[0, 9000, 2000, 0, 9000]), 300);
+        assert_eq!(affordable(&[1200; 3]), 100, "with two away, a share is as large as its pack");
+        assert_eq!([affordable(&[0; 5]), affordable(&[2000; 2])], [1, 1]);
     }
 
     #[test]

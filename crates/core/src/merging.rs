@@ -33,14 +33,16 @@ pub enum Round {
     Full(Vec<(PackId, Pack)>),
 }
 
-/// Chooses from up to [`ROUND_PACKS`] packs that are `due`, oldest first.
-pub fn round(mut due: Vec<(PackId, Pack)>, volume_bytes: u64) -> Round {
+/// Chooses from up to [`ROUND_PACKS`] packs that are `due`, oldest first. It takes no more volumes
+/// than fit in `affordable_bytes`, but at least one.
+pub fn round(mut due: Vec<(PackId, Pack)>, volume_bytes: u64, affordable_bytes: u64) -> Round {
+    let most_volumes = (affordable_bytes / volume_bytes).clamp(1, ROUND_VOLUMES);
     let live_bytes = |(_, pack): &(PackId, Pack)| u64::from(pack.live_bytes);
     let planned_bytes = volume_bytes - volume_bytes / SPARE_DIVISOR;
     let volumes = due.iter().map(live_bytes).sum::<u64>() / planned_bytes;
-    let is_full = volumes >= ROUND_VOLUMES || due.len() >= ROUND_PACKS;
+    let is_full = volumes >= most_volumes || due.len() >= ROUND_PACKS;
     if volumes > 0 {
-        let budget_bytes = volumes.min(ROUND_VOLUMES) * planned_bytes;
+        let budget_bytes = volumes.min(most_volumes) * planned_bytes;
         due.truncate(fitting(due.iter().map(live_bytes), budget_bytes));
     } else {
         let most_bytes = largest_to_join(due.iter().map(live_bytes).collect(), volume_bytes);
@@ -196,7 +198,7 @@ mod tests {
     fn chosen(sizes: &[u32]) -> (Vec<u32>, bool) {
         let pack = |(&len, number)| (id(number), Pack::example(number.into(), len, len));
         let sizes_of = |packs: Vec<(_, Pack)>| packs.iter().map(|(_, pack)| pack.len).collect();
-        match round(sizes.iter().zip(0..).map(pack).collect(), VOLUME_BYTES) {
+        match round(sizes.iter().zip(0..).map(pack).collect(), VOLUME_BYTES, u64::MAX) {
             Round::Nothing => (Vec::new(), false),
             Round::Short(packs) => (sizes_of(packs), false),
             Round::Full(packs) => (sizes_of(packs), true),

@@ -1,5 +1,7 @@
 //! What the compactor asks of the ledger. Each call looks at a bounded number of packs.
 
+use shardwright_code::Level;
+
 use super::{Ledger, Shelf};
 use crate::candidates::{Candidates, Partition};
 use crate::compaction::Sparse;
@@ -35,14 +37,15 @@ impl<S: Shelf> Ledger<S> {
         })
     }
 
-    /// The packs of some partitions that are due to be merged, oldest first.
+    /// The packs of some partitions that are due to be merged, oldest first, with their floors.
     pub fn aged(
         &self,
         partitions: &[Partition],
         now_s: u32,
         age_s: u32,
-    ) -> impl Iterator<Item = (PackId, Pack)> {
-        self.candidates.aged(partitions, now_s, age_s).map(|serial| self.row(serial))
+    ) -> impl Iterator<Item = (PackId, Pack, Level)> {
+        let rows = self.candidates.aged(partitions, now_s, age_s).map(|serial| self.row(serial));
+        rows.map(|(id, pack)| (id, pack, self.floor(&pack)))
     }
 
     /// Has a pack wait to be merged as if it were born now, if it is still live.

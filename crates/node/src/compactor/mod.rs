@@ -75,7 +75,13 @@ impl Compactor {
         let found = self.find(&round.packs).await?;
         self.search.note(&found);
         let (catalog, volume_bytes) = (self.server.order.excerpt().catalog, self.volume_bytes());
-        let volumes = merging::arrange(found.values, &catalog, volume_bytes);
+        let volumes = match round.is_cramped {
+            // Volumes also shrink when a share finds no room, but moving part of a pack frees nothing.
+            true => {
+                merging::cut(found.values, self.server.gateway.volume_bytes_without(self.absent()))
+            }
+            false => merging::arrange(found.values, &catalog, volume_bytes),
+        };
         let count = |bytes| self.server.holder.count_compacted(bytes);
         let has_moved = self.rewrite(volumes, round.is_urgent, count).await?;
         Ok(has_moved && (round.is_full || found.packs.len() < round.packs.len()))

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use shardwright_code::Level;
 use shardwright_core::candidates::Partition;
 use shardwright_core::compaction::Emptiest;
 use shardwright_core::ids::{PackId, Serial};
@@ -57,13 +58,13 @@ impl Holder {
         Census { applied, changing: changing.collect(), emptiest: Emptiest { packs, dead_bytes } }
     }
 
-    /// Up to `limit` packs that are due to be merged, and whether younger ones will follow.
+    /// Up to `limit` packs that are due to be merged, with their floors; and whether younger ones will follow.
     pub(crate) fn aged(
         &self,
         partitions: &[Partition],
         (now_s, age_s): (u32, u32),
         limit: usize,
-    ) -> (Vec<(PackId, Pack)>, bool) {
+    ) -> (Vec<(PackId, Pack, Level)>, bool) {
         let ledger = self.ledger.lock();
         let due = ledger.aged(partitions, now_s, age_s).take(limit).collect();
         (due, ledger.candidates().has_younger(partitions, now_s, age_s))

@@ -59,13 +59,18 @@ impl Gateway {
             // A pack travels to another set in one frame. That set will merge it in its turn.
             return settings.volume_bytes.min(settings.joined_bytes());
         }
-        let level = self.plan_volume().level().max(self.feared_level());
-        settings.volume_bytes.min(self.bytes_fitting_shares(level))
+        self.volume_bytes_without(self.plan_volume().level().max(self.feared_level()))
     }
 
     /// The same, with no server away.
     pub(crate) fn full_volume_bytes(&self) -> u64 {
-        self.context.settings.volume_bytes.min(self.bytes_fitting_shares(0))
+        self.volume_bytes_without(0)
+    }
+
+    /// The same, with this many away.
+    pub(crate) fn volume_bytes_without(&self, absent: Level) -> u64 {
+        let level = absent.min(self.context.seat.shape.faults());
+        self.context.settings.volume_bytes.min(self.bytes_fitting_shares(level))
     }
 
     /// Writes extents again, in one pack, and points their values at the copies. The bytes must have
