@@ -57,8 +57,17 @@ struct Peer {
     /// `None` while it cannot be heard.
     stage: Option<Stage>,
     silent_for: Duration,
-    /// How long it has been waited for, since the set had a leader or it was last down and unheard.
-    waited_for: Duration,
+    waited: Wait,
+}
+
+/// How long a peer has been waited for, since the set had a leader or it was last down and unheard.
+#[derive(Clone, Copy, Debug, Default)]
+struct Wait {
+    /// While it could not vote. This adds up over its restarts, so that a loop of them ends the wait.
+    unready: Duration,
+    /// While it said that it could. The election may have failed for any reason meanwhile, so this
+    /// is forgotten when the peer starts again, or refuses a pre-vote.
+    voting: Duration,
 }
 
 impl Attendance {
@@ -79,21 +88,34 @@ impl Attendance {
         let has_majority = present.count() + 1 >= self.shape.threshold();
         for peer in self.peers.values_mut() {
             let is_silent = has_majority && peer.stage.is_none_or(|stage| stage == Stage::Diskless);
+            let was_expected = peer.silent_for < self.silence_limit;
             peer.silent_for = if is_silent { peer.silent_for + elapsed } else { Duration::ZERO };
-            peer.waited_for = match peer.stage {
-                _ if !has_majority => Duration::ZERO,
-                _ if peer.silent_for < self.silence_limit => peer.waited_for + elapsed,
+            let is_down = peer.silent_for >= self.silence_limit;
+            match peer.stage {
+                _ if !has_majority => peer.waited = Wait::default(),
+                None if is_down => peer.waited = Wait::default(),
                 // It has been heard all along. If its wait began again each time that it gave up its
                 // disk and took it back, it could hold up elections for ever.
-                Some(_) => peer.waited_for,
-                None => Duration::ZERO,
-            };
+                Some(_) if is_down && !was_expected => {}
+                Some(Stage::Voting) => peer.waited.voting += elapsed,
+                None | Some(Stage::Following) => peer.waited.unready += elapsed,
+                Some(Stage::Loading | Stage::Diskless | Stage::Checking) => {
+                    peer.waited.voting = Duration::ZERO;
+                    peer.waited.unready += elapsed;
+                }
+            }
         }
     }
 
     /// Notes that the set has a leader, so that nobody is being waited for.
     pub fn leader_is_known(&mut self) {
-        self.peers.values_mut().for_each(|peer| peer.waited_for = Duration::ZERO);
+        self.peers.values_mut().for_each(|peer| peer.waited = Wait::default());
+    }
+
+    /// Notes that a peer has refused a pre-vote. It answers, then, and may have a more complete log,
+    /// so the next round must not be won merely because its refusal is late.
+    pub fn refused_by(&mut self, peer: ServerId) {
+        self.peers.entry(peer).and_modify(|peer| peer.waited.voting = Duration::ZERO);
     }
 
     /// The peers that do not count as failed, with the stage of those that can be heard.
@@ -105,7 +127,9 @@ impl Attendance {
     /// Whether a peer has been waited for so long that it need not be any more.
     pub fn is_overdue(&self, peer: ServerId) -> bool {
         let patience = self.silence_limit * PATIENCE_FACTOR;
-        self.peers.get(&peer).is_some_and(|peer| peer.waited_for >= patience)
+        self.peers
+            .get(&peer)
+            .is_some_and(|peer| peer.waited.unready + peer.waited.voting >= patience)
     }
 
     /// How long a peer must be silent to count as down.
@@ -134,5 +158,38 @@ mod tests {
     fn a_peer_that_keeps_giving_up_its_disk_is_not_waited_for_afresh_but_one_that_was_down_is() {
         assert!(is_overdue_after_flapping(Some(Stage::Diskless)));
         assert!(!is_overdue_after_flapping(None));
+    }
+
+    /// The attendance of three servers that have been running, without a leader, for a minute.
+    fn leaderless() -> Attendance {
+        let mut peers = Attendance::new(Shape::new(3).unwrap(), ServerId(0), SECOND * 5);
+        pass(&mut peers, 60, Some(Stage::Voting));
+        assert!(peers.is_overdue(ServerId(2)));
+        peers
+    }
+
+    fn pass(peers: &mut Attendance, seconds: u32, stage: Option<Stage>) {
+        let stage_of = |peer| if peer == ServerId(2) { stage } else { Some(Stage::Voting) };
+        (0..seconds).for_each(|_| peers.tick(SECOND, stage_of));
+    }
+
+    #[test]
+    fn a_peer_that_restarts_is_waited_for_however_long_it_ran_without_a_leader() {
+        for (seconds, stage) in [(1, Stage::Loading), (600, Stage::Diskless)] {
+            let mut peers = leaderless();
+            pass(&mut peers, seconds, Some(stage));
+            pass(&mut peers, 20, Some(Stage::Checking));
+            assert!(!peers.is_overdue(ServerId(2)), "after {stage:?}");
+            pass(&mut peers, 10, Some(Stage::Checking));
+            assert!(peers.is_overdue(ServerId(2)), "after {stage:?}");
+        }
+    }
+
+    #[test]
+    fn a_peer_that_has_just_refused_is_waited_for() {
+        let mut peers = leaderless();
+        peers.refused_by(ServerId(2));
+        pass(&mut peers, 29, Some(Stage::Voting));
+        assert!(peers.is_overdue(ServerId(1)) && !peers.is_overdue(ServerId(2)));
     }
 }

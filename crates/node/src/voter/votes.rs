@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use raft::eraftpb::{Message, MessageType};
 use raft::{Raft, StateRole};
+use shardwright_core::membership::server_of;
 use shardwright_core::recovery::attendance::Attendance;
 use shardwright_core::recovery::election::{Runs, Tally, Verdict, Vote};
 use shardwright_host::Moment;
@@ -90,6 +91,9 @@ impl Votes {
             (StateRole::Candidate, MessageType::MsgRequestVoteResponse) => answer.term == raft.term,
             _ => false,
         };
+        if answer.reject && answer.msg_type == MessageType::MsgRequestPreVoteResponse {
+            self.attendance.refused_by(server_of(answer.from));
+        }
         let round = self.round(raft).filter(|_| is_of_this_round);
         if answer.reject {
             round.into_iter().for_each(|round| round.tally.record(answer.from, Vote::Refused));
