@@ -423,3 +423,13 @@ A round is now sized by the room that is left, and fewer servers compact when th
 
 **An outage had the last hour's packs merged into shares up to 13 times as large** (review). Packs whose shares would more than double now wait.
 Test: `an_outage_does_not_have_earlier_packs_merged_into_far_larger_shares`.
+
+## Found by a review of the order
+
+**Voters that needed a snapshot still waited for each other for a minute if their only source failed once.** Every peer gets a turn before any gets
+a second, and each turn took 6 s. Only the first source is now waited for. Test: `voters_that_lose_their_only_source_for_a_moment_soon_return_to_it`.
+
+**After 30 s without a leader, candidates stopped waiting even for voters that had answered all along.** If such a voter had the only
+reachable copy of an entry, and then restarted, took back a late disk, or refused 100 ms too late, an old disk could elect a leader without that entry.
+The time that a peer has spent voting is now forgotten when it starts again or refuses a pre-vote. Only the time in which it could not vote adds up.
+Tests: `a_peer_that_restarts_is_waited_for_however_long_it_ran_without_a_leader`, `a_peer_that_has_just_refused_is_waited_for`.

@@ -211,3 +211,26 @@ fn with_no_room_for_an_archive_a_longer_tail_saves_a_stuck_voter_from_a_snapshot
         assert_eq!((counted(PAGES), counted(SNAPSHOTS)), (0, 0));
     });
 }
+
+#[test]
+fn voters_that_lose_their_only_source_for_a_moment_soon_return_to_it() {
+    let settings = Settings { log_keep_ms: 0, snapshot_page_bytes: 50, ..short_tail() };
+    tell(21, Settings { snapshot_bytes_per_s: 1000, ..settings }, |cluster| async move {
+        check::recovers(&cluster).await;
+        let leader = cluster.leader().expect("a leader");
+        let followers = Vec::from_iter(cluster.ids().filter(|&id| id != leader));
+        let (late, current) = followers.split_at(10);
+        late.iter().for_each(|&id| cluster.stop(id, End::Kill));
+        among_writes(&cluster, leader, cluster.sleep(Duration::from_secs(20))).await;
+        current.iter().for_each(|&id| cluster.stop(id, End::Kill));
+        late.iter().for_each(|&id| cluster.start(id));
+        let snapshots = counted(SNAPSHOTS);
+        let is_copying = || cluster.own_status(late[0]).is_some_and(|own| own.snapshot.is_some());
+        until(&cluster, is_copying).await;
+        cluster.stop(leader, End::Kill);
+        cluster.start(leader);
+        let deadline = cluster.world.now() + Duration::from_secs(35);
+        until(&cluster, || counted(SNAPSHOTS) - snapshots == 10).await;
+        assert!(cluster.world.now() < deadline, "they have waited for each other");
+    });
+}

@@ -157,7 +157,10 @@ async fn fetch(voter: &Arc<Voter>) -> Result<Option<Fetched>, Stop> {
                 }
                 CHECKPOINT_WAIT
             }
-            Err(Failure::Behind) => CHECKPOINT_WAIT,
+            Err(Failure::Behind) if failures.is_empty() => CHECKPOINT_WAIT,
+            // A later source is this old only when all the better ones have failed once. There may be
+            // many such, and to wait for each would put off the second turn of the better ones.
+            Err(Failure::Behind) => Duration::ZERO,
             Err(Failure::Outdated { least }) => {
                 from.least = least;
                 CHECKPOINT_WAIT
