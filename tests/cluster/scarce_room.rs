@@ -110,7 +110,9 @@ async fn merging_does_not_fill_disks_that_were_a_third_empty() {
 /// more than a round can afford.
 #[tokio::test]
 async fn a_full_cluster_recovers_though_its_sparse_packs_are_volumes() {
-    let mut cluster = Cluster::tuned(5, &EAGER).await;
+    // One such share fits in the 4 MiB that the quota leaves free, but takes all the room for moves.
+    let tuning = [&EAGER[..], &[("volume_share_bytes", 3 * MIB)]].concat();
+    let mut cluster = Cluster::tuned(5, &tuning).await;
     let (client, mut values) = (cluster.client_of(&[0]), Values::default());
     while values.live_bytes() < 2 * DISK_BYTES as u64 {
         write_mixed(&client, &mut values).await;
