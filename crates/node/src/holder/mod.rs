@@ -132,7 +132,6 @@ impl Holder {
     }
 
     pub(crate) fn serve_fragment(&self, pack: PackId, range: Range<usize>, responder: Responder) {
-        self.context.counters.fragment_reads.inc();
         // What was written lately is still in the page cache, and not worth waking a thread for.
         match self.shares.read_cached(pack, 0, range.clone()) {
             Ok(blocks) => answer(&self.context, responder, blocks.map(Reply::Fragment)),

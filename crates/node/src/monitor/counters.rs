@@ -24,7 +24,6 @@ pub(crate) struct Counters {
     pub(crate) abandoned_volumes: IntCounter,
     pub(crate) merged_bytes: IntCounter,
     pub(crate) searched_pages: IntCounter,
-    pub(crate) fragment_reads: IntCounter,
     pub(crate) cache_hits: IntCounter,
     pub(crate) cache_misses: IntCounter,
     pub(crate) hedges: IntCounter,
@@ -112,8 +111,6 @@ impl Counters {
                 "searched_pages_total",
                 "Pages of the index that it has searched, for values that their packs do not list.",
             ),
-            fragment_reads: all
-                .counter("fragment_reads_total", "Requests for pieces of its own fragments."),
             cache_hits: cache.with_label_values(&["hit"]),
             cache_misses: cache.with_label_values(&["miss"]),
             hedges: all
