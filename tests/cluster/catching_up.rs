@@ -76,15 +76,18 @@ async fn a_voter_is_recovering_until_it_has_caught_up_though_the_leader_dies_hal
     let late = cluster.leader_and_others(2).await[1];
     cluster.settled().await;
     cluster.kill(&[late]);
-    let end = lengthen_log(&cluster).await;
     disks.start(&mut cluster, &[late]);
+    cluster.recovered().await;
+    cluster.pause(&[late]);
+    let end = lengthen_log(&cluster).await;
+    cluster.resume(&[late]);
     let client = cluster.at(late);
     while !client.status().await.is_ok_and(|status| status.position > end / 10) {
         tokio::task::yield_now().await;
     }
     let stall = disks.stall(&[late], RAFT_LOG);
 
-    // It has missed no share, so only its lag can keep it from being up.
+    // It has neither restarted since it was up nor missed a share, so only its lag can keep it from being up.
     let leader = cluster.leader().await;
     let is_counted_out = |status: &shardwright_client::Status| {
         status.nodes[late].state == NodeState::Recovering && status.spare_failures == 1

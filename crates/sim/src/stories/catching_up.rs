@@ -98,11 +98,35 @@ fn after_five_minutes_a_voter_needs_no_snapshot_though_all_restart_and_its_leade
     });
 }
 
+/// It has neither restarted nor missed a share, so only its lag can keep it from being up.
 #[test]
 fn a_voter_that_lags_is_recovering_and_not_spare() {
     tell(3, short_tail(), |cluster| async move {
+        check::recovers(&cluster).await;
+        let (leader, late) = (cluster.leader().expect("a leader"), follower(&cluster));
+        let seen = || cluster.process(leader).expect("it runs").1.status();
+        let fall_behind = async {
+            cluster.server(late).timing.lock().disk_delay = Duration::from_secs(20);
+            cluster.sleep(Duration::from_secs(3)).await;
+            assert_eq!((seen().nodes[late].state, seen().spare_failures), (NodeState::Up, 1));
+            cluster.sleep(Duration::from_secs(4)).await;
+            cluster.server(late).timing.lock().disk_delay = Duration::ZERO;
+            let stuck_at = position(&cluster, late);
+            while position(&cluster, late) == stuck_at {
+                assert_eq!(seen().nodes[late].state, NodeState::Recovering);
+                assert_eq!((seen().spare_failures, seen().settled), (0, false));
+                cluster.sleep(Duration::from_millis(20)).await;
+            }
+            until(&cluster, || seen().spare_failures == 1).await;
+        };
+        among_writes(&cluster, leader, fall_behind).await;
+    });
+}
+
+#[test]
+fn a_voter_that_restarts_is_recovering_until_it_has_caught_up() {
+    tell(3, short_tail(), |cluster| async move {
         let (late, gateway) = leave_behind(&cluster, 60).await;
-        // It has missed no share, so only its lag can keep it from being up.
         cluster.server(late).timing.lock().disk_delay = Duration::from_millis(100);
         cluster.start(late);
         let seen = || cluster.process(gateway).expect("it runs").1.status();
