@@ -42,6 +42,26 @@ A subscriber waited 500 ms before it doubted its relay. It now also asks a secon
 is longer. We paused one of five voters for 300 ms in every second, and sent 500 reads a second to a second set. Their p99 was 313 / 522 / 285 ms
 before, and 179 / 83 / 87 ms after.
 
+## A relay that applies slowly
+
+Subscribers now leave a relay that falls behind most voters. On [25 small machines](order-rate.md) one starved voter fell seconds behind in applying, and its
+nine subscribers stayed with it. They set the p99 of the whole cluster at 2.5 s, while most requests took 50 to 200 ms. The relay answered every probe, it called itself
+busy only once it was five seconds behind, and a subscriber's patience grew with its usual wait. In the simulator, subscribers stayed for the whole minute of a test
+with a relay whose every round of applying took 1.5 s.
+
+| option | verdict |
+|---|---|
+| A subscriber leaves when its requests are slow | It cannot tell a slow relay from a slow cluster, and [this has failed before](sets.md#what-failed). |
+| A relay is busy when its own queue of entries is old | Under overload all are busy but a few, which would get every subscriber. It also misses entries that have not arrived. |
+| A relay is busy when it is behind most voters | Chosen. At least half of the voters always pass. |
+
+Each ping says how far its sender has applied. Before a relay answers a probe or a request for news, it waits up to 100 ms to reach the median of its peers, and otherwise says
+that it is busy. The subscriber probes it once more, and then probes four voters that depend on its set, so the subscribers of one relay spread out. In ten simulated runs the last of
+three subscribers had left after 390 to 630 ms. A voter may keep up only while it has no subscribers, so the wait before a return doubles at each relapse, from 10 to 160 s. That cut
+the returns in the first minute from five to one or two. With every voter slowed by 200 ms, no subscriber changed its relay in 20 s.
+We have not repeated the run on the small machines.
+Tests: `subscribers_soon_leave_a_relay_that_applies_slowly_and_spread_out_and_stay_away`, `subscribers_return_ever_less_often_to_a_relay_that_is_slow_whenever_it_is_used`.
+
 ## Huge pages
 
 The allocator asks for huge pages, so a server with little to do still touches about 90 MiB. On one machine, 250 servers zero all of that in

@@ -15,11 +15,19 @@ use shardwright_host::Moment;
 const BEGINS_AT: Duration = Duration::from_secs(5);
 const ENDS_AT: Duration = Duration::from_secs(1);
 
-/// The Raft indexes that a server had applied [`BEGINS_AT`] ago and [`ENDS_AT`] ago.
+/// The Raft indexes that a server had applied [`BEGINS_AT`] ago, [`ENDS_AT`] ago, and at its ping.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Trail {
     earlier: u64,
     lately: u64,
+    latest: u64,
+}
+
+/// The Raft index that more than half of these peers had applied at their last pings. However slow
+/// a cluster is, at least half of its voters have reached this.
+pub(crate) fn usual_progress(mut peers: Vec<Trail>) -> u64 {
+    peers.sort_unstable_by_key(|peer| peer.latest);
+    peers.get(peers.len().saturating_sub(1) / 2).map_or(0, |peer| peer.latest)
 }
 
 #[derive(Default)]
@@ -37,7 +45,7 @@ impl Lag {
             self.applied.pop_front();
         }
         let ago = |age| self.applied.iter().rfind(|&&(at, _)| at + age <= now).map_or(0, |x| x.1);
-        Trail { earlier: ago(BEGINS_AT), lately: ago(ENDS_AT) }
+        Trail { earlier: ago(BEGINS_AT), lately: ago(ENDS_AT), latest: applied }
     }
 
     /// Whether a server that has applied this far lags. With no peer in sight, nothing changes.

@@ -76,8 +76,8 @@ pub(crate) enum Relayed {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Standing {
     pub(crate) leader: Option<ServerId>,
-    /// It leads, is strained or leaving, has a full disk, or would have to send the asker its whole
-    /// pack table. So another would do better.
+    /// It leads, is strained or leaving, applies more slowly than most voters, has a full disk, or would
+    /// have to send the asker its whole pack table. So another would do better.
     pub(crate) is_busy: bool,
     /// The room that a majority of the voters has.
     pub(crate) room: Room,

@@ -24,10 +24,10 @@ pub(crate) use self::backlist::Backlist;
 pub(crate) use self::message::{Errand, Follow, News, Relayed, Stale, Standing, Update};
 use crate::admission::Budget;
 use crate::context::Context;
-use crate::divergence;
 use crate::message::{Reply, Room};
 use crate::peers::Responder;
 use crate::voter::Voter;
+use crate::{divergence, lag};
 
 /// Errands beyond this many are refused.
 const ERRANDS: usize = 16_384;
@@ -39,6 +39,8 @@ const INLINE_ROWS: usize = 64;
 const ANSWER_BYTES: usize = 1 << 20;
 /// How long a voter that is behind its subscriber has to catch up.
 const CATCH_UP: Duration = Duration::from_millis(250);
+/// How long it has to apply what most voters have, before it tells a subscriber that it is busy.
+const KEEP_PACE: Duration = Duration::from_millis(100);
 
 pub(crate) struct Relay {
     context: Arc<Context>,
@@ -78,7 +80,7 @@ impl Relay {
         Some(match errand {
             Errand::Probe { since, stale } => {
                 self.catch_up(since).await?;
-                Relayed::Probe(self.standing(stale))
+                Relayed::Probe(self.standing(stale).await)
             }
             Errand::Propose(record) => {
                 let bytes = postcard::experimental::serialized_size(&record).ok()?;
@@ -89,7 +91,7 @@ impl Relay {
             Errand::Follow(follow) => {
                 let news = self.news(asker, follow).await?;
                 let stale = if let News::Update(update) = &news { update.stale } else { None };
-                Relayed::Follow(self.standing(stale), news)
+                Relayed::Follow(self.standing(stale).await, news)
             }
             Errand::IsRemoved => {
                 Relayed::IsRemoved(self.voter.state().head.catalog.is(set, Phase::Removed))
@@ -97,16 +99,25 @@ impl Relay {
         })
     }
 
-    fn standing(&self, stale: Option<Stale>) -> Standing {
+    async fn standing(&self, stale: Option<Stale>) -> Standing {
+        let keeps_pace = self.keeps_pace().await;
         // It may have restarted while the asker was away. Most of the other voters have not.
         let has_forgotten =
             |Stale { as_of, .. }| as_of > 0 && !self.voter.backlist.lock().knows_ranges(as_of);
         let is_busy = self.voter.is_leader()
+            || !keeps_pace
             || stale.is_some_and(has_forgotten)
             || !self.context.peers.is_fit(self.context.seat.me)
             || self.context.peers.is_lagging(self.context.seat.me)
             || self.voter.own_room() == Room::None && self.voter.room() != Room::None;
         Standing { leader: self.voter.leader(), is_busy, room: self.voter.room() }
+    }
+
+    /// Its subscribers learn no outcome before it has applied it, so they are as slow as it is.
+    async fn keeps_pace(&self) -> bool {
+        let usual = lag::usual_progress(self.context.peers.of_serving_peers(|peer| peer.trail));
+        let reached = self.voter.wait(|head| (head.applied >= usual).then_some(()));
+        self.context.host.timeout(KEEP_PACE, reached).await.is_some()
     }
 
     async fn catch_up(&self, index: u64) -> Option<()> {

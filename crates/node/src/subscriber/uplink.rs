@@ -1,9 +1,9 @@
 //! Having a relay that answers.
 //!
 //! A subscriber's *usual* relay is the voter at its own place, which spreads them evenly. When that
-//! one fails, or leads, a few others are probed at once and the first good one is taken. Whatever
-//! was under way is then sent again. That is costly, and no cure for a cluster that is slow or has
-//! no leader, so a relay that is doubted is first given the chance to clear itself.
+//! one fails, leads or falls behind, a few others are probed at once and the first good one is taken.
+//! Whatever was under way is then sent again. That is costly, and no cure for a cluster that is slow
+//! or has no leader, so a relay that is doubted is first given the chance to clear itself.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -37,6 +37,9 @@ const ELECTION: Duration = Duration::from_millis(1000);
 const STUCK: Duration = Duration::from_millis(1500);
 /// How often to see whether the usual relay is back.
 const RETURN_INTERVAL: Duration = Duration::from_secs(10);
+/// A relay may keep up only as long as it has no subscribers. So the interval doubles, up to this,
+/// each time that the usual relay has to be left soon after a return.
+const LONGEST_RETURN_INTERVAL: Duration = Duration::from_secs(160);
 
 pub(super) struct Uplink {
     context: Arc<Context>,
@@ -190,8 +193,9 @@ impl Uplink {
         let (host, usual) = (&self.context.host, usual_relay(&self.context));
         // Searches that have found nothing, since one last did.
         let mut misses = 0;
+        let (mut interval, mut returned_at) = (RETURN_INTERVAL, None);
         loop {
-            let is_idle = host.timeout(RETURN_INTERVAL, self.doubt.notified()).await.is_none();
+            let is_idle = host.timeout(interval, self.doubt.notified()).await.is_none();
             let relay = self.relay.get();
             let found = if self.known.lock().doubted.take() == Some(relay) {
                 let found = self.search(relay, misses).await;
@@ -208,6 +212,14 @@ impl Uplink {
             match found {
                 Some(found) if found != relay => {
                     tracing::debug!(relay = %found, "turned to another relay");
+                    if found == usual {
+                        returned_at = Some(host.now());
+                    } else if relay == usual {
+                        interval = match returned_at.is_some_and(|at| host.since(at) < interval) {
+                            true => LONGEST_RETURN_INTERVAL.min(interval * 2),
+                            false => RETURN_INTERVAL,
+                        };
+                    }
                     self.known.lock().waiting_since = None;
                     self.context.counters.relay_changes.inc();
                     self.relay.set(found);

@@ -10,6 +10,7 @@ mod homes;
 mod index;
 mod keys;
 mod lasting;
+mod relays;
 mod restarts;
 mod sets;
 mod snapshots;
