@@ -13,12 +13,13 @@ from pathlib import Path
 import faults
 import lending
 import readback
+import upkeep
 import workload
 from cluster import Cluster
 from recorder import Target, note
 from report import report
 
-UNCACHED = ["cache_bytes=0", "recent_bytes=0"]
+UNCACHED = {"cache_bytes": 0, "recent_bytes": 0}
 WINDOW_NOTES = [f"{kind}-{edge}" for kind in ("no-majority", "minority-down", "set-down") for edge in ("begin", "end")]
 
 
@@ -101,13 +102,15 @@ def run(options):
         raise SystemExit(f"{options.record} already exists")
     with tempfile.TemporaryDirectory(prefix="shardwright-audit-", dir=options.data) as data:
         logs = Path(f"{options.record}-logs")
-        tuning = UNCACHED if options.uncached else []
+        settings = {**upkeep.TUNING, **(UNCACHED if options.uncached else {}), **dict(s.split("=") for s in options.tune)}
+        tuning = [f"{key}={setting}" for key, setting in settings.items()]
         directory = Path(data) / "cluster"
         cluster = Cluster(options.binary, directory, logs, options.sets, options.nodes, options.port, tuning)
         try:
-            cluster.start()
+            cluster.start(*["--dedicated-voters"] * options.dedicated_voters)
             workload.begin_record(cluster.target, options.record)
-            with workload.Running(cluster.target, options.record, load_of(options)):
+            load = workload.Running(cluster.target, options.record, load_of(options))
+            with load, upkeep.watching(cluster, options.record):
                 injector = faults.Faults(cluster, options.record, options.seed)
                 if options.away and options.with_surplus:
                     injector.keep_holders_away(options.away, options.away_after)
@@ -117,6 +120,8 @@ def run(options):
                     injector.inject(options.seconds, options.faults, options.whole_deck, options.openings)
                     injector.heal()
             readback.finish(cluster.target, options.record, options.settle_seconds, options.read_seconds)
+            if options.dedicated_voters:
+                injector.note_dedicated_voters()
             injector.read_all_from_a_bare_majority()
             injector.lose_too_many_disks()
         finally:
@@ -159,6 +164,8 @@ def parser():
     sub[run].add_argument("--whole-deck", action="store_true", help="when the time is up, deal the rest of the deck")
     sub[run].add_argument("--openings", type=int, default=1, help="how often to deal the faults that precede the deck")
     sub[run].add_argument("--uncached", action="store_true", help="so that only the disks can answer a read")
+    sub[run].add_argument("--tune", action="append", default=[], metavar="KEY=VALUE", help="overrides the audit's own")
+    sub[run].add_argument("--dedicated-voters", action="store_true", help="with several sets, the first holds no values")
     sub[run].add_argument("--away", type=int, default=0, help="instead of the faults, keep this many of each set down")
     sub[run].add_argument("--away-after", type=float, default=0, help="seconds of load before they go")
     sub[run].add_argument("--with-surplus", action="store_true", help="they go after 15 s with F others down")

@@ -9,6 +9,7 @@ OUTAGES = {
     "no-index": "starts without any index",
     "no-shares": "spells without any share",
     "found-disk": "lost disks found again",
+    "bad-hints": "starts with spoiled hints",
 }
 
 
@@ -17,7 +18,7 @@ def _is_logged(history, write):
 
 
 def at_the_bound(history, finding):
-    finding.needs(*AT_RISK.values(), *OUTAGES.values(), "failures to read shares")
+    finding.needs(*AT_RISK.values(), *OUTAGES.values(), "failures to read shares", "files of hints spoiled")
     acknowledged = [write for write in history.writes if succeeded(write) and "digest" in write]
     for window, kind in AT_RISK.items():
         for begin, end in history.windows(window):
@@ -33,6 +34,8 @@ def at_the_bound(history, finding):
             finding.expect("returns to full service", whole, "the cluster did not mend itself", note)
         elif note["note"] == "forbidden":
             finding.evidence["failures to read shares"] += note["failed_reads"] + note["stopped"]
+        elif note["note"] == "spoiled":
+            finding.evidence["files of hints spoiled"] += note["files"]
 
 
 def forwarding(history, finding):

@@ -1,12 +1,12 @@
 """One check per promise of PROMISES.md. Each counts its evidence, and passes only if it has some."""
 
 import collections
-import functools
 
 import aimed_checks
 import bulk_checks
 import feature_checks
 import linearize
+import upkeep_checks
 from finding import Finding
 from history import UNORDERED, refused
 from recorder import succeeded, undecided
@@ -79,13 +79,8 @@ def survives(history, finding):
         finding.expect("windows with writes acknowledged", served, "a majority was up but took no write", window)
 
 
-@functools.lru_cache(maxsize=1)
-def _unplaced(history):
-    return {id(request): reason for request, reason in linearize.violations(history)}
-
-
 def _expect_placed(history, finding, kind, request):
-    reason = _unplaced(history).get(id(request))
+    reason = linearize.unplaced(history).get(id(request))
     finding.expect(kind, reason is None, reason, request)
 
 
@@ -210,6 +205,7 @@ def recovers(history, finding):
 CHECKS = [
     durable, unaltered, survives, linearizable, conditions, one_order, refusals, at_most_once, no_false_404,
     needs_majority, disk, recovers, *feature_checks.CHECKS, *bulk_checks.CHECKS, *aimed_checks.CHECKS,
+    *upkeep_checks.CHECKS,
 ]  # fmt: skip
 NEED_NO_LOG = (survives, needs_majority, recovers)
 

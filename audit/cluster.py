@@ -41,9 +41,9 @@ class Cluster:
         self.sets, self.size, self.next_port, self.tuning = sets, size, port, tuning
         self.children, self.pids, self.processes, self.nodes, self.newest = [], {}, {}, {}, -1
 
-    def start(self):
+    def start(self, *options):
         """By `cluster init`, as on real machines: only then can one be replaced, and its exit status be seen."""
-        self._lay_out("init", self.sets, "--nodes", self.size)
+        self._lay_out("init", self.sets, "--nodes", self.size, *options)
         cluster = json.loads((self.directory / "cluster.json").read_text())
         self.target = Target([], cluster["access_key"], cluster["secret_key"], [])
         self._bear(self._read_nodes())
@@ -213,6 +213,29 @@ class Cluster:
                 with contextlib.suppress(FileNotFoundError):
                     path.chmod(mode)
 
+    def hints(self, server):
+        """What each file of hints holds just now."""
+        contents = {}
+        for path in sorted(Path(self.nodes[server]["data_dir"], "shares").rglob("*.hints")):
+            with contextlib.suppress(FileNotFoundError):
+                contents[path] = path.read_bytes()
+        return contents
+
+    def spoil_hints(self, server, random, older):
+        """Removes each file of hints, flips a bit in it, cuts it short, or puts an older one back. Returns how many."""
+        hints = {path: content for path, content in self.hints(server).items() if content}
+        for path, content in hints.items():
+            harm = random.choice(["remove", "flip", "cut", "outdate"])
+            if harm == "flip":
+                _flip(path, random.randrange(len(content)), random.randrange(8))
+            elif harm == "cut":
+                os.truncate(path, random.randrange(len(content)))
+            elif harm == "outdate" and older.get(path, content) != content:
+                path.write_bytes(older[path])
+            else:
+                path.unlink()
+        return len(hints)
+
     def blames_its_shares(self, server):
         """Whether its last words are those that the runbook gives for a stop over unreadable files."""
         last_lines = (self.logs / f"node-{server}.log").read_text(errors="replace").splitlines()[-3:]
@@ -226,6 +249,14 @@ class Cluster:
         files = sorted(filter(Path.is_file, Path(self.nodes[server]["data_dir"], "raft").iterdir()), reverse=True)
         path, used = next((path, used) for path in files if (used := len(path.read_bytes().rstrip(b"\0"))))
         _flip(path, used - 1, 0)
+
+    def rot_archives(self, servers):
+        """Flips a bit in every 4 KiB, apart from each file's first."""
+        for server in servers:
+            for path in Path(self.nodes[server]["data_dir"]).glob("archive/*"):
+                with contextlib.suppress(FileNotFoundError, IndexError):
+                    for offset in range(4096, path.stat().st_size, 4096):
+                        _flip(path, offset, 0)
 
     def corrupt(self, server, random, flips):
         """Flips bits in files chosen blindly, half by size and half evenly. Returns where."""

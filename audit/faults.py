@@ -15,16 +15,18 @@ import readback
 from aimed import Aimed
 from operations import Operations
 from recorder import note
+from upkeep import Upkeep
 
 RECOVERY_S = 60
 OPENING = [
     "lend_then_lose_the_holders", "restore_an_old_disk", "rot_the_end_of_a_log", "start_without_indexes",
-    "forbid_all_shares", "find_a_lost_disk",
+    "forbid_all_shares", "find_a_lost_disk", "outlast_the_log_in_memory", "rot_the_archives", "interrupt_snapshots",
+    "spoil_all_hints",
 ]  # fmt: skip
 """Dealt before the deck: each needs all F failures, and rot would use some up."""
 
 
-class Faults(Operations, Aimed):
+class Faults(Operations, Aimed, Upkeep):
     def __init__(self, cluster, directory, seed):
         self.cluster, self.target, self.directory = cluster, cluster.target, directory
         self.random = random.Random(seed)

@@ -73,6 +73,10 @@ def expiry(history, finding):
     """A value cannot have been old before the request that wrote it was, nor expire after its end was seen."""
     finding.needs("expiries", "values overwritten instead")
     seen_by = _first_seen(history)
+    led = [note for note in history.notes if note["note"] == "upkeep" and note["term"]]
+    elections = [(old["position"], new["position"]) for old, new in zip(led, led[1:]) if old["term"] < new["term"]]
+    if led:
+        finding.needs("expiries by a later leader")
     for position, entry in history.log.items():
         key = entry.get("key") or ""
         before = history.version(key, position - 1)
@@ -80,6 +84,8 @@ def expiry(history, finding):
             age_ns = seen_by(position) - history.authors[before]["begin"] if before in history.authors else -math.inf
             old = age_ns >= history.expiry["seconds"] * SECOND - CLOCK_SKEW_NS
             finding.expect("expiries", old, f"the value at {before} was at most {age_ns / SECOND:.2f} s old", entry)
+            inherited = before and any(before <= old and new < position for old, new in elections)
+            finding.evidence["expiries by a later leader"] += bool(inherited)
         elif entry["op"] == "delete":
             finding.expect("other deletes", position in history.authors, "nobody asked, and no rule covers it", entry)
         elif history.expires(key):
@@ -143,6 +149,9 @@ def sets(history, finding):
         finding.expect("new sets that took values", note["held_bytes"] > 0, "it took none", note)
         finding.expect("sets removed", note["phase"] == "removed", "the drain did not end in time", note)
         finding.evidence["MB to move"] += note["held_bytes"] // 10**6
+    for note in (note for note in history.notes if note["note"] == "dedicated"):
+        empty = (note["phase"], note["live_bytes"]) == ("voting", 0)
+        finding.expect("first sets without values", empty, "the dedicated voters hold values", note)
 
 
 def _expect_clean_exits(history, finding, kind):

@@ -6,6 +6,7 @@ already ended. Earliest is always best for those that follow, so if this fails, 
 """
 
 import bisect
+import functools
 import heapq
 import itertools
 import math
@@ -128,3 +129,9 @@ def _listing_demands(history, request):
         return version and (history.digests.get(version), history.log[version].get("size"))
 
     return [(key, lambda version, key=key: shown(version) == listed.get(key)) for key in keys]
+
+
+@functools.lru_cache(maxsize=1)
+def unplaced(history):
+    """The reasons of `violations`, by the id of each request. Several checks ask."""
+    return {id(request): reason for request, reason in violations(history)}

@@ -40,11 +40,16 @@ class Target(NamedTuple):
 
     def metric(self, endpoint, name):
         """Its series by their labels; none if the server does not answer."""
+        series = self.figures(endpoint).items()
+        return {full.removeprefix(name): number for full, number in series if full.partition("{")[0] == name}
+
+    def figures(self, endpoint):
+        """Every series of the server's metrics, by its name and labels."""
         client = Client(self.access_key, self.secret_key, timeout_s=3)
         answer = client.request(endpoint, "GET", "/shardwright/metrics")
         client.close()
-        series = re.findall(rf"^shardwright_{name}(\S*) (\S+)$", answer.body.decode(), re.MULTILINE)
-        return {labels: float(number) for labels, number in series}
+        series = re.findall(r"^shardwright_(\S+) (\S+)$", answer.body.decode(), re.MULTILINE)
+        return {name: float(number) for name, number in series}
 
 
 def read_meta(directory):

@@ -16,6 +16,7 @@ class AimedStory(Story):
         self.write("forwarded", "put", key="burst/1", phase="forwarding")
         self.write("unanswered", "put", key="burst/2", phase="forwarding", status=None)
         self.note("forbidden", failed_reads=1, stopped=0)
+        self.note("spoiled", files=1)
         for fault in ("kill", "pause"):
             self.note("forwarded", fault=fault, forwarded=1, repacked=1)
         self.note("monitoring", allowed=True, status=200)
@@ -31,6 +32,7 @@ DOCTORINGS = {
     "forgotten_write_lost": ("at_the_bound", lambda s: s.replace_entry("old-disk")),
     "write_at_a_rotten_end_lost": ("at_the_bound", lambda s: s.replace_entry("rotten-log")),
     "endless_outage": ("at_the_bound", lambda s: (s.note("no-index-begin"), s.note("no-index-end"))),
+    "endless_outage_after_bad_hints": ("at_the_bound", lambda s: (s.note("bad-hints-begin"), s.note("bad-hints-end"))),
     "diverged": ("at_the_bound", lambda s: s.note("aftermath", unrepaired=[], diverged=True)),
     "never_repaired": ("at_the_bound", lambda s: s.note("aftermath", unrepaired=[3], diverged=False)),
     "forwarded_write_lost": ("forwarding", lambda s: s.replace_entry("forwarded")),

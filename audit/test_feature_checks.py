@@ -142,6 +142,7 @@ DOCTORINGS = {
     "old_machine_lives_on": ("replacement", lambda s: s.noted("replaced").update(status=None)),
     "new_set_unusable": ("sets", lambda s: s["added"].update(status=503)),
     "new_set_unused": ("sets", lambda s: s.noted("drain").update(held_bytes=0)),
+    "dedicated_voters_hold_values": ("sets", lambda s: s.note("dedicated", phase="voting", live_bytes=1)),
     "drain_stuck": ("sets", lambda s: s.noted("drain").update(phase="draining")),
     "drained_server_lives_on": ("sets", lambda s: s.noted("drained").update(status=None)),
 }
@@ -151,6 +152,8 @@ class FeatureChecks(unittest.TestCase):
     def test_a_good_record_passes(self):
         verdicts = LongerStory().verdicts()
         for promise in ("disk", "slow_downloads", "slow_uploads", "lending", "at_the_bound", "forwarding", "monitoring"):
+            del verdicts[promise]
+        for promise in ("merging", "snapshots", "archive", "lagging"):
             del verdicts[promise]
         self.assertEqual(verdicts, dict.fromkeys(verdicts, PASSED))
 
