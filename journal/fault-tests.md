@@ -538,3 +538,4 @@ Every change to an existing test since `67f1b9e` was read, and a fault was plant
 | The five-minute absence has three servers, not five | Accepted. It passes with five too, and with three the late voter is needed for a majority. |
 | The tests of a search that finds too many, of pages that must continue, and of a dropped replacement are gone | Obsolete with their code. Their successors cover a search in pages, a list in pages, and copies that are refused or discarded. |
 | Draining the first set is no longer refused | Obsolete by design. The refusal to drain the last active set is tested instead. |
+| The full cluster's volumes have shares of 3 MiB, not 7 | Justified, but narrower. The quota leaves 4 MiB free, so the old form passed only while a share could overrun it. That form now fails, which is a [limit of compaction](compaction.md#limits). The new form passed 2 runs of 2, and failed 4 of 4 when a round was not sized by the room left. It does not guard two other parts of that fix: it passed 4 of 4 when an unaffordable pack was moved in parts, and 2 of 2 when every server compacted. |
