@@ -81,7 +81,7 @@ async fn a_full_cluster_recovers_though_its_packs_have_values_of_several_lifetim
     recover_by_scattered_deletes(Cluster::tuned(5, &tuning).await, Values::default()).await;
 }
 
-/// Unlike a quota, a file system does not let the last share run over its limit.
+/// Unlike a quota, a file system counts the index and the Raft log too.
 #[tokio::test]
 async fn so_does_one_whose_file_systems_are_full() {
     let (cluster, _shim) = Shim::open(Cluster::formatted(5).await, &EAGER, Some(DISK_BYTES)).await;
