@@ -65,10 +65,28 @@ async fn a_paused_voter_catches_up_from_the_disk_of_a_leader_that_has_restarted(
     conclude(cluster, load, late, 0).await;
 }
 
-/// The late voter's log is held up halfway, so that the test does not depend on its speed.
+/// It has neither restarted since it was up nor missed a share, so only its lag can keep it from being up.
 #[cfg(target_os = "linux")]
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_voter_is_recovering_until_it_has_caught_up_though_the_leader_dies_halfway() {
+    lose_the_leader_halfway(Absence::Paused).await;
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_killed_voter_is_recovering_until_it_has_caught_up_though_the_leader_dies_halfway() {
+    lose_the_leader_halfway(Absence::Killed).await;
+}
+
+#[cfg(target_os = "linux")]
+enum Absence {
+    Paused,
+    Killed,
+}
+
+/// The late voter's log is held up halfway, so that the test does not depend on its speed.
+#[cfg(target_os = "linux")]
+async fn lose_the_leader_halfway(absence: Absence) {
     use crate::faults::stall::{Disks, RAFT_LOG};
 
     let mut cluster = with_short_tail(5).await;
@@ -76,18 +94,22 @@ async fn a_voter_is_recovering_until_it_has_caught_up_though_the_leader_dies_hal
     let late = cluster.leader_and_others(2).await[1];
     cluster.settled().await;
     cluster.kill(&[late]);
-    disks.start(&mut cluster, &[late]);
-    cluster.recovered().await;
-    cluster.pause(&[late]);
+    if let Absence::Paused = absence {
+        disks.start(&mut cluster, &[late]);
+        cluster.recovered().await;
+        cluster.pause(&[late]);
+    }
     let end = lengthen_log(&cluster).await;
-    cluster.resume(&[late]);
+    match absence {
+        Absence::Paused => cluster.resume(&[late]),
+        Absence::Killed => disks.start(&mut cluster, &[late]),
+    }
     let client = cluster.at(late);
     while !client.status().await.is_ok_and(|status| status.position > end / 10) {
         tokio::task::yield_now().await;
     }
     let stall = disks.stall(&[late], RAFT_LOG);
 
-    // It has neither restarted since it was up nor missed a share, so only its lag can keep it from being up.
     let leader = cluster.leader().await;
     let is_counted_out = |status: &shardwright_client::Status| {
         status.nodes[late].state == NodeState::Recovering && status.spare_failures == 1
