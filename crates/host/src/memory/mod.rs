@@ -96,6 +96,10 @@ impl State {
         self.capacity_bytes.saturating_sub(taken_bytes)
     }
 
+    fn is_overfull(&self) -> bool {
+        self.tree.used_bytes() + self.other_bytes > self.capacity_bytes
+    }
+
     /// A file that has been removed keeps its room for as long as it is open. Only a disk with a
     /// limit takes the trouble to count that.
     fn unnamed_bytes(&self) -> u64 {
@@ -153,9 +157,19 @@ impl MemoryDisk {
     }
 
     /// Cuts the power and restarts: whatever is unsynced is kept, lost or torn.
+    ///
+    /// A file system makes the freeing of blocks durable before it uses them again. So removed bytes do
+    /// not come back if their room has been taken, which would leave the disk more than full.
     pub fn crash(&self) {
         let state = &mut *self.0.lock();
+        let is_limited = state.capacity_bytes != UNLIMITED_BYTES && !state.is_overfull();
+        let before = is_limited.then(|| state.tree.clone());
         state.tree.tear(&mut state.rng);
+        if let Some(before) = before.filter(|_| state.is_overfull()) {
+            state.tree = before;
+            state.tree.sync_freed_room();
+            state.tree.tear(&mut state.rng);
+        }
         state.restart();
     }
 

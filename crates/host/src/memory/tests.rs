@@ -93,6 +93,24 @@ fn it_fills_up_fails_a_sync_rots_and_rolls_back() {
 }
 
 #[test]
+fn a_power_cut_brings_removed_bytes_back_only_if_their_room_is_still_free() {
+    let used_after_crash = |seed, other_bytes| {
+        let disk = MemoryDisk::new(seed);
+        disk.set_capacity(Some(200));
+        write(&disk, "removed", &[1; 100]);
+        let shortened = write(&disk, "shortened", &[1; 100]);
+        disk.sync_dir("").unwrap();
+        disk.remove("removed").unwrap();
+        shortened.truncate(10).unwrap();
+        disk.set_other_bytes(other_bytes);
+        disk.crash();
+        disk.used_bytes()
+    };
+    assert!((0..50).any(|seed| used_after_crash(seed, 0) == 200));
+    assert!((0..50).all(|seed| used_after_crash(seed, 190) == 10));
+}
+
+#[test]
 fn a_dead_process_cannot_touch_its_successors_files() {
     let disk = MemoryDisk::new(0);
     let dead = disk.for_process();

@@ -275,6 +275,14 @@ impl Tree {
         true
     }
 
+    /// Syncs the directories that have lost a file, and the files that have become shorter.
+    pub fn sync_freed_room(&mut self) {
+        let directories = self.directories.values_mut();
+        directories.filter(|it| !it.unlinked.is_empty()).for_each(Directory::sync);
+        let contents = self.contents.values_mut();
+        contents.filter(|it| it.bytes.len() < it.synced_len).for_each(Content::sync);
+    }
+
     /// Leaves what a power cut might.
     pub fn tear(&mut self, rng: &mut impl Rng) {
         self.directories.values_mut().for_each(|directory| directory.settle(|| rng.random()));
