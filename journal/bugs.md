@@ -407,6 +407,12 @@ Tests: `the_log_that_follows_a_slow_snapshot_is_still_there`, `a_voter_that_lags
 Tests: `a_follower_that_can_write_nothing_serves_reads_however_short_its_tail`, `a_follower_keeps_the_last_of_its_ballast_for_an_election`,
 `with_no_room_for_an_archive_a_longer_tail_saves_a_stuck_voter_from_a_snapshot`, and the simulator's `--fill`.
 
+**A voter gave up its index for a snapshot that had come to fit** ([more](full-voters.md#an-index-that-was-given-up-for-nothing)). It decided by a size that was two seconds old.
+Test: `a_voter_keeps_its_index_if_deletes_make_the_snapshot_fit_at_the_last_moment`.
+
+**A power cut could leave a simulated disk holding more than its capacity** ([more](full-voters.md#disks-that-were-more-than-full)), so that no ballast could pay for an election.
+Test: `a_power_cut_brings_removed_bytes_back_only_if_their_room_is_still_free`.
+
 **The simulator blamed a server for stopping after its Raft log had been hidden.** It had just rejoined, and the simulator took its new incarnation for a
 recovery from the later fault. The simulator now reads the incarnation from the disk.
 

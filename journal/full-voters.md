@@ -83,13 +83,32 @@ Our first version also left a follower with a stuck log believing in its dead le
 Snapshots by files added one more failure, in 10 of 300 seeds. The receipts at the ends of the copied tables made the copy 4% larger than its source, since the simulator's
 tables are tiny, and so left no room for repair. They are now cut off. With all but the change to probing, 1,500 seeds passed, before the index and the share store were reworked.
 
+## An index that was given up for nothing
+
+In `--fill` seed 512, at `bc16393`, a voter gave up its index with 316,792 bytes free, when the others' indexes had under 8,000. It had asked a source for the
+size of a snapshot, rested for two seconds, and only then decided. In those two seconds the clients had deleted nearly every key. A size from the start of a pass that later
+ran out of room was older still. And its ten seconds of patience counted from its first shortage, even if it had copied tables since.
+
+It now decides straight after a source has listed its tables, and the ten seconds begin again whenever it stores one. No acknowledged write was at stake, since the others
+commit the rejoin record first. The cost was a needless spell as one of the F failures.
+
+## Disks that were more than full
+
+In seed 0, two of three voters released all their ballast after a power cut, and still had no room for a vote. The simulated disk was at fault. Removed segments of shares had
+come back, although other programs had taken their room: a disk of 577,818 bytes held 591,237. No file system can do that, and one with a journal commits a removal before it
+uses the blocks again. So the simulated disk now does the same, but only where a power cut would otherwise leave it more than full. We rejected a sync after every removal,
+which would cost real servers time to guard against something that cannot happen to them.
+
 ## Open failures
 
-In two later, partial sweeps, `--fill` seeds 147 and 0 each failed with `no progress`. After the power cut, two of three voters released all that was left of their ballast, and still had no room
-for a vote or for the leader's first entry. We suspect other files whose removal was not synced: a power cut brings them back, which leaves the simulated disk more than full.
+After these two changes no `--fill` seed failed, of 1,920. Nor did 4,000 shortened runs, with 2 s of faults and one part of the ending forced: 3,000 with other programs' files,
+and 1,000 with a disk that fills during a snapshot, half of those with the smallest tables.
 
-A voter that can write nothing is still left behind once the others have logged three tails beyond its checkpoint, if it then restarts. In seed 206 of an earlier build a voter
-gave up its index although the check found room for a snapshot; that was seen once more, and is not explained.
+Two kinds of failure from an earlier sweep did not recur, and so are neither explained nor known to be fixed: a wiped voter that never recovered (four seeds), and a full follower
+that fell behind (one). Those seeds also pass at `bc16393`. For the first we suspect that the check for room leaves out each table's header and receipt, 96 bytes. A copy that fits
+only without them would fail near its end, again and again. That matters only if tables are as tiny as the simulator's.
+
+A voter that can write nothing is still left behind once the others have logged three tails beyond its checkpoint, if it then restarts.
 
 While the voters are full a record can take over 10 s to commit. A voter that gives up its index may then take it back after 5 s, be superseded, and ask
 again, several times over. That costs time and incarnations, and nothing else.

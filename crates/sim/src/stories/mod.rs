@@ -6,6 +6,7 @@ mod catching_up;
 mod downloads;
 mod expiry;
 mod found_disks;
+mod full_voters;
 mod homes;
 mod index;
 mod keys;

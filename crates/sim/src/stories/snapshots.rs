@@ -40,7 +40,7 @@ struct Halfway {
     index_bytes: u64,
 }
 
-fn put(cluster: &Cluster, key: String) -> Request {
+pub(super) fn put(cluster: &Cluster, key: String) -> Request {
     let value = cluster.world.roll(|dice| Value { seed: dice.bits(), size: 0 });
     let key = Key { bucket: STEADY_BUCKET.into(), key };
     Request::Write(Command::Put {

@@ -45,7 +45,7 @@ const CHECKPOINT_WAIT: Duration = Duration::from_secs(6);
 const UNSOUND_PASSES: u32 = 3;
 /// How long a server that has no room for a snapshot waits before it tries again.
 const ROOM_WAIT: Duration = Duration::from_secs(2);
-/// How long it waits before it gives up its own index for the snapshot's sake.
+/// It gives up its own index for the snapshot's sake only after it has stored no table for this long.
 const ROOM_PATIENCE: Duration = Duration::from_secs(10);
 
 /// A snapshot that has arrived, and the message with which to show it to Raft.
@@ -132,7 +132,7 @@ async fn fetch(voter: &Arc<Voter>) -> Result<Option<Fetched>, Stop> {
     let (host, settings) = (&voter.context.host, &voter.context.settings);
     let mut staged = stage(voter).await;
     let mut source = staged.held().map(|(server, _)| Source::new(server, 0, host.now()));
-    let (mut failures, mut room_wait, mut cramped_since) = (BTreeMap::new(), None, None);
+    let (mut failures, mut room_wait) = (BTreeMap::new(), None);
     while let Some(offer) = voter.unmet_offer() {
         let from = source.get_or_insert_with(|| {
             Source::new(choose_source(voter, offer.index, &failures), offer.index, host.now())
@@ -171,20 +171,20 @@ async fn fetch(voter: &Arc<Voter>) -> Result<Option<Fetched>, Stop> {
                 Duration::ZERO
             }
             Err(Failure::Disk | Failure::Needless) => Duration::MAX,
-            Err(Failure::NoRoom { needed_bytes }) => {
-                room_wait.get_or_insert_with(|| {
+            Err(Failure::NoRoom { needed_bytes, is_fresh }) => {
+                let (_, since) = room_wait.get_or_insert_with(|| {
                     tracing::warn!(needed_bytes, "there is no room for a snapshot");
-                    voter.context.room_waits.begin(RoomFor::Snapshot)
+                    (voter.context.room_waits.begin(RoomFor::Snapshot), host.now())
                 });
                 voter.copying.set(None);
                 drop(staged);
                 discard_copies(voter).await;
-                host.sleep(ROOM_WAIT).await;
-                let since = *cramped_since.get_or_insert(began);
-                if host.since(since) >= ROOM_PATIENCE && is_still_offered(voter) {
+                // Deletes can shrink an index quickly, so only its present size may condemn the old one.
+                if is_fresh && host.since(*since) >= ROOM_PATIENCE && is_still_offered(voter) {
                     let cramped = voter.clone();
                     host.blocking(move || make_room(&cramped, needed_bytes)).await?;
                 }
+                host.sleep(ROOM_WAIT).await;
                 (staged, source) = (stage(voter).await, None);
                 continue;
             }
