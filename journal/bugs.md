@@ -410,6 +410,9 @@ Tests: `a_follower_that_can_write_nothing_serves_reads_however_short_its_tail`, 
 **A voter gave up its index for a snapshot that had come to fit** ([more](full-voters.md#an-index-that-was-given-up-for-nothing)). It decided by a size that was two seconds old.
 Test: `a_voter_keeps_its_index_if_deletes_make_the_snapshot_fit_at_the_last_moment`.
 
+**A voter with a whole snapshot copied half of it again,** because its source had compacted meanwhile. A further pass is now left out if it would fetch more than half as much
+as the last, and the log still reaches the checkpoint in hand. The effect at full size has not been measured. Test: `a_receiver_whose_disk_fills_waits_and_says_why`.
+
 **A power cut could leave a simulated disk holding more than its capacity** ([more](full-voters.md#disks-that-were-more-than-full)), so that no ballast could pay for an election.
 Test: `a_power_cut_brings_removed_bytes_back_only_if_their_room_is_still_free`.
 

@@ -101,7 +101,7 @@ which would cost real servers time to guard against something that cannot happen
 
 ## Open failures
 
-After these two changes no `--fill` seed failed, of 1,920. Nor did 4,000 shortened runs, with 2 s of faults and one part of the ending forced: 3,000 with other programs' files,
+With these two changes no `--fill` seed failed, of 1,920. Nor did 4,000 shortened runs, with 2 s of faults and one part of the ending forced: 3,000 with other programs' files,
 and 1,000 with a disk that fills during a snapshot, half of those with the smallest tables.
 
 Two kinds of failure from an earlier sweep did not recur, and so are neither explained nor known to be fixed: a wiped voter that never recovered (four seeds), and a full follower

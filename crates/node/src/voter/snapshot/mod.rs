@@ -30,7 +30,7 @@ use shardwright_host::Moment;
 use shardwright_store::Base;
 use tokio::sync::oneshot;
 
-use self::pass::{Failure, Pass};
+use self::pass::{Failure, Pass, Whole};
 use super::event::Event;
 use super::{Voter, wire};
 use crate::context::Stop;
@@ -132,13 +132,14 @@ async fn fetch(voter: &Arc<Voter>) -> Result<Option<Fetched>, Stop> {
     let (host, settings) = (&voter.context.host, &voter.context.settings);
     let mut staged = stage(voter).await;
     let mut source = staged.held().map(|(server, _)| Source::new(server, 0, host.now()));
-    let (mut failures, mut room_wait) = (BTreeMap::new(), None);
+    let (mut failures, mut room_wait, mut whole) = (BTreeMap::new(), None, None);
     while let Some(offer) = voter.unmet_offer() {
         let from = source.get_or_insert_with(|| {
             Source::new(choose_source(voter, offer.index, &failures), offer.index, host.now())
         });
         let (mut pass, began) = (Pass::new(voter, &staged, from.server), host.now());
-        let outcome = pass.run(from.least, || room_wait = None).await;
+        let earlier = whole.take();
+        let outcome = pass.run(from.least, earlier.as_ref(), || room_wait = None).await;
         let bytes = pass.stored_bytes;
         if bytes > 0 {
             from.useful_at = host.now();
@@ -149,13 +150,19 @@ async fn fetch(voter: &Arc<Voter>) -> Result<Option<Fetched>, Stop> {
                 tracing::debug!(source = %from.server, bytes, ?took, "copied a checkpoint");
                 let short_pass = Duration::from_millis(settings.snapshot_pass_ms);
                 if snapshot::is_worth_another_pass(bytes, before, took, short_pass) {
+                    whole = Some(Whole { head, tables: pass.tables, fetched_bytes: bytes });
                     continue;
                 }
-                if let Some(message) = voter.unmet_offer().and_then(|offer| accept(offer, &head)) {
-                    let (source, history) = (from.server, head.lineage);
-                    return Ok(Some(Fetched { message, source, history, staged }));
+                match answer_offer(voter, from.server, head, &staged) {
+                    None => CHECKPOINT_WAIT,
+                    fetched => return Ok(fetched),
                 }
-                CHECKPOINT_WAIT
+            }
+            Err(Failure::Costly) => {
+                match earlier.and_then(|it| answer_offer(voter, from.server, it.head, &staged)) {
+                    None => continue,
+                    fetched => return Ok(fetched),
+                }
             }
             Err(Failure::Behind) if failures.is_empty() => CHECKPOINT_WAIT,
             // A later source is this old only when all the better ones have failed once. There may be
@@ -208,6 +215,17 @@ async fn fetch(voter: &Arc<Voter>) -> Result<Option<Fetched>, Stop> {
 /// Whether the snapshot is needed on the word of the present leader. A later one may have more log.
 fn is_still_offered(voter: &Voter) -> bool {
     voter.unmet_offer().is_some_and(|offer| offer.term >= voter.term())
+}
+
+/// The checkpoint that has been copied, if it meets the latest offer.
+fn answer_offer(
+    voter: &Voter,
+    source: ServerId,
+    head: Head,
+    staged: &Arc<dyn Staged>,
+) -> Option<Fetched> {
+    let message = accept(voter.unmet_offer()?, &head)?;
+    Some(Fetched { message, source, history: head.lineage, staged: staged.clone() })
 }
 
 /// The message that gives Raft a state as the snapshot of an offer, if the state meets the offer.

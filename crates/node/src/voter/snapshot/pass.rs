@@ -1,5 +1,6 @@
 //! One pass of a copy: list the tables of the source's last checkpoint, and fetch those that are new.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -41,6 +42,15 @@ pub(super) enum Failure {
     Disk,
     /// The log has reached this server after all.
     Needless,
+    /// So much has been compacted since the last pass that its checkpoint is the better choice.
+    Costly,
+}
+
+/// A checkpoint that the last pass has left whole, and what that pass fetched.
+pub(super) struct Whole {
+    pub(super) head: Head,
+    pub(super) tables: BTreeSet<u64>,
+    pub(super) fetched_bytes: u64,
 }
 
 pub(super) struct Pass<'a> {
@@ -52,32 +62,56 @@ pub(super) struct Pass<'a> {
     next_chunk_at: Mutex<Moment>,
     /// The size of the tables that it has finished.
     pub(super) stored_bytes: u64,
+    /// The ids of the checkpoint's tables.
+    pub(super) tables: BTreeSet<u64>,
 }
 
 impl<'a> Pass<'a> {
     pub(super) fn new(voter: &'a Voter, staged: &'a Arc<dyn Staged>, source: ServerId) -> Pass<'a> {
         let id = voter.context.host.random();
-        Pass { voter, staged, source, id, next_chunk_at: Mutex::default(), stored_bytes: 0 }
+        Pass {
+            voter,
+            staged,
+            source,
+            id,
+            next_chunk_at: Mutex::default(),
+            stored_bytes: 0,
+            tables: BTreeSet::new(),
+        }
     }
 
     /// Copies a checkpoint that has applied entry `least`, and returns its head.
     pub(super) async fn run(
         &mut self,
         least: u64,
+        earlier: Option<&Whole>,
         on_table: impl FnMut(),
     ) -> Result<Head, Failure> {
-        let outcome = self.copy(least, on_table).await;
+        let outcome = self.copy(least, earlier, on_table).await;
         // If this is lost, the source releases the checkpoint a little later by itself.
         drop(self.call(SnapshotRequest::Release));
         outcome
     }
 
-    async fn copy(&mut self, least: u64, mut on_table: impl FnMut()) -> Result<Head, Failure> {
+    async fn copy(
+        &mut self,
+        least: u64,
+        earlier: Option<&Whole>,
+        mut on_table: impl FnMut(),
+    ) -> Result<Head, Failure> {
         let (context, source) = (&self.voter.context, self.source);
         let (applied, tables) = self.list().await?;
         if applied < least {
             return Err(Failure::Behind);
         }
+        // This comes before the plan, which removes the earlier checkpoint's outdated tables.
+        if let Some(earlier) = earlier {
+            let new = tables.iter().filter(|table| !earlier.tables.contains(&table.id));
+            if new.map(|table| table.bytes).sum::<u64>() > earlier.fetched_bytes / 2 {
+                return Err(Failure::Costly);
+            }
+        }
+        self.tables = tables.iter().map(|table| table.id).collect();
         let total_bytes: u64 = tables.iter().map(|table| table.bytes).sum();
         let (staged, disk) = (self.staged.clone(), context.disk.clone());
         let plan = move || (staged.plan(source, &tables), tables, disk.space());
