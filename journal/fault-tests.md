@@ -542,3 +542,41 @@ Every change to an existing test since `67f1b9e` was read, and a fault was plant
 | The story of a voter that lags slows its disk, and does not restart it (`b810d4f`) | Stricter, since the old story remains unchanged as `a_voter_that_restarts_is_recovering_until_it_has_caught_up`. With the rule on lag taken out, the new story fails and the old one passes. |
 | The voter whose leader dies halfway is paused, not killed (`b810d4f`) | Stricter about lag: it fails with that rule taken out, which the old form does not. But it **lost a case**, a real process that restarts far behind and then loses its leader. `a_killed_voter_is_recovering_until_it_has_caught_up_though_the_leader_dies_halfway` restores the old form, and fails if the holder's own report of recovery is taken out too. |
 | A power cut no longer leaves a simulated disk [more than full](full-voters.md#disks-that-were-more-than-full) (`7dcaf4c`) | Sound, and as strict. The old disk gave the same room to a restored file and to the data that had replaced it, which no file system can do. The power cut is drawn as before, and drawn again only if the result does not fit. Of 20,000 random histories on a small disk, the 18,083 that fitted ended byte for byte as before, 3,116 of them with more bytes than before the cut; the other 1,917 now fit. The second draw is gentler than it must be, since it syncs whole directories and shortened files, but it only replaces impossible results. `a_power_cut_brings_removed_bytes_back_only_if_their_room_is_still_free` fails without the change, without either half of it, and if removals are made durable although there is room. |
+
+## The audit of merging and catching up
+
+The promises were listed afresh by someone who wrote none of the server. The audit gained [four checks and four aimed faults](../audit/PROMISES.md),
+and now tunes the servers so that packs are merged after 3 s and the Raft log leaves memory after 128 KiB. No older check was loosened.
+
+Each run was made once, on one shared machine at load averages of up to 204, with the data in memory and `--uncached`. None found a violation,
+and no server logged a panic or an error. All dealt the ten opening faults, and the first three dealt the whole deck too. The last followed the
+last fix, and had time for eight faults of the deck, so it did not exercise `stops`, `replacement` or `forwarding`.
+
+| | first | second | third | last |
+|---|---|---|---|---|
+| commit | `4696872` | `4696872` | `892e348` | `9b0147a` |
+| servers, seed | 25, 1502 | 3 × 5 with dedicated voters, 1503 | 3 × 9, 1505 | 25, 1506 |
+| `--mb-per-s` | 5 | 10 | 10 | 5 |
+| checks passed | 31 of 31 | 31 of 31 | 31 of 31 | 28; 3 not exercised |
+| requests | 808,441 | 753,562 | 1,141,006 | 497,310 |
+| writes acknowledged | 260,061 | 261,941 | 400,471 | 141,493 |
+| writes in doubt; of those, took effect | 7,734; 850 | 3,723; 490 | 7,304; 858 | 5,052; 515 |
+| live values read at the end | 33,336 | 31,875 | 47,507 | 21,563 |
+| disk / live | 2.13 | 1.88 | 2.02 | 2.04 |
+| MB merged; of those, with F down | 6,734; 713 | 7,180; 549 | 10,062; 928 | 3,603; 345 |
+| MB of snapshots copied | 444 | 101 | 387 | 197 |
+| voters that finished a copy after a source was killed | 6 | 1 | 2 | 6 |
+| returns from the archive, none with a snapshot | 12 | 2 | 4 | 12 |
+| answers of a voter that was behind, none of them `up` | 47 | 8 | 19 | 52 |
+| expiries of values written under an earlier leader | 1,369 | 838 | 1,387 | 653 |
+| files of hints spoiled | 45 | 33 | 52 | 45 |
+| slowest recovery, s | 30.3 | 12.4 | 23.7 | 17.5 |
+
+- **The new checks can fail.** Each catches doctored records. Five real servers were also run with `log_keep_ms` and `log_grace_ms` of 1 s and
+  merging after an hour (`21a86e2`, seed 1504). As intended, `archive` was violated and `merging` was not exercised.
+- **A trial came first** (`4696872`, 25 servers, seed 1501, 129,511 requests), with no violation. It did not exercise `lagging`, because restarted
+  voters had caught up before they first answered. So `rot_the_archives` was added, and the rate of snapshots was raised from 1 to 2 MiB/s.
+- **Up to 12 pages of the index were searched** in a run, always during or just after the spell in which no share could be read. In the second run
+  four servers stopped in that spell and gave that reason, as the runbook says they do.
+- **Not covered:** partitions, power cuts, I/O errors and full disks. The load was light and the index small, so full volumes and copies
+  of large tables were not put to the test. Nothing outside a server says which values have been merged, so the checks read old values and rely on the metrics.
