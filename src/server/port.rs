@@ -55,6 +55,8 @@ mod tests {
             let listener = port.open().unwrap();
             clients.push(TcpStream::connect(&address).await.unwrap());
             listener.accept().await.unwrap();
+            // Dropping it is not enough: a child that another test is just starting has a copy.
+            rustix::net::shutdown(&listener, rustix::net::Shutdown::Read).unwrap();
         }
     }
 }

@@ -28,7 +28,11 @@ fn run(store: &Store, arguments: &str) -> Report {
 
 #[track_caller]
 fn assert_caught(liar: Manner, arguments: &str, accusation: &str) {
-    let report = run(&Store::start(&[Honest, liar]), arguments);
+    assert_accused(&run(&Store::start(&[Honest, liar]), arguments), accusation);
+}
+
+#[track_caller]
+fn assert_accused(report: &Report, accusation: &str) {
     assert!(!report.is_correct() && !report.missed_limits().is_empty(), "{report}");
     assert!(report.tally.wrong_examples[0].contains(accusation), "{report}");
 }
@@ -69,9 +73,11 @@ fn the_order_workload_checks_its_puts_its_deletes_and_their_positions() {
     let order = "order --keys 20 --rate 200 --warmup 0 --duration 1";
     let report = run(&Store::start(&[Honest]), order);
     assert!(report.is_correct() && report.read_back > 20, "{report}");
-    assert_caught(Forgetful, order, "false 404");
-    assert_caught(Hoarding, order, "stale");
-    assert_caught(Stuck, order, "position 7");
+    // Puts and deletes take turns, as servers do, so a liar beside an honest server might get only one kind.
+    for (liar, accusation) in [(Forgetful, "false 404"), (Hoarding, "stale"), (Stuck, "position 7")]
+    {
+        assert_accused(&run(&Store::start(&[liar]), order), accusation);
+    }
 }
 
 #[test]

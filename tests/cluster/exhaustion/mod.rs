@@ -8,6 +8,7 @@ use std::fs;
 use std::process::Command;
 use std::time::Duration;
 
+use anyhow::Context;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -144,13 +145,19 @@ async fn configuration_that_is_too_large_never_reaches_the_raft_log() {
              <AllowedOrigin>{origin}</AllowedOrigin></CORSRule></CORSConfiguration>"
         )
     };
-    assert_status(&configure("cors", cors("accepted".repeat(5000))).await, 200);
-    assert!(has_logged("accepted"));
+    // A server answers once a majority has the entry, which may be before its own log has it.
+    let accept = async |word: &str| {
+        assert_status(&configure("cors", cors(word.repeat(5000))).await, 200);
+        let is_logged = async || has_logged(word).then_some(()).context("it is not in the log");
+        eventually("the accepted configuration is logged", is_logged).await;
+    };
+    accept("accepted").await;
     // The smaller one would fit if the bucket had no other configuration.
     for repeats in [5000, 400_000] {
         assert_status(&configure("lifecycle", lifecycle("refused".repeat(repeats))).await, 400);
-        assert!(!has_logged("refusedrefused"));
     }
+    accept("followed").await;
+    assert!(!has_logged("refusedrefused"));
 }
 
 #[tokio::test]
