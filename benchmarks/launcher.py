@@ -14,6 +14,7 @@ Leaving the block, also through an exception or SIGTERM, ends every process and 
 """
 
 import argparse
+import collections
 import contextlib
 import json
 import os
@@ -161,6 +162,7 @@ class Cluster:
         threads = max(2, os.cpu_count() // len(self.ids))
         self.environment = {"TOKIO_WORKER_THREADS": str(threads), **os.environ, **(environment or {})}
         self.processes, self.paused, self.loads, self.local = {}, set(), [], threading.local()
+        self.starts = collections.Counter()
 
     def __enter__(self):
         self.options.dir.mkdir(parents=True, exist_ok=True)
@@ -204,14 +206,18 @@ class Cluster:
             assert id not in self.processes, f"server {id} is running"
             with open(self.dir / f"node-{id}.log", "a") as log:
                 command = [self.options.binary, "node", "--config", self.nodes[id]["config"]]
+                self.starts[id] += 1
                 self.processes[id] = subprocess.Popen(command, stdout=log, stderr=log, env=self.environment)
 
     def kill(self, *ids, how=signal.SIGKILL):
-        for id in ids:
-            self.processes[id].send_signal(how)
-        self.resume(*self.paused.intersection(ids))
-        for id in ids:
-            self.processes.pop(id).wait()
+        # They leave the table first, so that no other thread takes their end for a crash.
+        doomed = [self.processes.pop(id) for id in ids]
+        self.paused.difference_update(ids)
+        for process in doomed:
+            process.send_signal(how)
+            process.send_signal(signal.SIGCONT)
+        for process in doomed:
+            process.wait()
 
     def stop(self, *ids):
         """Ends servers in good order."""
@@ -242,14 +248,14 @@ class Cluster:
     def running(self):
         """The servers that can answer. One that has ended by itself is an error."""
         for id, process in list(self.processes.items()):
-            if process.poll() is not None:
+            if process.poll() is not None and self.processes.get(id) is process:
                 raise RuntimeError(f"server {id} has ended:\n{self.log(id)[-1500:]}")
         return sorted(self.processes.keys() - self.paused)
 
     def request(self, id, method, path, timeout_s=10, **more):
         """One signed attempt, with `query`, `headers` and `body` if given. Its `status` is None if nobody answered."""
         clients = vars(self.local).setdefault("clients", {})
-        key = (id, timeout_s, self.processes[id].pid)
+        key = (id, timeout_s, self.starts[id])
         client = clients.setdefault(key, Client(self.file["access_key"], self.file["secret_key"], timeout_s))
         return client.request(self.nodes[id]["endpoint"], method, path, **more)
 
