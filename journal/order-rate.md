@@ -58,6 +58,8 @@ for each mutation. Its nine subscribers took 0.7 in all, and its network tunnel 
 the same voter's work took 0.73 cores on the fastest and 1.52 on the slowest, which also lost a fifth of its time to its host. The servers on that machine fell
 seconds behind, and the clients, which choose among all servers, then spent their time waiting for them. That is why the closed loop has a short median and a long tail.
 
+Subscribers now [leave a relay that applies slowly](ten-sets.md). These runs were made before that.
+
 We had expected the leader to be the limit. Its process took 1.04 cores, no more than a follower's, since a follower is also a relay. Fewer and fuller rounds changed nothing.
 One set took 148,577 a second [in an earlier version](../docs/scaling.md#the-order-alone), with many writes to a record and a tenth as many gateways.
 

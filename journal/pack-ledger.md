@@ -42,6 +42,7 @@ machine was shared with builds and tests, at a load of 60 to 170, so the times a
 | 1,000,000 | 283 / 390 | 0.6 / 3.2 | 25,092 | 21 | 0 of 463 | 65 |
 | 2,000,000 | 421 / 566 | 0.7 / 5.0 | 33,698 | 22 | 0 of 683 | 33 |
 | 20,000,000 | 2,906 / 3,267 | 4.6 / 39.5 | 21,863, first 240 s | 20 | 0 of 3,146 | 195 |
+| 20,000,000, on 20 cores at a load of 130 to 190 | 2,910 / 3,420 | 5.0 / 53.5 | 11,944, to the end | 19 | 0 of 16,842 | 707 |
 | 6,000,000, on subscribers | 907 / 934 | 3.2 / 17.6 | 33,071, first 5 s | 22 | 0 of 354 | 62 |
 | 20,000,000, on subscribers | 2,818 / 2,898 | 4.4 / 39.1 | 46,989, first 30 s | 23 | 0 of 1,095 | 30 |
 | 2,000,000, all pruned at the first start | 514 / 530 | 0.7 / 4.0 | 31,599, first 5 s | 20 | 0 of 135 | 25 |
@@ -52,7 +53,7 @@ machine was shared with builds and tests, at a load of 60 to 170, so the times a
 
 - Memory and the time to be `up` still grow with the packs, as the design allows for volumes. A server should reach 4 GiB at about 2.7 × 10^7 (a projection).
 - The servers that helped with the largest repair grew by 360 MiB in its first 240 s. We took that for a leak, but most of it is transparent huge
-  pages: over a whole repair of 3 million packs the peak rose by 258 MiB, and by 47 with `MIMALLOC_ALLOW_THP=0`. We have not seen where it ends with 20 million.
+  pages: over a whole repair of 3 million packs the peak rose by 258 MiB, and by 47 with `MIMALLOC_ALLOW_THP=0`. Over a whole repair of 20 million it rose by 510 MiB.
 - A pack that is held above level 0 takes 40 bytes more for each layer, and a sparse one 16.
 - A round of repair takes at most 32,768 packs, twice a second. With volumes the disks and links are the limit long before that.
 - The shares here are 16 bytes in 1 MiB segments, so these runs say nothing of the cost of a byte, or of a start with a million segments.
