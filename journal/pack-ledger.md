@@ -42,7 +42,7 @@ machine was shared with builds and tests, at a load of 60 to 170, so the times a
 | 1,000,000 | 283 / 390 | 0.6 / 3.2 | 25,092 | 21 | 0 of 463 | 65 |
 | 2,000,000 | 421 / 566 | 0.7 / 5.0 | 33,698 | 22 | 0 of 683 | 33 |
 | 20,000,000 | 2,906 / 3,267 | 4.6 / 39.5 | 21,863, first 240 s | 20 | 0 of 3,146 | 195 |
-| 20,000,000, on 20 cores at a load of 130 to 190 | 2,910 / 3,420 | 5.0 / 53.5 | 11,944, to the end | 19 | 0 of 16,842 | 707 |
+| 20,000,000, on 20 cores at a load of 60 to 190 | 2,910 / 3,420 | 5.0 / 53.5 | 11,944, to the end | 19 | 0 of 16,842 | 707 |
 | 6,000,000, on subscribers | 907 / 934 | 3.2 / 17.6 | 33,071, first 5 s | 22 | 0 of 354 | 62 |
 | 20,000,000, on subscribers | 2,818 / 2,898 | 4.4 / 39.1 | 46,989, first 30 s | 23 | 0 of 1,095 | 30 |
 | 2,000,000, all pruned at the first start | 514 / 530 | 0.7 / 4.0 | 31,599, first 5 s | 20 | 0 of 135 | 25 |
