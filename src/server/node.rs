@@ -80,8 +80,8 @@ pub fn run(args: Args) -> Result<()> {
             }
             bail!(stop)
         }
-        Some(Stop::Restart(why)) => {
-            warn!("restarting: {why}");
+        Some(stop @ (Stop::Restart(_) | Stop::Superseded)) => {
+            warn!("{stop}");
             let mut again = Command::new(program);
             again.args(env::args_os().skip(1)).env(FORMER_TENURE, tenure.to_string());
             Err(again.exec()).context("cannot restart")

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 pub type Level = u8;
 
 /// The size of a set: N = 2F+1 servers, of which any F may fail.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(try_from = "Unchecked")]
 pub struct Shape {
     servers: u8,

@@ -52,18 +52,24 @@ pub enum Flaw {
     KeepOutdatedPages,
     /// A session that a server has not heard of yet, such as a new guest's, is taken to be closed.
     DropUnheardOf,
-    /// A subscriber is believed when it starts from an old copy of its disk.
-    TrustOldShares,
     /// A guest session is closed only by its own gateway, and so never if that crashes.
     KeepIdleGuests,
     /// A share that cannot be read is taken to be lost, and its blocks are freed.
     FreeUnreadable,
     /// A restart believes the cached bytes of a file of shares, though their sync may have failed.
     TrustCache,
-    /// A restarted server takes part in Raft at once, and its votes count like any other.
-    SkipStartupCheck,
-    /// A restarted voter's vote counts like any other, once its peers have found nothing against it.
-    TrustRestartedVoters,
+    /// A restarted voter takes part in Raft at once.
+    SkipRecovery,
+    /// A restarted voter relies on its own inquiry, and so on those that it can hear itself.
+    InquireAlone,
+    /// A restarted voter takes part in Raft without the tail of the fuller log that it was told of.
+    IgnoreFullerLog,
+    /// A voter answers an inquiry without leaving its term.
+    InquireWithoutFence,
+    /// A candidate wins with a majority of votes, without asking whether they are remembered.
+    CountForgottenVote,
+    /// A server asks to rejoin the first time that it cannot use its directory.
+    RejoinInHaste,
     /// A server removes its identity as soon as it finds a file missing or damaged.
     DiscardIdentity,
     /// A request to rejoin outlives its asker, and then shuts out the disk that has been found.
@@ -124,7 +130,7 @@ pub(crate) fn spoil_table(entries: &mut Vec<Entry>) {
 
 impl Flaw {
     /// Every flaw.
-    pub const ALL: [Flaw; 27] = [
+    pub const ALL: [Flaw; 30] = [
         Flaw::CommitOnMajority,
         Flaw::AnnounceBeforeSync,
         Flaw::CountLostDisk,
@@ -143,12 +149,15 @@ impl Flaw {
         Flaw::FollowPartOfTable,
         Flaw::KeepOutdatedPages,
         Flaw::DropUnheardOf,
-        Flaw::TrustOldShares,
         Flaw::KeepIdleGuests,
         Flaw::FreeUnreadable,
         Flaw::TrustCache,
-        Flaw::SkipStartupCheck,
-        Flaw::TrustRestartedVoters,
+        Flaw::SkipRecovery,
+        Flaw::InquireAlone,
+        Flaw::IgnoreFullerLog,
+        Flaw::InquireWithoutFence,
+        Flaw::CountForgottenVote,
+        Flaw::RejoinInHaste,
         Flaw::DiscardIdentity,
         Flaw::DeposeFoundDisk,
         Flaw::IgnoreDivergence,

@@ -199,7 +199,7 @@ pub struct Slice {
 }
 
 /// A request to take a server's seat.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Rejoin {
     /// The seat.
     pub server: ServerId,

@@ -1,7 +1,6 @@
 //! What every part of a server shares, and how any part stops the whole.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 
 use parking_lot::Mutex;
 use shardwright_api::Meter;
@@ -22,10 +21,15 @@ use crate::{IndexDir, Seat, Settings, Surroundings};
 /// Why a server's process must end.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Stop {
-    /// Its Raft log or index is damaged or out of date. Started again, it asks to rejoin as a new
-    /// incarnation, and carries on as before if its files turn out to be sound.
-    #[error("{0}; this server will restart, and ask to rejoin as a new incarnation")]
+    /// Its Raft log or index is missing or damaged. Started again, it checks its files, and asks to
+    /// rejoin as a new incarnation only if they stay that way.
+    #[error("{0}; this server will restart, and check its data directory")]
     Restart(String),
+    /// Its seat has passed to a later incarnation. Started again, it asks to rejoin.
+    #[error(
+        "a later incarnation has taken this server's seat, so it will restart, and ask to rejoin"
+    )]
+    Superseded,
     /// It needs an operator: the disk fails, or the directory is not its own.
     #[error("{0}")]
     Fatal(String),
@@ -92,9 +96,6 @@ pub(crate) struct Context {
     /// On a subscriber, the end of the history that it has followed, in this run or earlier ones.
     pub(crate) followed: Mutex<Lineage>,
     pub(crate) room_waits: RoomWaits,
-    /// This voter has completed a linearizable read since it started. So its log lacks nothing that
-    /// it may have acknowledged before, even if its disk was an old copy.
-    pub(crate) has_caught_up: AtomicBool,
     /// This server has halted for a diverged history, and has done what it can to remember that.
     pub(crate) has_recorded_divergence: Watch<bool>,
     stop: Watch<Option<Stop>>,
@@ -120,7 +121,6 @@ impl Context {
             booting: Booting::new(),
             followed: Mutex::default(),
             room_waits: RoomWaits::default(),
-            has_caught_up: AtomicBool::new(false),
             has_recorded_divergence: Watch::new(false),
             stop: Watch::new(None),
         }
@@ -156,7 +156,11 @@ impl Context {
 
     pub(crate) async fn stopped(self: &Arc<Self>) -> Stop {
         let stop = self.stop.wait(Clone::clone).await;
-        let Stop::Restart(_) = stop else { return stop };
-        boot::on_disk(self, boot::mark_as_doubtful).await.err().unwrap_or(stop)
+        let mark = match stop {
+            Stop::Restart(_) => boot::mark_as_suspect,
+            Stop::Superseded => boot::mark_as_superseded,
+            _ => return stop,
+        };
+        boot::on_disk(self, mark).await.err().unwrap_or(stop)
     }
 }

@@ -71,16 +71,10 @@ pub(crate) async fn publish(context: Arc<Context>) -> Result<(), Stop> {
     }
 }
 
-/// Whether this server has halted, or has lately heard from a voter that has.
-pub(crate) fn is_known(context: &Context) -> bool {
-    context.peers.is_halted() || context.peers.halted_peer().is_some()
-}
-
 /// Says so if a fork is known. An operator may stop the server as soon as it does, so it waits until
-/// the data directory is as the runbook expects: with the note saved, and not marked as outdated.
+/// the data directory is as the runbook expects: with the note saved.
 pub(crate) fn problem(context: &Context) -> Option<String> {
-    let is_saving = context.peers.is_halted() && !context.has_recorded_divergence.get();
-    if is_saving || context.booting.is_outdated() && is_known(context) {
+    if context.peers.is_halted() && !context.has_recorded_divergence.get() {
         return Some("this server is halting, and will say why in a moment".into());
     }
     if let Some(divergence) = context.peers.divergence() {

@@ -10,9 +10,8 @@ use shardwright_core::index::Listed;
 use shardwright_core::packers::Demand;
 use shardwright_core::placement::Fitness;
 use shardwright_core::record::{Cover, Record, Rejoin};
-use shardwright_core::recovery::attendance::Stage;
 use shardwright_core::recovery::lineage::Lineage;
-use shardwright_core::recovery::witness::Stamp;
+use shardwright_core::recovery::{Run, Stage, restart};
 use shardwright_core::rows::{Extent, MAX_PACK_BYTES, Pack};
 use shardwright_core::seal::Sealed;
 use shardwright_core::snapshot::Summary;
@@ -29,26 +28,13 @@ const _: () = assert!(2 * MAX_PACK_BYTES as usize <= MAX_FRAME_BYTES);
 
 /// One frame.
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Envelope {
-    /// A server that is waiting to be admitted has none, and may only ping and ask for that.
-    pub(crate) stamp: Option<Stamp>,
-    pub(crate) body: Body,
-}
-
-#[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Body {
     Ping {
-        /// The receiver's run that the sender has admitted.
-        cleared: Option<u64>,
+        /// The sender's run.
+        run: Run,
         stage: Stage,
-        /// The sender's Raft term, as it is now.
-        term: u64,
         clock: Clock,
         report: Report,
-    },
-    /// This run of the receiver began from less than the sender has witnessed.
-    Behind {
-        run: u64,
     },
     /// The sender has halted, because these two histories have diverged. Only voters are sent them.
     Halted(Vec<Lineage>),
@@ -62,9 +48,9 @@ pub(crate) enum Body {
 pub(crate) struct Clock {
     /// The sender's time.
     pub(crate) sent_us: u64,
-    /// The `sent_us` of the receiver's last ping, plus the time since that ping arrived; or
-    /// nothing, if that was long ago.
-    pub(crate) echo_us: Option<u64>,
+    /// The run and the `sent_us` of the receiver's last ping, the latter plus the time since that ping
+    /// arrived; or nothing, if that was long ago.
+    pub(crate) echo_us: Option<(Run, u64)>,
 }
 
 /// What a server says of itself, several times a second.
@@ -149,6 +135,8 @@ pub(crate) struct Commit {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Notice {
     Raft(RaftMessage),
+    /// Between voters, with as much of the sender's committed history as a Raft message has.
+    Recovery(restart::Message, Lineage),
     /// To the leader. The proposer learns the outcome by applying the log.
     Propose(Record),
     /// From the leader, to those who are waiting for it. Others learn with the next entries.
@@ -217,7 +205,7 @@ impl Request {
         matches!(self, Extent { .. } | Fragment { .. } | Recent { .. } | Share { .. })
     }
 
-    /// Whether a server of another set may ask this. The rest rely on its disk having been witnessed.
+    /// Whether a server of another set may ask this. The rest concern the shares of one set.
     pub(crate) fn is_for_anyone(&self) -> bool {
         use Request::{Disperse, Extent, Fitness, Recent, RecentSums, Rejoin, Relay, Roll};
         matches!(
@@ -295,8 +283,8 @@ pub(crate) enum Reply {
     Roll(Roll),
 }
 
-impl Envelope {
-    /// A frame is the envelope without its bulk fields, their lengths, and then their bytes, which
+impl Body {
+    /// A frame is the body without its bulk fields, their lengths, and then their bytes, which
     /// are thus never copied on the way out or in.
     pub(crate) fn encode(mut self) -> Frame {
         let bulk: Vec<Bytes> = self.bulk().into_iter().map(std::mem::take).collect();
@@ -306,17 +294,17 @@ impl Envelope {
         std::iter::once(head).chain(bulk.into_iter().filter(|bytes| !bytes.is_empty())).collect()
     }
 
-    pub(crate) fn decode(frame: &Bytes) -> Option<Envelope> {
-        let ((mut envelope, lens), mut rest) =
-            postcard::take_from_bytes::<(Envelope, Vec<usize>)>(frame).ok()?;
-        for (field, len) in envelope.bulk().into_iter().zip(lens) {
+    pub(crate) fn decode(frame: &Bytes) -> Option<Body> {
+        let ((mut body, lens), mut rest) =
+            postcard::take_from_bytes::<(Body, Vec<usize>)>(frame).ok()?;
+        for (field, len) in body.bulk().into_iter().zip(lens) {
             *field = frame.slice_ref(rest.split_off(..len)?);
         }
-        rest.is_empty().then_some(envelope)
+        rest.is_empty().then_some(body)
     }
 
     fn bulk(&mut self) -> Vec<&mut Bytes> {
-        match &mut self.body {
+        match self {
             Body::Request(_, Request::Pack(parcel)) => vec![&mut parcel.value],
             Body::Request(_, Request::Disperse { bytes, .. } | Request::Lend { bytes, .. })
             | Body::Reply(_, Reply::Extent { bytes, .. } | Reply::Chunk { bytes, .. })

@@ -158,11 +158,6 @@ pub(crate) fn is_superseded(
     Ok(excerpt.member(me).incarnation > incarnation)
 }
 
-/// Why a server stops once [`is_superseded`] says so.
-pub(crate) fn superseded() -> Stop {
-    Stop::Restart("a later incarnation has taken this server's seat".into())
-}
-
 #[cfg(test)]
 mod tests {
     use shardwright_code::Shape;

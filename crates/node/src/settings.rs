@@ -29,8 +29,9 @@ pub struct Settings {
     /// times as long. Any other server pings a quarter of its set each time, and is taken to be down
     /// after seven times as long. A server says what it holds after twice as long.
     pub ping_ms: u64,
-    /// After a restart, how long a voter must be silent before the others go ahead without it. From
-    /// then on it counts as one of the F failures, should one of their disks be an old copy.
+    /// When too many voters have restarted for there to be a leader, how long the others wait for one
+    /// that is silent. It then counts as one of the F failures, should one of their disks be an old
+    /// copy. A server also waits this long for missing files to come back, before it rejoins.
     pub silence_limit_ms: u64,
     /// How long a server that is told to stop goes on taking requests, while it fails health checks.
     pub stop_notice_ms: u64,

@@ -305,12 +305,10 @@ impl Cluster {
                 (is_cramped, "stop: to make room for a snapshot", 20)
             }
             // Full voters commit slowly, so its requests may commit after it has taken its files back.
-            Stop::Restart(ref why)
-                if why.contains("a later incarnation") && self.server(id).gave_up_index =>
-            {
-                (true, "stop: to rejoin", 20)
+            Stop::Superseded if self.server(id).gave_up_index => (true, "stop: to rejoin", 20),
+            Stop::Restart(_) | Stop::Superseded => {
+                (self.is_harmed(id) || may_rejoin, "stop: to rejoin", 20)
             }
-            Stop::Restart(_) => (self.is_harmed(id) || may_rejoin, "stop: to rejoin", 20),
             Stop::Fatal(_) | Stop::Full => (self.server(id).may_stop, "stop: fatal", 1000),
             Stop::Removed => return self.retire(id),
             Stop::Replaced => panic!("stopped: server {id} gave way, but has the latest tenure"),

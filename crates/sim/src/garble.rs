@@ -16,13 +16,9 @@ use crate::trace::count;
 const EDGES: [u64; 9] = [0, 1, 255, 65_535, 1 << 31, (1 << 32) - 1, 1 << 61, 1 << 63, u64::MAX];
 /// A long frame is mostly payload, and its fields come first.
 const FIELDS_BYTES: usize = 96;
-/// A frame begins with its sender's stamp. Lies in that soon have most servers give up their disks.
-const STAMP_NUMBERS: usize = 5;
 
 pub struct Garbler {
     dice: Dice,
-    /// How many numbers at the start of each frame are left alone.
-    spared: usize,
     /// The chance that the first frame of a kind is garbled.
     rate: f64,
     /// How many frames there have been of each lane and length, which stand in for their kind.
@@ -31,9 +27,8 @@ pub struct Garbler {
 
 impl Garbler {
     pub fn new(mut dice: Dice) -> Garbler {
-        let spared = if dice.chance(0.8) { STAMP_NUMBERS } else { 0 };
         let rate = dice.pick(&[0.01, 0.05, 0.25, 1.0]);
-        Garbler { dice, spared, rate, seen: BTreeMap::new() }
+        Garbler { dice, rate, seen: BTreeMap::new() }
     }
 
     /// Perhaps a garbled copy of a frame. Rare kinds are favoured, or pings would take every turn.
@@ -54,7 +49,7 @@ impl Garbler {
     fn change_a_number(&mut self, frame: &mut Vec<u8>) {
         let reach = self.dice.pick(&[frame.len(), frame.len().min(FIELDS_BYTES)]);
         // A number ends with the first byte that is below 128.
-        let starts = (0..reach).filter(|&at| at == 0 || frame[at - 1] < 128).skip(self.spared);
+        let starts = (0..reach).filter(|&at| at == 0 || frame[at - 1] < 128);
         let Some(start) = self.dice.try_pick(&Vec::from_iter(starts)) else { return };
         let Ok((old, rest)) = postcard::take_from_bytes::<u64>(&frame[start..]) else { return };
         let (end, step) = (frame.len() - rest.len(), self.dice.spread(1..=1000));

@@ -137,11 +137,6 @@ fn dropping_the_pack_of_a_session_not_yet_heard_of_is_caught() {
 }
 
 #[test]
-fn trusting_the_old_disk_of_a_subscriber_is_caught() {
-    is_caught_among(2, Flaw::TrustOldShares, "not durable");
-}
-
-#[test]
 fn leaving_a_guest_session_that_nobody_owns_is_caught() {
     is_caught_among(2, Flaw::KeepIdleGuests, "not settled: a guest");
 }
@@ -158,12 +153,12 @@ fn believing_the_cache_after_a_failed_sync_is_caught() {
 
 #[test]
 fn starting_without_a_check_is_caught() {
-    is_caught_soon(Flaw::SkipStartupCheck, "two orders");
+    is_caught_soon(Flaw::SkipRecovery, "two orders");
 }
 
 #[test]
 fn counting_the_votes_of_restarted_voters_like_any_other_is_caught() {
-    is_caught_soon(Flaw::TrustRestartedVoters, "two orders");
+    is_caught_soon(Flaw::IgnoreFullerLog, "two orders");
 }
 
 /// This flaw loses no byte. The harm is an outage that no command ends.

@@ -1,109 +1,114 @@
-//! Counting votes when some voters may have old disks.
+//! Counting only the votes that their voters cannot forget.
 //!
-//! Raft elects a leader with any majority, because that majority shares a voter with every earlier
-//! one. If the shared voter has an old disk, it votes for a candidate that lacks committed entries,
-//! or votes twice in a term. So a vote says whether its voter has *caught up* since it last started,
-//! by completing a linearizable read. A candidate wins in either of two ways:
+//! A restarted voter learns its forgotten term from the others, so they must have reached that term.
+//! But a candidate collects its votes one at a time, and may be paused in between. A voter can vote,
+//! come back on an old disk, find the others still in the old term, and help the old leader to commit.
+//! If the candidate then completes its majority with that vote, it leads without a committed entry.
 //!
-//! - a majority of voters that have caught up grant their votes, as in plain Raft; or
-//! - a majority of any voters grant theirs, and so does every other voter that can be reached.
-//!
-//! In the second case the voters that have not granted theirs all count as failed. Together with the
-//! old disks they are at most F, so they cannot have committed an entry or elected a rival alone.
-//! And whoever has answered has entered the candidate's term, and will help no earlier leader.
-//!
-//! A voter may also restart on an old disk *after* it has voted, and then help an earlier leader. It
-//! asks F+1 peers for their terms first, and one of those is in the candidate's majority. Either that
-//! peer tells it the term, or it has heard the new run by the time that it votes. So a vote names the
-//! run in which its voter knows each server, and the first case counts a vote only if all agree on it.
+//! So a candidate that has a majority of votes asks those voters once more. It wins when they answer
+//! from the same runs in which they voted. There was then a moment at which all of them were in the new
+//! term together, and any of them that restarts afterwards learns of it from one of the others. Michael
+//! et al. call such a quorum crash-consistent (DISC 2017). The second round writes nothing to disk.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
-use super::attendance::{Attendance, Stage};
+use serde::{Deserialize, Serialize};
+
+use super::Run;
+use super::tail::LogEnd;
 use crate::flaws::Flaw;
-use crate::ids::ServerId;
-use crate::membership::{Membership, RaftId, server_of};
+use crate::membership::{Membership, RaftId};
 
-/// How long a round of voting stays open for a peer that is overdue, so that a refusal which is on
-/// its way is not outrun. It is half of the shortest election timeout.
-const LAST_CALL: Duration = Duration::from_millis(100);
-
-/// The run of each server that one voter has last heard from, its own included.
-pub type Runs = BTreeMap<ServerId, u64>;
-
-/// One voter's answer to a candidate.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Vote {
-    /// Yes, from a voter that has caught up since it started.
-    Granted(Runs),
-    /// Yes, from a voter that may have an old disk.
-    GrantedAfterRestart,
-    /// No: the voter has a more complete log, or has voted for another.
-    Refused,
+/// A candidate's question to one voter, which sends it back unchanged if its vote stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct VoteCheck {
+    /// The term of the election.
+    pub term: u64,
+    /// The end of the candidate's log. An earlier run of it may have been granted the vote for a longer one.
+    pub end: LogEnd,
+    /// The voter's run when it voted.
+    pub voter_run: Run,
+    candidate_run: Run,
+    voter: RaftId,
+    round: u32,
 }
 
-/// Where a round of voting stands.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Verdict {
-    /// The candidate has won.
-    Won,
-    /// Fewer than a majority have granted their votes.
-    NoMajority,
-    /// The majority needs a restarted voter, and this server has refused.
-    RefusedBy(ServerId),
-    /// The majority needs a restarted voter, and this server has yet to answer.
-    WaitsFor(ServerId),
-    /// The round is so old that a voter may have given up on this candidate, and forgotten its vote.
-    Expired,
-}
-
-/// The answers to one round of requests for votes or pre-votes, the candidate's own included.
-#[derive(Clone, Debug, Default)]
+/// The votes that one candidate has been granted in one term.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Tally {
-    votes: BTreeMap<RaftId, Vote>,
+    me: RaftId,
+    run: Run,
+    term: u64,
+    /// The number of rounds of checks that have begun.
+    rounds: u32,
+    grants: BTreeMap<RaftId, Grant>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Grant {
+    run: Run,
+    /// The first round to begin after the vote arrived.
+    first_round: u32,
+    /// The last round that the voter has answered, or 0.
+    last_round: u32,
 }
 
 impl Tally {
-    /// Records an answer.
-    pub fn record(&mut self, voter: RaftId, vote: Vote) {
-        self.votes.insert(voter, vote);
+    /// The tally of a candidate that has only its own vote.
+    pub fn new(me: RaftId, run: Run, term: u64) -> Tally {
+        Tally { me, run, term, rounds: 0, grants: BTreeMap::new() }
     }
 
-    /// Judges a round that began `age` ago.
-    pub fn verdict(&self, voters: &Membership, peers: &Attendance, age: Duration) -> Verdict {
-        let granted = |id| self.votes.get(&id).is_some_and(|vote| *vote != Vote::Refused);
-        if !voters.is_majority(granted) {
-            return Verdict::NoMajority;
+    /// The term of the election.
+    pub fn term(&self) -> u64 {
+        self.term
+    }
+
+    /// Notes that this run of a voter has durably granted its vote.
+    pub fn grant(&mut self, voter: RaftId, run: Run) {
+        if self.grants.get(&voter).is_none_or(|grant| grant.run != run) {
+            self.grants.insert(voter, Grant { run, first_round: self.rounds + 1, last_round: 0 });
         }
-        if age >= peers.silence_limit() {
-            return Verdict::Expired;
+    }
+
+    /// Begins a round of checks, if there is a majority and some vote is in no round yet. Returns
+    /// what to ask whom. `end` is the end of the candidate's log.
+    pub fn check(&mut self, voters: &Membership, end: LogEnd) -> Vec<(RaftId, VoteCheck)> {
+        let has_news = self.grants.values().any(|grant| grant.first_round > self.rounds);
+        if !has_news || !self.is_majority(voters, |_| true) {
+            return Vec::new();
         }
-        if voters.is_majority(|id| self.is_reliable(id))
-            || Flaw::TrustRestartedVoters.is_planted()
-            || Flaw::SkipStartupCheck.is_planted()
-        {
-            return Verdict::Won;
-        }
-        if let Some((&id, _)) = self.votes.iter().find(|&(_, vote)| *vote == Vote::Refused) {
-            return Verdict::RefusedBy(server_of(id));
-        }
-        let is_awaited = |&(peer, stage): &(ServerId, Option<Stage>)| {
-            let has_answered = self.votes.keys().any(|&id| server_of(id) == peer);
-            let is_given_up = peers.is_overdue(peer) && age >= LAST_CALL;
-            !has_answered && stage != Some(Stage::Following) && !is_given_up
+        self.rounds += 1;
+        let (term, candidate_run, round) = (self.term, self.run, self.rounds);
+        let check = |(&voter, grant): (&RaftId, &Grant)| {
+            (voter, VoteCheck { term, end, voter_run: grant.run, candidate_run, voter, round })
         };
-        peers.expected().find(is_awaited).map_or(Verdict::Won, |(peer, _)| Verdict::WaitsFor(peer))
+        self.grants.iter().map(check).collect()
     }
 
-    /// Whether a voter had caught up when it granted its vote, and has not restarted since as far as
-    /// the other such voters know.
-    fn is_reliable(&self, voter: RaftId) -> bool {
-        let Some(Vote::Granted(own)) = self.votes.get(&voter) else { return false };
-        let server = server_of(voter);
-        self.votes.values().all(|vote| match vote {
-            Vote::Granted(runs) => runs.get(&server) == own.get(&server),
-            Vote::GrantedAfterRestart | Vote::Refused => true,
-        })
+    /// Notes that a check has come back.
+    pub fn confirm(&mut self, check: VoteCheck) {
+        if (check.term, check.candidate_run) == (self.term, self.run)
+            && let Some(grant) = self.grants.get_mut(&check.voter)
+            && grant.run == check.voter_run
+        {
+            grant.last_round = grant.last_round.max(check.round);
+        }
+    }
+
+    /// Whether a majority had voted before some round began, and has not restarted until after it.
+    pub fn is_won(&self, voters: &Membership) -> bool {
+        let spans = |round, grant: &Grant| (grant.first_round..=grant.last_round).contains(&round);
+        (1..=self.rounds).any(|round| self.is_majority(voters, |grant| spans(round, grant)))
+            || Flaw::CountForgottenVote.is_planted() && self.is_majority(voters, |_| true)
+    }
+
+    /// The other voters that have granted their votes.
+    pub fn granted(&self) -> impl Iterator<Item = RaftId> {
+        self.grants.keys().copied()
+    }
+
+    fn is_majority(&self, voters: &Membership, passes: impl Fn(&Grant) -> bool) -> bool {
+        voters.is_majority(|id| id == self.me || self.grants.get(&id).is_some_and(&passes))
     }
 }

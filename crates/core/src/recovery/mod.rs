@@ -1,23 +1,55 @@
 //! What a server may trust after a restart, and what the others may trust of it.
 //!
 //! A disk can be lost, damaged, late to mount, or an old copy of itself. The last of these looks
-//! healthy, so every restarted server is treated as if it might have forgotten its latest votes and
-//! log entries. That is safe while old disks and unreachable servers together number at most F:
-//! every quorum of F+1 then has a member that is reachable and remembers what the quorum did. The
-//! rules here make sure that this member is heard.
+//! healthy, so every restarted voter is treated as if it had forgotten its latest votes and log
+//! entries. It takes no part in Raft until it has learned again all that it may have promised. After
+//! that it is an ordinary Raft voter. This is safe while at most F servers are faulty in any way,
+//! old disks included: every majority then has a *sound* member, which runs, has a current disk, and
+//! exchanges messages in good time with every other sound server.
 //!
-//! - [`startup`] takes a server from its data directory to the point where it may take part in Raft.
-//!   It decides when to rejoin as a new incarnation, and learns the latest term from the others.
-//! - [`election`] counts votes. A candidate that needs the vote of a restarted server must hear
-//!   every reachable voter, and any one of them can stop it.
-//! - [`attendance`] says which servers are reachable, and so must be waited for.
-//! - [`witness`] recognises an old disk from what its server has been seen to write.
+//! - [`startup`] takes a server from its data directory to a running process. It decides when the
+//!   directory is given up, and the server rejoins as a new incarnation.
+//! - [`restart`] brings a restarted voter back into Raft, with the help of the leader if there is one.
+//! - [`inquiry`] is how the other voters help it when there is none.
+//! - [`tail`] is the uncommitted end of a log, which voters fetch from each other for both.
+//! - [`election`] keeps a candidate from counting a vote that its voter has forgotten.
 //! - [`lineage`] recognises two committed histories, which can arise only beyond the fault bound.
 //!
-//! `tests/transcripts` has annotated runs of all of these.
+//! `tests/transcripts` has annotated runs of these, and `tests/model` checks them exhaustively.
 
-pub mod attendance;
 pub mod election;
+pub mod inquiry;
 pub mod lineage;
+pub mod restart;
 pub mod startup;
-pub mod witness;
+pub mod tail;
+
+use serde::{Deserialize, Serialize};
+
+/// A random name for one run of a server's process. A message that repeats it was made after that
+/// run began.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Run(#[serde(with = "postcard::fixint::le")] pub u64);
+
+/// How far a server has got since it started. It says so in every ping.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Stage {
+    /// It is reading its data directory.
+    #[default]
+    Loading,
+    /// It has no usable data directory.
+    Diskless,
+    /// It is a voter that has yet to learn what it may have forgotten.
+    Restarted,
+    /// It is a voter that takes part in Raft, and has no leader.
+    Electing,
+    /// It is a voter that has a leader, or a server of another set.
+    Running,
+}
+
+impl Stage {
+    /// Whether the server has loaded its data directory.
+    pub fn has_disk(self) -> bool {
+        !matches!(self, Stage::Loading | Stage::Diskless)
+    }
+}

@@ -4,7 +4,6 @@
 //! a committed rejoin record ever replace it. Everything here waits for the disk.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -14,22 +13,20 @@ use shardwright_core::index::IndexError;
 use shardwright_host::Disk;
 use shardwright_store::{Base, RaftLog, ShareStore, StoreError, archive, note};
 
-use super::memory::MEMORY;
 use crate::context::{Context, Stop};
-use crate::divergence::{self, DIVERGED};
+use crate::divergence::DIVERGED;
 use crate::voter::Durable;
 use crate::{IndexDir, Seat};
 
 const IDENTITY: &str = "identity";
 /// What a directory's contents mean. It is raised whenever any stored format or rule changes.
-const VERSION: u8 = 6;
+const VERSION: u8 = 7;
 /// Holds [`VERSION`] by itself, since shares outlive an identity.
 const VERSION_NOTE: &str = "version";
 /// This empty file says that the last run stopped because it met damage.
 const SUSPECT: &str = "suspect";
-/// This empty file says that the Raft log beside it is an old copy. It lies in the log's directory,
-/// so that it goes away if the real log is put back.
-const OUTDATED: &str = "raft/outdated";
+/// This empty file says that the last run stopped because a later incarnation had its seat.
+const SUPERSEDED: &str = "superseded";
 
 #[derive(Serialize, Deserialize)]
 struct Identity {
@@ -47,20 +44,16 @@ pub(crate) struct Contents {
     pub(crate) shares: ShareStore,
 }
 
-impl Contents {
-    /// The count of durable writes that tells this directory from an older copy of it.
-    pub(super) fn progress(&self) -> u64 {
-        self.durable.as_ref().map_or_else(|| self.shares.progress(), Durable::progress)
-    }
-}
-
 /// Prepares the directory of one of a cluster's founding servers. It may wait for the disk.
 pub fn format(seat: Seat, disk: &Arc<dyn Disk>, index: &dyn IndexDir) -> Result<(), Stop> {
     if let Some(name) = disk.list("")?.iter().find(|name| *name != "lost+found") {
         let advice = "only an empty directory can be formatted";
         return Err(Stop::Fatal(format!("the data directory already holds `{name}`; {advice}")));
     }
-    create(seat, Incarnation::FIRST, disk, index)
+    if seat.is_voter() {
+        index.create()?;
+    }
+    create(seat, Incarnation::FIRST, disk)
 }
 
 /// Gives a voter whose history has diverged an empty Raft log and index, and leaves it its vote. It
@@ -74,43 +67,43 @@ pub fn abandon_history(seat: Seat, disk: &Arc<dyn Disk>, index: &dyn IndexDir) -
         return Err(Stop::Fatal(format!("move `{name}` out of the data directory first")));
     }
     let incarnation = load_identity(seat, &**disk)?;
-    create_voter_files(seat, incarnation, disk, index)?;
-    [SUSPECT, MEMORY, DIVERGED].into_iter().try_for_each(|name| remove(&**disk, name))
+    create_log(seat, incarnation, disk)?;
+    index.create()?;
+    [SUSPECT, DIVERGED].into_iter().try_for_each(|name| remove(&**disk, name))
 }
 
 /// Makes the directory that of a new incarnation. It may have been mounted since it was last loaded.
+///
+/// It keeps the shares, and the index if that is sound. An index holds only what is committed, so it is
+/// as good as a snapshot, and copying a large one takes hours. A crash leaves the old directory whole,
+/// or no identity.
 pub(super) fn recreate(context: &Context, incarnation: Incarnation) -> Result<(), Stop> {
     check_origin(context)?;
-    create(context.seat, incarnation, &context.disk, &*context.index_dir)
+    remove(&*context.disk, IDENTITY)?;
+    if context.seat.is_voter() {
+        match context.index_dir.open().and_then(|index| index.scrub(u64::MAX)) {
+            Ok(()) => tracing::info!("the index is sound, and is kept"),
+            Err(IndexError::Damaged(_)) => _ = context.index_dir.create()?,
+            Err(error) => return Err(error.into()),
+        }
+    }
+    create(context.seat, incarnation, &context.disk)
 }
 
-/// Replaces everything but the shares. A crash leaves the old directory whole, or no identity.
-fn create(
-    seat: Seat,
-    incarnation: Incarnation,
-    disk: &Arc<dyn Disk>,
-    index: &dyn IndexDir,
-) -> Result<(), Stop> {
-    remove(&**disk, IDENTITY)?;
+/// Writes an empty Raft log, and then the identity.
+fn create(seat: Seat, incarnation: Incarnation, disk: &Arc<dyn Disk>) -> Result<(), Stop> {
     if seat.is_voter() {
-        create_voter_files(seat, incarnation, disk, index)?;
+        create_log(seat, incarnation, disk)?;
     }
-    remove(&**disk, SUSPECT)?;
+    [SUSPECT, SUPERSEDED].into_iter().try_for_each(|name| remove(&**disk, name))?;
     note::save(&**disk, seat.owner(), VERSION_NOTE, &VERSION)?;
     let identity = Identity { version: VERSION, seat, incarnation };
     Ok(note::save(&**disk, seat.owner(), IDENTITY, &identity)?)
 }
 
-fn create_voter_files(
-    seat: Seat,
-    incarnation: Incarnation,
-    disk: &Arc<dyn Disk>,
-    index: &dyn IndexDir,
-) -> Result<(), Stop> {
+fn create_log(seat: Seat, incarnation: Incarnation, disk: &Arc<dyn Disk>) -> Result<(), Stop> {
     archive::clear(&**disk, seat.owner())?;
     RaftLog::create(disk.clone(), seat.owner(), incarnation, Base::default())?;
-    remove(&**disk, OUTDATED)?;
-    index.create()?;
     Ok(())
 }
 
@@ -154,22 +147,22 @@ pub(crate) fn recall<T: DeserializeOwned>(
 pub(super) fn load(context: &Context) -> Result<Contents, Stop> {
     check_origin(context)?;
     let (seat, disk) = (context.seat, &*context.disk);
-    let incarnation = load_identity(seat, disk)?;
+    let mut incarnation = load_identity(seat, disk)?;
     let mut durable = None;
     if seat.is_voter() {
-        if is_outdated(context)? {
-            return Err(Stop::Restart("this disk is known to be an old copy".into()));
-        }
-        let loaded = Durable::load(context, incarnation)?;
-        if is_suspect(context)? {
+        let loaded = Durable::load(context)?;
+        if exists(disk, SUSPECT)? {
             loaded.verify()?;
         }
+        // A log that was out of sight may have come back after a rejoin. Its votes are those of the
+        // former incarnation, and the others may still need them.
+        incarnation = loaded.incarnation();
         durable = Some(loaded);
     }
     let options = context.settings.share_options(disk.space()?.total_bytes);
     let shares =
         ShareStore::open(context.disk.clone(), seat.owner(), context.host.random(), options)?;
-    remove(disk, SUSPECT)?;
+    [SUSPECT, SUPERSEDED].into_iter().try_for_each(|name| remove(disk, name))?;
     Ok(Contents { incarnation, durable, shares })
 }
 
@@ -188,31 +181,26 @@ pub(super) fn load_identity(expected: Seat, disk: &dyn Disk) -> Result<Incarnati
     Ok(incarnation)
 }
 
-pub(super) fn is_outdated(context: &Context) -> Result<bool, Stop> {
-    exists(&*context.disk, OUTDATED)
+pub(super) fn is_superseded(context: &Context) -> Result<bool, Stop> {
+    exists(&*context.disk, SUPERSEDED)
 }
 
-pub(super) fn unmark_as_outdated(context: &Context) -> Result<(), Stop> {
-    remove(&*context.disk, OUTDATED)
-}
-
-pub(super) fn is_suspect(context: &Context) -> Result<bool, Stop> {
-    exists(&*context.disk, SUSPECT)
-}
-
-/// Tells the next run why this one gave up. The marks are empty files, so a full disk can nearly
-/// always take them. Without them the next run finds the same trouble again.
-pub(crate) fn mark_as_doubtful(context: &Context) -> Result<(), Stop> {
-    // A witness that returns late may accuse many old disks that have caught up meanwhile. Those are
-    // sound now, and the cluster may have no majority without them.
-    let is_outdated = context.seat.is_voter()
-        && context.peers.is_accused()
-        && !context.has_caught_up.load(Ordering::SeqCst)
-        && !divergence::is_known(context);
-    let path = if is_outdated { OUTDATED } else { SUSPECT };
+/// Has the next run check every byte of the index before it uses it.
+pub(crate) fn mark_as_suspect(context: &Context) -> Result<(), Stop> {
     plant_discarded_identity(context)?;
+    mark(context, SUSPECT)
+}
+
+/// Has the next run ask to rejoin.
+pub(crate) fn mark_as_superseded(context: &Context) -> Result<(), Stop> {
+    mark(context, SUPERSEDED)
+}
+
+/// A mark is an empty file, so a full disk can nearly always take it. Without it the next run finds
+/// the same trouble again.
+fn mark(context: &Context, path: &str) -> Result<(), Stop> {
     match context.disk.create(path).map_err(|error| StoreError::io(path, error)) {
-        Ok(_) => Ok(context.disk.sync_dir(parent(path))?),
+        Ok(_) => Ok(context.disk.sync_dir("")?),
         Err(StoreError::Full | StoreError::Damaged(_)) => Ok(()),
         Err(error) => Err(error.into()),
     }
@@ -234,11 +222,7 @@ fn exists(disk: &dyn Disk, path: &str) -> Result<bool, Stop> {
 fn remove(disk: &dyn Disk, path: &str) -> Result<(), Stop> {
     if exists(disk, path)? {
         disk.remove(path)?;
-        disk.sync_dir(parent(path))?;
+        disk.sync_dir("")?;
     }
     Ok(())
-}
-
-fn parent(path: &str) -> &str {
-    path.rsplit_once('/').map_or("", |(dir, _)| dir)
 }

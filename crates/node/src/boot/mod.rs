@@ -1,7 +1,7 @@
 //! Starting a server. The core's [`Startup`] makes the decisions, and this carries them out.
 
 mod directory;
-mod memory;
+mod followed;
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -12,15 +12,14 @@ use shardwright_api::{NodeState, NodeStatus, RoomFor};
 use shardwright_core::effect::Effect;
 use shardwright_core::ids::{Incarnation, ServerId, SetId};
 use shardwright_core::record::Rejoin;
-use shardwright_core::recovery::attendance::{Attendance, Stage};
+use shardwright_core::recovery::Stage;
 use shardwright_core::recovery::startup::{Action, Event, Startup};
-use shardwright_core::recovery::witness::Stamp;
 use shardwright_host::Lane;
 use shardwright_store::{StoreError, note};
 
-pub(crate) use self::directory::{Contents, mark_as_doubtful, recall};
+pub(crate) use self::directory::{Contents, mark_as_superseded, mark_as_suspect, recall};
 pub use self::directory::{abandon_history, format};
-use self::memory::{MEMORY, Memory};
+use self::followed::FOLLOWED;
 use crate::addresses::{self, Moves};
 use crate::context::{Context, Stop};
 use crate::divergence;
@@ -29,23 +28,16 @@ use crate::peers::Peers;
 use crate::relay::{Errand, Relayed};
 use crate::watch::Watch;
 
-const LISTEN_INTERVAL: Duration = Duration::from_millis(20);
 const PING_INTERVAL: Duration = Duration::from_millis(100);
 const REJOIN_WAIT: Duration = Duration::from_secs(1);
 const REMOVAL_INTERVAL: Duration = Duration::from_secs(1);
 const FULL_RETRY: Duration = Duration::from_millis(500);
 const SCRUB_INTERVAL: Duration = Duration::from_secs(5);
-/// A subscriber has no vote that it could have forgotten. It waits for its peers only to learn
-/// whether its disk is an old one, which they can also tell it later.
-const SUBSCRIBER_SILENCE_LIMIT: Duration = Duration::from_secs(1);
 
-/// A server that has passed its start-up check.
+/// A server that has loaded its data directory.
 pub(crate) struct Loaded {
     pub(crate) contents: Contents,
     pub(crate) moves: Moves,
-    /// The latest Raft term of any peer.
-    pub(crate) term: u64,
-    pub(crate) attendance: Attendance,
 }
 
 /// What a server that is not running yet has to say for itself.
@@ -53,26 +45,16 @@ pub(crate) struct Booting {
     /// It is 0 until a data directory has been loaded.
     incarnation: Watch<Incarnation>,
     obstacle: Watch<Option<String>>,
-    /// An earlier run has marked the Raft log as an old copy.
-    is_outdated: Watch<bool>,
 }
 
 impl Booting {
     pub(crate) fn new() -> Booting {
-        Booting {
-            incarnation: Watch::new(Incarnation::default()),
-            obstacle: Watch::new(None),
-            is_outdated: Watch::new(false),
-        }
+        Booting { incarnation: Watch::new(Incarnation::default()), obstacle: Watch::new(None) }
     }
 
     /// What keeps the server from starting, if it knows.
     pub(crate) fn obstacle(&self) -> Option<String> {
         self.obstacle.get()
-    }
-
-    pub(crate) fn is_outdated(&self) -> bool {
-        self.is_outdated.get()
     }
 
     fn explain(&self, obstacle: String) {
@@ -83,7 +65,7 @@ impl Booting {
     }
 }
 
-/// Loads the data directory, or rejoins without one, and passes the start-up check.
+/// Loads the data directory, or rejoins without one.
 pub(crate) async fn boot(context: &Arc<Context>) -> Result<Loaded, Stop> {
     tokio::select! {
         biased;
@@ -111,18 +93,12 @@ async fn start(context: &Arc<Context>) -> Result<Loaded, Stop> {
     on_disk(context, directory::check_origin).await?;
     // Before anything is heard, or a machine that has been replaced might be.
     let moves = on_disk(context, addresses::recall).await?;
-    if on_disk(context, directory::is_outdated).await? {
-        context.booting.is_outdated.set(true);
-        context.spawn_vital(reinstate_after_fork(context.clone()));
-    }
     context.spawn_vital(divergence::publish(context.clone()));
     recall_notes(context).await?;
 
-    let is_suspect = on_disk(context, directory::is_suspect).await?;
-    let silence_limit =
-        if seat.is_voter() { context.settings.silence_limit() } else { SUBSCRIBER_SILENCE_LIMIT };
+    let is_superseded = on_disk(context, directory::is_superseded).await?;
     let (mut startup, mut action) =
-        Startup::new(seat.shape, seat.me, silence_limit, host.random(), is_suspect);
+        Startup::new(seat.me, context.settings.silence_limit(), host.random(), is_superseded);
     let mut contents = None;
     loop {
         let began = host.now();
@@ -138,76 +114,64 @@ async fn start(context: &Arc<Context>) -> Result<Loaded, Stop> {
                 tracing::info!(%incarnation, "rejoined as a new incarnation");
                 Event::Created
             }
-            Action::Listen => {
-                host.sleep(LISTEN_INTERVAL).await;
-                Event::Heard(peers.pings())
+            Action::Wait(time) => {
+                host.sleep(time).await;
+                Event::Waited
             }
-            Action::Serve { term } => {
+            Action::Serve => {
                 let contents = contents.expect("a server starts only after loading its directory");
-                tracing::info!(incarnation = %contents.incarnation, "passed the start-up check");
-                peers.raise_term(term);
-                if !seat.is_voter() {
-                    peers.set_stage(Stage::Following);
-                }
-                return Ok(Loaded { contents, moves, term, attendance: startup.into_attendance() });
+                tracing::info!(incarnation = %contents.incarnation, "loaded the data directory");
+                peers.set_stage(if seat.is_voter() { Stage::Restarted } else { Stage::Running });
+                return Ok(Loaded { contents, moves });
             }
             Action::Leave => return Err(Stop::Removed),
         };
-        // A pause of this process must not count as the silence of its peers.
-        let elapsed = if action == Action::Listen { LISTEN_INTERVAL } else { host.since(began) };
-        action = startup.step(elapsed, event);
+        action = startup.step(host.since(began), event);
     }
 }
 
 /// Reads what earlier runs have learned of the others, and starts to listen to them. If this server
 /// has halted for a diverged history, it never returns.
 async fn recall_notes(context: &Arc<Context>) -> Result<(), Stop> {
-    let memory: Option<Memory> = on_disk(context, |context| recall(context, MEMORY)).await?;
-    let Memory { witness, followed } = memory.unwrap_or_default();
-    *context.followed.lock() = followed;
+    let followed = on_disk(context, |context| recall(context, FOLLOWED)).await?;
+    *context.followed.lock() = followed.unwrap_or_default();
     let has_diverged = on_disk(context, divergence::recall).await?;
-    context.peers.listen(witness);
+    context.peers.listen();
     if has_diverged {
-        context.peers.set_stage(Stage::Following);
+        context.peers.set_stage(Stage::Running);
         return std::future::pending().await;
     }
     Ok(())
 }
 
-/// Loads the data directory and starts to speak as its incarnation, unless it cannot be used.
+/// Loads the data directory, unless it cannot be used.
 async fn load(context: &Arc<Context>) -> Result<Option<Contents>, Stop> {
     let why = match when_there_is_room(context, directory::load).await {
         Ok(contents) => {
             // The volume may have been mounted since they were first looked for.
             recall_notes(context).await?;
-            let (incarnation, progress) = (contents.incarnation, contents.progress());
-            let stamp =
-                Stamp { incarnation, run: context.host.random(), origin: progress, progress };
-            if context.peers.speak_as(stamp) {
-                adopt(context, &contents);
-                return Ok(Some(contents));
-            }
-            "the data directory lacks writes that this server remembers making".into()
+            adopt(context, &contents);
+            return Ok(Some(contents));
         }
         Err(Stop::Restart(why)) => why,
         Err(stop) => return Err(stop),
     };
     on_disk(context, directory::refuse_foreign_index).await?;
     on_disk(context, directory::plant_discarded_identity).await?;
+    context.peers.set_stage(Stage::Diskless);
     context.booting.explain(format!(
-        "{why}; this server asks to rejoin as a new incarnation, and meanwhile keeps its files"
+        "{why}; this server keeps its files and looks again, and if nothing changes it asks to \
+         rejoin as a new incarnation"
     ));
     Ok(None)
 }
 
 fn adopt(context: &Arc<Context>, contents: &Contents) {
-    context.booting.is_outdated.set(false);
     context.booting.incarnation.set(contents.incarnation);
     context.booting.obstacle.set(None);
-    context.peers.raise_term(contents.durable.as_ref().map_or(0, |durable| durable.term()));
-    context.peers.set_stage(Stage::Checking);
-    context.spawn_vital(memory::keep(context.clone()));
-    context.spawn_vital(await_accusation(context.clone()));
+    if !context.seat.is_voter() {
+        context.spawn_vital(followed::keep(context.clone()));
+    }
     if context.settings.scrub_bytes_per_s > 0 {
         context.spawn_vital(scrub_identity(context.clone()));
     }
@@ -246,26 +210,6 @@ async fn await_removal(context: &Context) {
 fn any_voter(context: &Context) -> ServerId {
     let shape = context.seat.shape;
     SetId::FIRST.server(shape, context.host.random() as usize % shape.servers())
-}
-
-async fn await_accusation(context: Arc<Context>) -> Result<(), Stop> {
-    let peer = context.peers.accuser().await;
-    Err(Stop::Restart(format!("this disk is an old one: server {peer} has seen it get further")))
-}
-
-/// When two histories meet, the old disk that caused the fork is often recognised first. But it has
-/// gone on to commit the second history, which has no majority without it. So once a fork is known,
-/// the disk no longer counts as outdated, and the operator can keep either side.
-async fn reinstate_after_fork(context: Arc<Context>) -> Result<(), Stop> {
-    while !divergence::is_known(&context) {
-        if !context.booting.is_outdated() {
-            return Ok(());
-        }
-        context.host.sleep(PING_INTERVAL).await;
-    }
-    on_disk(&context, directory::unmark_as_outdated).await?;
-    context.booting.is_outdated.set(false);
-    Ok(())
 }
 
 /// Damage would otherwise lie unseen until a restart, perhaps of many servers at once.

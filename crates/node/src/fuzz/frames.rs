@@ -24,7 +24,7 @@ use shardwright_host::{Frame, Host, Inbox, Lane, MemoryDisk, Network, TokioRunti
 use tokio::sync::mpsc;
 
 use super::{assert_no_wild_allocation, mutate, scaled};
-use crate::message::{Body, Envelope, Notice, Purpose, Request, SnapshotRequest};
+use crate::message::{Body, Notice, Purpose, Request, SnapshotRequest};
 use crate::relay::{Errand, Follow, Stale};
 use crate::write::Loans;
 use crate::{LsmDir, Node, Seat, Settings, Surroundings, format};
@@ -102,53 +102,40 @@ impl Meddler {
     }
 
     fn meddle(&self, node: &Node, sent: &Sent, random: &mut StdRng) {
-        let Envelope { stamp, mut body } = Envelope::decode(&sent.frame).unwrap();
+        let mut body = Body::decode(&sent.frame).unwrap();
         if let Body::Request(id, _) = &mut body {
             // Or the refusal of a copy would be taken for the answer, and no write would succeed.
             *id = 0;
         }
-        // A ping names its receiver's run, and is one byte from a false accusation of it.
-        let cleared = if let Body::Ping { cleared, .. } = body { cleared } else { None };
         // Answering the answers to mutants with more mutants would never end.
         let count = if let Body::Reply(..) = body { 1 } else { MUTANTS_PER_FRAME };
         let mut examples = vec![postcard::to_stdvec(&body).unwrap(); count];
         examples.extend(rare_requests(&body).map(|body| postcard::to_stdvec(&body).unwrap()));
         for example in examples {
-            let stamp_bytes = postcard::to_stdvec(&stamp).unwrap();
             let frame = Bytes::from(match random.random_range(0..8) {
-                0 => mutate(random, &[stamp_bytes, example, NO_BULK.into()].concat()),
-                _ => [stamp_bytes, mutate(random, &example), NO_BULK.into()].concat(),
+                0 => mutate(random, &[example, NO_BULK.into()].concat()),
+                _ => [mutate(random, &example), NO_BULK.into()].concat(),
             });
-            let mutant = Envelope::decode(&frame);
+            let mutant = Body::decode(&frame);
             let from = match &mutant {
-                Some(Envelope {
-                    body: Body::Notice(Notice::Propose(_) | Notice::Suggest(_)),
-                    ..
-                }) => continue,
-                Some(Envelope {
-                    body: Body::Request(_, Request::Relay(Errand::Propose(_))),
-                    ..
-                }) => continue,
-                Some(Envelope { body: Body::Behind { run }, .. }) if Some(*run) == cleared => {
-                    continue;
-                }
-                Some(Envelope { body: Body::Notice(Notice::Raft(message)), .. }) => {
+                Some(Body::Notice(Notice::Propose(_) | Notice::Suggest(_))) => continue,
+                Some(Body::Request(_, Request::Relay(Errand::Propose(_)))) => continue,
+                Some(Body::Notice(Notice::Raft(message))) => {
                     if server_of(message.sender()) == STRANGER {
                         continue;
                     }
                     STRANGER
                 }
                 // A server that shows a made-up history is lying, and rightly halts a voter.
-                Some(Envelope {
-                    body: Body::Request(_, Request::Relay(Errand::Follow(follow))),
-                    ..
-                }) if follow.followed != Lineage::default() => continue,
-                Some(Envelope {
-                    body: Body::Halted(_) | Body::Notice(Notice::History { .. }),
-                    ..
-                }) => OUTSIDER,
-                Some(Envelope { body: Body::Request(_, Request::Rejoin(_)), .. }) => STRANGER,
-                Some(mutant) if mutant.stamp != stamp => STRANGER,
+                Some(Body::Request(_, Request::Relay(Errand::Follow(follow))))
+                    if follow.followed != Lineage::default() =>
+                {
+                    continue;
+                }
+                Some(
+                    Body::Halted(_) | Body::Notice(Notice::History { .. } | Notice::Recovery(..)),
+                ) => OUTSIDER,
+                Some(Body::Request(_, Request::Rejoin(_))) => STRANGER,
                 _ => sent.from,
             };
             self.well_formed.fetch_add(mutant.is_some().into(), Ordering::Relaxed);

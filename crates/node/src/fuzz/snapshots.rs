@@ -19,7 +19,7 @@ use shardwright_store::{ImportedLevel, IndexSizes, LsmIndex, Stretch};
 use tokio::sync::mpsc;
 
 use super::frames::{PATIENCE, Sent, round_trip, start};
-use crate::message::{Body, Envelope, Reply, Request, SnapshotRequest};
+use crate::message::{Body, Reply, Request, SnapshotRequest};
 use crate::{Node, Settings};
 
 /// Each spoils the rows of a snapshot, which are then put in tables with sound checksums.
@@ -128,8 +128,8 @@ impl Liar {
         let (mut answers, mut first_source) = (BTreeMap::new(), None);
         while let Some(Sent { from, to, lane, frame }) = wire.recv().await {
             let Some(node) = self.nodes.lock().get(usize::from(to.0)).cloned() else { continue };
-            let mut envelope = Envelope::decode(&frame).unwrap();
-            match &mut envelope.body {
+            let mut body = Body::decode(&frame).unwrap();
+            match &mut body {
                 &mut Body::Request(id, Request::Snapshot { pass, request }) => {
                     let mut passes = self.passes.lock();
                     let number = passes.len();
@@ -146,7 +146,7 @@ impl Liar {
                 }
                 _ => {}
             }
-            node.receive(from, lane, envelope.encode().concat().into());
+            node.receive(from, lane, body.encode().concat().into());
         }
     }
 }

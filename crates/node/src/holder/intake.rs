@@ -36,8 +36,6 @@ const SPACE_INTERVAL: Duration = Duration::from_millis(500);
 pub(super) struct Intake {
     ordinary: Queue,
     volumes: Queue,
-    /// Held while the store's progress is read and published, so that a lower count never follows.
-    publishing: Mutex<()>,
     room: Mutex<Room>,
     /// The file system or the quota, whichever has less left.
     space: Mutex<Space>,
@@ -78,7 +76,6 @@ impl Intake {
         Intake {
             ordinary: Queue::new(context, QUEUE_BYTES),
             volumes: Queue::new(context, VOLUME_QUEUE_BYTES),
-            publishing: Mutex::default(),
             room: Mutex::default(),
             space: Mutex::default(),
             writing_since: Mutex::default(),
@@ -151,10 +148,6 @@ impl Holder {
             Err(StoreError::Full) => false,
             Err(error) => return Err(Stop::Fatal(error.to_string())),
         };
-        if !self.context.seat.is_voter() {
-            let _publishing = self.intake.publishing.lock();
-            self.context.peers.set_progress(self.shares.progress());
-        }
         for (Delivery { pack, .. }, (reply, _memory)) in deliveries.iter().zip(waiting) {
             let level = self.shares.level(*pack);
             assert!(level <= Some(self.context.seat.shape.faults()), "no share is above level F");

@@ -26,6 +26,8 @@ const REPAIR_CALM: Duration = Duration::from_secs(5);
 pub(crate) struct Events {
     looked_at: Option<Moment>,
     leader: Option<ServerId>,
+    /// The voters that an election was waiting for.
+    awaited: Vec<ServerId>,
     states: Vec<NodeState>,
     phases: BTreeMap<SetId, Phase>,
     me: NodeStatus,
@@ -50,6 +52,7 @@ impl Events {
         self.looked_at = Some(now);
         let roll = status::roll(context);
         self.of_leader(server.order.leader());
+        self.of_election(server.order.voter().map(|voter| voter.awaited()).unwrap_or_default());
         self.of_servers(&roll, roll.spare_failures(context.seat.shape));
         self.of_sets(&server.order.excerpt().catalog.phases);
         self.of_voters(server.order.room().check_write(true).err());
@@ -65,6 +68,13 @@ impl Events {
             Some(leader) => info!(event = "leader", leader = leader.0, "there is a new leader"),
             None => warn!(event = "no_leader", "no leader is known"),
         }
+    }
+
+    fn of_election(&mut self, awaited: Vec<ServerId>) {
+        if let Some(wait) = status::explain_wait(&awaited).filter(|_| awaited != self.awaited) {
+            warn!(event = "election_waits", "{wait}");
+        }
+        self.awaited = awaited;
     }
 
     fn of_servers(&mut self, roll: &Roll, spare_failures: i16) {

@@ -1,21 +1,15 @@
-//! Who seems to be alive. Mostly that is a guess, used to save time and bytes. After a restart it
-//! also decides whom to wait for, by the rules in `shardwright_core::recovery::attendance`.
+//! Who seems to be alive. That is a guess, which is used to save time and bytes. Safety rests on none of it.
 //!
 //! Voters ping each other in every interval. There are only N of them, but the other servers' pings
 //! grow with the cluster, and wake processes that have nothing else to do. So those servers ping a
 //! healthy peer only in every fourth interval, unless they have news that it must act on.
 
-use std::collections::BTreeMap;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use shardwright_api::{NodeState, RoomFor};
 use shardwright_core::ids::ServerId;
 use shardwright_core::packers::Demand;
-use shardwright_core::recovery::attendance::Stage;
-use shardwright_core::recovery::election::Runs;
-use shardwright_core::recovery::startup::Ping;
-use shardwright_core::recovery::witness::Stamp;
+use shardwright_core::recovery::{Run, Stage};
 use shardwright_host::{Lane, Moment};
 
 use super::Peers;
@@ -54,7 +48,7 @@ pub(crate) enum Presence {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct Phase {
-    run: Option<u64>,
+    run: Run,
     serving: bool,
     /// A server that talks and cannot listen would otherwise be waited for, time after time.
     hears_us: bool,
@@ -66,10 +60,7 @@ pub(super) struct Heard {
     at: Option<Moment>,
     /// When this changes, the peer is pinged back at once.
     phase: Phase,
-    /// The last two runs to be heard for the first time, the later one first. A late ping from a
-    /// run that has ended does not make it the latest again.
-    runs: [Option<u64>; 2],
-    ping: Ping,
+    stage: Stage,
     sent_us: u64,
     round_trip: Option<Duration>,
     report: Report,
@@ -227,13 +218,11 @@ impl Peers {
             .collect()
     }
 
+    /// Says in every ping from now on how far this server has got, and pings at once if that is news.
     pub(crate) fn set_stage(&self, stage: Stage) {
-        *self.stage.lock() = stage;
-    }
-
-    /// Call this before anything is sent in a new term, so that no ping understates it.
-    pub(crate) fn raise_term(&self, term: u64) {
-        self.term.fetch_max(term, Ordering::SeqCst);
+        if std::mem::replace(&mut *self.stage.lock(), stage) != stage {
+            self.seat.peers().for_each(|peer| self.ping(peer));
+        }
     }
 
     /// How far a server of this set has got with starting, if it seems to be alive.
@@ -242,21 +231,7 @@ impl Peers {
             return Some(*self.stage.lock());
         }
         let all = self.heard.lock();
-        all.get(&server).filter(|heard| self.is_alive(heard)).map(|heard| heard.ping.stage)
-    }
-
-    /// The last ping of each peer that seems to be alive.
-    pub(crate) fn pings(&self) -> BTreeMap<ServerId, Ping> {
-        let all = self.heard.lock();
-        let alive = all.iter().filter(|(_, heard)| self.is_alive(heard));
-        alive.map(|(&peer, heard)| (peer, heard.ping)).collect()
-    }
-
-    /// This server's run, and the latest run of each peer that it has heard from, however long ago.
-    pub(crate) fn runs(&self) -> Runs {
-        let own = self.run().map(|run| (self.seat.me, run));
-        let all = self.heard.lock();
-        all.iter().filter_map(|(&peer, heard)| Some((peer, heard.runs[0]?))).chain(own).collect()
+        all.get(&server).filter(|heard| self.is_alive(heard)).map(|heard| heard.stage)
     }
 
     /// How many other voters are alive, and have no change of their seats under way.
@@ -268,25 +243,18 @@ impl Peers {
     pub(super) fn pinged(
         &self,
         from: ServerId,
-        stamp: Option<Stamp>,
-        ping: Ping,
+        run: Run,
+        stage: Stage,
         clock: Clock,
         report: Report,
     ) {
-        let (run, hears_us) = (stamp.map(|stamp| stamp.run), clock.echo_us.is_some());
-        let phase = Phase { run, serving: report.serving, hears_us };
+        let phase = Phase { run, serving: report.serving, hears_us: clock.echo_us.is_some() };
         let now = self.host.now();
-        let round_trip = clock
-            .echo_us
-            .filter(|_| ping.is_answer)
-            .map(|echo| now.saturating_sub(Duration::from_micros(echo)));
-        let mut all = self.heard.lock();
-        let runs = all.get(&from).map_or([None; 2], |before| before.runs);
-        let runs = if run.is_none() || runs.contains(&run) { runs } else { [run, runs[0]] };
+        let echo = clock.echo_us.filter(|&(run, _)| run == self.run);
+        let round_trip = echo.map(|(_, us)| now.saturating_sub(Duration::from_micros(us)));
         let heard =
-            Heard { at: Some(now), phase, runs, ping, sent_us: clock.sent_us, round_trip, report };
-        let before = all.insert(from, heard);
-        drop(all);
+            Heard { at: Some(now), phase, stage, sent_us: clock.sent_us, round_trip, report };
+        let before = self.heard.lock().insert(from, heard);
         if before.is_none_or(|before| before.phase != phase) {
             self.ping(from);
         }
@@ -299,18 +267,15 @@ impl Peers {
     }
 
     fn ping(&self, peer: ServerId) {
-        let cleared = self.heard.lock().get(&peer).and_then(|heard| heard.phase.run);
         let report = self.report.lock().clone();
         let echo = |heard: &Heard| {
             let held = Some(self.host.since(heard.at?)).filter(|&held| held < self.silence)?;
-            heard.sent_us.checked_add(held.as_micros() as u64)
+            Some((heard.phase.run, heard.sent_us.checked_add(held.as_micros() as u64)?))
         };
         let echo_us = self.heard.lock().get(&peer).and_then(echo);
         let clock = Clock { sent_us: self.host.now().as_micros() as u64, echo_us };
-        // In this order, so that the term is at least what it was when the stage was reached.
         let stage = *self.stage.lock();
-        let term = self.term.load(Ordering::SeqCst);
-        self.send(peer, Lane::Order, Body::Ping { cleared, stage, term, clock, report });
+        self.send(peer, Lane::Order, Body::Ping { run: self.run, stage, clock, report });
     }
 
     fn is_alive(&self, heard: &Heard) -> bool {

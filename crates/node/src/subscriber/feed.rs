@@ -160,7 +160,7 @@ pub(super) async fn run(
     let check_seat = |excerpt: &Excerpt| {
         let tenure = context.network.tenure();
         match order::is_superseded(excerpt, context.seat.me, incarnation, tenure)? {
-            true => Err(order::superseded()),
+            true => Err(Stop::Superseded),
             false => Ok(()),
         }
     };

@@ -11,7 +11,6 @@ use shardwright_api::RoomFor;
 use shardwright_core::membership::server_of;
 
 use super::Voter;
-use super::election::TICK;
 use super::log::Log;
 use super::retention::TAIL_OVERDRAFT;
 use crate::message::Room;
@@ -53,11 +52,6 @@ impl Backpressure {
     /// The last entry that the log could let go of. A checkpoint can be ahead of the log's disk.
     pub(super) fn expendable(&self, raft: &Raft<Log>) -> u64 {
         self.checkpointed.min(raft.raft_log.applied)
-    }
-
-    /// Whether the writer has been stuck for so long that candidates should not wait for its vote.
-    pub(super) fn is_writer_stuck(&self) -> bool {
-        TICK * (self.ticks - self.wrote_at) as u32 >= self.voter.context.settings.silence_limit()
     }
 
     /// Has a leader resign if its disk has held it up for long.

@@ -1,13 +1,17 @@
 //! The task that owns Raft's state machine: events in, and out go messages, writes and entries.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use raft::eraftpb::{Message, MessageType};
 use raft::{RawNode, Ready, StateRole};
+use shardwright_core::ids::ServerId;
 use shardwright_core::membership::{RaftId, server_of};
-use shardwright_core::recovery::attendance::{Attendance, Stage};
+use shardwright_core::recovery::Stage;
+use shardwright_core::recovery::restart::{self, Action, Recovery};
 use shardwright_core::recovery::startup::should_retire;
+use shardwright_core::recovery::tail::LogEnd;
 use shardwright_store::archive::ArchiveFile;
 use shardwright_store::{Base, Recovered};
 use tokio::sync::mpsc;
@@ -32,20 +36,24 @@ use super::unpersisted::Held;
 use super::votes::Votes;
 use super::wire::{Compressor, Received};
 use super::writer::Job;
-use super::{Leadership, RaftMessage, Voter};
+use super::{Leadership, RaftMessage, Voter, recovery};
 use crate::context::Stop;
 use crate::message::{Commit, Notice, Room};
-use crate::order;
 
 /// The most events taken in before their effects go out.
 const EVENTS_PER_ROUND: usize = 1024;
 /// Slow housekeeping is done every this many ticks.
 const HOUSEKEEPING_TICKS: u64 = 10;
+/// Unanswered messages about a restart are repeated every this many ticks.
+const RECOVERY_TICKS: u64 = 5;
 
 pub(super) struct Driver {
     voter: Arc<Voter>,
     raft: RawNode<Log>,
     election: Election,
+    recovery: Recovery,
+    /// Answers to inquiries, which wait for the next `Ready` to be durable.
+    answers: BTreeMap<ServerId, restart::Message>,
     votes: Votes,
     history: History,
     leading: Leading,
@@ -67,7 +75,6 @@ impl Driver {
         id: RaftId,
         recovered: Recovered,
         archived: Vec<ArchiveFile>,
-        attendance: Attendance,
         writes: mpsc::UnboundedSender<Job>,
         applies: mpsc::UnboundedSender<Apply>,
     ) -> Driver {
@@ -82,11 +89,14 @@ impl Driver {
         };
         let persistence = Persistence::new(writes, recovered.ballot.commit);
         let log = Log::new(recovered, archived, &head.membership, context.host.now());
+        let (seat, run) = (context.seat, context.peers.run());
         let quiet = slog::Logger::root(slog::Discard, slog::o!());
         Driver {
             raft: RawNode::new(&config, log, &quiet).expect("Raft's configuration is valid"),
             election: Election::new(context.clone()),
-            votes: Votes::new(context.clone(), attendance),
+            recovery: Recovery::new(seat.shape, seat.me, run, context.settings.silence_limit()),
+            answers: BTreeMap::new(),
+            votes: Votes::new(run),
             history: History::new(context.clone(), head.lineage.clone()),
             leading: Leading::new(context),
             confirmation: Confirmation::new(context),
@@ -124,7 +134,10 @@ impl Driver {
             for event in events.drain(..) {
                 self.handle(event)?;
             }
+            self.append_fetched_tail();
+            self.check_votes();
             self.advance(None)?;
+            self.hold_answers();
             self.persistence.save_commit_if_idle(&self.raft);
             self.feeder.read_pages(&self.voter, &self.raft.raft);
         }
@@ -134,13 +147,26 @@ impl Driver {
         match event {
             Event::Tick => self.tick()?,
             Event::Message(received) => self.receive(*received),
+            Event::Recovery { from, message, history } => {
+                self.history.follow(&self.raft.raft.raft_log);
+                if self.history.admits(from, &history) {
+                    self.receive_recovery(from, *message);
+                }
+            }
+            Event::LeadConfirmed { asker, run, term } => {
+                let state = recovery::state(&self.raft.raft);
+                let answer =
+                    self.recovery.lead_confirmed(state, run).filter(|_| state.term == term);
+                answer.into_iter().for_each(|answer| self.send_recovery(asker, answer));
+            }
             Event::History { from, history, is_own } => {
                 self.history.follow(&self.raft.raft.raft_log);
                 self.history.shown(from, &history, is_own);
             }
             Event::Propose(proposal) => self.leading.propose(&self.raft.raft, proposal),
             Event::Committed(Commit { index, term }) => {
-                if self.raft.raft.state == StateRole::Follower && term > 0 {
+                let is_following = self.raft.raft.state == StateRole::Follower;
+                if is_following && self.recovery.is_recovered() && term > 0 {
                     self.raft.raft.raft_log.maybe_commit(index, term);
                 }
             }
@@ -194,9 +220,11 @@ impl Driver {
 
     fn tick(&mut self) -> Result<(), Stop> {
         self.ticks += 1;
-        self.election.tick(&mut self.raft);
-        self.votes.tick(&self.raft.raft);
-        self.release_votes();
+        if self.recovery.is_recovered() {
+            let may_stand = self.may_stand();
+            self.election.tick(&mut self.raft, may_stand);
+        }
+        self.tick_recovery();
         self.leading.tick();
         self.persistence.tick();
         self.confirmation.tick(&mut self.raft.raft);
@@ -211,22 +239,100 @@ impl Driver {
             self.compact_log();
             self.election.hand_over_if_unfit(&mut self.raft);
         }
-        let (context, raft) = (&self.voter.context, &self.raft.raft);
-        let answers_candidates = raft.promotable() && !self.backpressure.is_writer_stuck();
-        context.peers.set_stage(if answers_candidates { Stage::Voting } else { Stage::Following });
+        let context = &self.voter.context;
         let is_superseded = self.voter.is_superseded.load(Ordering::Relaxed);
         if is_superseded && should_retire(context.seat.shape, context.peers.seated_peers()) {
-            return Err(order::superseded());
+            return Err(Stop::Superseded);
         }
         Ok(())
     }
 
-    /// Gives Raft the votes that it has been granted, if they may elect this server.
-    fn release_votes(&mut self) {
-        let has_caught_up = self.voter.context.has_caught_up.load(Ordering::SeqCst);
-        for grant in self.votes.release(&self.raft.raft, has_caught_up) {
-            let _ = self.raft.step(grant);
+    /// A voter that holds a fuller tail than its own log would refuse its own request for a vote.
+    fn may_stand(&self) -> bool {
+        self.recovery.tail(recovery::state(&self.raft.raft)).is_none()
+    }
+
+    fn tick_recovery(&mut self) {
+        let (voter, state) = (self.voter.clone(), recovery::state(&self.raft.raft));
+        let (seat, peers) = (voter.context.seat, &voter.context.peers);
+        peers.set_stage(self.recovery.stage(state));
+        if self.ticks % RECOVERY_TICKS != 1 {
+            return;
         }
+        let elapsed = TICK * RECOVERY_TICKS as u32;
+        let actions = self.recovery.tick(state, elapsed, |voter| peers.stage_of(voter));
+        self.carry_out(actions);
+        let mut awaited = self.recovery.awaited(state);
+        if awaited.is_empty() && state.leader.is_none() {
+            let can_vote =
+                |peer| matches!(peers.stage_of(peer), Some(Stage::Electing | Stage::Running));
+            awaited.extend(seat.peers().filter(|&peer| !can_vote(peer)));
+        }
+        voter.awaited.set(awaited);
+    }
+
+    fn receive_recovery(&mut self, from: ServerId, message: restart::Message) {
+        if let restart::Message::VoteStands(check) = message {
+            let votes = self.votes.confirm(&self.raft.raft, check);
+            return votes.into_iter().for_each(|vote| _ = self.raft.step(vote));
+        }
+        let was_recovered = self.recovery.is_recovered();
+        let actions = self.recovery.receive(recovery::state(&self.raft.raft), from, message);
+        self.carry_out(actions);
+        if self.recovery.is_recovered() && !was_recovered {
+            tracing::info!(term = self.raft.raft.term, "this voter takes part in Raft again");
+            self.election.begin(&mut self.raft.raft);
+        }
+    }
+
+    fn carry_out(&mut self, actions: Vec<Action>) {
+        for action in actions {
+            match action {
+                Action::Send(to, message) => self.send_recovery(to, message),
+                Action::SendWhenDurable(to, answer) => _ = self.answers.insert(to, answer),
+                Action::SendOwnTail(to) => {
+                    let tail = recovery::own_tail(&self.raft.raft);
+                    self.send_recovery(to, restart::Message::Tail(tail));
+                }
+                Action::EnterTerm(term, vote) => {
+                    recovery::enter_term(&mut self.raft.raft, term, vote)
+                }
+                Action::ConfirmLead(asker, run) => self.voter.confirm_lead_for(asker, run),
+            }
+        }
+    }
+
+    fn append_fetched_tail(&mut self) {
+        let state = recovery::state(&self.raft.raft);
+        if let Some(tail) = self.recovery.tail(state).filter(|_| state.leader.is_none()) {
+            recovery::append_tail(&mut self.raft.raft, tail);
+        }
+    }
+
+    /// Asks the voters whether they remember their votes, once those make a majority.
+    fn check_votes(&mut self) {
+        for (voter, check) in self.votes.checks(&self.raft.raft) {
+            self.send_recovery(server_of(voter), restart::Message::CheckVote(check));
+        }
+        self.votes.winning(&self.raft.raft).into_iter().for_each(|vote| _ = self.raft.step(vote));
+    }
+
+    /// Has the answers to inquiries wait until all that Raft has asked to be written is durable.
+    fn hold_answers(&mut self) {
+        if !self.answers.is_empty() {
+            let held = Held { answers: std::mem::take(&mut self.answers), ..Held::default() };
+            self.persistence
+                .unpersisted
+                .push(None, held)
+                .into_iter()
+                .for_each(|free| self.persisted(free));
+        }
+    }
+
+    fn send_recovery(&mut self, to: ServerId, message: restart::Message) {
+        self.history.follow(&self.raft.raft.raft_log);
+        let notice = Notice::Recovery(message, self.history.summary_to(to));
+        self.voter.context.peers.notify(to, notice);
     }
 
     fn judge_room(&mut self) {
@@ -237,11 +343,11 @@ impl Driver {
         }
     }
 
-    fn receive(&mut self, Received { mut message, round, history, runs }: Received) {
+    fn receive(&mut self, Received { mut message, round, history, run }: Received) {
         let raft = &self.raft.raft;
         let sender = server_of(message.from);
         self.history.follow(&raft.raft_log);
-        if !self.history.admits(sender, &history) {
+        if !self.history.admits(sender, &history) || !self.recovery.is_recovered() {
             return;
         }
         if message.to != raft.id {
@@ -259,23 +365,33 @@ impl Driver {
         probe_after_commit(&self.voter, &mut self.raft.raft, &message);
         let raft = &self.raft.raft;
         match message.msg_type {
-            MessageType::MsgHeartbeat
-                if message.term >= raft.term && message.commit > raft.raft_log.last_index() =>
-            {
-                // The leader commits only what this voter has acknowledged.
-                self.voter.context.peers.accused_by(sender);
+            MessageType::MsgHeartbeat => {
+                let refused = recovery::check_commit(raft, &mut message);
+                [message]
+                    .into_iter()
+                    .chain(refused)
+                    .for_each(|message| _ = self.raft.step(message));
             }
-            MessageType::MsgRequestPreVoteResponse | MessageType::MsgRequestVoteResponse => {
-                if let Some(refusal) = self.votes.count(raft, message, runs) {
-                    let _ = self.raft.step(refusal);
-                }
-                self.release_votes();
+            MessageType::MsgRequestPreVote | MessageType::MsgRequestVote
+                if let Some(objection) = self.recovery.objection(
+                    recovery::state(raft),
+                    LogEnd { term: message.log_term, index: message.index },
+                ) =>
+            {
+                self.send_recovery(sender, objection)
+            }
+            MessageType::MsgRequestVoteResponse if !message.reject => {
+                run.into_iter().for_each(|run| self.votes.grant(raft, &message, run));
             }
             // No follower can have more of this leader's log than there is.
             MessageType::MsgAppendResponse
                 if message.term == raft.term && message.index > raft.raft_log.last_index() => {}
+            MessageType::MsgAppendResponse => {
+                recovery::forget_lost_entries(&mut self.raft.raft, &message);
+                let _ = self.raft.step(message);
+            }
             _ if self.leading.is_excess(raft, &message) => {}
-            MessageType::MsgTimeoutNow if !election::is_able(raft) => {}
+            MessageType::MsgTimeoutNow if !election::is_able(raft) || !self.may_stand() => {}
             MessageType::MsgAppend if !message.entries.is_empty() && self.is_swamped() => {}
             MessageType::MsgAppend if message.index < raft.raft_log.committed => {
                 skip_entries_through(raft.raft_log.committed, &mut message);
@@ -317,7 +433,6 @@ impl Driver {
                 break;
             }
             self.history.follow(&self.raft.raft.raft_log);
-            self.voter.context.peers.raise_term(self.raft.raft.term);
             let mut ready = self.raft.ready();
             let may_send = ready.messages().is_empty() || self.raft.raft.state == StateRole::Leader;
             assert!(may_send, "only a leader sends before its own write is durable");
@@ -328,8 +443,10 @@ impl Driver {
             self.send(prompt);
             let job = self.store(&mut ready, fetched.take());
             self.raft.advance_append_async(ready);
-            if let Some(free) =
-                self.persistence.unpersisted.push(job, Held { ready: number, messages })
+            if let Some(free) = self
+                .persistence
+                .unpersisted
+                .push(job, Held { ready: number, messages, ..Held::default() })
             {
                 self.persisted(free);
             }
@@ -380,7 +497,7 @@ impl Driver {
         Some(self.persistence.store(&mut self.raft, ready, installed, now))
     }
 
-    fn persisted(&mut self, Held { ready, messages }: Held) {
+    fn persisted(&mut self, Held { ready, messages, answers }: Held) {
         self.raft.on_persist_ready(ready);
         // A snapshot counts as applied once it is durable, even if no entry ever follows it.
         let log = &self.raft.raft.raft_log;
@@ -389,23 +506,26 @@ impl Driver {
             self.raft.advance_apply_to(base);
         }
         self.send(messages);
+        answers.into_iter().for_each(|(to, answer)| self.send_recovery(to, answer));
     }
 
     fn send(&mut self, messages: Vec<Message>) {
         for message in messages {
             let is_behind = || self.handoff.is_applier_behind(&self.voter, self.raft.store());
-            let Some(message) = self.throttle.pass(message, is_behind) else { continue };
+            let Some(mut message) = self.throttle.pass(message, is_behind) else { continue };
             if self.leading.is_needless(&self.raft.raft, &message) {
                 continue;
             }
             self.election.sending(&self.raft.raft, &message);
-            self.votes.sending(&self.raft.raft, &message);
+            if message.msg_type == MessageType::MsgHeartbeat {
+                recovery::name_commit_term(&self.raft.raft, &mut message);
+            }
             let to = message.to;
             let history = self.history.summary_for(&message);
-            let has_caught_up = self.voter.context.has_caught_up.load(Ordering::SeqCst);
-            let runs = self.votes.runs_for(&message, has_caught_up);
+            let is_vote = message.msg_type == MessageType::MsgRequestVoteResponse;
+            let run = is_vote.then(|| self.voter.context.peers.run());
             let round = self.confirmation.round_for(&message);
-            let message = RaftMessage::new(message, round, history, runs);
+            let message = RaftMessage::new(message, round, history, run);
             let notice = Notice::Raft(self.compressor.compress(message));
             if !self.voter.context.peers.notify(server_of(to), notice) {
                 self.raft.report_unreachable(to);

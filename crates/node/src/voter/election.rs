@@ -59,20 +59,26 @@ impl Election {
     }
 
     /// Ticks Raft, with our timeout in place of the one that it drew from ambient randomness.
-    pub(super) fn tick(&mut self, node: &mut RawNode<Log>) {
+    pub(super) fn tick(&mut self, node: &mut RawNode<Log>, may_stand: bool) {
         let raft = &mut node.raft;
         self.courtesy = self.courtesy.saturating_sub(1);
         self.hand_over_rest = self.hand_over_rest.saturating_sub(1);
         let due =
             raft.state != StateRole::Leader && raft.election_elapsed + 1 >= raft.election_timeout();
 
-        let wait = if due && is_able(raft) && self.courtesy == 0 {
+        let wait = if due && may_stand && is_able(raft) && self.courtesy == 0 {
             self.turn(raft) * TURN_TICKS
         } else {
             usize::MAX / 2
         };
         raft.set_randomized_election_timeout(raft.election_timeout() + wait);
         node.tick();
+    }
+
+    /// Call this when the server may first take part in Raft. If there is a leader, it is heard within
+    /// two heartbeats. If not, the voters have waited long enough already.
+    pub(super) fn begin(&self, raft: &mut Raft<Log>) {
+        raft.election_elapsed = raft.election_timeout().saturating_sub(2 * HEARTBEAT_TICKS);
     }
 
     /// A broken connection to the leader usually means that it has died, so there is no need to

@@ -70,7 +70,12 @@ impl History {
         divergence::compare(&self.context, &self.ours, peer, theirs);
     }
 
-    /// What to send with a message. Requests for votes are rare and urgent, and so carry everything.
+    /// What to send to a peer with a message about a restart.
+    pub(super) fn summary_to(&self, peer: ServerId) -> Lineage {
+        self.ours.since(self.committed.get(&peer).copied().unwrap_or(0))
+    }
+
+    /// What to send with a Raft message. Requests for votes are rare and urgent, and so carry everything.
     pub(super) fn summary_for(&self, message: &Message) -> Lineage {
         let since = match message.msg_type {
             MessageType::MsgRequestPreVote | MessageType::MsgRequestVote => 0,

@@ -22,6 +22,7 @@ mod lookahead;
 mod pacing;
 mod persistence;
 mod reads;
+mod recovery;
 mod retention;
 mod room;
 mod snapshot;
@@ -47,11 +48,11 @@ use shardwright_core::membership::{RaftId, raft_id};
 use shardwright_core::query::State;
 use shardwright_core::question::{Question, Reach};
 use shardwright_core::record::Record;
-use shardwright_core::recovery::attendance::Attendance;
 use shardwright_core::recovery::lineage::Lineage;
+use shardwright_core::recovery::restart;
 use shardwright_core::rows::Value;
 use shardwright_store::archive::{self, ArchiveFile};
-use shardwright_store::{Ballot, Base, LogWrite, RaftLog, Recovered};
+use shardwright_store::{Base, LogWrite, RaftLog, Recovered};
 use tokio::sync::mpsc;
 
 use self::driver::Driver;
@@ -91,11 +92,8 @@ pub(crate) struct Durable {
 }
 
 impl Durable {
-    pub(crate) fn load(context: &Context, incarnation: Incarnation) -> Result<Durable, Stop> {
+    pub(crate) fn load(context: &Context) -> Result<Durable, Stop> {
         let (mut log, mut recovered) = RaftLog::open(context.disk.clone(), context.seat.owner())?;
-        if log.incarnation() != incarnation {
-            return Err(Stop::Restart("the Raft log is that of another incarnation".into()));
-        }
         let limits = Limits::new(&context.settings, context.disk.space()?.total_bytes);
         log.limit_segment_bytes(limits.log_bytes / 4);
         let index = context.index_dir.open()?;
@@ -113,8 +111,8 @@ impl Durable {
         ballot.commit = ballot.commit.max(applied.index);
         let mut owed = Vec::new();
         if logged_term != Some(applied.term) {
-            // The last run ended with a snapshot or a checkpoint ahead of the log. The reset is not
-            // written yet: if instead the log has lost its end, the witnesses must see that.
+            // The last run ended with a snapshot or a checkpoint ahead of the log, or the log is a new
+            // incarnation's. The reset goes to disk with the next write.
             if ballot.term < applied.term {
                 (ballot.term, ballot.vote) = (applied.term, 0);
             }
@@ -125,21 +123,9 @@ impl Durable {
         Ok(Durable { log, recovered, archived, owed, index, machine, state, limits })
     }
 
-    pub(crate) fn progress(&self) -> u64 {
-        self.log.progress()
-    }
-
-    pub(crate) fn term(&self) -> u64 {
-        self.recovered.ballot.term
-    }
-
-    /// Moves on to a term that a peer has reached, unless this voter has reached it too. It need not
-    /// be saved at once, since the next start would ask the peers again.
-    pub(crate) fn enter_term(&mut self, term: u64) {
-        if term > self.term() {
-            self.recovered.ballot =
-                Ballot { term, vote: raft::INVALID_ID, ..self.recovered.ballot };
-        }
+    /// The incarnation whose votes and entries are in the Raft log.
+    pub(crate) fn incarnation(&self) -> Incarnation {
+        self.log.incarnation()
     }
 
     /// Reads the whole index. Loading has read the Raft log already.
@@ -163,6 +149,8 @@ pub(crate) struct Voter {
     /// The state that a restart would begin from.
     checkpoint: Watch<Arc<Head>>,
     leadership: Watch<Leadership>,
+    /// While there is no leader, the voters that an election is waiting for.
+    awaited: Watch<Vec<ServerId>>,
     lookahead: Lookahead,
     reads: Reads,
     pub(crate) backlist: Mutex<Backlist>,
@@ -184,7 +172,6 @@ impl Voter {
         context: &Arc<Context>,
         incarnation: Incarnation,
         durable: Durable,
-        attendance: Attendance,
         follower: Arc<dyn Follower>,
     ) -> Arc<Voter> {
         let Durable { log, recovered, archived, owed, index, machine, state, limits } = durable;
@@ -200,6 +187,7 @@ impl Voter {
             checkpoint: Watch::new(state.head.clone()),
             state: Watch::new(state),
             leadership: Watch::new(Leadership::default()),
+            awaited: Watch::new(Vec::new()),
             lookahead: Lookahead::default(),
             reads: Reads::default(),
             exports: Exports::default(),
@@ -214,8 +202,7 @@ impl Voter {
         let writes = writer::start(&voter, log, owed);
         let applies = applier::start(&voter, incarnation, machine, follower);
         let id = raft_id(context.seat.me, incarnation);
-        let driver =
-            Driver::new(voter.clone(), id, recovered, archived, attendance, writes, applies);
+        let driver = Driver::new(voter.clone(), id, recovered, archived, writes, applies);
         // Even a cached lookup can wait for a lock, so none shares Raft's thread.
         context.host.spawn_alone("raft", Box::pin(context.vital(driver.run(inbox))));
         context.spawn_vital(snapshot::run(voter.clone()));
@@ -223,11 +210,6 @@ impl Voter {
         context.host.spawn(room::run(voter.clone()));
         context.host.spawn(lookahead::run(voter.clone()));
         context.host.spawn(reads::run(voter.clone()));
-        let reader = voter.clone();
-        context.host.spawn(async move {
-            reader.current().await;
-            reader.context.has_caught_up.store(true, Ordering::SeqCst);
-        });
         voter
     }
 
@@ -345,6 +327,11 @@ impl Voter {
         self.leadership.get().leader
     }
 
+    /// While there is no leader, the voters that an election is waiting for.
+    pub(crate) fn awaited(&self) -> Vec<ServerId> {
+        self.awaited.get()
+    }
+
     pub(crate) fn term(&self) -> u64 {
         self.leadership.get().term
     }
@@ -403,6 +390,17 @@ impl Voter {
     pub(crate) fn step(&self, from: ServerId, message: RaftMessage) {
         if let Some(received) = message.receive(from) {
             self.offer(Event::Message(Box::new(received)));
+        }
+    }
+
+    pub(crate) fn take_recovery(
+        &self,
+        from: ServerId,
+        message: restart::Message,
+        history: Lineage,
+    ) {
+        if message.is_well_formed() {
+            self.offer(Event::Recovery { from, message: Box::new(message), history });
         }
     }
 

@@ -3,9 +3,11 @@
 //! The log's own limits do not bound these: entries that a later leader replaces stay in the queue,
 //! and a server whose disk is stuck goes on answering and campaigning.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use raft::eraftpb::Message;
+use shardwright_core::ids::ServerId;
+use shardwright_core::recovery::restart;
 use shardwright_store::LogWrite;
 use tokio::sync::mpsc;
 
@@ -26,6 +28,8 @@ pub(super) struct Held {
     /// The number of the last of Raft's `Ready`s that is durable with it.
     pub(super) ready: u64,
     pub(super) messages: Vec<Message>,
+    /// The latest answer to each voter's inquiry.
+    pub(super) answers: BTreeMap<ServerId, restart::Message>,
 }
 
 pub(super) struct Unpersisted {
@@ -61,6 +65,7 @@ impl Unpersisted {
             (None, Some((_, last))) => {
                 last.ready = last.ready.max(held.ready);
                 last.messages.extend(held.messages);
+                last.answers.extend(held.answers);
                 if last.messages.len() > MAX_MESSAGES {
                     last.messages.drain(..last.messages.len() - MAX_MESSAGES / 2);
                 }
@@ -104,7 +109,7 @@ mod tests {
         assert_eq!(jobs, 256);
         for index in 1..=10_000 {
             let messages = vec![Message { index, ..Message::default() }];
-            unpersisted.push(None, Held { ready: index, messages });
+            unpersisted.push(None, Held { ready: index, messages, ..Held::default() });
         }
         let last = (0..jobs).map(|_| unpersisted.finish_oldest()).last().unwrap();
         assert!(last.messages.len() <= MAX_MESSAGES && !unpersisted.is_full());

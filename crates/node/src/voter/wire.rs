@@ -7,7 +7,7 @@ use raft::eraftpb::{self, ConfState, EntryType, Message, MessageType};
 use serde::{Deserialize, Serialize};
 use shardwright_core::ids::{COUNTER_LIMIT, ServerId};
 use shardwright_core::membership::{Membership, RaftId, server_of};
-use shardwright_core::recovery::election::Runs;
+use shardwright_core::recovery::Run;
 use shardwright_core::recovery::lineage::Lineage;
 use shardwright_host::MAX_FRAME_BYTES;
 use shardwright_store::{Base, Entry};
@@ -35,7 +35,7 @@ pub(crate) struct RaftMessage {
     compressed: Option<Bytes>,
     round: u64,
     history: Lineage,
-    runs: Option<Runs>,
+    run: Option<Run>,
 }
 
 /// One of Raft's messages, and what it says of its sender.
@@ -45,8 +45,8 @@ pub(super) struct Received {
     pub(super) round: u64,
     /// The end of what the sender knows to be committed.
     pub(super) history: Lineage,
-    /// Comes with a vote, if the sender has caught up since it last started.
-    pub(super) runs: Option<Runs>,
+    /// The sender's run, which comes with a vote.
+    pub(super) run: Option<Run>,
 }
 
 /// Compresses a round's entries once for all followers. The leader sends each of them every entry,
@@ -94,7 +94,7 @@ impl RaftMessage {
         mut message: Message,
         round: u64,
         history: Lineage,
-        runs: Option<Runs>,
+        run: Option<Run>,
     ) -> RaftMessage {
         if message.msg_type == MessageType::MsgSnapshot {
             let offered = message.get_snapshot().get_metadata();
@@ -118,7 +118,7 @@ impl RaftMessage {
             compressed: None,
             round,
             history,
-            runs,
+            run,
         }
     }
 
@@ -183,7 +183,7 @@ impl RaftMessage {
             entries: entries.collect(),
             ..Message::default()
         };
-        Some(Received { message, round: self.round, history: self.history, runs: self.runs })
+        Some(Received { message, round: self.round, history: self.history, run: self.run })
     }
 }
 

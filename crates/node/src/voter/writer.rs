@@ -83,7 +83,6 @@ fn commit(voter: &Voter, log: &mut RaftLog, writes: &[LogWrite]) -> Result<(), S
         voter.measure_room();
         outcome?;
     }
-    voter.context.peers.set_progress(log.progress());
     voter.log_disk_bytes.store(log.disk_bytes(), Ordering::Relaxed);
     Ok(())
 }

@@ -128,7 +128,7 @@ async fn keep(
         let disk = disks[id].copy();
         let move_away = |name: &str| _ = disk.move_entry(name, &format!("former-{name}"));
         if side.contains(&id) {
-            ["diverged", "witness"].into_iter().for_each(move_away);
+            move_away("diverged");
         } else if helper == Some(id) {
             ["raft", "index"].into_iter().for_each(move_away);
             let index = cluster.index_on(id, &disk);

@@ -1,0 +1,75 @@
+//! Finding out what a restarted voter may have forgotten, when there is no leader to ask.
+//!
+//! The restarted voter cannot do this alone, because it may be the faulty one: it may have an old
+//! disk *and* no link to those who remember. So every voter that hears it holds an inquiry on its
+//! behalf, and it needs the findings of a majority. That majority has a sound member, whose inquiry
+//! has reached every sound voter, and one of those was in each quorum that the restarted voter was in.
+//! The view change of XPaxos rests on the same argument (Liu et al., OSDI 2016).
+//!
+//! An inquiry asks each voter to do two things.
+//!
+//! 1. It moves to a term in which none of those who have answered has voted, and makes that durable.
+//!    This fences any earlier leader, which may still be counting a forgotten acknowledgement.
+//! 2. It says how far its log goes. If that is further than the inquirer's, it hands over its tail.
+//!
+//! The inquiry ends when every voter has done both, or at a deadline, which nothing resets. Whoever
+//! has not done them by then is faulty. This is the one place where safety depends on time. Time is
+//! counted in ticks that the inquirer has lived through, so its own pause is not its peers' silence.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use shardwright_code::Shape;
+
+use super::Run;
+use super::tail::LogEnd;
+use crate::ids::{ServerId, SetId};
+
+/// One voter's inquiry on behalf of one run of a restarted voter, which may be itself.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Inquiry {
+    /// The run that this is for. Only answers that name it are counted, so none is older than it.
+    pub run: Run,
+    /// The term and the end of the log of each voter that has answered.
+    answers: BTreeMap<ServerId, (u64, LogEnd)>,
+    waited: Duration,
+}
+
+impl Inquiry {
+    /// An inquiry that nobody has answered yet.
+    pub fn new(run: Run) -> Inquiry {
+        Inquiry { run, answers: BTreeMap::new(), waited: Duration::ZERO }
+    }
+
+    /// Notes that a voter has durably entered `term`, and that its log then ended at `end`.
+    pub fn record(&mut self, voter: ServerId, term: u64, end: LogEnd) {
+        let answer = self.answers.entry(voter).or_insert((term, end));
+        *answer = (term, end).max(*answer);
+    }
+
+    /// Notes that time has passed.
+    pub fn tick(&mut self, elapsed: Duration) {
+        self.waited += elapsed;
+    }
+
+    /// How long it has lasted.
+    pub fn waited(&self) -> Duration {
+        self.waited
+    }
+
+    /// The term that every voter must enter.
+    pub fn term(&self) -> u64 {
+        self.answers.values().map(|&(term, _)| term).max().unwrap_or(0)
+    }
+
+    /// Whether a voter has yet to answer in that term.
+    pub fn must_ask(&self, voter: ServerId) -> bool {
+        self.answers.get(&voter).is_none_or(|&(term, _)| term < self.term())
+    }
+
+    /// The voters that have yet to answer, or to hand over a tail that goes further than `held`.
+    pub fn awaited(&self, shape: Shape, held: LogEnd) -> impl Iterator<Item = ServerId> {
+        let voters = SetId::FIRST.servers(shape);
+        voters.filter(move |voter| self.must_ask(*voter) || self.answers[voter].1 > held)
+    }
+}

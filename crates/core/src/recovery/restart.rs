@@ -1,0 +1,466 @@
+//! Bringing a restarted voter back into Raft without trusting its disk.
+//!
+//! A voter makes two kinds of promise: to help no leader of an earlier term, and to vote for no
+//! candidate that lacks the entries that it has acknowledged. An old disk has forgotten some of them.
+//! So a restarted voter ignores Raft's messages until it has a term and a [`Tail`] that are at least
+//! as binding as any that it may have forgotten. It gets them in one of two ways.
+//!
+//! ```text
+//!  with a leader                                 without one
+//!
+//!  restarted          leader       followers     restarted        each voter        all voters
+//!      │── Recover ─────▶│             │             │── Recover ─────▶│                 │
+//!      │                 │─ heartbeat ▶│             │                 │─── Inquire ────▶│
+//!      │                 │◀ majority ──│             │                 │◀── Answer ──────│
+//!      │◀─ FromLeader ───│             │             │◀─ FromInquiry ──│  all, or the deadline
+//!      │── Fetch ───────▶│             │             │                 │
+//!      │◀─ Tail ─────────│             │          it needs this from a majority, and their tails
+//! ```
+//!
+//! The first way takes three round trips, and no clock. The leader confirms that it still leads, as it
+//! would for a read, with a majority that does not include the restarted voter. So that voter has
+//! promised nothing in a later term, and the leader's log has all that it may have acknowledged. This
+//! is the recovery protocol of Viewstamped Replication (Liskov and Cowling, 2012).
+//!
+//! The second way is for when too many have restarted at once, or are down: see [`inquiry`](super::inquiry).
+//!
+//! Either way, elections then need no special rule, and a restart delays none of them once it is over.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use shardwright_code::Shape;
+
+use super::election::VoteCheck;
+use super::inquiry::Inquiry;
+use super::tail::{LogEnd, Tail};
+use super::{Run, Stage};
+use crate::flaws::Flaw;
+use crate::ids::{COUNTER_LIMIT, ServerId, SetId};
+
+/// A tail may be megabytes, so one peer is asked for its own no more often than this.
+const FETCH_INTERVAL: Duration = Duration::from_secs(1);
+
+/// What voters say to each other about restarts. Any of these may be lost, late or repeated.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Message {
+    /// The sender has restarted, and asks what it may have forgotten.
+    Recover(Run),
+    /// The sender has confirmed that it leads, since it heard of this run.
+    FromLeader(Run, Findings),
+    /// The sender's inquiry for this run has ended.
+    FromInquiry(Run, Findings),
+    /// The receiver must move to this term or a later one, in which it has not voted, and answer.
+    Inquire {
+        /// The runs of the restarted voters on whose behalf the sender asks.
+        runs: Vec<Run>,
+        /// The latest term of any voter that has answered so far.
+        term: u64,
+    },
+    /// The sender has durably done so.
+    Answer(Vec<Run>, Findings),
+    /// To a candidate: the sender holds a tail that ends here, and will vote for no shorter log.
+    Holds(LogEnd),
+    /// The sender wants the receiver's tail, if that goes further than this.
+    Fetch(LogEnd),
+    /// The answer to [`Message::Fetch`].
+    Tail(Tail),
+    /// A candidate asks whether the receiver still remembers its vote.
+    CheckVote(VoteCheck),
+    /// It does.
+    VoteStands(VoteCheck),
+}
+
+/// A term, and the end of the fullest log that the sender has or has the tail of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Findings {
+    /// The term.
+    pub term: u64,
+    /// The end of the log.
+    pub end: LogEnd,
+}
+
+impl Message {
+    /// Whether a voter could have sent this. Check a message from the network before using it.
+    pub fn is_well_formed(&self) -> bool {
+        match self {
+            Message::FromLeader(_, findings)
+            | Message::FromInquiry(_, findings)
+            | Message::Answer(_, findings) => findings.term < COUNTER_LIMIT,
+            Message::Inquire { term, .. } => *term < COUNTER_LIMIT,
+            Message::Tail(tail) => tail.is_well_formed(),
+            _ => true,
+        }
+    }
+}
+
+/// The present state of this voter's Raft, whether or not it is durable yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RaftState {
+    /// Its term.
+    pub term: u64,
+    /// Whom it has voted for in that term.
+    pub vote: Option<ServerId>,
+    /// The end of its log.
+    pub end: LogEnd,
+    /// The leader that it has heard from within an election timeout, which may be itself.
+    pub leader: Option<ServerId>,
+}
+
+/// What the caller must do, in the order given.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Action {
+    /// Send a message, perhaps to this voter itself.
+    Send(ServerId, Message),
+    /// Send a message once Raft's present term and vote are durable.
+    SendWhenDurable(ServerId, Message),
+    /// Send [`Message::Tail`] with the tail of Raft's own log.
+    SendOwnTail(ServerId),
+    /// Make Raft a follower with no leader, in this term and with this vote.
+    EnterTerm(u64, Option<ServerId>),
+    /// Confirm that this voter still leads, as for a read, and then call [`Recovery::lead_confirmed`].
+    ConfirmLead(ServerId, Run),
+}
+
+/// One run of one voter: its own recovery, and its part in that of the others.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Recovery {
+    shape: Shape,
+    me: ServerId,
+    run: Run,
+    /// How long an inquiry waits for a voter that cannot be heard.
+    deadline: Duration,
+    /// What this voter has been told, until that is enough for it to take part in Raft.
+    told: Option<Told>,
+    /// The fullest tail that it has fetched, while its own log is less complete than that.
+    tail: Option<Tail>,
+    /// The peers that have said that they have a fuller log, and where it ends.
+    offers: BTreeMap<ServerId, LogEnd>,
+    /// How much longer to wait before fetching from each of these peers again.
+    fetches: BTreeMap<ServerId, Duration>,
+    /// The latest run of each voter that has asked for help while there was no leader.
+    requests: BTreeMap<ServerId, Request>,
+    /// How long a majority has been able to vote, and has elected nobody, since an inquiry last began.
+    electing_for: Duration,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct Told {
+    by_leader: Option<(ServerId, Findings)>,
+    by_inquiries: BTreeMap<ServerId, Findings>,
+}
+
+/// How far this voter has got with helping one that has restarted.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+enum Request {
+    Waiting(Run),
+    Inquiring(Inquiry),
+    Answered(Run, Findings),
+}
+
+impl Request {
+    fn run(&self) -> Run {
+        match self {
+            Request::Waiting(run) | Request::Answered(run, _) => *run,
+            Request::Inquiring(inquiry) => inquiry.run,
+        }
+    }
+}
+
+impl Recovery {
+    /// The state of a voter that has just loaded its disk.
+    pub fn new(shape: Shape, me: ServerId, run: Run, deadline: Duration) -> Recovery {
+        Recovery {
+            shape,
+            me,
+            run,
+            deadline,
+            told: (!Flaw::SkipRecovery.is_planted()).then(Told::default),
+            tail: None,
+            offers: BTreeMap::new(),
+            fetches: BTreeMap::new(),
+            requests: BTreeMap::new(),
+            electing_for: Duration::ZERO,
+        }
+    }
+
+    /// Whether this voter may take part in Raft. Until then Raft must be given no message, and must
+    /// not stand for election.
+    pub fn is_recovered(&self) -> bool {
+        self.told.is_none()
+    }
+
+    /// What this voter's pings should say.
+    pub fn stage(&self, raft: RaftState) -> Stage {
+        match raft.leader {
+            _ if !self.is_recovered() => Stage::Restarted,
+            None => Stage::Electing,
+            Some(_) => Stage::Running,
+        }
+    }
+
+    /// A tail that goes further than Raft's log. This voter must not stand for election while there is
+    /// one. If it has no leader, it should append the tail to its log if that is possible.
+    pub fn tail(&self, raft: RaftState) -> Option<&Tail> {
+        self.tail.as_ref().filter(|tail| tail.end() > raft.end)
+    }
+
+    /// What to send to a candidate whose log ends at `end`, if its request must not reach Raft.
+    pub fn objection(&self, raft: RaftState, end: LogEnd) -> Option<Message> {
+        let held = self.tail(raft)?.end();
+        (held > end).then_some(Message::Holds(held))
+    }
+
+    /// Takes a message from a voter, which may be this one.
+    pub fn receive(&mut self, raft: RaftState, from: ServerId, message: Message) -> Vec<Action> {
+        let mut actions = Vec::new();
+        match message {
+            Message::Recover(run) => actions.extend(self.help(raft, from, run)),
+            Message::FromLeader(run, findings) if run == self.run => {
+                // A busy leader's log keeps growing, so only its first word in a term is kept.
+                if let Some(told) = &mut self.told
+                    && told.by_leader.is_none_or(|(_, earlier)| earlier.term < findings.term)
+                {
+                    told.by_leader = Some((from, findings));
+                }
+                self.note_offer(raft, from, findings.end, &mut actions);
+            }
+            Message::FromInquiry(run, findings) if run == self.run => {
+                if let Some(told) = &mut self.told {
+                    told.by_inquiries.entry(from).or_insert(findings);
+                }
+                self.note_offer(raft, from, findings.end, &mut actions);
+            }
+            Message::FromLeader(..) | Message::FromInquiry(..) => {}
+            Message::Inquire { runs, term } => return self.answer(raft, from, runs, term),
+            Message::Answer(runs, Findings { term, end }) => {
+                let asked = self.inquiries().filter(|inquiry| runs.contains(&inquiry.run));
+                asked.for_each(|inquiry| inquiry.record(from, term, end));
+                self.note_offer(raft, from, end, &mut actions);
+            }
+            Message::Holds(end) => self.note_offer(raft, from, end, &mut actions),
+            Message::Fetch(end) if self.held(raft) > end => actions.push(match self.tail(raft) {
+                Some(tail) => Action::Send(from, Message::Tail(tail.clone())),
+                None => Action::SendOwnTail(from),
+            }),
+            Message::Tail(tail) => {
+                self.offers.remove(&from);
+                self.fetches.remove(&from);
+                if tail.end() > self.held(raft) {
+                    self.tail = Some(tail);
+                }
+            }
+            Message::CheckVote(check) => {
+                let stands = (check.voter_run, check.term, Some(from))
+                    == (self.run, raft.term, raft.vote)
+                    && check.end >= self.held(raft);
+                actions.extend(stands.then_some(Action::Send(from, Message::VoteStands(check))));
+            }
+            Message::Fetch(_) | Message::VoteStands(_) => {}
+        }
+        self.end_inquiries(raft, |_, _| false, &mut actions);
+        actions.extend(self.recover(raft));
+        actions
+    }
+
+    /// What to send to a restarted voter, now that [`Action::ConfirmLead`] has been carried out.
+    pub fn lead_confirmed(&self, raft: RaftState, run: Run) -> Option<Message> {
+        let findings = Findings { term: raft.term, end: raft.end };
+        (raft.leader == Some(self.me)).then_some(Message::FromLeader(run, findings))
+    }
+
+    /// Notes that `elapsed` has passed, and repeats whatever has not been answered. `stage_of` gives
+    /// the stage of each voter that can be heard, this one included.
+    pub fn tick(
+        &mut self,
+        raft: RaftState,
+        elapsed: Duration,
+        stage_of: impl Fn(ServerId) -> Option<Stage>,
+    ) -> Vec<Action> {
+        let (mut actions, held) = (Vec::new(), self.held(raft));
+        self.tail.take_if(|tail| tail.end() <= raft.end);
+        self.offers.retain(|_, end| *end > held);
+        self.fetches.retain(|_, wait| {
+            *wait = wait.saturating_sub(elapsed);
+            !wait.is_zero()
+        });
+        if raft.leader.is_some() {
+            self.requests.clear();
+            self.offers.clear();
+            self.electing_for = Duration::ZERO;
+            return actions;
+        }
+        if !self.is_recovered() {
+            let recover = |voter| Action::Send(voter, Message::Recover(self.run));
+            actions.extend(self.voters().map(recover));
+        }
+        actions.extend(self.fetch(raft));
+        self.inquire(raft, elapsed, stage_of, &mut actions);
+        actions
+    }
+
+    /// The voters that this one is waiting for, before it or another can take part in an election.
+    pub fn awaited(&self, raft: RaftState) -> Vec<ServerId> {
+        let inquiries = self.requests.values().filter_map(|request| match request {
+            Request::Inquiring(inquiry) => Some(inquiry),
+            _ => None,
+        });
+        // The oldest is the first to end, and may well be enough for an election.
+        let oldest = inquiries.max_by_key(|inquiry| inquiry.waited());
+        match (oldest, &self.told) {
+            (Some(inquiry), _) => inquiry.awaited(self.shape, self.held(raft)).collect(),
+            (None, Some(told)) => {
+                self.voters().filter(|voter| !told.by_inquiries.contains_key(voter)).collect()
+            }
+            (None, None) => Vec::new(),
+        }
+    }
+
+    fn voters(&self) -> impl Iterator<Item = ServerId> + use<> {
+        SetId::FIRST.servers(self.shape)
+    }
+
+    /// The end of the fullest log that this voter has, or has the tail of.
+    fn held(&self, raft: RaftState) -> LogEnd {
+        self.tail(raft).map_or(raft.end, Tail::end)
+    }
+
+    /// Ends this voter's own recovery, if it has been told enough and has fetched the tail for it.
+    fn recover(&mut self, raft: RaftState) -> Option<Action> {
+        let (held, told) = (self.held(raft), self.told.as_ref()?);
+        let is_held =
+            |findings: &Findings| findings.end <= held || Flaw::IgnoreFullerLog.is_planted();
+        let usable = || told.by_inquiries.values().filter(|findings| is_held(findings));
+        let is_alone = Flaw::InquireAlone.is_planted() && told.by_inquiries.contains_key(&self.me);
+        let (term, vote) = match told.by_leader {
+            // It may have voted in the leader's term, so it must not vote for another in that term.
+            Some((leader, findings)) if is_held(&findings) => (findings.term, Some(leader)),
+            _ if usable().count() >= self.shape.threshold() || is_alone => {
+                (usable().map(|findings| findings.term).max()?, None)
+            }
+            _ => return None,
+        };
+        self.told = None;
+        let is_news =
+            term > raft.term || term == raft.term && raft.vote.is_none() && vote.is_some();
+        is_news.then_some(Action::EnterTerm(term, vote))
+    }
+
+    /// Takes a restarted voter's request.
+    fn help(&mut self, raft: RaftState, asker: ServerId, run: Run) -> Option<Action> {
+        if let Some(leader) = raft.leader {
+            return (leader == self.me).then_some(Action::ConfirmLead(asker, run));
+        }
+        match self.requests.get(&asker).filter(|request| request.run() == run) {
+            Some(&Request::Answered(_, findings)) => {
+                return Some(Action::Send(asker, Message::FromInquiry(run, findings)));
+            }
+            Some(_) => {}
+            None => _ = self.requests.insert(asker, Request::Waiting(run)),
+        }
+        None
+    }
+
+    /// Takes part in another voter's inquiry, or in this one's own.
+    fn answer(&self, raft: RaftState, to: ServerId, runs: Vec<Run>, asked: u64) -> Vec<Action> {
+        let unused = raft.term + u64::from(raft.vote.is_some());
+        let term = asked.max(unused);
+        let enter = (term > raft.term && !Flaw::InquireWithoutFence.is_planted())
+            .then_some(Action::EnterTerm(term, None));
+        let answer = Message::Answer(runs, Findings { term, end: self.held(raft) });
+        enter.into_iter().chain([Action::SendWhenDurable(to, answer)]).collect()
+    }
+
+    /// Begins the inquiries that are due, ends those whose time is up, and asks for the others.
+    fn inquire(
+        &mut self,
+        raft: RaftState,
+        elapsed: Duration,
+        stage_of: impl Fn(ServerId) -> Option<Stage>,
+        actions: &mut Vec<Action>,
+    ) {
+        // An inquiry deposes any leader, so it needs a majority that has none. Its time also stands
+        // still without one, or a voter that started before the rest would give up on all of them.
+        let count = |stage| self.voters().filter(|&voter| stage_of(voter) == Some(stage)).count();
+        let (electing, restarted) = (count(Stage::Electing), count(Stage::Restarted));
+        if electing + restarted < self.shape.threshold() {
+            return;
+        }
+        // It also spoils an election that is under way. So a majority that can vote is given time to
+        // do so, or voters in a crash loop could spoil every election.
+        let can_elect = electing >= self.shape.threshold();
+        self.electing_for = if can_elect { self.electing_for + elapsed } else { Duration::ZERO };
+        self.inquiries().for_each(|inquiry| inquiry.tick(elapsed));
+        if !can_elect || self.electing_for >= self.deadline / 2 {
+            self.electing_for = Duration::ZERO;
+            for request in self.requests.values_mut() {
+                if let Request::Waiting(run) = *request {
+                    *request = Request::Inquiring(Inquiry::new(run));
+                }
+            }
+        }
+        // A voter that can be heard may be loading a large disk, so it gets twice as long.
+        let deadline = self.deadline;
+        let is_late =
+            |voter, waited| waited >= deadline * (1 + u32::from(stage_of(voter).is_some()));
+        self.end_inquiries(raft, is_late, actions);
+        for voter in self.voters() {
+            let open = self.inquiries().filter(|inquiry| inquiry.must_ask(voter));
+            let (runs, terms): (Vec<_>, Vec<_>) = open.map(|open| (open.run, open.term())).unzip();
+            let inquire = terms.into_iter().max().map(|term| Message::Inquire { runs, term });
+            actions.extend(inquire.map(|inquire| Action::Send(voter, inquire)));
+        }
+    }
+
+    fn inquiries(&mut self) -> impl Iterator<Item = &mut Inquiry> {
+        self.requests.values_mut().filter_map(|request| match request {
+            Request::Inquiring(inquiry) => Some(inquiry),
+            _ => None,
+        })
+    }
+
+    /// Ends each inquiry that waits for nobody, or only for voters that are late.
+    fn end_inquiries(
+        &mut self,
+        raft: RaftState,
+        is_late: impl Fn(ServerId, Duration) -> bool,
+        actions: &mut Vec<Action>,
+    ) {
+        let end = self.held(raft);
+        for (&asker, request) in &mut self.requests {
+            if let Request::Inquiring(inquiry) = request
+                && inquiry.awaited(self.shape, end).all(|voter| is_late(voter, inquiry.waited()))
+            {
+                let (run, findings) = (inquiry.run, Findings { term: inquiry.term(), end });
+                *request = Request::Answered(run, findings);
+                actions.push(Action::Send(asker, Message::FromInquiry(run, findings)));
+            }
+        }
+    }
+
+    /// Notes where a peer's log ends, and fetches its tail if that is of use and no other is on its way.
+    fn note_offer(
+        &mut self,
+        raft: RaftState,
+        peer: ServerId,
+        end: LogEnd,
+        actions: &mut Vec<Action>,
+    ) {
+        if end > self.held(raft) && raft.leader.is_none() {
+            self.offers.insert(peer, end);
+            if self.fetches.is_empty() {
+                actions.extend(self.fetch(raft));
+            }
+        }
+    }
+
+    /// Asks for the fullest tail that has not been asked for lately. One is asked for in each tick, so
+    /// that a sick peer delays the others by a tick, and 24 copies of one tail are not sent at once.
+    fn fetch(&mut self, raft: RaftState) -> Option<Action> {
+        let open = self.offers.iter().filter(|(peer, _)| !self.fetches.contains_key(peer));
+        let (&peer, _) = open.max_by_key(|&(_, end)| end)?;
+        self.fetches.insert(peer, FETCH_INTERVAL);
+        Some(Action::Send(peer, Message::Fetch(self.held(raft))))
+    }
+}
