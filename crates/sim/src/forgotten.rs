@@ -54,6 +54,11 @@ impl LogEnd {
 }
 
 impl Cluster {
+    /// The term and the index of the last entry in a voter's Raft log, if that can be read.
+    pub fn last_entry(&self, id: usize) -> Option<(u64, u64)> {
+        LogEnd::read(self.disk(id).copy(), id).map(|end| end.last)
+    }
+
     /// Call this just before a stopped server's disk is made to forget.
     pub fn note_setback(&self, id: usize) {
         let log = match self.set_of(id) {

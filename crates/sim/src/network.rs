@@ -51,6 +51,12 @@ pub struct Link {
     pub lane: Lane,
 }
 
+/// Every link from one group of servers to another.
+pub fn one_way(from: &[usize], to: &[usize]) -> Vec<Link> {
+    let pairs = from.iter().flat_map(|&from| to.iter().map(move |&to| (from, to)));
+    pairs.flat_map(|(from, to)| LANES.map(|lane| Link { from, to, lane })).collect()
+}
+
 /// Every link between two groups of servers.
 pub fn both_ways(one: &[usize], other: &[usize]) -> Vec<Link> {
     let pairs = one.iter().flat_map(|&a| other.iter().flat_map(move |&b| [(a, b), (b, a)]));

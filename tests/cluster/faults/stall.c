@@ -1,5 +1,7 @@
 /* Preloaded into a server. Before it syncs a file in directory D, it waits while anyone holds
- * the lock on the file named $STALL_GATE followed by D. */
+ * the lock on the file named $STALL_GATE followed by D.
+ *
+ * If $STALL_SLOWLY is set, every sync also takes 1.5 to 2.5 s. */
 
 #define _GNU_SOURCE
 #include <errno.h>
@@ -10,6 +12,7 @@
 #include <string.h>
 #include <sys/file.h>
 #include <sys/syscall.h>
+#include <time.h>
 #include <unistd.h>
 
 static void pass_gate(int fd) {
@@ -24,7 +27,20 @@ static void pass_gate(int fd) {
     close(gate);
 }
 
+static void dawdle(void) {
+    if (!getenv("STALL_SLOWLY")) return;
+    long ms = 1500 + random() % 1000;
+    struct timespec left = {ms / 1000, ms % 1000 * 1000000};
+    while (nanosleep(&left, &left) < 0 && errno == EINTR) {}
+}
+
+int fsync(int fd) {
+    dawdle();
+    return syscall(SYS_fsync, fd);
+}
+
 int fdatasync(int fd) {
     pass_gate(fd);
+    dawdle();
     return syscall(SYS_fdatasync, fd);
 }

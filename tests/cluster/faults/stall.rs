@@ -32,10 +32,21 @@ impl Disks {
     /// Starts dead servers so that they can be stalled.
     pub fn start(&self, cluster: &mut Cluster, ids: &[usize]) {
         for &id in ids {
-            let mut command = cluster.command("node", id);
-            command.env("LD_PRELOAD", &self.library).env("STALL_GATE", self.gate(id, ""));
-            cluster.start_with(id, &mut command);
+            cluster.start_with(id, &mut self.command(cluster, id));
         }
+    }
+
+    /// Starts dead servers whose every sync takes 1.5 to 2.5 s.
+    pub fn start_slow(&self, cluster: &mut Cluster, ids: &[usize]) {
+        for &id in ids {
+            cluster.start_with(id, self.command(cluster, id).env("STALL_SLOWLY", "1"));
+        }
+    }
+
+    fn command(&self, cluster: &Cluster, id: usize) -> Command {
+        let mut command = cluster.command("node", id);
+        command.env("LD_PRELOAD", &self.library).env("STALL_GATE", self.gate(id, ""));
+        command
     }
 
     pub fn stall(&self, ids: &[usize], directory: &str) -> Stall {

@@ -1,13 +1,19 @@
-//! Faults that are aimed at the moment when servers start: old disks, forks, late volumes and found disks.
+//! Faults that are aimed at the moment when servers start: old disks, forks, late volumes, found disks
+//! and sick minorities.
 //!
-//! Each test follows from the first promise alone. A lost, old or rotten disk counts as one of the F
+//! Each test follows from the promises alone. A lost, old or rotten disk counts as one of the F
 //! failures whether or not anyone has noticed it, and a server that is reachable again does not count.
 
 #[cfg(target_os = "linux")]
 mod forks;
 mod found_disks;
+mod hidden_logs;
 mod late_volumes;
 mod old_disks;
+#[cfg(target_os = "linux")]
+mod one_faulty_server;
+#[cfg(target_os = "linux")]
+mod sick_minorities;
 
 use std::fs;
 use std::os::unix::fs::FileExt;

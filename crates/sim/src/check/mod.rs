@@ -6,6 +6,7 @@ mod expiries;
 mod model;
 mod oracle;
 mod positions;
+mod progress;
 mod registers;
 mod settled;
 
@@ -13,6 +14,7 @@ pub use self::aftermath::{put, recovers, refuses, serves, serves_without};
 pub use self::durability::{Auditor, open_shares};
 use self::model::Model;
 pub use self::oracle::Oracle;
+pub use self::progress::{MAJORITY_LIMIT, writes_within};
 use crate::cluster::Cluster;
 
 /// Checks all that the clients were told.

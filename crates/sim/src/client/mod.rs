@@ -51,7 +51,6 @@ impl Client {
     }
 
     /// A client that sends its values without a pause, so that a put's time is all the servers'.
-    #[cfg(test)]
     pub fn prompt(cluster: &Arc<Cluster>) -> Client {
         Client { may_dawdle: false, ..Client::new(cluster) }
     }

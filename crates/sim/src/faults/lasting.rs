@@ -1,12 +1,16 @@
 //! Faults that last for as long as the checks that follow them.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use shardwright_api::{Command, Condition, Key};
 use shardwright_host::DiskImage;
 
 use super::replace_disk;
+use crate::client::{Client, STEADY_BUCKET};
 use crate::cluster::{Cluster, End};
-use crate::network::{LANES, Link};
+use crate::history::Request;
+use crate::network::{LANES, Link, both_ways};
 use crate::trace::{count, say};
 
 #[derive(Clone, Copy, Debug)]
@@ -101,6 +105,22 @@ fn links(cluster: &Cluster, id: usize, affliction: Affliction) -> Vec<Link> {
         _ => true,
     };
     ends.filter(is_cut).flat_map(|(from, to)| LANES.map(|lane| Link { from, to, lane })).collect()
+}
+
+/// Cuts the power of all voters just after a minority of them, with the leader first, has appended
+/// entries that the others never get. Returns whether those logs have ended up as the longest.
+pub async fn crash_with_longest_logs_on(cluster: &Arc<Cluster>, minority: &[usize]) -> bool {
+    let others = Vec::from_iter(cluster.members(0).filter(|id| !minority.contains(id)));
+    let cut = both_ways(minority, &others);
+    cluster.wires.cut(&cut);
+    // A delete has no shares, so it reaches the leader's log without the help of a majority.
+    let key = Key { bucket: STEADY_BUCKET.into(), key: "last".into() };
+    let delete = Request::Write(Command::Delete { key, condition: Condition::Always });
+    Client::prompt(cluster).ask(minority[0], delete, Duration::from_millis(400)).await;
+    cluster.members(0).for_each(|id| cluster.stop(id, End::PowerCut));
+    cluster.wires.mend(&cut);
+    let longest_other = others.iter().map(|&id| cluster.last_entry(id)).max().flatten();
+    minority.iter().any(|&id| cluster.last_entry(id) > longest_other)
 }
 
 /// Wipes more than F disks of a set at one instant.

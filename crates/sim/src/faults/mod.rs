@@ -5,6 +5,7 @@
 //! rollbacks and rot are kept to F servers of each set at once, which is what promise 1 allows.
 //! While a voter's disk has forgotten something, long silences count too: see [`silence`].
 
+mod ailments;
 mod aimed;
 mod disks;
 mod files;
@@ -23,6 +24,7 @@ use std::time::Duration;
 use futures::future::{join_all, select};
 use shardwright_host::DiskImage;
 
+pub use self::ailments::{Ailing, Ailment, Symptom};
 pub use self::aimed::Schedule;
 pub use self::disks::replace_disk;
 pub use self::files::put_files_back;
@@ -30,7 +32,9 @@ pub use self::fork::fork;
 pub use self::full_voters::fill_voters;
 #[cfg(test)]
 pub use self::index::IndexFiles;
-pub use self::lasting::{Disabled, lose_too_many_disks};
+pub use self::lasting::{Disabled, crash_with_longest_logs_on, lose_too_many_disks};
+#[cfg(test)]
+pub use self::setbacks::{Backup, hide, reveal};
 use self::silence::Reprieve;
 use crate::cluster::{Cluster, End};
 use crate::dice::Dice;

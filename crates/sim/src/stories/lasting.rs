@@ -1,5 +1,6 @@
 //! Stories with fixed settings, of faults that last longer or lie further out than those that a seed draws.
 
+use std::panic::{self, AssertUnwindSafe};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,6 +19,7 @@ use crate::dice::Dice;
 use crate::history::{Answer, Request, Value};
 use crate::network::Weather;
 use crate::scenario::found;
+use crate::trace;
 use crate::world::World;
 
 /// Plays a story on new clusters of this size, each of which has a leader and a bucket.
@@ -28,6 +30,34 @@ where
     tell_of_sets(1, servers, settings, story);
 }
 
+/// Sizes of a set, each with a number of seeds. A large set takes far longer to simulate.
+pub(super) const EVERY_SIZE: [(usize, u64); 3] = [(3, 20), (5, 20), (25, 2)];
+
+/// Plays a story on sets of several sizes. It tries every seed, and says how each failed. With
+/// `STORY=5:7` in the environment it plays only seed 7 on 5 servers, and prints all that happens.
+pub(super) fn tell_of_sizes<F>(
+    sizes: &[(usize, u64)],
+    settings: Settings,
+    story: impl Fn(Arc<Cluster>) -> F + Copy + Send + 'static,
+) where
+    F: Future<Output = ()> + Send + 'static,
+{
+    let chosen = std::env::var("STORY").ok();
+    let mut failures = Vec::new();
+    for (servers, seed) in sizes.iter().flat_map(|&(n, seeds)| (0..seeds).map(move |i| (n, i))) {
+        let name = format!("{servers}:{seed}");
+        if chosen.as_ref().is_none_or(|chosen| *chosen == name) {
+            trace::begin(chosen.is_some());
+            let play = || play(seed, 1, servers, settings.clone(), story);
+            if panic::catch_unwind(AssertUnwindSafe(play)).is_err() {
+                failures.push(format!("STORY={name} {}", trace::last_panic()));
+            }
+            trace::finish();
+        }
+    }
+    assert!(failures.is_empty(), "{} runs fail:\n{}", failures.len(), failures.join("\n"));
+}
+
 pub(super) fn tell_of_sets<F>(
     sets: usize,
     servers: usize,
@@ -36,21 +66,30 @@ pub(super) fn tell_of_sets<F>(
 ) where
     F: Future<Output = ()> + Send + 'static,
 {
-    for seed in 0..10 {
-        let world = World::new(Dice::new(seed));
-        let cluster =
-            Cluster::new(world.clone(), Shape::new(servers).unwrap(), sets, settings.clone());
-        (1..sets).for_each(|_| _ = cluster.add_set());
-        let stage = cluster.clone();
-        let mut told = Box::pin(world.launch(async move {
-            found(stage.clone()).await;
-            story(stage).await;
-        }));
-        while (&mut told).now_or_never().is_none() {
-            world.turn();
-        }
-        cluster.dismantle();
+    (0..10).for_each(|seed| play(seed, sets, servers, settings.clone(), story));
+}
+
+fn play<F>(
+    seed: u64,
+    sets: usize,
+    servers: usize,
+    settings: Settings,
+    story: impl Fn(Arc<Cluster>) -> F + Copy + Send + 'static,
+) where
+    F: Future<Output = ()> + Send + 'static,
+{
+    let world = World::new(Dice::new(seed));
+    let cluster = Cluster::new(world.clone(), Shape::new(servers).unwrap(), sets, settings);
+    (1..sets).for_each(|_| _ = cluster.add_set());
+    let stage = cluster.clone();
+    let mut told = Box::pin(world.launch(async move {
+        found(stage.clone()).await;
+        story(stage).await;
+    }));
+    while (&mut told).now_or_never().is_none() {
+        world.turn();
     }
+    cluster.dismantle();
 }
 
 pub(super) fn follower(cluster: &Cluster) -> usize {

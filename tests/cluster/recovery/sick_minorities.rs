@@ -1,0 +1,184 @@
+//! After a restart of all, up to F servers are sick in a way that is harder to ignore than death.
+//!
+//! Promise 4 says that the sound majority serves within 20 s, whatever the others do. The simulator
+//! holds the servers to that figure, and to 3 s if all come back. It also has one-way links, which a
+//! connection cannot be opened over. Here the limit only tells a busy machine from an outage.
+
+use std::time::Duration;
+
+use shardwright_client::Status;
+use tokio::time::{sleep, timeout};
+
+use super::SIZES;
+use crate::faults::allow_open_files;
+use crate::faults::proxy::{Proxy, both_ways};
+use crate::faults::stall::Disks;
+use crate::harness::{BUCKET, Cluster, KIB, UNCACHED, Values, eventually};
+
+const LIMIT: Duration = Duration::from_secs(40);
+/// How long a server in a crash loop runs: long enough to be heard, and too short to be of use.
+const UPTIME: Duration = Duration::from_millis(400);
+
+/// A set whose servers have all been killed.
+struct Crashed {
+    cluster: Cluster,
+    values: Values,
+    /// The first of them was the leader.
+    sick: Vec<usize>,
+    sound: Vec<usize>,
+}
+
+impl Crashed {
+    /// Opens a formatted cluster and kills it. The logs of the `sick` servers then end with an entry
+    /// that no sound server has.
+    async fn with_longest_logs(mut cluster: Cluster, sick: usize) -> Crashed {
+        cluster.tune(&cluster.all(), &UNCACHED);
+        cluster.open().await;
+        let values = Values::write(&cluster.client(), SIZES).await;
+        cluster.settled().await;
+        let sick = cluster.leader_and_others(sick).await;
+        let sound = cluster.all_but(&sick);
+        let leader = cluster.at(sick[0]);
+        leader.delete(BUCKET, "absent").await.unwrap();
+        cluster.pause(&sound);
+        // A delete has no shares, so it reaches the leader's log without the help of a majority.
+        let delete = timeout(Duration::from_secs(1), leader.delete(BUCKET, "absent")).await;
+        assert!(!delete.is_ok_and(|answer| answer.is_ok()), "a minority has committed a write");
+        cluster.kill(&cluster.all());
+        Crashed { cluster, values, sick, sound }
+    }
+
+    /// Starts the sound servers, and sees that they serve while `ail` does its worst to the others.
+    async fn serves_despite(mut self, ail: impl AsyncFnOnce(&mut Cluster, &[usize])) {
+        self.cluster.start(&self.sound);
+        let client = self.cluster.client_of(&self.sound);
+        let serve = async {
+            let write = timeout(LIMIT, self.values.write_more(&client, [KIB])).await;
+            assert!(write.is_ok(), "{:?} took no write for {LIMIT:?}", self.sound);
+            self.values.check(&client).await;
+        };
+        let ail_for_good = async {
+            ail(&mut self.cluster, &self.sick).await;
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            () = ail_for_good => {}
+            () = serve => {}
+        }
+
+        self.cluster.kill(&Vec::from_iter(
+            self.cluster.running().into_iter().filter(|id| self.sick.contains(id)),
+        ));
+        self.values.write_more(&client, SIZES).await;
+    }
+}
+
+async fn slow_disks_hold_up_no_restart(servers: usize, sick: usize) {
+    let crashed = Crashed::with_longest_logs(Cluster::formatted(servers).await, sick).await;
+    let disks = Disks::new(&crashed.cluster).await;
+    crashed.serves_despite(async |cluster, sick| disks.start_slow(cluster, sick)).await;
+}
+
+#[tokio::test]
+async fn one_slow_disk_of_three_with_the_longest_log_holds_up_no_restart() {
+    slow_disks_hold_up_no_restart(3, 1).await;
+}
+
+#[tokio::test]
+async fn one_slow_disk_of_five_with_the_longest_log_holds_up_no_restart() {
+    slow_disks_hold_up_no_restart(5, 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn twelve_slow_disks_with_the_longest_logs_hold_up_no_restart() {
+    slow_disks_hold_up_no_restart(25, 12).await;
+}
+
+/// Every `interval` the next of the sick servers starts, and is soon killed again.
+async fn crash_loops_hold_up_no_restart(servers: usize, interval: Duration) {
+    let crashed = Crashed::with_longest_logs(Cluster::formatted(servers).await, servers / 2).await;
+    let crash_in_turn = async |cluster: &mut Cluster, sick: &[usize]| {
+        for &id in sick.iter().cycle() {
+            cluster.start(&[id]);
+            sleep(UPTIME).await;
+            cluster.kill(&[id]);
+            sleep(interval - UPTIME).await;
+        }
+    };
+    crashed.serves_despite(crash_in_turn).await;
+}
+
+/// Each is away for 5.25 s, which is a little longer than a server waits for a silent peer.
+#[tokio::test]
+async fn two_of_five_in_a_crash_loop_hold_up_no_restart() {
+    crash_loops_hold_up_no_restart(5, (Duration::from_millis(5250) + UPTIME) / 2).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn twelve_of_twenty_five_in_a_crash_loop_hold_up_no_restart() {
+    crash_loops_hold_up_no_restart(25, Duration::from_secs(2)).await;
+}
+
+/// Each sick server reaches the other sick ones, and one sound server.
+async fn partial_links_hold_up_no_restart(servers: usize, sick: usize) {
+    allow_open_files(servers * servers * 16);
+    let cluster = Cluster::formatted(servers).await;
+    let proxy = Proxy::new(&cluster).await;
+    let crashed = Crashed::with_longest_logs(cluster, sick).await;
+    let links = crashed.sick.iter().enumerate().flat_map(|(number, &id)| {
+        let mut unreached = crashed.sound.clone();
+        unreached.remove(number);
+        both_ways(&[id], &unreached)
+    });
+    proxy.cut(links);
+    crashed.serves_despite(async |cluster, sick| cluster.start(sick)).await;
+}
+
+#[tokio::test]
+async fn an_old_leader_of_five_that_reaches_a_single_peer_holds_up_no_restart() {
+    partial_links_hold_up_no_restart(5, 1).await;
+}
+
+#[tokio::test]
+async fn two_of_five_with_the_longest_logs_that_each_reach_one_sound_peer_hold_up_no_restart() {
+    partial_links_hold_up_no_restart(5, 2).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn an_old_leader_of_twenty_five_that_reaches_a_single_peer_holds_up_no_restart() {
+    partial_links_hold_up_no_restart(25, 1).await;
+}
+
+/// The ids that follow `waits for server` or `waits for servers` in a text.
+fn awaited(text: &str) -> Vec<usize> {
+    let rest = text.split_once("waits for server").map_or("", |(_, rest)| rest);
+    let words = rest.trim_start_matches('s').split([' ', ',', ';', '.', ':']);
+    let words = words.filter(|word| !["", "and"].contains(word));
+    words.map_while(|word| word.parse().ok()).collect()
+}
+
+/// The servers would wait for an hour, so the test also shows that a restart from which all come
+/// back waits for no deadline.
+#[tokio::test]
+async fn status_and_the_log_name_whom_the_election_waits_for() {
+    let Crashed { mut cluster, values, mut sick, sound } =
+        Crashed::with_longest_logs(Cluster::formatted(5).await, 2).await;
+    sick.sort_unstable();
+    cluster.tune(&cluster.all(), &[("silence_limit_ms", 3_600_000)]);
+    cluster.start(&sound);
+    for &id in &sound {
+        let names_them = |status: &Status| awaited(status.problem.as_deref().unwrap_or("")) == sick;
+        cluster.until(id, "the status to name the absent servers", names_them).await;
+        eventually("the log to name the absent servers", async || {
+            anyhow::ensure!(
+                cluster.log(id).lines().any(|line| awaited(line) == sick),
+                "it does not"
+            );
+            Ok(())
+        })
+        .await;
+    }
+    cluster.start(&sick);
+    values.check(&cluster.client()).await;
+}
