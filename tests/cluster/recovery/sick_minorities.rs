@@ -30,7 +30,7 @@ struct Crashed {
 
 impl Crashed {
     /// Opens a formatted cluster and kills it. The logs of the `sick` servers then end with an entry
-    /// that no sound server has.
+    /// that no sound server has, and the first sound server has a longer log than the other sound ones.
     async fn with_longest_logs(mut cluster: Cluster, sick: usize) -> Crashed {
         cluster.tune(&cluster.all(), &UNCACHED);
         cluster.open().await;
@@ -40,10 +40,11 @@ impl Crashed {
         let sound = cluster.all_but(&sick);
         let leader = cluster.at(sick[0]);
         leader.delete(BUCKET, "absent").await.unwrap();
-        cluster.pause(&sound);
         // A delete has no shares, so it reaches the leader's log without the help of a majority.
-        let delete = timeout(Duration::from_secs(1), leader.delete(BUCKET, "absent")).await;
-        assert!(!delete.is_ok_and(|answer| answer.is_ok()), "a minority has committed a write");
+        for left_behind in [&sound[1..], &sound[..1]] {
+            cluster.pause(left_behind);
+            _ = timeout(Duration::from_millis(200), leader.delete(BUCKET, "absent")).await;
+        }
         cluster.kill(&cluster.all());
         Crashed { cluster, values, sick, sound }
     }

@@ -108,19 +108,28 @@ fn links(cluster: &Cluster, id: usize, affliction: Affliction) -> Vec<Link> {
 }
 
 /// Cuts the power of all voters just after a minority of them, with the leader first, has appended
-/// entries that the others never get. Returns whether those logs have ended up as the longest.
-pub async fn crash_with_longest_logs_on(cluster: &Arc<Cluster>, minority: &[usize]) -> bool {
-    let others = Vec::from_iter(cluster.members(0).filter(|id| !minority.contains(id)));
-    let cut = both_ways(minority, &others);
-    cluster.wires.cut(&cut);
-    // A delete has no shares, so it reaches the leader's log without the help of a majority.
-    let key = Key { bucket: STEADY_BUCKET.into(), key: "last".into() };
-    let delete = Request::Write(Command::Delete { key, condition: Condition::Always });
-    Client::prompt(cluster).ask(minority[0], delete, Duration::from_millis(400)).await;
+/// entries that the others never get. The `runners_up` get the first of those entries. Returns
+/// whether the logs have ended up in that order.
+pub async fn crash_with_longest_logs_on(
+    cluster: &Arc<Cluster>,
+    minority: &[usize],
+    runners_up: &[usize],
+) -> bool {
+    let ahead = [minority, runners_up].concat();
+    let behind = Vec::from_iter(cluster.members(0).filter(|id| !ahead.contains(id)));
+    let cuts = [both_ways(&ahead, &behind), both_ways(minority, runners_up)];
+    for cut in &cuts {
+        cluster.wires.cut(cut);
+        // A delete has no shares, so it reaches the leader's log without the help of a majority.
+        let key = Key { bucket: STEADY_BUCKET.into(), key: "last".into() };
+        let delete = Request::Write(Command::Delete { key, condition: Condition::Always });
+        Client::prompt(cluster).ask(minority[0], delete, Duration::from_millis(250)).await;
+    }
     cluster.members(0).for_each(|id| cluster.stop(id, End::PowerCut));
-    cluster.wires.mend(&cut);
-    let longest_other = others.iter().map(|&id| cluster.last_entry(id)).max().flatten();
-    minority.iter().any(|&id| cluster.last_entry(id) > longest_other)
+    cuts.iter().for_each(|cut| cluster.wires.mend(cut));
+    let groups = [minority, runners_up, &behind].into_iter().filter(|group| !group.is_empty());
+    let longest = groups.map(|group| group.iter().map(|&id| cluster.last_entry(id)).max());
+    longest.is_sorted_by(|longer, shorter| longer > shorter)
 }
 
 /// Wipes more than F disks of a set at one instant.

@@ -39,12 +39,18 @@ struct Crashed {
 }
 
 impl Crashed {
-    /// The sick servers have entries at the end of their logs that no sound server has.
+    /// The sick servers have entries at the end of their logs that no sound server has. The first
+    /// sound server has a longer log than the other sound ones.
     async fn with_longest_logs(cluster: Arc<Cluster>, sick: usize) -> Crashed {
-        let crashed = Crashed::choose(cluster, sick).await;
-        let is_as_told = crash_with_longest_logs_on(&crashed.cluster, &crashed.sick).await;
-        assert!(is_as_told, "the story does not go as told");
-        crashed
+        // A disk that stalls at the wrong moment may keep an entry out of a log.
+        for _ in 0..3 {
+            let crashed = Crashed::choose(cluster.clone(), sick).await;
+            if crash_with_longest_logs_on(&cluster, &crashed.sick, &crashed.sound[..1]).await {
+                return crashed;
+            }
+            cluster.ids().for_each(|id| cluster.start(id));
+        }
+        panic!("the story does not go as told");
     }
 
     async fn at_rest(cluster: Arc<Cluster>, sick: usize) -> Crashed {
