@@ -62,6 +62,8 @@ pub struct Server {
     pub rotten: bool,
     /// Its disk has been made to fail requests, so it may stop.
     pub may_stop: bool,
+    /// The number of faults that make its disk fail requests now.
+    pub disk_failures: u32,
     /// Some of its shares have been out of its reach. A subscriber counts its progress in them, so
     /// it may be taken for an old disk, and rejoin. That excuses no loss.
     pub missed_shares: bool,
@@ -133,6 +135,7 @@ impl Cluster {
             gave_up_index: false,
             rotten: false,
             may_stop: false,
+            disk_failures: 0,
             missed_shares: false,
             foreign_files: Vec::new(),
             holds: 0,
@@ -219,10 +222,18 @@ impl Cluster {
 
     /// A server that believes that it leads.
     pub fn leader(&self) -> Option<usize> {
-        let leads = |&id: &usize| {
-            self.process(id).is_some_and(|(_, node)| node.status().leader == Some(id as u16))
-        };
-        self.members(0).find(leads)
+        self.members(0).find(|&id| self.leads(id))
+    }
+
+    pub fn leads(&self, id: usize) -> bool {
+        self.process(id).is_some_and(|(_, node)| node.status().leader == Some(id as u16))
+    }
+
+    /// The Raft term that a voter reports, or 0 if it reports none.
+    pub fn term(&self, id: usize) -> u64 {
+        let metrics = self.process(id).map(|(_, node)| node.metrics()).unwrap_or_default();
+        let found = metrics.iter().find(|metric| metric.name() == "shardwright_term");
+        found.map_or(0, |metric| metric.get_metric()[0].get_gauge().get_value() as u64)
     }
 
     pub fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + Send + use<> {

@@ -59,6 +59,11 @@ impl Cluster {
         LogEnd::read(self.disk(id).copy(), id).map(|end| end.last)
     }
 
+    /// The latest term in a voter's Raft log, or 0 if that cannot be read.
+    pub fn durable_term(&self, id: usize) -> u64 {
+        LogEnd::read(self.disk(id).durable_copy(), id).map_or(0, |end| end.ballot.0)
+    }
+
     /// Call this just before a stopped server's disk is made to forget.
     pub fn note_setback(&self, id: usize) {
         let log = match self.set_of(id) {

@@ -49,6 +49,25 @@ impl ServerRuntime {
     }
 }
 
+/// Does some work on a disk after its latency. If a fault has `slowed` that disk, the wait ends soon
+/// after the fault does. Otherwise a server would be slow for longer than the fault budget knows.
+fn after_latency(
+    world: World,
+    pid: Pid,
+    latency: Duration,
+    slowed: Option<Arc<Mutex<Timing>>>,
+    work: impl FnOnce() + Send + 'static,
+) {
+    const STEP: Duration = Duration::from_millis(100);
+    let Some(timing) = slowed.filter(|_| latency > STEP) else {
+        return world.after(pid, latency, work);
+    };
+    world.clone().after(pid, STEP, move || {
+        let left = if timing.lock().disk_drags > 0 { latency - STEP } else { Duration::ZERO };
+        after_latency(world, pid, left, Some(timing), work);
+    });
+}
+
 impl Runtime for ServerRuntime {
     fn now(&self) -> Moment {
         self.world.now() + self.timing.lock().jumped - self.started
@@ -70,7 +89,8 @@ impl Runtime for ServerRuntime {
         let latency =
             self.world.roll(|dice| self.disk_latency(dice)) + self.timing.lock().disk_delay;
         let (cluster, server) = (self.cluster.clone(), self.server);
-        self.world.after(self.pid, latency, move || {
+        let slowed = (self.timing.lock().disk_drags > 0).then(|| self.timing.clone());
+        after_latency(self.world.clone(), self.pid, latency, slowed, move || {
             let cluster = cluster.upgrade().expect("the cluster outlives its processes");
             work();
             let head = cluster.process(server).and_then(|(_, node)| node.applied_head());

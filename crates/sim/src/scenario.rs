@@ -13,7 +13,9 @@ use crate::check::{self, Auditor};
 use crate::client::{Client, STEADY_BUCKET, Workload};
 use crate::cluster::Cluster;
 use crate::dice::Dice;
-use crate::faults::{Disabled, Menace, Schedule, fill_voters, fork, lose_too_many_disks};
+use crate::faults::{
+    Disabled, Menace, Schedule, fill_voters, fork, lose_too_many_disks, outlast_sick_minorities,
+};
 use crate::history::Request;
 use crate::operator::Operator;
 use crate::trace::{count, say};
@@ -43,6 +45,8 @@ enum Ending {
     Maimed,
     /// The same, but a set other than the first loses its majority.
     Stranded,
+    /// F servers of each set stay sick, often through a restart of all, and the rest must serve in time.
+    Sick,
     /// All is well, and then the voters fill.
     Filled,
     /// More than F disks of one set are lost.
@@ -70,6 +74,7 @@ impl Scenario {
             ending: dice.weighted(&[
                 (Ending::Healed, 12),
                 (Ending::Maimed, 20),
+                (Ending::Sick, 20),
                 (Ending::Stranded, if sets > 1 { 10 } else { 0 }),
                 (Ending::Filled, 1),
                 (Ending::Doomed, sets.min(2) * 2 - 1),
@@ -109,6 +114,7 @@ impl Scenario {
             match self.ending {
                 Ending::Healed | Ending::Filled | Ending::Forked => {}
                 Ending::Maimed => outlast(&cluster, None).await,
+                Ending::Sick => outlast_sick_minorities(&cluster).await,
                 Ending::Stranded => {
                     // A server that has yet to start needs F of its peers for that.
                     check::serves(&cluster, &cluster.present()).await;

@@ -20,13 +20,14 @@ const RESEND_AFTER: Duration = Duration::from_secs(1);
 const RETRY_AFTER: Duration = Duration::from_millis(20);
 const MOST_GATEWAYS: usize = 5;
 
-/// Each of these servers, or of the first few, acknowledges a write within `limit` from now.
+/// Each of these servers, or of the first few, acknowledges a write within `limit` from now,
+/// unless its set has been drained and removed.
 pub async fn writes_within(cluster: &Arc<Cluster>, servers: &[usize], limit: Duration) {
     let deadline = cluster.world.now() + limit;
     let check = async |&id: &usize| {
         let status = || cluster.process(id).map(|(_, node)| node.status());
         assert!(
-            writes_by(cluster, id, deadline).await,
+            writes_by(cluster, id, deadline).await || cluster.is_removed(cluster.set_of(id)),
             "no progress in time: server {id} took no write for {limit:?}; its leader is {:?}, \
              and its problem {:?}",
             status().and_then(|status| status.leader),

@@ -12,7 +12,8 @@ use futures::channel::oneshot;
 use futures::future::{BoxFuture, Either, Shared, join_all, pending, select};
 
 use crate::cluster::{Cluster, End};
-use crate::network::{LANES, Link};
+use crate::dice::Dice;
+use crate::network::{LANES, Link, both_ways, one_way};
 use crate::trace::say;
 use crate::world::Pid;
 
@@ -23,6 +24,7 @@ pub enum Symptom {
     Paused,
     /// Every request to the disk takes this long, and up to a second more.
     SlowDisk(Duration),
+    FullDisk,
     Cut(Vec<Link>),
 }
 
@@ -59,6 +61,24 @@ impl Ailment {
         Ailment { onset, ..self }
     }
 
+    fn random(cluster: &Cluster, id: usize, dice: &mut Dice) -> Ailment {
+        let symptom = Symptom::random(cluster, id, dice);
+        // A server that is down or paused for good would hide whatever else ails it.
+        let is_disabling = matches!(symptom, Symptom::Down(_) | Symptom::Paused);
+        let (ill, well) = match dice.below(3) {
+            // About as long as the servers wait for each other, so that their timers are just reset.
+            0 => (Duration::from_millis(dice.within(4000..=6500)), dice.millis(50..=1500)),
+            _ => (dice.millis(50..=8000), dice.millis(50..=8000)),
+        };
+        let ailment = match dice.weighted(&[(0, if is_disabling { 1 } else { 12 }), (1, 6), (2, 1)])
+        {
+            0 => Ailment::lasting(symptom),
+            1 => Ailment::recurring(symptom, ill, well),
+            _ => Ailment::passing(symptom, ill),
+        };
+        ailment.after(if dice.chance(0.5) { Duration::ZERO } else { dice.millis(20..=7000) })
+    }
+
     /// Runs its course until `cure` is ready. If it begins at once, it has begun when this returns.
     fn start(self, cluster: Arc<Cluster>, id: usize, cure: Cure) -> BoxFuture<'static, ()> {
         let mut bout = self.onset.is_zero().then(|| self.symptom.begin(&cluster, id));
@@ -88,6 +108,18 @@ async fn passes_before(cluster: &Cluster, time: Option<Duration>, cure: &Cure) -
 }
 
 impl Symptom {
+    fn random(cluster: &Cluster, id: usize, dice: &mut Dice) -> Symptom {
+        match dice.below(12) {
+            0..3 => Symptom::Down(dice.pick(&[End::Kill, End::PowerCut])),
+            3..5 => Symptom::Paused,
+            5..7 => {
+                Symptom::SlowDisk(Duration::from_millis(dice.pick(&[0, 500, 1500, 1500, 6000])))
+            }
+            7 => Symptom::FullDisk,
+            _ => Symptom::Cut(random_links(cluster, id, dice)),
+        }
+    }
+
     /// Returns the process that was running.
     fn begin(&self, cluster: &Cluster, id: usize) -> Option<Pid> {
         let process = cluster.process(id).map(|(pid, _)| pid);
@@ -105,6 +137,12 @@ impl Symptom {
                 let timing = cluster.server(id).timing.clone();
                 timing.lock().disk_delay += *delay;
                 timing.lock().disk_drags += 1;
+            }
+            Symptom::FullDisk => {
+                say(format_args!("the disk of s{id} is full"));
+                cluster.server(id).may_stop = true;
+                cluster.server(id).disk_failures += 1;
+                cluster.limit_disk(id, 0);
             }
             Symptom::Cut(links) => {
                 say(format_args!("links of s{id} are cut: {}", describe(links)));
@@ -130,12 +168,37 @@ impl Symptom {
                 timing.lock().disk_delay -= *delay;
                 timing.lock().disk_drags -= 1;
             }
+            Symptom::FullDisk => {
+                say(format_args!("the disk of s{id} has room again"));
+                cluster.server(id).disk_failures -= 1;
+                cluster.disk(id).set_capacity(None);
+            }
             Symptom::Cut(links) => {
                 say(format_args!("links of s{id} are mended: {}", describe(links)));
                 cluster.wires.mend(links);
             }
         }
     }
+}
+
+/// Links to or from a server, or both: with one peer, with some, with all but one or with all, and
+/// on every lane or on one.
+fn random_links(cluster: &Cluster, id: usize, dice: &mut Dice) -> Vec<Link> {
+    let among = if dice.chance(0.5) { cluster.members(cluster.set_of(id)) } else { cluster.ids() };
+    let peers = Vec::from_iter(among.filter(|&peer| peer != id));
+    let counts = [1, dice.below(peers.len() + 1), peers.len().saturating_sub(1), peers.len()];
+    let count = dice.pick(&counts);
+    let peers = dice.sample(peers, count);
+    let mut links = match dice.below(4) {
+        0 => one_way(&[id], &peers),
+        1 => one_way(&peers, &[id]),
+        _ => both_ways(&[id], &peers),
+    };
+    if dice.chance(0.2) {
+        let lane = dice.pick(&LANES);
+        links.retain(|link| link.lane == lane);
+    }
+    links
 }
 
 /// The directions and the lanes of some links, for the trace.
@@ -163,6 +226,15 @@ impl Ailing {
         let start =
             |(id, ailment): (usize, Ailment)| ailment.start(cluster.clone(), id, cured.clone());
         Ailing { courses: cases.into_iter().map(start).collect(), cure }
+    }
+
+    /// Gives each of these servers up to three ailments.
+    pub fn at_random(cluster: &Arc<Cluster>, servers: &[usize], dice: &mut Dice) -> Ailing {
+        let mut cases = Vec::new();
+        for &id in servers {
+            cases.extend((0..dice.within(1..=3)).map(|_| (id, Ailment::random(cluster, id, dice))));
+        }
+        Ailing::new(cluster, cases)
     }
 
     /// Ends them all, and starts the servers that they have kept down.

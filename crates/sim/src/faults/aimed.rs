@@ -5,18 +5,20 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join, join_all};
+use futures::future::{join, join_all, select};
 use shardwright_api::NodeState;
 use shardwright_host::{DiskImage, Lane};
 
+use super::ailments::{Ailing, Ailment, Symptom};
+use super::budget::{self, GRACE};
+use super::elections::{Instant, WATCH};
 use super::setbacks::{Backup, VITAL, hide, lose_tail, reveal};
-use super::silence::SHORT_SILENCE;
 use super::{Disabled, replace_disk};
 use crate::check;
 use crate::client::{Client, Workload};
 use crate::cluster::{Cluster, End};
 use crate::dice::Dice;
-use crate::network::both_ways;
+use crate::network::{both_ways, one_way};
 use crate::trace::{count, say};
 
 /// How long all servers may take to be up again.
@@ -27,6 +29,9 @@ pub enum Schedule {
     /// Writes are made with exactly F away. Their holders crash, up to F of them forget those
     /// writes, and then all servers return.
     ForgetfulMajority,
+    /// The same among the voters, but exactly F stay faulty: those that have forgotten, and as many
+    /// others as it takes. Each has several faults at once, and may be struck again in the election.
+    FaultyMinority,
     /// F+1 voters start on empty disks, and then one real disk is found.
     FoundDisk,
     /// Most voters or all start without a vital part of their directories, which then returns.
@@ -40,7 +45,8 @@ impl Schedule {
     pub fn random(dice: &mut Dice, sets: usize) -> Option<Schedule> {
         dice.weighted(&[
             (None, 20),
-            (Some(Schedule::ForgetfulMajority), 8),
+            (Some(Schedule::ForgetfulMajority), 6),
+            (Some(Schedule::FaultyMinority), 8),
             (Some(Schedule::FoundDisk), 2),
             (Some(Schedule::LateVolumes), 2),
             (Some(Schedule::StaleSubscribers), if sets > 1 { 3 } else { 0 }),
@@ -52,12 +58,16 @@ impl Schedule {
         let mut stage = Stage { cluster, workload, dice: cluster.world.roll(Dice::fork) };
         stage.all_are_up().await;
         stage.work(1000).await;
-        match self {
-            Schedule::ForgetfulMajority => stage.forgetful_majority().await,
-            Schedule::FoundDisk => stage.found_disk().await,
-            Schedule::LateVolumes => stage.late_volumes().await,
-            Schedule::StaleSubscribers => stage.stale_subscribers().await,
-        }
+        let play = async {
+            match self {
+                Schedule::ForgetfulMajority => stage.forgetful_majority().await,
+                Schedule::FaultyMinority => stage.faulty_minority().await,
+                Schedule::FoundDisk => stage.found_disk().await,
+                Schedule::LateVolumes => stage.late_volumes().await,
+                Schedule::StaleSubscribers => stage.stale_subscribers().await,
+            }
+        };
+        select(Box::pin(play), Box::pin(budget::enforce(cluster))).await;
         say(format_args!("the schedule is over"));
     }
 }
@@ -68,17 +78,77 @@ struct Stage<'a> {
     dice: Dice,
 }
 
+/// The parts that the servers of a set have played in writes that some have since forgotten.
+struct Cast {
+    /// The F servers that missed the writes. They are back in action.
+    away: Vec<usize>,
+    /// The holders that have forgotten them. They are down.
+    forgetful: Vec<usize>,
+    /// The other holders. They may be down.
+    mindful: Vec<usize>,
+}
+
 impl Stage<'_> {
     async fn forgetful_majority(&mut self) {
         let cluster = self.cluster;
+        let set = if self.dice.chance(0.8) { 0 } else { self.dice.pick(&cluster.sets()) };
+        let Some(cast) = self.write_and_forget(set).await else { return };
+        cast.forgetful.iter().for_each(|&id| cluster.start(id));
+        join(self.start_late(&cast.mindful), check::serves(cluster, &cast.away)).await;
+    }
+
+    async fn faulty_minority(&mut self) {
+        let cluster = self.cluster;
+        let Some(Cast { away, forgetful, mindful }) = self.write_and_forget(0).await else {
+            return;
+        };
+        let others = self.dice.sample([&away[..], &mindful].concat(), usize::MAX);
+        let (sound, also_faulty) = others.split_at(cluster.shape.threshold());
+        let faulty = [&forgetful, also_faulty].concat();
+        say(format_args!("{faulty:?} are faulty, and {forgetful:?} have forgotten writes"));
+        if self.dice.chance(0.5) {
+            away.iter().for_each(|&id| cluster.stop(id, End::PowerCut));
+        }
+
+        // An old disk does most harm if it cannot tell that anyone knows better.
+        let mut cuts = Vec::new();
+        for id in forgetful.chunks(1) {
+            let links = [both_ways(id, &mindful), one_way(&mindful, id), Vec::new()];
+            let links = links[self.dice.weighted(&[(0, 4), (1, 1), (2, 1)])].clone();
+            cuts.push((id[0], Ailment::lasting(Symptom::Cut(links))));
+        }
+        let spared = if self.dice.chance(0.5) { forgetful.len() } else { 0 };
+        let ailing = [
+            Ailing::new(cluster, cuts),
+            Ailing::at_random(cluster, &faulty[spared..], &mut self.dice),
+        ];
+        away.iter().chain(&forgetful).for_each(|&id| cluster.start(id));
+
+        let instant = self.dice.chance(0.4).then(|| Instant::random(&mut self.dice));
+        let ambush = async {
+            let instant = instant?;
+            let id = instant.wait(cluster, &faulty, cluster.world.now() + WATCH).await?;
+            Some(Ailing::new(cluster, [(id, instant.strike(cluster, id))]))
+        };
+        let serve = async {
+            self.start_late(&mindful).await;
+            check::writes_within(cluster, sound, check::MAJORITY_LIMIT).await;
+        };
+        let (struck, ()) = join(ambush, serve).await;
+        check::serves(cluster, sound).await;
+        join_all(ailing.into_iter().chain(struck).map(Ailing::cure)).await;
+    }
+
+    /// Makes writes with exactly F of a set away. Then their holders crash, and up to F forget them.
+    async fn write_and_forget(&mut self, set: usize) -> Option<Cast> {
+        let cluster = self.cluster;
         let faults = usize::from(cluster.shape.faults());
         if faults == 0 {
-            return;
+            return None;
         }
-        let set = if self.dice.chance(0.8) { 0 } else { self.dice.pick(&cluster.sets()) };
         let mut holders = self.shuffled(set);
         let away = holders.split_off(faults + 1);
-        let forgetful = &holders[..1 + self.dice.below(faults)];
+        let (forgetful, mindful) = holders.split_at(1 + self.dice.below(faults));
         let back_up = || Vec::from_iter(forgetful.iter().map(|&id| Backup::take(cluster, id)));
 
         // The earlier copies may lack a vote too, since the leader may be among those that go away.
@@ -106,14 +176,16 @@ impl Stage<'_> {
             }
         }
         disabled.restore(cluster);
-        forgetful.iter().for_each(|&id| cluster.start(id));
-        // Those who remember are the last to start, but not so late that they count as down.
-        let delay = Duration::from_millis(self.dice.within(0..=SHORT_SILENCE.as_millis() as u64));
-        let start_the_rest = async {
-            cluster.sleep(delay).await;
-            holders.iter().for_each(|&id| cluster.start(id));
-        };
-        join(start_the_rest, check::serves(cluster, &away)).await;
+        Some(Cast { away, forgetful: forgetful.to_vec(), mindful: mindful.to_vec() })
+    }
+
+    /// Starts those who remember last, and often as late as they can be without counting as faulty.
+    async fn start_late(&mut self, servers: &[usize]) {
+        let latest_ms = GRACE.as_millis() as u64 - 100;
+        let delay_ms =
+            if self.dice.chance(0.3) { latest_ms } else { self.dice.within(0..=latest_ms) };
+        self.cluster.sleep(Duration::from_millis(delay_ms)).await;
+        servers.iter().for_each(|&id| self.cluster.start(id));
     }
 
     async fn found_disk(&mut self) {

@@ -20,11 +20,15 @@ impl Saboteur {
         self.tally("full disk", victims);
         for &id in victims {
             self.cluster.server(id).may_stop = true;
+            self.cluster.server(id).disk_failures += 1;
             let used_bytes = self.cluster.disk(id).used_bytes();
             self.cluster.limit_disk(id, used_bytes + self.dice.spread(0..=20_000));
         }
         self.linger(8000).await;
-        victims.iter().for_each(|&id| self.cluster.disk(id).set_capacity(None));
+        for &id in victims {
+            self.cluster.disk(id).set_capacity(None);
+            self.cluster.server(id).disk_failures -= 1;
+        }
     }
 
     pub(super) fn rot(&mut self, id: usize) {

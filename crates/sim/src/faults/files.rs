@@ -58,10 +58,14 @@ impl Saboteur {
         for &id in &victims {
             self.put_out_of_reach(id);
             self.cluster.disk(id).set_read_fault(Some(fault));
+            self.cluster.server(id).disk_failures += 1;
         }
         self.perhaps_restart(&victims).await;
         self.linger(8000).await;
-        victims.iter().for_each(|&id| self.cluster.disk(id).set_read_fault(None));
+        for id in victims {
+            self.cluster.disk(id).set_read_fault(None);
+            self.cluster.server(id).disk_failures -= 1;
+        }
     }
 
     pub(super) async fn hide_shares(&mut self, victims: Vec<usize>) {

@@ -6,9 +6,11 @@ use std::time::Duration;
 use shardwright_api::{Command, Condition, Key};
 use shardwright_host::DiskImage;
 
-use super::replace_disk;
+use super::{Ailing, replace_disk};
+use crate::check;
 use crate::client::{Client, STEADY_BUCKET};
 use crate::cluster::{Cluster, End};
+use crate::dice::Dice;
 use crate::history::Request;
 use crate::network::{LANES, Link, both_ways};
 use crate::trace::{count, say};
@@ -27,8 +29,8 @@ enum Affliction {
 pub struct Disabled(Vec<(usize, Affliction)>);
 
 impl Disabled {
-    /// Disables F servers in every set, and more in one that is to be `lost`: the harmed ones, since
-    /// they count anyway, and as many others as it takes. Returns those that are left, too.
+    /// Disables F servers in every set, and more in one that is to be `lost`. Returns those that are
+    /// left, too.
     pub fn all_but_a_majority(
         cluster: &Arc<Cluster>,
         lost: Option<usize>,
@@ -37,20 +39,7 @@ impl Disabled {
             None => "fault: F servers of each set out of action for good",
             Some(_) => "fault: a set without a majority for good",
         });
-        let mut dice = cluster.world.roll(|dice| dice.fork());
-        let leader = cluster.leader().filter(|_| dice.chance(0.5));
-        let (mut sound, mut victims, majority) =
-            (Vec::new(), Vec::new(), cluster.shape.threshold());
-        for set in cluster.sets() {
-            let mut members = dice.sample(cluster.members(set).collect(), usize::MAX);
-            members.sort_by_key(|&id| (cluster.is_harmed(id), Some(id) == leader));
-            victims.extend(members.split_off(if Some(set) == lost {
-                dice.below(majority)
-            } else {
-                majority
-            }));
-            sound.extend(members);
-        }
+        let (victims, sound) = split(cluster, lost, &mut cluster.world.roll(Dice::fork));
         (Disabled::new(cluster, &victims), sound)
     }
 
@@ -105,6 +94,59 @@ fn links(cluster: &Cluster, id: usize, affliction: Affliction) -> Vec<Link> {
         _ => true,
     };
     ends.filter(is_cut).flat_map(|(from, to)| LANES.map(|lane| Link { from, to, lane })).collect()
+}
+
+/// Gives F servers of every set ailments that last, and often restarts all servers into that. The
+/// others must serve within the time that promise 4 allows, and go on doing so.
+pub async fn outlast_sick_minorities(cluster: &Arc<Cluster>) {
+    let mut dice = cluster.world.roll(Dice::fork);
+    cluster.ids().for_each(|id| cluster.start(id));
+    if dice.chance(0.5) {
+        check::serves(cluster, &cluster.present()).await;
+    }
+    let (mut sick, sound) = split(cluster, None, &mut dice);
+    let (voters, subscribers) = sound.split_at(cluster.shape.threshold());
+    if dice.chance(0.7) {
+        count("fault: a restart of all, with F servers of each set sick for good");
+        sick.sort_by_key(|&id| !cluster.leads(id));
+        if sick.first().is_some_and(|&id| cluster.leads(id)) {
+            let minority =
+                Vec::from_iter(sick.iter().copied().filter(|&id| cluster.set_of(id) == 0));
+            if crash_with_longest_logs_on(cluster, &minority, &voters[..dice.below(2)]).await {
+                count("fault: sick voters have the longest logs");
+            }
+        }
+        cluster.present().into_iter().for_each(|id| cluster.stop(id, End::PowerCut));
+    } else {
+        count("fault: F servers of each set fall sick for good");
+    }
+    say(format_args!("{sick:?} are sick for good"));
+    let ailing = Ailing::at_random(cluster, &sick, &mut dice);
+    cluster.ids().for_each(|id| cluster.start(id));
+
+    for _ in 0..2 {
+        let gateways = [dice.sample(voters.to_vec(), 3), dice.sample(subscribers.to_vec(), 2)];
+        check::writes_within(cluster, &gateways.concat(), check::MAJORITY_LIMIT).await;
+        cluster.sleep(dice.millis(500..=7000)).await;
+    }
+    check::serves(cluster, &sound).await;
+    ailing.cure().await;
+}
+
+/// Divides every set into F servers and the majority that is left, set by set. The harmed servers are
+/// among the former, since they count anyway, and half of the time the leader is. A set that is to be
+/// `lost` is left with less than a majority.
+fn split(cluster: &Cluster, lost: Option<usize>, dice: &mut Dice) -> (Vec<usize>, Vec<usize>) {
+    let leader = cluster.leader().filter(|_| dice.chance(0.5));
+    let (mut victims, mut sound, majority) = (Vec::new(), Vec::new(), cluster.shape.threshold());
+    for set in cluster.sets() {
+        let mut members = dice.sample(cluster.members(set).collect(), usize::MAX);
+        members.sort_by_key(|&id| (cluster.is_harmed(id), Some(id) == leader));
+        let left = if Some(set) == lost { dice.below(majority) } else { majority };
+        victims.extend(members.split_off(left));
+        sound.extend(members);
+    }
+    (victims, sound)
 }
 
 /// Cuts the power of all voters just after a minority of them, with the leader first, has appended

@@ -3,18 +3,19 @@
 //!
 //! Crashes, pauses and partitions hit any number of servers, since they may cost only time. Wipes,
 //! rollbacks and rot are kept to F servers of each set at once, which is what promise 1 allows.
-//! While a voter's disk has forgotten something, long silences count too: see [`silence`].
+//! While a voter's disk has forgotten something, the other faults count too once they last: see [`budget`].
 
 mod ailments;
 mod aimed;
+mod budget;
 mod disks;
+mod elections;
 mod files;
 mod fork;
 mod full_voters;
 mod index;
 mod lasting;
 mod setbacks;
-mod silence;
 mod snapshots;
 mod stops;
 
@@ -24,18 +25,22 @@ use std::time::Duration;
 use futures::future::{join_all, select};
 use shardwright_host::DiskImage;
 
-pub use self::ailments::{Ailing, Ailment, Symptom};
+pub use self::ailments::Ailing;
+#[cfg(test)]
+pub use self::ailments::{Ailment, Symptom};
 pub use self::aimed::Schedule;
+use self::budget::Reprieve;
 pub use self::disks::replace_disk;
 pub use self::files::put_files_back;
 pub use self::fork::fork;
 pub use self::full_voters::fill_voters;
 #[cfg(test)]
 pub use self::index::IndexFiles;
-pub use self::lasting::{Disabled, crash_with_longest_logs_on, lose_too_many_disks};
+#[cfg(test)]
+pub use self::lasting::crash_with_longest_logs_on;
+pub use self::lasting::{Disabled, lose_too_many_disks, outlast_sick_minorities};
 #[cfg(test)]
 pub use self::setbacks::{Backup, hide, reveal};
-use self::silence::Reprieve;
 use crate::cluster::{Cluster, End};
 use crate::dice::Dice;
 use crate::network::{LANES, Link, Weather};
@@ -50,6 +55,8 @@ enum Fault {
     CrashWhileWriting,
     Pause,
     Partition,
+    SickMinority,
+    AmbushedElection,
     Storm,
     ClockJump,
     SlowDisk,
@@ -86,6 +93,8 @@ impl Menace {
             (CrashWhileWriting, 4),
             (Pause, 3),
             (Partition, 6),
+            (SickMinority, 3),
+            (AmbushedElection, 3),
             (Storm, 2),
             (ClockJump, 1),
             (SlowDisk, 2),
@@ -184,6 +193,8 @@ impl Saboteur {
             }
             Fault::Pause => self.pause(&victims).await,
             Fault::Partition => self.partition(&victims).await,
+            Fault::SickMinority => self.sicken_minority().await,
+            Fault::AmbushedElection => self.ambush_election().await,
             Fault::Storm => {
                 self.cluster.wires.set_weather(Weather::random(&mut self.dice));
                 self.linger(10_000).await;

@@ -1,0 +1,185 @@
+//! The fault budget: how many voters are faulty, by the simulator's own record of what it has done.
+//!
+//! A voter is faulty if its disk is lost, old or rotten, or if it is down, paused or slow, or its
+//! disk fails requests. A broken link makes one of its ends faulty. The count is that of the fewest
+//! voters that explain all the faults, which is a minimum vertex cover of the broken pairs. What a
+//! server has seen, or could have heard, plays no part.
+//!
+//! Crashes, pauses and partitions alone may cost only time, so they may hit any number of servers
+//! for any time. They count only while some voter's Raft log has forgotten something, and only once
+//! they have lasted for longer than [`GRACE`]. That is the one assumption about time that the
+//! servers may make.
+//!
+//! Random faults are drawn without regard to this. When they make more than F voters faulty, every
+//! fault that lasts is ended early.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::channel::oneshot;
+use parking_lot::Mutex;
+
+use crate::cluster::Cluster;
+use crate::trace::{count, say};
+use crate::world::Pid;
+
+/// How long any number of voters may be out of touch, and still exchange messages "in good time".
+/// The servers wait for 5 s. The difference is what they have for starting and for being heard.
+pub const GRACE: Duration = Duration::from_secs(3);
+/// Two voters must be in touch for this long to end an outage. A shorter contact may be of no use.
+const CONTACT: Duration = Duration::from_secs(1);
+const TICK: Duration = Duration::from_millis(25);
+
+/// Two voters, the lower id first.
+type Pair = (usize, usize);
+
+/// A time in which two voters cannot count on exchanging messages. It is kept for the pair, since
+/// short faults of one, of the other and of their link may follow each other.
+#[derive(Clone, Copy)]
+struct Outage {
+    first: Duration,
+    last: Duration,
+}
+
+/// The record of the faults that count. It must be brought up to date at every [`TICK`].
+#[derive(Default)]
+struct Budget {
+    /// A server has run on a Raft log that has forgotten something. Until it does, nothing can depend
+    /// on what its disk holds.
+    is_in_force: bool,
+    /// The process of each voter at the last tick, which shows a restart between two ticks.
+    processes: Vec<Option<Pid>>,
+    outages: BTreeMap<Pair, Outage>,
+}
+
+impl Budget {
+    /// Looks at the cluster, and says whether more than F voters are faulty.
+    fn is_overdrawn(&mut self, cluster: &Cluster) -> bool {
+        self.record(cluster);
+        let harmed = Vec::from_iter(cluster.members(0).filter(|&id| cluster.is_harmed(id)));
+        let long = self.outages.iter().filter(|(_, outage)| outage.last - outage.first > GRACE);
+        let unexplained =
+            long.map(|(&pair, _)| pair).filter(|(a, b)| !harmed.contains(a) && !harmed.contains(b));
+        let left = usize::from(cluster.shape.faults()).checked_sub(harmed.len());
+        self.is_in_force && left.is_none_or(|left| !can_cover(&Vec::from_iter(unexplained), left))
+    }
+
+    fn record(&mut self, cluster: &Cluster) {
+        let processes = Vec::from_iter(cluster.members(0).map(|id| Some(cluster.process(id)?.0)));
+        let earlier = std::mem::replace(&mut self.processes, processes.clone());
+        let forgetful = Vec::from_iter(cluster.members(0).filter(|&id| cluster.may_mislead(id)));
+        // Nobody waits for anybody while no voter runs, so a power cut of all may last for any time.
+        if forgetful.is_empty() || processes.iter().all(Option::is_none) {
+            self.is_in_force = false;
+            self.outages.clear();
+        }
+        self.is_in_force |= forgetful.iter().any(|&id| processes[id].is_some());
+        if !self.is_in_force {
+            return;
+        }
+
+        let now = cluster.world.now();
+        let is_well = |id: usize| earlier.get(id) == Some(&processes[id]) && works(cluster, id);
+        let well = Vec::from_iter(cluster.members(0).map(is_well));
+        self.outages.retain(|_, outage| now - outage.last < CONTACT);
+        for (a, b) in cluster.members(0).flat_map(|b| (0..b).map(move |a| (a, b))) {
+            if !well[a] || !well[b] || cluster.wires.are_parted(a, b) {
+                self.outages.entry((a, b)).or_insert(Outage { first: now, last: now }).last = now;
+            }
+        }
+    }
+}
+
+/// Whether a server runs, on a disk that is neither slow nor failing.
+fn works(cluster: &Cluster, id: usize) -> bool {
+    let server = cluster.server(id);
+    let timing = *server.timing.lock();
+    server.process.as_ref().is_some_and(|&(pid, _)| !cluster.world.is_paused(pid))
+        && timing.disk_drags == 0
+        && timing.disk_delay.is_zero()
+        && server.disk_failures == 0
+        && server.foreign_files.is_empty()
+}
+
+/// Whether so many servers can be chosen that one of them is in every pair.
+fn can_cover(pairs: &[Pair], servers: usize) -> bool {
+    let Some(&(a, b)) = pairs.first() else { return true };
+    let without = |id| Vec::from_iter(pairs.iter().copied().filter(|&(a, b)| a != id && b != id));
+    servers > 0 && [a, b].into_iter().any(|id| can_cover(&without(id), servers - 1))
+}
+
+/// Sees that a schedule, which is meant to stay within the bound, really does. It never returns.
+pub async fn enforce(cluster: &Cluster) {
+    let mut budget = Budget::default();
+    loop {
+        cluster.sleep(TICK).await;
+        assert!(!budget.is_overdrawn(cluster), "the schedule has made more than F voters faulty");
+    }
+}
+
+/// Tells the random faults when they must end. Clones are handles on the same one.
+#[derive(Clone, Default)]
+pub struct Reprieve(Arc<Mutex<State>>);
+
+#[derive(Default)]
+struct State {
+    is_granted: bool,
+    waiters: Vec<oneshot::Sender<()>>,
+}
+
+impl Reprieve {
+    pub fn is_granted(&self) -> bool {
+        self.0.lock().is_granted
+    }
+
+    pub async fn granted(&self) {
+        if !self.is_granted() {
+            let (grant, granted) = oneshot::channel();
+            self.0.lock().waiters.push(grant);
+            granted.await.expect("the sender is kept until it is used");
+        }
+    }
+
+    /// Grants a reprieve for as long as the budget is overdrawn. It never returns.
+    pub async fn watch(&self, cluster: &Arc<Cluster>) {
+        let mut budget = Budget::default();
+        loop {
+            cluster.sleep(TICK).await;
+            let is_overdrawn = budget.is_overdrawn(cluster);
+            if is_overdrawn && !self.is_granted() {
+                say(format_args!("more than F voters are faulty, so the faults end early"));
+                count("fault: ended early, to keep to the budget");
+            }
+            self.0.lock().is_granted = is_overdrawn;
+            if is_overdrawn {
+                let waiters = std::mem::take(&mut self.0.lock().waiters);
+                waiters.into_iter().for_each(|grant| _ = grant.send(()));
+                // The supervisor would take up to a second more.
+                cluster.members(0).for_each(|id| cluster.start(id));
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn fewest(pairs: &[Pair]) -> usize {
+        (0..).find(|&servers| can_cover(pairs, servers)).unwrap()
+    }
+
+    #[test]
+    fn the_fewest_servers_that_explain_the_broken_pairs_are_counted() {
+        assert_eq!(fewest(&[]), 0);
+        // One server that has lost its links to twelve others is one fault, and not twelve.
+        assert_eq!(fewest(&Vec::from_iter((0..12).map(|peer| (peer, 12)))), 1);
+        assert_eq!(fewest(&[(0, 1), (2, 3)]), 2);
+        assert_eq!(fewest(&[(0, 1), (1, 2), (0, 2)]), 2);
+        // The server in the most pairs need not be among the fewest.
+        assert_eq!(fewest(&[(0, 1), (0, 2), (0, 3), (1, 4), (2, 5), (3, 6)]), 3);
+        let partition = (0..12).flat_map(|a| (12..25).map(move |b| (a, b)));
+        assert_eq!(fewest(&Vec::from_iter(partition)), 12);
+    }
+}
