@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use shardwright_api::{Error, NodeStatus, Tally};
 use shardwright_code::Level;
 use shardwright_core::effect::Effect;
-use shardwright_core::ids::{Incarnation, PackId};
+use shardwright_core::ids::{Incarnation, PackId, ServerId};
 use shardwright_core::index::Listed;
 use shardwright_core::packers::Demand;
 use shardwright_core::placement::Fitness;
@@ -38,6 +38,16 @@ pub(crate) enum Body {
     },
     /// The sender has halted, because these two histories have diverged. Only voters are sent them.
     Halted(Vec<Lineage>),
+    /// The sender cannot reach this voter, and asks the receiver to pass a frame on to it.
+    PassOn {
+        to: ServerId,
+        frame: Bytes,
+    },
+    /// A frame that another voter has asked the sender to pass on.
+    PassedOn {
+        from: ServerId,
+        frame: Bytes,
+    },
     Notice(Notice),
     Request(u64, Request),
     Reply(u64, Reply),
@@ -61,6 +71,10 @@ pub(crate) struct Report {
     pub(crate) serving: bool,
     /// It is a voter with no change of its seat under way.
     pub(crate) is_seated: bool,
+    /// The leader that a voter follows.
+    pub(crate) leader: Option<ServerId>,
+    /// The other voters that a voter cannot reach.
+    pub(crate) unheard: Vec<ServerId>,
     /// It is about to stop, and should be given no work that another can do.
     pub(crate) leaving: bool,
     /// Its room for shares.
@@ -305,6 +319,7 @@ impl Body {
 
     fn bulk(&mut self) -> Vec<&mut Bytes> {
         match self {
+            Body::PassOn { frame, .. } | Body::PassedOn { frame, .. } => vec![frame],
             Body::Request(_, Request::Pack(parcel)) => vec![&mut parcel.value],
             Body::Request(_, Request::Disperse { bytes, .. } | Request::Lend { bytes, .. })
             | Body::Reply(_, Reply::Extent { bytes, .. } | Reply::Chunk { bytes, .. })

@@ -58,6 +58,8 @@ struct Phase {
 pub(super) struct Heard {
     /// `None` once its connection has broken.
     at: Option<Moment>,
+    /// When it last came to be alive.
+    since: Moment,
     /// When this changes, the peer is pinged back at once.
     phase: Phase,
     stage: Stage,
@@ -234,6 +236,17 @@ impl Peers {
         all.get(&server).filter(|heard| self.is_alive(heard)).map(|heard| heard.stage)
     }
 
+    /// For how long a peer has been alive without a break, if it is alive and its report passes a test.
+    pub(super) fn heard_for(
+        &self,
+        peer: ServerId,
+        passes: impl Fn(&Report) -> bool,
+    ) -> Option<Duration> {
+        let all = self.heard.lock();
+        let heard = all.get(&peer).filter(|heard| self.is_alive(heard) && passes(&heard.report))?;
+        Some(self.host.since(heard.since))
+    }
+
     /// How many other voters are alive, and have no change of their seats under way.
     pub(crate) fn seated_peers(&self) -> usize {
         let is_seated = |report: &Report, alive| alive && report.is_seated;
@@ -252,9 +265,12 @@ impl Peers {
         let now = self.host.now();
         let echo = clock.echo_us.filter(|&(run, _)| run == self.run);
         let round_trip = echo.map(|(_, us)| now.saturating_sub(Duration::from_micros(us)));
-        let heard =
-            Heard { at: Some(now), phase, stage, sent_us: clock.sent_us, round_trip, report };
-        let before = self.heard.lock().insert(from, heard);
+        let mut all = self.heard.lock();
+        let since = all.get(&from).filter(|it| self.is_alive(it)).map_or(now, |it| it.since);
+        let sent_us = clock.sent_us;
+        let heard = Heard { at: Some(now), since, phase, stage, sent_us, round_trip, report };
+        let before = all.insert(from, heard);
+        drop(all);
         if before.is_none_or(|before| before.phase != phase) {
             self.ping(from);
         }
@@ -275,7 +291,7 @@ impl Peers {
         let echo_us = self.heard.lock().get(&peer).and_then(echo);
         let clock = Clock { sent_us: self.host.now().as_micros() as u64, echo_us };
         let stage = *self.stage.lock();
-        self.send(peer, Lane::Order, Body::Ping { run: self.run, stage, clock, report });
+        self.send_directly(peer, Lane::Order, Body::Ping { run: self.run, stage, clock, report });
     }
 
     fn is_alive(&self, heard: &Heard) -> bool {

@@ -263,6 +263,7 @@ impl Driver {
         let actions = self.recovery.tick(state, elapsed, |voter| peers.stage_of(voter));
         self.carry_out(actions);
         let mut awaited = self.recovery.awaited(state);
+        awaited.retain(|&voter| voter != seat.me);
         if awaited.is_empty() && state.leader.is_none() {
             let can_vote =
                 |peer| matches!(peers.stage_of(peer), Some(Stage::Electing | Stage::Running));
