@@ -26,7 +26,7 @@
 //!
 //! Either way, elections then need no special rule, and a restart delays none of them once it is over.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -51,15 +51,16 @@ pub enum Message {
     FromLeader(Run, Findings),
     /// The sender's inquiry for this run has ended.
     FromInquiry(Run, Findings),
-    /// The receiver must move to this term or a later one, in which it has not voted, and answer.
+    /// The receiver must leave any term in which it voted before it heard of these runs, enter this
+    /// term or a later one, and answer.
     Inquire {
-        /// The runs of the restarted voters on whose behalf the sender asks.
-        runs: Vec<Run>,
+        /// The restarted voters on whose behalf the sender asks.
+        runs: Vec<(ServerId, Run)>,
         /// The latest term of any voter that has answered so far.
         term: u64,
     },
     /// The sender has durably done so.
-    Answer(Vec<Run>, Findings),
+    Answer(Vec<(ServerId, Run)>, Findings),
     /// To a candidate: the sender holds a tail that ends here, and will vote for no shorter log.
     Holds(LogEnd),
     /// The sender wants the receiver's tail, if that goes further than this.
@@ -119,7 +120,7 @@ pub enum Action {
     SendOwnTail(ServerId),
     /// Make Raft a follower with no leader, in this term and with this vote.
     EnterTerm(u64, Option<ServerId>),
-    /// Confirm that this voter still leads, as for a read, and then call [`Recovery::lead_confirmed`].
+    /// Have a majority confirm that this voter still leads, and then call [`Recovery::lead_confirmed`].
     ConfirmLead(ServerId, Run),
 }
 
@@ -135,10 +136,11 @@ pub struct Recovery {
     told: Option<Told>,
     /// The fullest tail that it has fetched, while its own log is less complete than that.
     tail: Option<Tail>,
-    /// The peers that have said that they have a fuller log, and where it ends.
-    offers: BTreeMap<ServerId, LogEnd>,
-    /// How much longer to wait before fetching from each of these peers again.
-    fetches: BTreeMap<ServerId, Duration>,
+    /// The peers that have said that they have a fuller log, in the order in which they will be asked.
+    offers: VecDeque<Offer>,
+    /// For the latest run of each voter, the term that this one entered when it was first asked about
+    /// it. Asking again changes no term, or an inquirer that hears no answers would spoil every election.
+    fences: BTreeMap<ServerId, (Run, u64)>,
     /// The latest run of each voter that has asked for help while there was no leader.
     requests: BTreeMap<ServerId, Request>,
     /// How long a majority has been able to vote, and has elected nobody, since an inquiry last began.
@@ -149,6 +151,14 @@ pub struct Recovery {
 struct Told {
     by_leader: Option<(ServerId, Findings)>,
     by_inquiries: BTreeMap<ServerId, Findings>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Offer {
+    peer: ServerId,
+    end: LogEnd,
+    /// How much longer to wait for its tail, before asking again.
+    wait: Duration,
 }
 
 /// How far this voter has got with helping one that has restarted.
@@ -178,8 +188,8 @@ impl Recovery {
             deadline,
             told: (!Flaw::SkipRecovery.is_planted()).then(Told::default),
             tail: None,
-            offers: BTreeMap::new(),
-            fetches: BTreeMap::new(),
+            offers: VecDeque::new(),
+            fences: BTreeMap::new(),
             requests: BTreeMap::new(),
             electing_for: Duration::ZERO,
         }
@@ -227,16 +237,17 @@ impl Recovery {
                 self.note_offer(raft, from, findings.end, &mut actions);
             }
             Message::FromInquiry(run, findings) if run == self.run => {
+                // The tail of earlier findings may have been lost in a crash of their sender.
                 if let Some(told) = &mut self.told {
-                    told.by_inquiries.entry(from).or_insert(findings);
+                    told.by_inquiries.insert(from, findings);
                 }
                 self.note_offer(raft, from, findings.end, &mut actions);
             }
             Message::FromLeader(..) | Message::FromInquiry(..) => {}
             Message::Inquire { runs, term } => return self.answer(raft, from, runs, term),
             Message::Answer(runs, Findings { term, end }) => {
-                let asked = self.inquiries().filter(|inquiry| runs.contains(&inquiry.run));
-                asked.for_each(|inquiry| inquiry.record(from, term, end));
+                let asked = self.inquiries().filter(|(asker, it)| runs.contains(&(*asker, it.run)));
+                asked.for_each(|(_, inquiry)| inquiry.record(from, term, end));
                 self.note_offer(raft, from, end, &mut actions);
             }
             Message::Holds(end) => self.note_offer(raft, from, end, &mut actions),
@@ -245,8 +256,7 @@ impl Recovery {
                 None => Action::SendOwnTail(from),
             }),
             Message::Tail(tail) => {
-                self.offers.remove(&from);
-                self.fetches.remove(&from);
+                self.offers.retain(|offer| offer.peer != from);
                 if tail.end() > self.held(raft) {
                     self.tail = Some(tail);
                 }
@@ -280,11 +290,8 @@ impl Recovery {
     ) -> Vec<Action> {
         let (mut actions, held) = (Vec::new(), self.held(raft));
         self.tail.take_if(|tail| tail.end() <= raft.end);
-        self.offers.retain(|_, end| *end > held);
-        self.fetches.retain(|_, wait| {
-            *wait = wait.saturating_sub(elapsed);
-            !wait.is_zero()
-        });
+        self.offers.retain(|offer| offer.end > held);
+        self.offers.iter_mut().for_each(|offer| offer.wait = offer.wait.saturating_sub(elapsed));
         if raft.leader.is_some() {
             self.requests.clear();
             self.offers.clear();
@@ -363,9 +370,21 @@ impl Recovery {
     }
 
     /// Takes part in another voter's inquiry, or in this one's own.
-    fn answer(&self, raft: RaftState, to: ServerId, runs: Vec<Run>, asked: u64) -> Vec<Action> {
+    fn answer(
+        &mut self,
+        raft: RaftState,
+        to: ServerId,
+        runs: Vec<(ServerId, Run)>,
+        mut term: u64,
+    ) -> Vec<Action> {
         let unused = raft.term + u64::from(raft.vote.is_some());
-        let term = asked.max(unused);
+        for &(asker, run) in &runs {
+            let fence = self.fences.entry(asker).or_insert((run, unused));
+            if fence.0 != run {
+                *fence = (run, unused);
+            }
+            term = term.max(fence.1);
+        }
         let enter = (term > raft.term && !Flaw::InquireWithoutFence.is_planted())
             .then_some(Action::EnterTerm(term, None));
         let answer = Message::Answer(runs, Findings { term, end: self.held(raft) });
@@ -391,7 +410,7 @@ impl Recovery {
         // do so, or voters in a crash loop could spoil every election.
         let can_elect = electing >= self.shape.threshold();
         self.electing_for = if can_elect { self.electing_for + elapsed } else { Duration::ZERO };
-        self.inquiries().for_each(|inquiry| inquiry.tick(elapsed));
+        self.inquiries().for_each(|(_, inquiry)| inquiry.tick(elapsed));
         if !can_elect || self.electing_for >= self.deadline / 2 {
             self.electing_for = Duration::ZERO;
             for request in self.requests.values_mut() {
@@ -406,16 +425,17 @@ impl Recovery {
             |voter, waited| waited >= deadline * (1 + u32::from(stage_of(voter).is_some()));
         self.end_inquiries(raft, is_late, actions);
         for voter in self.voters() {
-            let open = self.inquiries().filter(|inquiry| inquiry.must_ask(voter));
-            let (runs, terms): (Vec<_>, Vec<_>) = open.map(|open| (open.run, open.term())).unzip();
+            let open = self.inquiries().filter(|(_, inquiry)| inquiry.must_ask(voter));
+            let (runs, terms): (Vec<_>, Vec<_>) =
+                open.map(|(asker, inquiry)| ((asker, inquiry.run), inquiry.term())).unzip();
             let inquire = terms.into_iter().max().map(|term| Message::Inquire { runs, term });
             actions.extend(inquire.map(|inquire| Action::Send(voter, inquire)));
         }
     }
 
-    fn inquiries(&mut self) -> impl Iterator<Item = &mut Inquiry> {
-        self.requests.values_mut().filter_map(|request| match request {
-            Request::Inquiring(inquiry) => Some(inquiry),
+    fn inquiries(&mut self) -> impl Iterator<Item = (ServerId, &mut Inquiry)> {
+        self.requests.iter_mut().filter_map(|(&asker, request)| match request {
+            Request::Inquiring(inquiry) => Some((asker, inquiry)),
             _ => None,
         })
     }
@@ -447,20 +467,25 @@ impl Recovery {
         end: LogEnd,
         actions: &mut Vec<Action>,
     ) {
-        if end > self.held(raft) && raft.leader.is_none() {
-            self.offers.insert(peer, end);
-            if self.fetches.is_empty() {
-                actions.extend(self.fetch(raft));
-            }
+        if end <= self.held(raft) || raft.leader.is_some() {
+            return;
+        }
+        match self.offers.iter_mut().find(|offer| offer.peer == peer) {
+            Some(offer) => offer.end = end,
+            None => self.offers.push_back(Offer { peer, end, wait: Duration::ZERO }),
+        }
+        if self.offers.len() == 1 {
+            actions.extend(self.fetch(raft));
         }
     }
 
-    /// Asks for the fullest tail that has not been asked for lately. One is asked for in each tick, so
-    /// that a sick peer delays the others by a tick, and 24 copies of one tail are not sent at once.
+    /// Asks the next peer in turn for its tail. One is asked in each tick, so that a sick peer delays
+    /// the others by a tick, and 24 copies of one tail are not sent at once.
     fn fetch(&mut self, raft: RaftState) -> Option<Action> {
-        let open = self.offers.iter().filter(|(peer, _)| !self.fetches.contains_key(peer));
-        let (&peer, _) = open.max_by_key(|&(_, end)| end)?;
-        self.fetches.insert(peer, FETCH_INTERVAL);
-        Some(Action::Send(peer, Message::Fetch(self.held(raft))))
+        let next = self.offers.iter().position(|offer| offer.wait.is_zero())?;
+        let offer = Offer { wait: FETCH_INTERVAL, ..self.offers.remove(next)? };
+        let fetch = Action::Send(offer.peer, Message::Fetch(self.held(raft)));
+        self.offers.push_back(offer);
+        Some(fetch)
     }
 }

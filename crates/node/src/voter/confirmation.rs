@@ -1,4 +1,5 @@
-//! How the leader confirms that it still leads, before it gives out a read index.
+//! How the leader confirms that it still leads, before it gives out a read index or tells a restarted
+//! voter what it may have forgotten.
 //!
 //! The leader numbers its rounds of confirmation, and every append and heartbeat carries the number
 //! of the latest. A follower echoes the highest number that it has received while it was in that
@@ -15,7 +16,9 @@ use std::collections::{BTreeMap, VecDeque};
 use raft::eraftpb::{Message, MessageType};
 use raft::{Raft, StateRole};
 use shardwright_core::flaws::Flaw;
+use shardwright_core::ids::ServerId;
 use shardwright_core::membership::RaftId;
+use shardwright_core::recovery::Run;
 
 use super::log::Log;
 use crate::context::Context;
@@ -34,6 +37,9 @@ pub(super) struct Confirmation {
     round: u64,
     /// The reads that arrived after the latest round began.
     waiting: Vec<Responder>,
+    /// The restarted voters that asked after it began, and those whose round has been confirmed.
+    restarted: BTreeMap<ServerId, Run>,
+    welcome: BTreeMap<ServerId, Run>,
     unconfirmed: VecDeque<Round>,
     echoes: BTreeMap<RaftId, Echo>,
     echo_count: u64,
@@ -49,6 +55,7 @@ struct Round {
     /// The commit index when it began.
     commit: Commit,
     reads: Vec<Responder>,
+    restarted: BTreeMap<ServerId, Run>,
     ticks: u32,
 }
 
@@ -65,6 +72,8 @@ impl Confirmation {
         Confirmation {
             round: 0,
             waiting: Vec::new(),
+            restarted: BTreeMap::new(),
+            welcome: BTreeMap::new(),
             unconfirmed: VecDeque::new(),
             echoes: BTreeMap::new(),
             echo_count: 0,
@@ -82,10 +91,20 @@ impl Confirmation {
         }
     }
 
+    pub(super) fn confirm_for(&mut self, voter: ServerId, run: Run) {
+        self.restarted.insert(voter, run);
+    }
+
+    /// Takes the restarted voters since whose requests a round has begun and been confirmed.
+    pub(super) fn take_welcome(&mut self) -> BTreeMap<ServerId, Run> {
+        std::mem::take(&mut self.welcome)
+    }
+
     /// Refuses every read, since the term in which this server led is over.
     pub(super) fn refuse_all(&mut self) {
         let unconfirmed = self.unconfirmed.drain(..).flat_map(|round| round.reads);
         unconfirmed.chain(self.waiting.drain(..)).for_each(|read| read.reply(Reply::Refused));
+        self.restarted.clear();
         self.echoes.clear();
     }
 
@@ -126,17 +145,17 @@ impl Confirmation {
     /// `is_appending` says that entries are about to go to every follower.
     pub(super) fn begin(&mut self, raft: &mut Raft<Log>, is_appending: bool) -> Option<usize> {
         // Until a new leader has committed an entry, its commit index may lack acknowledged writes.
-        if self.waiting.is_empty()
-            || self.unconfirmed.len() >= ROUNDS_IN_FLIGHT
-            || !raft.commit_to_current_term()
-        {
+        // A restarted voter is not told that index, and may be needed to commit the entry.
+        let has_reads = !self.waiting.is_empty() && raft.commit_to_current_term();
+        if !has_reads && self.restarted.is_empty() || self.unconfirmed.len() >= ROUNDS_IN_FLIGHT {
             return None;
         }
         self.round += 1;
         self.unconfirmed.push_back(Round {
             number: self.round,
             commit: Commit { index: raft.raft_log.committed, term: raft.term },
-            reads: std::mem::take(&mut self.waiting),
+            reads: if has_reads { std::mem::take(&mut self.waiting) } else { Vec::new() },
+            restarted: std::mem::take(&mut self.restarted),
             ticks: 0,
         });
         if !is_appending {
@@ -171,6 +190,7 @@ impl Confirmation {
         let is_confirmed =
             ids.clone().count() * 2 > self.voters && raft.prs().has_quorum(&ids.collect());
         let round = self.unconfirmed.pop_front_if(|_| is_confirmed)?;
+        self.welcome.extend(round.restarted);
         Some((round.commit, round.reads))
     }
 

@@ -153,12 +153,6 @@ impl Driver {
                     self.receive_recovery(from, *message);
                 }
             }
-            Event::LeadConfirmed { asker, run, term } => {
-                let state = recovery::state(&self.raft.raft);
-                let answer =
-                    self.recovery.lead_confirmed(state, run).filter(|_| state.term == term);
-                answer.into_iter().for_each(|answer| self.send_recovery(asker, answer));
-            }
             Event::History { from, history, is_own } => {
                 self.history.follow(&self.raft.raft.raft_log);
                 self.history.shown(from, &history, is_own);
@@ -298,8 +292,15 @@ impl Driver {
                 Action::EnterTerm(term, vote) => {
                     recovery::enter_term(&mut self.raft.raft, term, vote)
                 }
-                Action::ConfirmLead(asker, run) => self.voter.confirm_lead_for(asker, run),
+                Action::ConfirmLead(asker, run) => self.confirmation.confirm_for(asker, run),
             }
+        }
+    }
+
+    fn welcome_restarted(&mut self) {
+        for (voter, run) in self.confirmation.take_welcome() {
+            let answer = self.recovery.lead_confirmed(recovery::state(&self.raft.raft), run);
+            answer.into_iter().for_each(|answer| self.send_recovery(voter, answer));
         }
     }
 
@@ -430,6 +431,7 @@ impl Driver {
                 &self.voter,
                 allowance_bytes,
             );
+            self.welcome_restarted();
             if !self.raft.has_ready() {
                 break;
             }

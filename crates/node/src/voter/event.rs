@@ -2,7 +2,7 @@
 
 use shardwright_core::ids::ServerId;
 use shardwright_core::recovery::lineage::Lineage;
-use shardwright_core::recovery::{Run, restart};
+use shardwright_core::recovery::restart;
 use tokio::sync::oneshot;
 
 use super::catch_up::Page;
@@ -20,12 +20,6 @@ pub(super) enum Event {
         from: ServerId,
         message: Box<restart::Message>,
         history: Lineage,
-    },
-    /// This server has confirmed that it leads in this term, since this run of a voter asked it to.
-    LeadConfirmed {
-        asker: ServerId,
-        run: Run,
-        term: u64,
     },
     /// A history that a peer has sent, and whether it is that peer's own.
     History {

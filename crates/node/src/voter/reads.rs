@@ -7,15 +7,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use shardwright_core::ids::ServerId;
 use shardwright_core::query::State;
-use shardwright_core::recovery::Run;
 use shardwright_host::Lane;
 use tokio::sync::{Notify, oneshot};
 
 use super::Voter;
-use super::event::Event;
-use crate::message::{Commit, Reply, Request};
+use crate::message::{Reply, Request};
 
 /// The least time to wait for an answer before supposing that a message was lost. The wait follows
 /// the time that answers take, or over slow links every one would come too late.
@@ -39,19 +36,6 @@ impl Voter {
                 return state;
             }
         }
-    }
-
-    /// Confirms that this server leads, as for a read, and then has the driver answer a restarted voter.
-    pub(super) fn confirm_lead_for(self: &Arc<Self>, asker: ServerId, run: Run) {
-        let (voter, context) = (self.clone(), &self.context);
-        let reply = context.peers.call(context.seat.me, Lane::Order, Request::ReadIndex);
-        context.host.spawn(async move {
-            if let Some(Reply::ReadIndex(Commit { term, .. })) =
-                voter.context.host.timeout(voter.context.settings.request_timeout(), reply).await
-            {
-                voter.offer(Event::LeadConfirmed { asker, run, term });
-            }
-        });
     }
 
     async fn read_index(&self) -> Option<u64> {
