@@ -9,7 +9,7 @@ use shardwright_host::Host;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 const WAIT: Duration = Duration::from_millis(1000);
-const RECHECK: Duration = Duration::from_millis(5);
+pub(super) const RECHECK: Duration = Duration::from_millis(5);
 
 /// Memory that is given back when this is dropped.
 pub(crate) type Reservation = OwnedSemaphorePermit;

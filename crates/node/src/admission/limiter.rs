@@ -97,6 +97,10 @@ impl Limiter {
         self.enter(&mut self.state.lock(), bytes)
     }
 
+    pub(super) fn is_idle(&self) -> bool {
+        self.state.lock().in_flight_bytes == 0
+    }
+
     /// The longest latency and the least bytes of the requests that have ended since the last call.
     pub(super) fn take_extremes(&self) -> Option<(Duration, u64)> {
         self.state.lock().extremes.take()

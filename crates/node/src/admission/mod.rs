@@ -28,7 +28,7 @@ use crate::Settings;
 
 /// While more than this much of the memory for writes is in use, slow uploads give theirs back.
 const SCARCE_PERCENT: u64 = 50;
-/// Beyond this, no bulk write is admitted.
+/// Beyond this, bulk writes are admitted only one at a time.
 const BULK_PERCENT: u64 = 58;
 /// Beyond this, no upload begins. Uploads reserve as they grow, so if new ones could take the last of
 /// the memory, all would wait for each other with half a value each.
@@ -96,7 +96,10 @@ impl WriteAdmission {
         let admit = async {
             // Only the first in the pacer's queue goes on, so bulk writes are served in order.
             let _turn = self.pacer.turn(bytes).await;
-            self.memory.until_within(BULK_PERCENT).await;
+            // Queued uploads hold memory too, so with none in flight they might wait for each other.
+            while self.memory.is_over(BULK_PERCENT) && !self.bulk.is_idle() {
+                self.host.sleep(budget::RECHECK).await;
+            }
             self.bulk.wait_for(bytes).await
         };
         self.host.timeout(BULK_TIMEOUT, admit).await.ok_or(Error::Overloaded)
