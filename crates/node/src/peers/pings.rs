@@ -209,6 +209,18 @@ impl Peers {
         self.seat.peers().filter_map(|peer| self.look(peer, pick)?).collect()
     }
 
+    /// How many voters this one cannot reach, although a peer that it can reach says that they are alive.
+    pub(crate) fn heard_only_by_others(&self) -> usize {
+        let hears = |peer, voter| {
+            self.look(peer, |report, alive| {
+                alive && report.serving && !report.unheard.contains(&voter)
+            })
+        };
+        let is_heard =
+            |&voter: &ServerId| self.seat.peers().any(|peer| hears(peer, voter) == Some(true));
+        self.unheard().into_iter().filter(is_heard).count()
+    }
+
     /// The room of each server that is serving. Each is looked at once: servers that came back
     /// between two looks would seem to have been full.
     fn rooms(&self) -> Vec<Room> {

@@ -236,6 +236,9 @@ impl Voter {
         self.gauge.needs_checkpoint.store(needs_checkpoint, Ordering::Relaxed);
         let mut voters = self.context.peers.of_serving_peers(|report| report.index);
         voters.push(self.index_room());
+        // Or a full voter with broken links would take the few that it reaches for the only majority.
+        voters
+            .resize(voters.len() + self.context.peers.heard_only_by_others(), IndexRoom::default());
         let room = common_room(voters, self.context.seat.shape.threshold());
         self.gauge.majority.update(|majority| *majority = room);
     }
@@ -248,7 +251,8 @@ impl Voter {
             report.index.room != Room::None && report.status.waits_for_room.is_none()
         };
         let writers = peers.of_serving_peers(can_write).into_iter().filter(|&can| can).count();
-        room_waits.gravest().is_some() && writers < seat.shape.threshold()
+        room_waits.gravest().is_some()
+            && writers + peers.heard_only_by_others() < seat.shape.threshold()
     }
 
     /// Measures this server's room. It waits for the disk. A disk that cannot say keeps its last
