@@ -3,8 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{Either, join_all, select};
-use futures::stream::{FuturesUnordered, StreamExt};
+use futures::future::join_all;
 use shardwright_api::Service;
 
 use super::put;
@@ -14,10 +13,7 @@ use crate::history::Answer;
 
 /// How long a sound majority may take to serve, from the moment when it is up.
 pub const MAJORITY_LIMIT: Duration = Duration::from_secs(20);
-/// A request that has had no answer for this long is joined by another. It is not given up, so
-/// neither a slow answer nor a request that is stuck counts against the servers.
-const RESEND_AFTER: Duration = Duration::from_secs(1);
-const RETRY_AFTER: Duration = Duration::from_millis(20);
+const RETRY_AFTER: Duration = Duration::from_millis(50);
 const MOST_GATEWAYS: usize = 5;
 
 /// Each of these servers, or of the first few, acknowledges a write within `limit` from now,
@@ -37,19 +33,15 @@ pub async fn writes_within(cluster: &Arc<Cluster>, servers: &[usize], limit: Dur
     join_all(servers.iter().take(MOST_GATEWAYS).map(check)).await;
 }
 
+/// Makes one request at a time, and waits for its answer. Requests that overlapped would overload the
+/// tiny memory that some runs give their servers.
 async fn writes_by(cluster: &Arc<Cluster>, id: usize, deadline: Duration) -> bool {
-    let attempt = async |patience| Client::prompt(cluster).ask(id, put(cluster), patience).await;
-    let is_written = |answer: &Answer| matches!(answer, Answer::Written(_));
-    let (mut attempts, mut has_written) = (FuturesUnordered::new(), false);
-    while !has_written && let Some(patience) = deadline.checked_sub(cluster.world.now()) {
-        attempts.push(attempt(patience));
-        let timer = Box::pin(cluster.sleep(RESEND_AFTER));
-        match select(attempts.next(), timer).await {
-            Either::Left((Some(answer), _)) if is_written(&answer) => has_written = true,
-            Either::Left(_) => cluster.sleep(RETRY_AFTER).await,
-            Either::Right(_) => {}
+    let mut client = Client::prompt(cluster);
+    while let Some(patience) = deadline.checked_sub(cluster.world.now()) {
+        if let Answer::Written(_) = client.ask(id, put(cluster), patience).await {
+            return true;
         }
+        cluster.sleep(RETRY_AFTER).await;
     }
-    // The attempts that are left belong in the history too.
-    attempts.collect::<Vec<_>>().await.iter().any(is_written) || has_written
+    false
 }
