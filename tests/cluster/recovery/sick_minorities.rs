@@ -15,7 +15,7 @@ use crate::faults::proxy::{Proxy, both_ways};
 use crate::faults::stall::Disks;
 use crate::harness::{BUCKET, Cluster, KIB, UNCACHED, Values, eventually};
 
-const LIMIT: Duration = Duration::from_secs(40);
+const LIMIT: Duration = Duration::from_secs(30);
 /// How long a server in a crash loop runs: long enough to be heard, and too short to be of use.
 const UPTIME: Duration = Duration::from_millis(400);
 
