@@ -39,6 +39,31 @@ tests:
               summary: "Most of the servers of set 1 are down or recovering."
               runbook: docs/operations.md#a-set-has-lost-its-majority
 
+  - name: packs are out of reach, and then turn out to be gone; one server is cut off all along
+    interval: 1m
+    input_series:
+      - {series: 'shardwright_set_unreachable_packs{job="shardwright", set="1", server="25"}', values: 0x4 3x4 0x4}
+      - {series: 'shardwright_set_unreachable_packs{job="shardwright", set="1", server="26"}', values: 9x14}
+      - {series: 'shardwright_set_lost_packs{job="shardwright", set="1", server="25"}', values: 0x9 3x4}
+      - {series: 'shardwright_set_lost_packs{job="shardwright", set="1", server="26"}', values: 0x14}
+    alert_rule_test:
+      - {alertname: ShardwrightDataUnreachable, eval_time: 4m}
+      - alertname: ShardwrightDataUnreachable
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {job: shardwright, set: 1, severity: page}
+            exp_annotations:
+              summary: "Set 1 has packs that need servers which do not answer: at least 3."
+              runbook: docs/operations.md#values-are-lost
+      - {alertname: ShardwrightDataLost, eval_time: 8m}
+      - alertname: ShardwrightDataLost
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {job: shardwright, set: 1, severity: page}
+            exp_annotations:
+              summary: "Set 1 has packs that cannot be rebuilt: at least 3."
+              runbook: docs/operations.md#values-are-lost
+
   - name: a whole set falls silent
     interval: 1m
     input_series:

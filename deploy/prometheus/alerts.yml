@@ -35,6 +35,21 @@ groups:
           summary: "Most of the servers of set {{ $labels.set }} are down or recovering."
           runbook: docs/operations.md#a-set-has-lost-its-majority
 
+      - alert: ShardwrightDataLost
+        expr: max by (job, set) (shardwright_set_lost_packs) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "Set {{ $labels.set }} has packs that cannot be rebuilt: at least {{ $value }}."
+          runbook: docs/operations.md#values-are-lost
+
+      - alert: ShardwrightDataUnreachable
+        expr: min by (job, set) (shardwright_set_unreachable_packs) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Set {{ $labels.set }} has packs that need servers which do not answer: at least {{ $value }}."
+          runbook: docs/operations.md#values-are-lost
+
       - alert: ShardwrightHistoryDiverged
         expr: max by (job) (shardwright_history_diverged) == 1
         labels: {severity: page}

@@ -5,6 +5,7 @@ mod bucket;
 pub mod connect;
 mod keys;
 mod log;
+mod lost;
 mod objects;
 mod status;
 mod streams;
@@ -21,6 +22,8 @@ use clap::Subcommand;
 pub enum Command {
     /// Show the leader, each set's and server's state, disk use, and what is left to repair or prune.
     Status(status::Status),
+    /// List the objects, parts and appended values whose bytes cannot be rebuilt.
+    Lost(lost::Lost),
     /// Store a file, or standard input, as an object.
     Put(objects::Put),
     /// Fetch an object into a file, or to standard output.
@@ -45,6 +48,7 @@ impl Command {
     pub fn run(self) -> Result<()> {
         let result = match self {
             Command::Status(status) => block_on(status.run()),
+            Command::Lost(lost) => block_on(lost.run()),
             Command::Put(put) => block_on(put.run()),
             Command::Get(get) => block_on(get.run()),
             Command::Ls(ls) => block_on(ls.run()),

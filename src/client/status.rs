@@ -115,6 +115,7 @@ impl Overview<'_> {
             _ => " in every set".to_owned(),
         };
         match spare {
+            _ if self.status.lost_packs > 0 => "data has been lost".to_owned(),
             ..0 => format!("too many servers have failed{place}"),
             0 => format!("the data may not survive another failure{place}"),
             1 => format!("the data survives 1 more failure{place}"),

@@ -53,6 +53,8 @@ fn obstacle(goal: Goal, status: &Status) -> Option<String> {
         away.map(|node| format!("server {} is {:?}", node.id, node.state).to_lowercase()).collect();
     if let Some(problem) = &status.problem {
         Some(problem.clone())
+    } else if status.lost_packs > 0 {
+        Some("some packs cannot be rebuilt: `shardwright lost` lists their keys".to_owned())
     } else if away.len() > NAMED {
         Some(format!("{} servers are down or recovering", away.len()))
     } else if !away.is_empty() {

@@ -91,4 +91,6 @@ pub enum Refusal {
     Revoked,
     #[error("the voters have no room for more keys on their disks")]
     IndexFull,
+    #[error("that is not the `next` of an earlier page")]
+    BadCursor,
 }

@@ -7,6 +7,7 @@ mod access;
 mod command;
 mod config;
 mod error;
+mod loss;
 mod multipart;
 mod read;
 mod status;
@@ -24,9 +25,10 @@ pub use access::{
 pub use command::{Attributes, Change, Command, Condition, Etag, Key, Likeness, Position};
 pub use config::{BucketConfig, BucketSetting, CorsRule, LifecycleRule, Lifetime, Policy};
 pub use error::{Error, Refusal, Result};
+pub use loss::{Loss, LostPage, LostValue, ValueName};
 pub use multipart::{
     Layout, ObjectParts, ObjectPartsRequest, PartListing, PartsRequest, Pending, Step, UploadId,
-    UploadListing, UploadsRequest,
+    UploadListing, UploadsRequest, upload_id_text,
 };
 pub use read::{Bucket, Download, Info, Line, ListRequest, Listing, LogRequest, Name, Op, Span};
 pub use status::{
@@ -94,6 +96,9 @@ pub trait Service: Send + Sync + 'static {
 
     /// One page of the log. It is short only if the log has no more lines.
     async fn log(&self, request: LogRequest) -> Result<Vec<Line>>;
+
+    /// One page of the values whose bytes cannot be rebuilt. `after` is the `next` of the last page.
+    async fn lost(&self, after: Option<&str>) -> Result<LostPage>;
 
     /// Returns once this server has applied `position`, which may be never.
     async fn reached(&self, position: Position);

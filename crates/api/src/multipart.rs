@@ -12,6 +12,12 @@ use crate::{Attributes, Condition, Info, Key};
 /// An upload's name: 1, 2, 3… in the order in which they were begun.
 pub type UploadId = u64;
 
+/// An upload's id as clients see it. All have one width, so that they sort as text in the order in
+/// which they are listed.
+pub fn upload_id_text(upload: UploadId) -> String {
+    format!("{upload:016x}")
+}
+
 /// One step in the life of an upload. This is a stored format: add variants at the end.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the fields are named for what they are")]

@@ -23,6 +23,9 @@ pub struct Status {
     pub refusing: Option<String>,
     /// The fewest [`SetStatus::spare_failures`] of any set.
     pub spare_failures: i16,
+    /// The sum of the sets' [`SetStatus::lost_packs`].
+    #[serde(default)]
+    pub lost_packs: u64,
     /// The room of the running voter whose index will fill first, or else that has the least.
     #[serde(default)]
     pub index: Option<IndexSpace>,
@@ -48,6 +51,12 @@ pub struct SetStatus {
     /// How many more of its servers may fail, whichever they are, with nothing lost: F, less those
     /// that are down or recovering. Below zero, it is past what it was built to bear.
     pub spare_failures: i16,
+    /// At least this many of its packs are [gone](crate::Loss::Gone).
+    #[serde(default)]
+    pub lost_packs: u64,
+    /// At least this many cannot be rebuilt until servers that do not answer are back.
+    #[serde(default)]
+    pub unreachable_packs: u64,
     /// What its servers have answered lately, wherever the values lie.
     pub traffic: Traffic,
     /// Why its values cannot be read, if they cannot.
@@ -105,7 +114,13 @@ pub struct NodeStatus {
     pub strained: bool,
     /// Packs of which it holds too little.
     pub repair_packs: u64,
-    /// The bytes that it must still be sent for those.
+    /// Those of them that it has found to be [gone](crate::Loss::Gone).
+    #[serde(default)]
+    pub lost_packs: u64,
+    /// Those that it has found to need servers that do not answer.
+    #[serde(default)]
+    pub unreachable_packs: u64,
+    /// The bytes that it must still be sent for all of them.
     pub repair_bytes: u64,
     /// How long that will take at the recent rate, if there is one.
     pub repair_seconds: Option<u64>,

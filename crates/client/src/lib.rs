@@ -32,6 +32,7 @@ mod failover;
 mod keys;
 mod listing;
 mod log;
+mod lost;
 mod multipart;
 mod objects;
 mod payload;
@@ -42,9 +43,9 @@ mod sign;
 mod trust;
 
 pub use shardwright_api::{
-    CredentialKind, Flow, Grant, IndexSpace, IssuedCredential, ListedCredential, NewCredential,
-    NodeState, NodeStatus, Phase, Position, Right, RoomFor, SetStatus, SnapshotProgress, Span,
-    Status, Traffic,
+    CredentialKind, Flow, Grant, IndexSpace, IssuedCredential, ListedCredential, Loss, LostPage,
+    LostValue, NewCredential, NodeState, NodeStatus, Phase, Position, Right, RoomFor, SetStatus,
+    SnapshotProgress, Span, Status, Traffic, ValueName,
 };
 
 pub use buckets::Expiry;

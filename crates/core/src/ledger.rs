@@ -24,6 +24,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
+use shardwright_api::Loss;
 use shardwright_code::{Level, Shape};
 
 pub use self::following::{Contradiction, Page};
@@ -62,6 +63,18 @@ pub struct Want {
     /// What it should hold.
     pub level: Level,
     turn: Turn,
+}
+
+impl Want {
+    /// Whether an earlier attempt to repair the pack has failed.
+    pub fn has_failed(&self) -> bool {
+        self.turn.kind.has_failed
+    }
+
+    /// The reason for that, if it is known.
+    pub fn loss(&self) -> Option<Loss> {
+        self.turn.kind.loss
+    }
 }
 
 /// One server's account of its set's packs.
@@ -245,9 +258,15 @@ impl<S: Shelf> Ledger<S> {
         turns.into_iter().filter_map(want).collect()
     }
 
-    /// Notes that a pack could not be rebuilt. Such packs take turns in a small part of each round.
-    pub fn postpone(&mut self, want: &Want) {
-        self.short.postpone(want.turn, want.pack.len);
+    /// Notes that a pack could not be rebuilt, and why if that is known. Such packs take turns in a
+    /// small part of each round.
+    pub fn postpone(&mut self, want: &Want, loss: Option<Loss>) {
+        self.short.postpone(want.turn, want.pack.len, loss);
+    }
+
+    /// How many packs were last postponed for this reason, and are still short.
+    pub fn count_postponed(&self, loss: Loss) -> u64 {
+        self.short.count(loss)
     }
 
     /// Whether a pack is live, and held below its floor.

@@ -16,6 +16,7 @@
 //! - [`expiry`]: which objects to look at for having outlived a lifecycle rule, and when;
 //! - [`audit`]: what voters log about each administrative change;
 //! - [`retention`]: which old Raft entries a voter keeps for the others;
+//! - [`loss`]: which packs cannot be rebuilt, and which values lie in them;
 //! - [`strain`]: when a slow server is spared some of its work;
 //! - [`recovery`], [`membership`]: restarts, lost disks and old disks.
 
@@ -35,6 +36,7 @@ pub mod index;
 pub mod ledger;
 mod listing;
 pub mod lookahead;
+pub mod loss;
 pub mod machine;
 pub mod marks;
 pub mod membership;

@@ -2,6 +2,7 @@
 //! them to a voter. A voter runs its own directly, and encodes nothing.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -13,6 +14,7 @@ use shardwright_api::{
 use crate::contents::{Entry, Survivor, Survivors};
 use crate::ids::{PackId, SetId};
 use crate::index::Result;
+use crate::loss::Suspects;
 use crate::query::{Answer, State};
 use crate::rows::{self, Value};
 
@@ -48,6 +50,14 @@ pub struct SurvivorsIn {
 #[allow(missing_docs, reason = "said above")]
 pub struct SearchFor {
     pub packs: BTreeSet<PackId>,
+    pub from: Vec<u8>,
+}
+
+/// One page of the values that have bytes in a range of packs, from a row on.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "said above")]
+pub struct ValuesIn {
+    pub packs: RangeInclusive<PackId>,
     pub from: Vec<u8>,
 }
 
@@ -113,4 +123,5 @@ questions! {
     PartsRequest -> PartListing, Page: State::parts;
     ObjectPartsRequest -> ObjectParts, Page: State::object_parts;
     PartValues -> Vec<Value>, Page: |state, asked| state.part_values(asked.upload, &asked.numbers);
+    ValuesIn -> Suspects, Page: |state, asked| state.values_in(&asked.packs, &asked.from).map(Ok);
 }

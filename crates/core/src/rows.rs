@@ -216,6 +216,14 @@ pub(crate) fn upload(key: &Key, upload: UploadId) -> Vec<u8> {
     [&ByKey::Uploads.start(&key.bucket, &key.key), &[0][..], &upload.to_be_bytes()].concat()
 }
 
+/// The reverse of [`upload`], for a row that is a pending upload's.
+pub(crate) fn pending_key_in(row: &[u8]) -> Option<Key> {
+    let name = row.strip_prefix(b"u")?;
+    let name = String::from_utf8_lossy(&name[..name.len().checked_sub(1 + size_of::<UploadId>())?]);
+    let (bucket, key) = name.split_once('\0')?;
+    Some(Key { bucket: bucket.into(), key: key.into() })
+}
+
 pub(crate) fn part(upload: UploadId, number: u16) -> Vec<u8> {
     [b"m", &upload.to_be_bytes()[..], &number.to_be_bytes()].concat()
 }

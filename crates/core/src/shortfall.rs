@@ -8,6 +8,7 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
+use shardwright_api::Loss;
 use shardwright_code::Level;
 
 use crate::dense::DenseMap;
@@ -27,7 +28,9 @@ pub(crate) struct Kind {
     pub(crate) held: Option<Level>,
     /// The floor when the pack was last reviewed. It may have fallen since.
     floor: Level,
-    has_failed: bool,
+    pub(crate) has_failed: bool,
+    /// Why the pack could not be rebuilt when the set was last asked about it.
+    pub(crate) loss: Option<Loss>,
 }
 
 /// A pack's place in the order of repair.
@@ -81,8 +84,9 @@ impl Shortfall {
     pub(crate) fn update(&mut self, serial: Serial, len: u32, held: Option<Level>, floor: Level) {
         let earlier = self.remove(serial, len);
         if held < Some(floor) {
-            let has_failed = earlier.is_some_and(|kind| kind.has_failed && kind.held == held);
-            self.insert(serial, len, Kind { held, floor, has_failed });
+            let fresh = Kind { held, floor, has_failed: false, loss: None };
+            let unchanged = earlier.filter(|kind| kind.held == held);
+            self.insert(serial, len, unchanged.map_or(fresh, |kind| Kind { floor, ..kind }));
         }
     }
 
@@ -100,9 +104,9 @@ impl Shortfall {
     }
 
     /// Notes that a pack could not be rebuilt when its turn came.
-    pub(crate) fn postpone(&mut self, turn: Turn, len: u32) {
+    pub(crate) fn postpone(&mut self, turn: Turn, len: u32, loss: Option<Loss>) {
         if let Some(kind) = self.remove(turn.serial, len) {
-            self.insert(turn.serial, len, Kind { has_failed: true, ..kind });
+            self.insert(turn.serial, len, Kind { has_failed: true, loss, ..kind });
         }
         if turn.kind.has_failed {
             self.cursor = Some(turn);
@@ -111,6 +115,11 @@ impl Shortfall {
 
     pub(crate) fn contains(&self, serial: Serial) -> bool {
         self.groups.values().any(|group| group.serials.get(serial).is_some())
+    }
+
+    pub(crate) fn count(&self, loss: Loss) -> u64 {
+        let groups = self.groups.iter().filter(|(kind, _)| kind.loss == Some(loss));
+        groups.map(|(_, group)| group.packs).sum()
     }
 
     pub(crate) fn is_empty(&self) -> bool {

@@ -24,6 +24,7 @@ mod holder;
 mod keyring;
 mod lag;
 mod leaving;
+mod lost;
 mod message;
 mod monitor;
 mod order;

@@ -1,12 +1,15 @@
 //! What servers say to each other.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use shardwright_api::{Error, NodeStatus, Tally};
+use shardwright_api::{Error, Loss, NodeStatus, Tally};
 use shardwright_code::Level;
 use shardwright_core::effect::Effect;
-use shardwright_core::ids::{Incarnation, PackId};
+use shardwright_core::ids::{Incarnation, PackId, Serial};
 use shardwright_core::index::Listed;
+use shardwright_core::marks::Marks;
 use shardwright_core::packers::Demand;
 use shardwright_core::placement::Fitness;
 use shardwright_core::record::{Cover, Record, Rejoin};
@@ -26,6 +29,9 @@ use crate::write::{Loans, Parcel, Receipt};
 
 // A pack travels in one frame, and so does a share, which with its checksums can be a little larger.
 const _: () = assert!(2 * MAX_PACK_BYTES as usize <= MAX_FRAME_BYTES);
+
+/// The most packs that one request asks about.
+pub(crate) const MAX_LISTED_PACKS: usize = 4096;
 
 /// One frame.
 #[derive(Debug, Serialize, Deserialize)]
@@ -208,6 +214,28 @@ pub(crate) enum Request {
     Fitness,
     /// How are the servers of the receiver's set doing?
     Roll,
+    /// Which level of each of these packs does the receiver have on disk?
+    Levels(Vec<PackId>),
+    /// What can the receiver vouch for at present?
+    Marks,
+    /// Which packs of the receiver's set cannot be rebuilt?
+    LostPacks(LossQuery),
+}
+
+/// Which packs of a set to check.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum LossQuery {
+    /// One page of those that too few servers vouch for, from this serial on.
+    From(Serial),
+    Among(Vec<PackId>),
+}
+
+/// The answer to a [`LossQuery`].
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct LostPacks {
+    pub(crate) packs: BTreeMap<PackId, Loss>,
+    /// The serial at which the next page begins, if there is one.
+    pub(crate) next: Option<Serial>,
 }
 
 impl Request {
@@ -230,6 +258,7 @@ impl Request {
                 | Relay(_)
                 | Fitness
                 | Roll
+                | Request::LostPacks(_)
         )
     }
 }
@@ -293,6 +322,9 @@ pub(crate) enum Reply {
     Relay(Relayed),
     Fitness(Fitness),
     Roll(Roll),
+    Levels(Vec<Option<Level>>),
+    Marks(Marks),
+    LostPacks(LostPacks),
 }
 
 impl Envelope {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use shardwright_api::{
     Author, Bucket, BucketConfig, Change, Command, Download, Error, HeldKeyring, Info, Keyring,
-    Line, ListRequest, Listing, LogRequest, Meter, Name, ObjectParts, ObjectPartsRequest,
+    Line, ListRequest, Listing, LogRequest, LostPage, Meter, Name, ObjectParts, ObjectPartsRequest,
     PartListing, PartsRequest, Position, Refusal, Result, Service, Span, Status, Upload,
     UploadListing, UploadsRequest,
 };
@@ -130,6 +130,10 @@ impl Service for Node {
 
     async fn log(&self, request: LogRequest) -> Result<Vec<Line>> {
         self.serve(async |server| server.order.ask(request).await).await
+    }
+
+    async fn lost(&self, after: Option<&str>) -> Result<LostPage> {
+        self.serve(async |server| server.loss_search().lost_values(after).await).await
     }
 
     async fn reached(&self, position: Position) {

@@ -46,14 +46,15 @@ pub(crate) async fn survey(server: &Server) -> Status {
     for ((&set, &phase), roll) in excerpt.catalog.phases.iter().zip(rolls) {
         let size = sizes.get(&set).copied().unwrap_or_default();
         let phase = size.shown_phase(set, phase);
-        let problem =
-            roll.as_ref().and_then(|it| it.problem(seat.shape).or_else(|| it.loss(seat.shape)));
+        let problem = roll.as_ref().and_then(|roll| roll.all_problems(seat.shape));
         status.sets.push(SetStatus {
             id: set.0,
             phase,
             live_bytes: size.live_bytes,
             packs: size.packs,
             spare_failures: roll.as_ref().map_or(0, |roll| roll.spare_failures(seat.shape)),
+            lost_packs: roll.as_ref().map_or(0, Roll::lost_packs),
+            unreachable_packs: roll.as_ref().map_or(0, Roll::unreachable_packs),
             traffic: roll.as_ref().map(|roll| roll.tally.traffic(WINDOW)).unwrap_or_default(),
             problem,
         });
@@ -64,11 +65,34 @@ pub(crate) async fn survey(server: &Server) -> Status {
             status.nodes.extend(roll.nodes);
         }
     }
+    status.lost_packs = status.sets.iter().map(|set| set.lost_packs).fold(0, u64::saturating_add);
     status.index = status::scarcest_index(&status.nodes);
     Status { traffic: tally.traffic(WINDOW), ..status }
 }
 
+fn packs(count: u64) -> String {
+    if count == 1 { "1 pack".to_owned() } else { format!("{count} packs") }
+}
+
 impl Roll {
+    fn all_problems(&self, shape: Shape) -> Option<String> {
+        let of_servers = self.problem(shape).or_else(|| self.loss(shape));
+        let gone = (self.lost_packs() > 0).then(|| {
+            format!(
+                "at least {} cannot be rebuilt, because too few shares are left: `shardwright \
+                 lost` lists the keys",
+                packs(self.lost_packs())
+            )
+        });
+        let unreachable = (self.unreachable_packs() > 0).then(|| {
+            format!(
+                "at least {} cannot be read until servers that do not answer are back",
+                packs(self.unreachable_packs())
+            )
+        });
+        [of_servers, gone, unreachable].into_iter().flatten().reduce(|a, b| format!("{a}; {b}"))
+    }
+
     /// Outside the first set, any number of empty disks can rejoin. What shows that too many were
     /// lost is that they cannot be refilled.
     fn loss(&self, shape: Shape) -> Option<String> {

@@ -133,6 +133,9 @@ impl Dispatcher {
             }
             Operation::Trim => Box::pin(log::trim(service, caller.author()?, query)).await,
             Operation::Status => Ok(reply::json(&service.survey().await)),
+            Operation::ListLost => {
+                Ok(reply::json(&service.lost(query.get("after")).await.map_err(from_service)?))
+            }
             Operation::Change(change) => {
                 service.change(caller.author()?, change).await.map_err(from_service)?;
                 Ok(reply::empty(StatusCode::NO_CONTENT))

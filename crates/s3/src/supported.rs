@@ -81,6 +81,8 @@ pub enum Operation {
     ReadLog,
     Trim,
     Status,
+    /// One page of the values that cannot be rebuilt.
+    ListLost,
     Keys(KeyOperation),
     Change(Change),
     /// One of those in `config`.
@@ -222,6 +224,7 @@ fn own_route(method: &str, path: &str) -> S3Result<Route> {
         ("GET", "log", _) => (Operation::ReadLog, &["from", "limit", "follow", "op"]),
         ("DELETE", "log", _) => (Operation::Trim, &["before"]),
         ("GET", "status", _) => (Operation::Status, &[]),
+        ("GET", "lost", _) => (Operation::ListLost, &["after"]),
         ("POST", "keys", _) => (Operation::Keys(KeyOperation::Create), &[]),
         ("GET", "keys", _) => (Operation::Keys(KeyOperation::List), &[]),
         ("DELETE", ..) if let Some(id) = path.strip_prefix("keys/") => {
@@ -231,7 +234,7 @@ fn own_route(method: &str, path: &str) -> S3Result<Route> {
             let invalid = |_| s3_error!(InvalidArgument, "{position:?} is not a position");
             (Operation::Read(Name::Position(position.parse().map_err(invalid)?)), &READ[1..])
         }
-        (_, "log" | "keys" | "status" | "health" | "metrics", _) | (_, _, Some(_)) => {
+        (_, "log" | "keys" | "lost" | "status" | "health" | "metrics", _) | (_, _, Some(_)) => {
             return Err(s3_error!(MethodNotAllowed, "this route does not take {method}"));
         }
         ("GET" | "HEAD", ..) => {

@@ -242,7 +242,7 @@ fn packs_that_cannot_be_rebuilt_take_turns_and_keep_no_other_waiting() {
             *tries.entry(want.pack.serial).or_default() += 1;
             match want.pack.serial > 1000 {
                 true => world.shares.set(want.id, Some(0)),
-                false => world.ledger.postpone(&want),
+                false => world.ledger.postpone(&want, None),
             }
             world.ledger.review(want.id);
         }
@@ -276,7 +276,10 @@ fn most_work(packs: u64) -> Vec<(&'static str, u64)> {
     work.push(("a report", most(|| ledger.backlog(0).count() == 0 || !ledger.is_recovering())));
     let mut rounds = 0..2 * packs / 100;
     let fail_round = || {
-        ledger.most_urgent(0, &ALL_UP, packs, 100).iter().for_each(|want| ledger.postpone(want));
+        ledger
+            .most_urgent(0, &ALL_UP, packs, 100)
+            .iter()
+            .for_each(|want| ledger.postpone(want, None));
         rounds.next().is_some()
     };
     work.push(("a round that fails", most(fail_round)));

@@ -2,6 +2,7 @@
 //! floor of every live pack. What to prune and repair is decided by the core's `Ledger`.
 
 mod intake;
+mod inventory;
 mod miscoded;
 mod repair;
 mod sparse;
@@ -13,7 +14,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use shardwright_api::{NodeState, NodeStatus};
+use shardwright_api::{Loss, NodeState, NodeStatus};
 use shardwright_code::Level;
 use shardwright_core::ids::{Incarnation, PackId, ServerId};
 use shardwright_core::ledger::{Backlog, Contradiction, Ledger, Page, Shelf};
@@ -119,7 +120,7 @@ impl Holder {
             holder.await_table(order.current().await.applied).await;
             holder.ledger.lock().caught_up();
             holder.caught_up.store(true, Ordering::Relaxed);
-            holder.host().spawn(repair::run(holder.clone()));
+            holder.host().spawn(repair::run(holder.clone(), order.clone()));
             upkeep::announce(holder, order).await;
         });
     }
@@ -195,6 +196,8 @@ impl Holder {
             written_bytes: usage.written_bytes,
             damaged_shares: self.damaged_shares.load(Ordering::Relaxed),
             unreadable_files: usage.unreadable_files,
+            lost_packs: ledger.count_postponed(Loss::Gone),
+            unreachable_packs: ledger.count_postponed(Loss::Unreachable),
             ..NodeStatus::default()
         };
         for Backlog { held, level, packs, pack_bytes } in ledger.backlog(absent) {

@@ -2,7 +2,11 @@
 //!
 //! Rebuilding a share reads K times what it yields, which would swamp one link. So the server asks
 //! its peers in turn to do the decoding, and receives only finished shares.
+//!
+//! Before it tries a pack again, it asks the set whether enough of that pack is left. This is how
+//! lost packs are noticed: each is short on at least F+1 servers, and no other pack need be visited.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -10,7 +14,7 @@ use std::time::Duration;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use shardwright_code::{Code, Level};
-use shardwright_core::ids::Serial;
+use shardwright_core::ids::{PackId, Serial};
 use shardwright_core::ledger::Want;
 use shardwright_core::rows::MAX_PACK_BYTES;
 use shardwright_host::{Lane, Moment};
@@ -18,7 +22,8 @@ use shardwright_store::Delivery;
 use tokio::sync::oneshot;
 
 use super::Holder;
-use crate::message::{Purpose, Reply, Request};
+use crate::message::{MAX_LISTED_PACKS, Purpose, Reply, Request};
+use crate::order::Order;
 use crate::peers::Peers;
 
 /// The time between looks at the ledger. A pack is repaired only if it was committed by the last
@@ -64,11 +69,14 @@ impl Pace {
     }
 }
 
-pub(super) async fn run(holder: Arc<Holder>) {
+pub(super) async fn run(holder: Arc<Holder>, order: Order) {
     let (host, mut known) = (holder.host(), 0);
     loop {
         let (started, newest) = (host.now(), holder.last_serial());
-        holder.repair_all(&holder.most_urgent(known)).await;
+        let mut wants = holder.most_urgent(known);
+        let lost = holder.postpone_lost(&order, &wants).await;
+        wants.retain(|want| !lost.contains(&want.id));
+        holder.repair_all(&wants).await;
         host.sleep(INTERVAL.saturating_sub(host.since(started))).await;
         known = newest;
     }
@@ -101,6 +109,27 @@ impl Holder {
         self.ledger.lock().most_urgent(absent, &serving, known, ROUND_PACKS)
     }
 
+    /// Postpones the packs that have failed before and still cannot be rebuilt, and returns them.
+    async fn postpone_lost(&self, order: &Order, wants: &[Want]) -> BTreeSet<PackId> {
+        let failed: Vec<_> = wants.iter().filter(|want| want.has_failed()).collect();
+        let (started, mut postponed) = (self.host().now(), BTreeSet::new());
+        for wants in failed.chunks(MAX_LISTED_PACKS) {
+            let ids: Vec<_> = wants.iter().map(|want| want.id).collect();
+            let time_left = ROUND_TIME.saturating_sub(self.host().since(started));
+            let lost = self.host().timeout(time_left, self.find_lost(order, &ids)).await;
+            let mut ledger = self.ledger.lock();
+            for want in wants {
+                // Without an answer, as when there is no leader, the last verdict stands.
+                let loss = lost.as_ref().map_or(want.loss(), |lost| lost.get(&want.id).copied());
+                if loss.is_some() {
+                    ledger.postpone(want, loss);
+                    postponed.insert(want.id);
+                }
+            }
+        }
+        postponed
+    }
+
     /// Repairs as many of these packs as a round has time for.
     async fn repair_all(&self, wants: &[Want]) {
         let (host, window) = (self.host(), self.context.settings.repair_window_bytes);
@@ -121,7 +150,7 @@ impl Holder {
             let Some((want, done)) = repairs.next().await else { return };
             in_flight -= weight(want);
             if done.is_none() {
-                self.ledger.lock().postpone(want);
+                self.ledger.lock().postpone(want, None);
             }
         }
     }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use shardwright_api::{Error, NodeState, NodeStatus, Phase};
 use shardwright_core::ids::{ServerId, SetId};
 use shardwright_host::Moment;
-use tracing::{info, warn};
+use tracing::{error, info, warn};
 
 use crate::server::Server;
 use crate::status::{self, Roll};
@@ -140,6 +140,12 @@ impl Events {
             (false, true) => warn!(event = "strained", "this server is far slower than its peers"),
             (true, false) => info!(event = "strain_ended", "this server takes its part again"),
             _ => {}
+        }
+        if me.lost_packs > 0 && self.me.lost_packs == 0 {
+            error!(
+                event = "packs_lost",
+                "packs cannot be rebuilt: `shardwright lost` lists the keys"
+            );
         }
         let shares = me.damaged_shares - self.me.damaged_shares;
         if shares > 0 {

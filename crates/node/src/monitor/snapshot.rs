@@ -57,6 +57,16 @@ impl Snapshot {
             ["set"],
             [([&*set], roll.spare_failures(seat.shape).into())],
         );
+        for (name, help, packs) in [
+            ("set_lost_packs", "Packs of which too few shares are left.", roll.lost_packs()),
+            (
+                "set_unreachable_packs",
+                "Packs that cannot be rebuilt without servers that do not answer.",
+                roll.unreachable_packs(),
+            ),
+        ] {
+            self.gauges(name, help, ["set"], [([&*set], packs as f64)]);
+        }
     }
 
     fn of_report(&mut self, context: &Context) {

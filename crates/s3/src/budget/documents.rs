@@ -38,7 +38,7 @@ pub fn work_bytes(operation: &Operation, request: &Request) -> usize {
         Operation::Xml if has("location") || has("versioning") => 0,
         Operation::Xml => page_bytes("max-keys"),
         Operation::ListUploads(_) => page_bytes("max-uploads"),
-        Operation::Config | Operation::Keys(KeyOperation::List) => PAGE_BYTES,
+        Operation::Config | Operation::Keys(KeyOperation::List) | Operation::ListLost => PAGE_BYTES,
         // A completion reads all 10,000 parts, however few it names.
         Operation::Multipart(Verb::Complete, _) => PAGE_BYTES / 2,
         Operation::Multipart(Verb::ListParts, _) | Operation::Attributes(_) => PAGE_BYTES / 8,

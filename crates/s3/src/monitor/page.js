@@ -84,7 +84,8 @@ function drawVerdict(status, sets) {
   const worst = sets.find(set => set.spare_failures === spare);
   const isEven = sets.every(set => set.spare_failures === spare);
   const where = sets.length < 2 ? "" : isEven ? " in every set" : ` in set ${worst.id}`;
-  const headline = spare > 0 ? `The data survives ${count(spare, "more failure")}${where}`
+  const headline = status.lost_packs ? "Data has been lost"
+    : spare > 0 ? `The data survives ${count(spare, "more failure")}${where}`
     : spare === 0 ? `The data may not survive another failure${where}`
     : `Too many servers have failed${where}`;
   const servers = present([
@@ -188,7 +189,8 @@ function setCells(set) {
     ...["repair_bytes", "reclaim_bytes"].map(field => bytesOrDash(sum(running(nodes), field))),
     traffic.writes.requests ? `${bytes(rate(traffic, traffic.writes.bytes))}/s` : "–",
     wait(traffic.writes.p99_us),
-    set.problem ? el("span", "bad", set.problem.startsWith("no majority") ? "no majority" : "disks lost")
+    set.problem ? el("span", "bad", set.lost_packs ? "data lost"
+      : set.problem.startsWith("no majority") ? "no majority" : set.unreachable_packs ? "data unreachable" : "disks lost")
       : set.phase === "draining" ? el("span", "warn", "draining")
       : set.phase === "voting" ? "votes, holds no values" : set.id === 0 ? "votes" : "",
   ];

@@ -6,7 +6,7 @@ use shardwright_api::{
 };
 
 use super::scheme::Scheme;
-use super::{Plan, id_text, naming, parse_id};
+use super::{Plan, naming, parse_id, upload_id_text};
 use crate::bucket::ACCOUNT;
 use crate::bucket::listing;
 use crate::object::stored;
@@ -67,7 +67,10 @@ pub async fn uploads(service: &dyn Service, bucket: String, query: &Query<'_>) -
     Ok(document
         .text("IsTruncated", listing.next.is_some())
         .text_if("NextKeyMarker", listing.next.as_ref().map(|(key, _)| encode(key)))
-        .text_if("NextUploadIdMarker", listing.next.and_then(|(_, upload)| upload).map(id_text))
+        .text_if(
+            "NextUploadIdMarker",
+            listing.next.and_then(|(_, upload)| upload).map(upload_id_text),
+        )
         .each("Upload", listing.uploads.iter().map(upload).collect::<S3Result<Vec<_>>>()?)
         .each("CommonPrefixes", listing.prefixes.iter().map(prefix))
         .reply("ListMultipartUploadsResult"))
@@ -92,7 +95,7 @@ fn page_wanted(bucket: String, query: &Query) -> S3Result<UploadsRequest> {
 fn describe(pending: &Pending, document: Document) -> S3Result<Document> {
     let owner = || [Document::default().text("ID", ACCOUNT).text("DisplayName", ACCOUNT)];
     let document = document
-        .text("UploadId", id_text(pending.upload))
+        .text("UploadId", upload_id_text(pending.upload))
         .text("StorageClass", "STANDARD")
         .each("Initiator", owner())
         .each("Owner", owner());

@@ -13,7 +13,7 @@ use hyper::{HeaderMap, StatusCode};
 use s3s::{S3Result, s3_error};
 use serde::{Deserialize, Serialize};
 use shardwright_api::{
-    Command, Key, PartsRequest, Pending, Position, Refusal, Service, Step, UploadId,
+    Command, Key, PartsRequest, Pending, Position, Refusal, Service, Step, UploadId, upload_id_text,
 };
 
 pub use self::list::uploads as list_uploads;
@@ -99,8 +99,9 @@ impl Plan {
 async fn begin(service: &dyn Service, key: Key, request: &HeaderMap) -> S3Result<Reply> {
     let plan = Plan { scheme: Scheme::asked_by(request)?, headers: stored::encode(request)? };
     let upload = perform(service, &key, Step::Begin { headers: plan.encode() }).await?;
-    let mut reply =
-        naming(&key).text("UploadId", id_text(upload)).reply("InitiateMultipartUploadResult");
+    let mut reply = naming(&key)
+        .text("UploadId", upload_id_text(upload))
+        .reply("InitiateMultipartUploadResult");
     if let Some(scheme) = plan.scheme {
         scheme.announce(reply.headers_mut());
     }
@@ -162,13 +163,8 @@ fn naming(key: &Key) -> Document {
     Document::default().text("Bucket", &key.bucket).text("Key", &key.key)
 }
 
-/// Of one width, so that ids sort as text in the order in which they are listed.
-fn id_text(upload: UploadId) -> String {
-    format!("{upload:016x}")
-}
-
 fn parse_id(text: &str) -> Option<UploadId> {
-    UploadId::from_str_radix(text, 16).ok().filter(|&upload| id_text(upload) == text)
+    UploadId::from_str_radix(text, 16).ok().filter(|&upload| upload_id_text(upload) == text)
 }
 
 fn upload_id(query: &Query) -> S3Result<UploadId> {

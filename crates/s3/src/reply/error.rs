@@ -56,6 +56,7 @@ fn from_refusal(refusal: Refusal, message: String) -> S3Error {
         Refusal::LastAdmin => custom(StatusCode::CONFLICT, "LastAdmin"),
         Refusal::TooManyCredentials => custom(StatusCode::CONFLICT, "TooManyCredentials"),
         Refusal::TooMuchConfig => standard(S3ErrorCode::InvalidRequest),
+        Refusal::BadCursor => standard(S3ErrorCode::InvalidArgument),
         Refusal::TooManyBuckets => standard(S3ErrorCode::TooManyBuckets),
         Refusal::Revoked => standard(S3ErrorCode::InvalidAccessKeyId),
         Refusal::NoSuchUpload => standard(S3ErrorCode::NoSuchUpload),

@@ -239,6 +239,10 @@ impl Service for Memory {
         })
     }
 
+    async fn lost(&self, _: Option<&str>) -> Result<shardwright_api::LostPage> {
+        Ok(Default::default())
+    }
+
     async fn reached(&self, position: Position) {
         self.position.subscribe().wait_for(|applied| *applied >= position).await.unwrap();
     }

@@ -1,0 +1,101 @@
+//! Asking the servers of this set what they hold, in order to tell which packs cannot be rebuilt.
+//!
+//! Only the catalogs in memory are consulted. So a share that is damaged counts as held until a read
+//! or the scrub has found the damage.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, Stream, StreamExt};
+use shardwright_api::Loss;
+use shardwright_code::Level;
+use shardwright_core::ids::{PackId, Serial, ServerId};
+use shardwright_core::loss::{self, Holding};
+use shardwright_core::marks::Marks;
+use shardwright_host::Lane;
+
+use super::Holder;
+use crate::message::{MAX_LISTED_PACKS, Reply, Request};
+use crate::order::Order;
+
+/// A server that takes longer than this to answer from memory counts as unreachable.
+const ANSWER_WAIT: Duration = Duration::from_secs(1);
+
+impl Holder {
+    /// The level that this server holds of each pack.
+    pub(crate) fn levels(&self, packs: &[PackId]) -> Vec<Option<Level>> {
+        packs.iter().map(|&pack| self.shares.level(pack)).collect()
+    }
+
+    /// What this server can vouch for now. The marks in the log may date from before a loss.
+    pub(crate) fn marks(&self) -> Marks {
+        self.ledger.lock().marks()
+    }
+
+    /// Those of these packs that are live and cannot be rebuilt.
+    pub(crate) async fn find_lost(
+        &self,
+        order: &Order,
+        packs: &[PackId],
+    ) -> BTreeMap<PackId, Loss> {
+        assert!(packs.len() <= MAX_LISTED_PACKS, "a request about packs stays small");
+        let shape = self.context.seat.shape;
+        let mut holdings = vec![vec![Holding::Unknown; shape.servers()]; packs.len()];
+        let mut replies = self.ask_all(|| Request::Levels(packs.to_vec()));
+        while let Some((place, reply)) = replies.next().await {
+            let Reply::Levels(levels) = reply else { continue };
+            for (of_pack, level) in holdings.iter_mut().zip(levels) {
+                of_pack[place] = Holding::Known(level);
+            }
+            if holdings.iter().all(|of_pack| loss::can_rebuild(shape, of_pack)) {
+                return BTreeMap::new();
+            }
+        }
+        // The others may have dropped a pack's shares because it has just died.
+        self.await_table(order.current().await.applied).await;
+        let ledger = self.ledger.lock();
+        let judge = |(&id, of_pack): (&PackId, &Vec<Holding>)| {
+            Some((id, loss::judge(shape, ledger.pack(id)?.level, of_pack)?))
+        };
+        packs.iter().zip(&holdings).filter_map(judge).collect()
+    }
+
+    /// The packs that cannot be rebuilt among the next few that might not be, from a serial on.
+    /// Returns the serial to go on from too, unless there are no more.
+    pub(crate) async fn find_lost_from(
+        &self,
+        order: &Order,
+        from: Serial,
+    ) -> (BTreeMap<PackId, Loss>, Option<Serial>) {
+        let excerpt = order.current().await;
+        self.await_table(excerpt.applied).await;
+        let take = |(_, reply)| if let Reply::Marks(marks) = reply { Some(marks) } else { None };
+        let replies: Vec<_> = self.ask_all(|| Request::Marks).collect().await;
+        let marks: Vec<_> = replies.into_iter().filter_map(take).collect();
+        let runs = loss::doubtful_runs(excerpt.shape, &marks, excerpt.set.last_serial);
+        let mut doubtful: Vec<_> = {
+            let ledger = self.ledger.lock();
+            let packs = runs.into_iter().flat_map(|run| {
+                let later = ledger.packs_from(from.max(*run.start()));
+                later.take_while(move |(_, pack)| run.contains(&pack.serial))
+            });
+            packs.take(MAX_LISTED_PACKS + 1).collect()
+        };
+        let next = if doubtful.len() > MAX_LISTED_PACKS { doubtful.pop() } else { None };
+        let ids: Vec<_> = doubtful.into_iter().map(|(id, _)| id).collect();
+        (self.find_lost(order, &ids).await, next.map(|(_, pack)| pack.serial))
+    }
+
+    /// The replies that come in time from the servers that seem alive, with their places.
+    fn ask_all(&self, request: impl Fn() -> Request) -> impl Stream<Item = (usize, Reply)> + Unpin {
+        let (seat, peers) = (self.context.seat, &self.context.peers);
+        let ask = |server: ServerId| {
+            let reply = peers.call(server, Lane::Read, request());
+            reply.map(move |reply| (server.place(seat.shape), reply))
+        };
+        let alive = seat.set().servers(seat.shape).filter(|&server| peers.is_serving(server));
+        let replies: FuturesUnordered<_> = alive.map(ask).collect();
+        replies.take_until(Box::pin(self.host().sleep(ANSWER_WAIT)))
+    }
+}

@@ -1,0 +1,62 @@
+//! `lost`: the values whose bytes cannot be rebuilt.
+
+use std::io::{self, Write};
+use std::pin::pin;
+
+use anyhow::Result;
+use clap::Args;
+use futures::TryStreamExt;
+use shardwright_client::{Loss, LostValue, ValueName};
+
+use super::connect::Connect;
+use super::units::bytes;
+
+#[derive(Args)]
+pub struct Lost {
+    /// Print one JSON object for each value instead.
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    connect: Connect,
+}
+
+impl Lost {
+    pub async fn run(self) -> Result<()> {
+        let client = self.connect.client()?;
+        let mut values = pin!(client.lost_values());
+        let (mut gone, mut unreachable) = (0u64, 0u64);
+        while let Some(value) = values.try_next().await? {
+            match value.state {
+                Loss::Gone => gone += 1,
+                Loss::Unreachable => unreachable += 1,
+            }
+            let line = if self.json { serde_json::to_string(&value)? } else { describe(&value) };
+            writeln!(io::stdout(), "{line}")?;
+        }
+        if gone > 0 {
+            eprintln!("Gone: {gone}. Too few of their shares are left, unless files are put back.");
+        }
+        if unreachable > 0 {
+            eprintln!("Unreachable: {unreachable}. They need servers that do not answer just now.");
+        }
+        if gone + unreachable == 0 {
+            eprintln!("Every value can be rebuilt.");
+        }
+        Ok(())
+    }
+}
+
+fn describe(value: &LostValue) -> String {
+    let state = match value.state {
+        Loss::Gone => "gone",
+        Loss::Unreachable => "unreachable",
+    };
+    let (kind, name) = match &value.name {
+        ValueName::Object { bucket, key, .. } => ("object", format!("{bucket}/{key}")),
+        ValueName::Part { bucket, key, number, .. } => {
+            ("part", format!("{bucket}/{key} (part {number} of an unfinished upload)"))
+        }
+        ValueName::Append { position } => ("append", format!("position {position}")),
+    };
+    format!("{state:<11}  {kind:<6}  {:>9}  {name}", bytes(value.size))
+}

@@ -1,0 +1,119 @@
+//! Beyond the fault bound, the cluster says which values it has lost, and which are only out of reach.
+
+use std::collections::BTreeSet;
+
+use futures::TryStreamExt;
+use shardwright_client::{ClusterFile, Loss, LostValue, Status, ValueName};
+
+use crate::harness::monitoring::watch;
+use crate::harness::{
+    BUCKET, Cluster, KIB, MIB, UNCACHED, Value, Values, files, shardwright, succeeds,
+};
+
+fn lose_shares(cluster: &mut Cluster, ids: &[usize]) {
+    cluster.kill(ids);
+    ids.iter().for_each(|&id| files::remove(cluster.data_dir(id).join("shares")));
+    cluster.start(ids);
+}
+
+async fn run(cluster: &Cluster, arguments: &str) -> String {
+    succeeds(shardwright(arguments).arg("--cluster").arg(cluster.site.path(ClusterFile::NAME)))
+        .await
+}
+
+async fn listed(cluster: &Cluster) -> Vec<LostValue> {
+    let lines = run(cluster, "lost --json").await;
+    lines.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+}
+
+/// The keys of the objects among some lost values, all of which must be in this state.
+fn object_keys(values: &[LostValue], state: Loss) -> Vec<&str> {
+    assert!(values.iter().all(|value| value.state == state), "{values:?}");
+    let keys = values.iter().filter_map(|value| match &value.name {
+        ValueName::Object { key, .. } => Some(key.as_str()),
+        _ => None,
+    });
+    keys.collect()
+}
+
+#[tokio::test]
+async fn lost_values_are_a_problem_and_are_listed_until_they_are_deleted() {
+    let mut cluster = Cluster::uncached(5).await;
+    let client = cluster.client();
+    // These fill several pages of the listing, and the last has three packs.
+    let mut doomed = Values::write(&client, [2 * KIB; 600].into_iter().chain([9 * MIB])).await;
+    let position = client.append(Value::fresh(KIB).bytes()).await.unwrap();
+    let completed = client.begin_upload(BUCKET, "completed", None).await.unwrap();
+    let part = client.put_part(&completed, 1, Value::fresh(KIB).bytes()).await.unwrap();
+    client.complete_upload(&completed, &[part], Default::default()).await.unwrap();
+    let pending = client.begin_upload(BUCKET, "pending", None).await.unwrap();
+    client.put_part(&pending, 7, Value::fresh(KIB).bytes()).await.unwrap();
+    cluster.settled().await;
+    assert_eq!(listed(&cluster).await, []);
+
+    lose_shares(&mut cluster, &[0, 1, 2]);
+    cluster.serving().await;
+    let later = Values::write(&client, [KIB; 20]).await;
+    let lost = listed(&cluster).await;
+    let expected: BTreeSet<_> = doomed.keys().chain(["completed"]).collect();
+    assert_eq!(object_keys(&lost, Loss::Gone), Vec::from_iter(expected));
+    assert_eq!(lost[0].name, ValueName::Append { position });
+    let last = &lost.last().unwrap().name;
+    assert!(matches!(last, ValueName::Part { key, number: 7, .. } if key == "pending"), "{last:?}");
+    assert_eq!(lost.len(), doomed.keys().count() + 3);
+    assert!(
+        run(&cluster, "lost").await.contains("gone         object     1.0 kB  test/completed\n")
+    );
+
+    let status = cluster.until(4, "the loss to show", |status| status.lost_packs > 0).await;
+    assert!(status.spare_failures < 0);
+    let overview = run(&cluster, "status").await;
+    assert!(overview.contains("PROBLEM") && overview.contains("cannot be rebuilt"), "{overview}");
+    assert!(!overview.contains("survives"), "{overview}");
+    let metrics = watch(&cluster, 4, "metrics").await;
+    let count =
+        metrics.lines().find_map(|it| it.strip_prefix("shardwright_set_lost_packs{set=\"0\"} "));
+    assert!(count.is_some_and(|count| count != "0"), "{count:?}");
+
+    // The runbook.
+    doomed.delete_all(&client).await;
+    client.delete(BUCKET, "completed").await.unwrap();
+    client.abort_upload(&pending).await.unwrap();
+    client.trim(position + 1).await.unwrap();
+    let status = cluster.settled().await;
+    assert_eq!((status.lost_packs, status.spare_failures, &status.sets[0].problem), (0, 2, &None));
+    assert_eq!(listed(&cluster).await, []);
+    later.check(&client).await;
+}
+
+#[tokio::test]
+async fn values_that_need_an_absent_server_are_unreachable_and_not_gone() {
+    let mut cluster = Cluster::formatted_sets(2, 5).await;
+    cluster.tune(&cluster.all(), &UNCACHED);
+    cluster.open().await;
+    let of_voters = Values::write(&cluster.client_of(&[0]), [KIB; 10]).await;
+    let values = Values::write(&cluster.client_of(&[5]), [KIB; 10]).await;
+    let keys = Vec::from_iter(values.keys());
+    cluster.settled().await;
+    let listed_at_voter = async |cluster: &Cluster| -> Vec<LostValue> {
+        cluster.client_of(&[0]).lost_values().try_collect().await.unwrap()
+    };
+
+    cluster.kill(&[9]);
+    assert_eq!(listed_at_voter(&cluster).await, []);
+    // Both lose their shares before either can be repaired.
+    lose_shares(&mut cluster, &[5, 6]);
+    let is_unreachable = |status: &Status| status.sets[1].unreachable_packs > 0;
+    let status = cluster.until(0, "the problem to show", is_unreachable).await;
+    assert!(status.lost_packs == 0 && status.sets[1].problem.is_some(), "{status:?}");
+    assert_eq!(object_keys(&listed_at_voter(&cluster).await, Loss::Unreachable), keys);
+
+    cluster.kill(&cluster.running_in(1));
+    assert_eq!(object_keys(&listed_at_voter(&cluster).await, Loss::Unreachable), keys);
+
+    cluster.start(&cluster.set(1));
+    assert_eq!(cluster.settled().await.sets[1].problem, None);
+    assert_eq!(listed_at_voter(&cluster).await, []);
+    values.check(&cluster.client()).await;
+    of_voters.check(&cluster.client()).await;
+}
