@@ -157,6 +157,7 @@ impl View {
             return Ok(writeln!(io::stdout(), "{}", serde_json::to_string(line)?)?);
         }
         let subject = match (&line.bucket, &line.key, line.before) {
+            _ if let Some(from) = line.lost_from => format!("any writes from {from} on are lost"),
             (Some(bucket), Some(key), _) => format!("{bucket}/{}", key.escape_debug()),
             (Some(bucket), None, _) => bucket.clone(),
             (None, _, Some(before)) => format!("before {before}"),

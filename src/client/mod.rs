@@ -10,7 +10,7 @@ mod objects;
 mod status;
 mod streams;
 pub mod survey;
-mod units;
+pub mod units;
 mod wait;
 
 use std::io;

@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use serde::{Deserialize, Serialize};
 use shardwright_code::Shape;
-use shardwright_core::ids::{ServerId, SetId};
+use shardwright_core::ids::{Generation, ServerId, SetId};
 use shardwright_net::Credentials;
 use shardwright_node::{Seat, Settings};
 use shardwright_s3::{Https, Monitor};
@@ -26,6 +26,9 @@ const MIN_TOKEN_BYTES: usize = 16;
 pub struct Config {
     /// The cluster's random id, in hexadecimal, since TOML's integers stop at 63 bits.
     pub cluster: String,
+    /// How often `cluster recover` has founded the first set anew. It fences older disks.
+    #[serde(default)]
+    pub generation: Generation,
     /// This server. With N in a set, set s has the ids from s·N on.
     pub id: ServerId,
     pub data_dir: PathBuf,

@@ -41,7 +41,8 @@ pub fn run(args: Args) -> Result<()> {
 /// Makes a server a founding member of its cluster.
 pub(super) fn format(config: &Config) -> Result<()> {
     let DataDir { disk, index } = DataDir::lock(config)?;
-    shardwright_node::format(config.seat()?, &disk, &*index).map_err(|stop| refusal(config, stop))
+    shardwright_node::format(config.seat()?, config.generation, &disk, &*index)
+        .map_err(|stop| refusal(config, stop))
 }
 
 fn refusal(config: &Config, stop: Stop) -> anyhow::Error {

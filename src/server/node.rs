@@ -119,6 +119,7 @@ async fn serve(
         index,
         network: mesh.clone(),
         address: config.address()?.into(),
+        generation: config.generation,
     };
     let node = Node::start(config.seat()?, config.settings()?, surroundings);
     mesh.start(node.clone());

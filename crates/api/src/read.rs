@@ -126,10 +126,30 @@ pub struct Line {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each mirrors the command of the same name")]
 pub enum Op {
-    CreateBucket { bucket: String },
-    DeleteBucket { bucket: String },
-    Put { key: Key, size: u64, etag: Etag },
-    Delete { key: Key },
-    Append { size: u64, etag: Etag },
-    Trim { before: Position },
+    CreateBucket {
+        bucket: String,
+    },
+    DeleteBucket {
+        bucket: String,
+    },
+    Put {
+        key: Key,
+        size: u64,
+        etag: Etag,
+    },
+    Delete {
+        key: Key,
+    },
+    Append {
+        size: u64,
+        etag: Etag,
+    },
+    Trim {
+        before: Position,
+    },
+    /// `cluster recover` has given up whatever was written from `lost_from` on. The positions from
+    /// there up to this line's are never used again.
+    Recover {
+        lost_from: Position,
+    },
 }

@@ -32,6 +32,9 @@ pub struct LogLine {
     /// The position before which it trimmed.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub before: Option<Position>,
+    /// For a recovery, the first position that it gave up. None from there to its own is used.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub lost_from: Option<Position>,
 }
 
 /// The kinds of write.
@@ -45,6 +48,7 @@ pub enum LogOp {
     CreateBucket,
     DeleteBucket,
     Trim,
+    Recover,
 }
 
 /// Which lines to read.

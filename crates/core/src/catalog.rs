@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use shardwright_api::{Bucket, BucketConfig, BucketSetting, Keyring, Phase, Refusal};
+use shardwright_api::{Bucket, BucketConfig, BucketSetting, Keyring, Phase, Position, Refusal};
 
 use crate::ids::{ServerId, SetId};
+use crate::refounding::Recovery;
 use crate::rows;
 
 // Every server is sent all of the catalog in one message when it changes.
@@ -28,6 +29,8 @@ pub struct Catalog {
     pub addresses: BTreeMap<ServerId, Address>,
     /// The access keys and tokens.
     pub keyring: Arc<Keyring>,
+    /// The recoveries that this history has been through, oldest first.
+    pub recoveries: Vec<Recovery>,
 }
 
 /// Where a server is.
@@ -67,6 +70,11 @@ impl Catalog {
             return Err(Refusal::TooMuchConfig);
         }
         Ok(config)
+    }
+
+    /// The recovery that has given up a position, if one has.
+    pub fn recovery_that_lost(&self, position: Position) -> Option<&Recovery> {
+        self.recoveries.iter().find(|it| (it.lost_from..it.position).contains(&position))
     }
 
     /// The sets that are in a phase.

@@ -11,7 +11,7 @@ use shardwright_api::{Phase, Position, UploadId};
 use shardwright_code::Shape;
 
 use crate::catalog::Catalog;
-use crate::ids::{COUNTER_LIMIT, Incarnation, ServerId, SetId};
+use crate::ids::{COUNTER_LIMIT, Generation, Incarnation, ServerId, SetId};
 use crate::membership::{Membership, RaftId, raft_id};
 use crate::record::Caps;
 use crate::recovery::lineage::Lineage;
@@ -145,6 +145,17 @@ impl Head {
     /// The excerpt of the first set, which is never removed.
     pub fn voters_excerpt(&self) -> Excerpt {
         self.excerpt(SetId::FIRST).expect("the first set stays")
+    }
+
+    /// The generation that this state belongs to.
+    pub fn generation(&self) -> Generation {
+        self.catalog.recoveries.last().map_or(Generation(0), |recovery| recovery.generation)
+    }
+
+    /// Whether this is the state with which a recovery began a generation, before any Raft entry.
+    pub fn is_start_of(&self, generation: Generation) -> bool {
+        let founded_now = |member: &Member| member.since == self.applied;
+        self.generation() == generation && self.sets[&SetId::FIRST].members.iter().all(founded_now)
     }
 
     /// The holder of a seat.

@@ -33,6 +33,10 @@ id! {
     Incarnation(u32)
 }
 id! {
+    /// How often the first set has been founded anew by `cluster recover`. It is 0 at birth.
+    Generation(u32)
+}
+id! {
     /// One run of a gateway, named by the Raft index of the record that opened it.
     SessionId(u64)
 }

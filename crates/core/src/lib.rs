@@ -17,6 +17,7 @@
 //! - [`audit`]: what voters log about each administrative change;
 //! - [`retention`]: which old Raft entries a voter keeps for the others;
 //! - [`loss`]: which packs cannot be rebuilt, and which values lie in them;
+//! - [`refounding`]: how a cluster goes on after most of its voters are lost;
 //! - [`strain`]: when a slow server is spared some of its work;
 //! - [`recovery`], [`membership`]: restarts, lost disks and old disks.
 
@@ -48,6 +49,7 @@ pub mod query;
 pub mod question;
 pub mod record;
 pub mod recovery;
+pub mod refounding;
 pub mod retention;
 pub mod rows;
 pub mod seal;

@@ -39,7 +39,8 @@ impl State {
         if position == 0 || position > self.head.position {
             return Ok(Err(Refusal::NoSuchPosition));
         }
-        if position < self.head.retained.trimmed_before {
+        let is_lost = self.head.catalog.recovery_that_lost(position).is_some();
+        if is_lost || position < self.head.retained.trimmed_before {
             return Ok(Err(Refusal::Gone));
         }
         if let Some(appended) = self.get(&ByPosition::Appends.key(position))? {
@@ -62,6 +63,12 @@ impl State {
             true => (ByPosition::Appends, self.head.retained.trimmed_before),
             false => (ByPosition::History, self.head.retained.oldest()),
         };
+        // A reader that is past the first lost position has seen lines that are no longer in the log.
+        let resume_at = |from| match self.head.catalog.recovery_that_lost(from) {
+            Some(recovery) if from > recovery.lost_from => recovery.position,
+            _ => from,
+        };
+        let oldest = resume_at(oldest.max(from));
         if from.max(1) < oldest {
             return Ok(Err(Refusal::Trimmed { oldest }));
         }

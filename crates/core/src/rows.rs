@@ -38,7 +38,7 @@ pub const MAX_PACK_BYTES: u32 = 8 << 20;
 /// No pack at all is longer than this: 64 MiB of values, and room for their names.
 pub const MAX_VOLUME_BYTES: u32 = 72 << 20;
 
-const VERSION: u8 = 5;
+const VERSION: u8 = 6;
 
 /// An object, an appended value or a part.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

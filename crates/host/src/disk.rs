@@ -17,6 +17,7 @@ pub trait Disk: Send + Sync + 'static {
     /// Removes a name. Whoever has the file open can still read it.
     fn remove(&self, path: &str) -> io::Result<()>;
     /// Renames a file within its directory, atomically, in place of any that has the new name.
+    /// A directory at the top may be renamed too, to a name that is free.
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
     /// Creates a directory, unless it exists.
     fn create_dir(&self, path: &str) -> io::Result<()>;

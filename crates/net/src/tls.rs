@@ -25,7 +25,7 @@ use crate::{Credentials, Error};
 pub(crate) const LANES: [Lane; 4] = [Lane::Order, Lane::Write, Lane::Read, Lane::Background];
 
 /// The version of the wire format, and of what applying a record does: all voters must do the same.
-const VERSION: u32 = 6;
+const VERSION: u32 = 7;
 
 /// Why a handshake failed.
 #[derive(Debug, thiserror::Error)]

@@ -17,7 +17,7 @@ use crate::context::{Context, Stop};
 use crate::server::Server;
 
 const INTERVAL: Duration = Duration::from_millis(500);
-const MOVES: &str = "addresses";
+pub(crate) const MOVES: &str = "addresses";
 
 /// The servers that may not be where the configuration says.
 pub(crate) type Moves = BTreeMap<ServerId, Address>;

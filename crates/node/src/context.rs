@@ -102,8 +102,9 @@ pub(crate) struct Context {
 
 impl Context {
     pub(crate) fn new(seat: Seat, settings: Settings, surroundings: Surroundings) -> Context {
-        let Surroundings { host, disk, index, network, address } = surroundings;
+        let Surroundings { host, disk, index, network, address, generation } = surroundings;
         let peers = Arc::new(Peers::new(seat, &settings, host.clone(), network.clone()));
+        peers.enter_generation(generation);
         let code = Code::new(seat.shape);
         Context {
             seat,

@@ -48,12 +48,12 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shardwright_code::Shape;
 use shardwright_core::head::Head;
-use shardwright_core::ids::{Owner, ServerId, SetId};
+use shardwright_core::ids::{Generation, Owner, ServerId, SetId};
 use shardwright_core::index::{self, Index};
 use shardwright_host::{Disk, Host, Inbox, Lane, Network};
 use shardwright_store::{IndexSizes, LsmIndex};
 
-pub use crate::boot::{abandon_history, format};
+pub use crate::boot::{abandon_history, format, inspect, refound};
 use crate::context::Context;
 pub use crate::context::Stop;
 use crate::keyring::Keeper;
@@ -151,6 +151,8 @@ pub struct Surroundings {
     pub network: Arc<dyn Network>,
     /// The `host:port` at which they can reach this one.
     pub address: String,
+    /// The cluster's generation, as the configuration has it. The disk or a peer may know a later one.
+    pub generation: Generation,
 }
 
 /// A running server. Clients reach it as a `shardwright_api::Service`, and peers as an [`Inbox`].
@@ -167,6 +169,7 @@ impl Node {
         let context = Arc::new(Context::new(seat, settings, surroundings));
         let keeper = Keeper::new(context.host.clone());
         let node = Arc::new(Node { context: context.clone(), server: Watch::new(None), keeper });
+        context.spawn_vital(boot::await_recovery(context.clone()));
         let booting = node.clone();
         context.spawn_vital(async move {
             let context = &booting.context;

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use shardwright_api::{Error, Loss, NodeStatus, Tally};
 use shardwright_code::Level;
 use shardwright_core::effect::Effect;
-use shardwright_core::ids::{Incarnation, PackId, Serial};
+use shardwright_core::ids::{Generation, Incarnation, PackId, Serial};
 use shardwright_core::index::Listed;
 use shardwright_core::marks::Marks;
 use shardwright_core::packers::Demand;
@@ -38,6 +38,8 @@ pub(crate) const MAX_LISTED_PACKS: usize = 4096;
 pub(crate) struct Envelope {
     /// A server that is waiting to be admitted has none, and may only ping and ask for that.
     pub(crate) stamp: Option<Stamp>,
+    /// A server hears only servers of its own generation.
+    pub(crate) generation: Generation,
     pub(crate) body: Body,
 }
 
@@ -61,6 +63,8 @@ pub(crate) enum Body {
     Notice(Notice),
     Request(u64, Request),
     Reply(u64, Reply),
+    /// The cluster has been recovered into this generation, which is later than the receiver's.
+    Recovered(Generation),
 }
 
 /// How pings measure round trips, without replies and without comparing two servers' clocks.

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shardwright_core::contents::MAX_TABLE_BYTES;
-use shardwright_core::record::Caps;
+use shardwright_core::ids::SetId;
+use shardwright_core::record::{Caps, Record};
 use shardwright_core::rows::MAX_PACK_BYTES;
 use shardwright_store::ShareOptions;
 
@@ -330,6 +331,11 @@ impl Settings {
             directory_segments: self.directory_segments as usize,
             ..usual
         }
+    }
+
+    /// The record that adds a set to the cluster.
+    pub(crate) fn enlistment(&self, set: SetId) -> Record {
+        if self.first_set_holds_values { Record::Enlist(set) } else { Record::Relieve(set) }
     }
 
     pub(crate) fn caps(&self) -> Caps {

@@ -197,6 +197,7 @@ enum JsonOp<'a> {
     Delete { bucket: &'a str, key: &'a str },
     Append { size: u64, etag: String },
     Trim { before: Position },
+    Recover { lost_from: Position },
 }
 
 impl<'a> JsonLine<'a> {
@@ -210,6 +211,7 @@ impl<'a> JsonLine<'a> {
             Op::Delete { ref key } => JsonOp::Delete { bucket: &key.bucket, key: &key.key },
             Op::Append { size, etag } => JsonOp::Append { size, etag: etag.to_string() },
             Op::Trim { before } => JsonOp::Trim { before },
+            Op::Recover { lost_from } => JsonOp::Recover { lost_from },
         };
         JsonLine { position: line.position, op }
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use parking_lot::{Mutex, MutexGuard};
 use shardwright_api::{NodeState, NodeStatus, Service};
 use shardwright_code::Shape;
-use shardwright_core::ids::{Owner, ServerId};
+use shardwright_core::ids::{Generation, Owner, ServerId};
 use shardwright_host::{Disk, Host, MemoryDisk};
 use shardwright_node::{IndexDir, LsmDir, Node, Seat, Settings, Stop, Surroundings};
 use shardwright_store::IndexSizes;
@@ -158,6 +158,7 @@ impl Cluster {
             let disk = cluster.disk(id);
             shardwright_node::format(
                 cluster.seat(id),
+                Generation(0),
                 &disk.shared(),
                 &cluster.index_on(id, &disk),
             )
@@ -246,6 +247,7 @@ impl Cluster {
             index: Arc::new(self.index_on(id, &disk)),
             network: self.wires.port(id, server.tenure),
             address: format!("s{id}"),
+            generation: Generation(0),
         };
         let node = Node::start(self.seat(id), self.settings.clone(), surroundings);
         self.wires.listen(id, pid, node.clone());

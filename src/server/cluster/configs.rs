@@ -4,7 +4,7 @@ use std::path::Path;
 
 use rand::distr::{Alphanumeric, SampleString};
 use shardwright_code::Shape;
-use shardwright_core::ids::{ServerId, SetId};
+use shardwright_core::ids::{Generation, ServerId, SetId};
 
 use super::hosts::Placement;
 use super::https;
@@ -14,6 +14,7 @@ use crate::server::config::{Config, TlsFiles, default_domains, default_region};
 pub fn for_cluster(placements: &[Placement], shape: Shape, data_base: &Path) -> Vec<Config> {
     let model = Config {
         cluster: format!("{:016x}", rand::random::<u64>()),
+        generation: Generation(0),
         id: ServerId(0),
         data_dir: data_base.into(),
         s3_listen: String::new(),

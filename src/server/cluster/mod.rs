@@ -11,6 +11,7 @@ mod init;
 mod listing;
 mod loopback;
 mod overrides;
+mod recover;
 mod replace;
 mod roster;
 mod servers;
@@ -42,6 +43,8 @@ pub enum Command {
     Drain(drain::Args),
     /// Give a dead machine's place to another, at a new address.
     Replace(replace::Args),
+    /// Found the first set anew from a surviving voter, after most of its disks are lost.
+    Recover(recover::Args),
 }
 
 /// Runs `cluster`.
@@ -53,5 +56,6 @@ pub fn run(command: Command) -> Result<()> {
         Command::AddSet(args) => block_on(add_set::run(args)),
         Command::Drain(args) => block_on(drain::run(args)),
         Command::Replace(args) => replace::run(args),
+        Command::Recover(args) => recover::run(args),
     }
 }

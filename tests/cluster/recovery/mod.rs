@@ -8,6 +8,7 @@ mod forks;
 mod found_disks;
 mod late_volumes;
 mod old_disks;
+mod refounding;
 
 use std::fs;
 use std::os::unix::fs::FileExt;

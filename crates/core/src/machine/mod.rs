@@ -10,6 +10,7 @@ mod administration;
 mod buckets;
 mod draft;
 mod expiry;
+mod refounding;
 mod sessions;
 mod sets;
 mod tidy;

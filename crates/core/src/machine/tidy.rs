@@ -59,7 +59,11 @@ impl Machine {
             if last >= retained.trimmed_before && retained.history_bytes <= cap_bytes {
                 // The trim may end inside this row. Then only the row's front goes.
                 let mut ops: Vec<Op> = rows::decode(&row)?;
-                let kept = (last + 1 - retained.oldest()) as usize;
+                let kept = match ops[..] {
+                    // It may also end among the unused positions before a recovery's line.
+                    [Op::Recover { .. }] => 1,
+                    _ => (last + 1 - retained.oldest()) as usize,
+                };
                 let first_kept = ops.len().checked_sub(kept).ok_or_else(miscounted)?;
                 let rest = rows::encode(&ops.split_off(first_kept));
                 retained.history_from = retained.oldest();

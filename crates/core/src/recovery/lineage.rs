@@ -89,6 +89,13 @@ impl Lineage {
         self.current = Epoch { start: self.last_index, term, id };
     }
 
+    /// Begins an epoch at a later index, with no entries in between. Only a recovery does this.
+    pub fn skip_to(&mut self, index: u64, term: u64, nonce: u64) {
+        assert!(index > self.last_index, "a history only grows");
+        self.last_index = index - 1;
+        self.extend(term, Some(nonce));
+    }
+
     /// As much of this as a server needs for a comparison, if it has committed up to `index`.
     pub fn since(&self, index: u64) -> Lineage {
         if index >= self.current.start {

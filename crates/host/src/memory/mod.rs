@@ -391,6 +391,12 @@ impl Disk for MemoryDisk {
         let tree = &mut self.operate()?.tree;
         let ((directory, old), (to_directory, new)) = (split(from), split(to));
         assert_eq!(directory, to_directory, "a rename stays within its directory");
+        // A directory at the top is renamed durably at once, which is one of the things that a
+        // real file system may do.
+        if directory.is_empty() && tree.directories.contains_key(from) {
+            tree.move_entry(from, to);
+            return Ok(());
+        }
         let add = Some((new.into(), Target::File(tree.inode(from)?)));
         tree.change(directory, Naming { remove: Some(old.into()), add })
     }

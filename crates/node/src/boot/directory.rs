@@ -1,7 +1,7 @@
 //! The data directory as a whole: making one, loading one, and marking one as doubtful.
 //!
-//! The *identity* file says that what lies beside it belongs to one incarnation. Only [`format`] and
-//! a committed rejoin record ever replace it. Everything here waits for the disk.
+//! The *identity* file says that what lies beside it belongs to one incarnation. Only [`format`], a
+//! committed rejoin record and `cluster recover` ever replace it. Everything here waits for the disk.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -9,34 +9,37 @@ use std::sync::atomic::Ordering;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shardwright_core::flaws::Flaw;
-use shardwright_core::ids::Incarnation;
+use shardwright_core::ids::{Generation, Incarnation};
 use shardwright_core::index::IndexError;
+use shardwright_core::machine::Machine;
 use shardwright_host::Disk;
 use shardwright_store::{Base, RaftLog, ShareStore, StoreError, archive, note};
 
+use super::generation;
 use super::memory::MEMORY;
 use crate::context::{Context, Stop};
 use crate::divergence::{self, DIVERGED};
 use crate::voter::Durable;
 use crate::{IndexDir, Seat};
 
-const IDENTITY: &str = "identity";
+pub(super) const IDENTITY: &str = "identity";
 /// What a directory's contents mean. It is raised whenever any stored format or rule changes.
-const VERSION: u8 = 6;
+const VERSION: u8 = 7;
 /// Holds [`VERSION`] by itself, since shares outlive an identity.
 const VERSION_NOTE: &str = "version";
 /// This empty file says that the last run stopped because it met damage.
 const SUSPECT: &str = "suspect";
 /// This empty file says that the Raft log beside it is an old copy. It lies in the log's directory,
 /// so that it goes away if the real log is put back.
-const OUTDATED: &str = "raft/outdated";
+pub(super) const OUTDATED: &str = "raft/outdated";
 
 #[derive(Serialize, Deserialize)]
-struct Identity {
+pub(super) struct Identity {
     /// First, so that it can be read whatever follows.
     version: u8,
     seat: Seat,
-    incarnation: Incarnation,
+    pub(super) generation: Generation,
+    pub(super) incarnation: Incarnation,
 }
 
 /// What a sound data directory holds.
@@ -55,12 +58,21 @@ impl Contents {
 }
 
 /// Prepares the directory of one of a cluster's founding servers. It may wait for the disk.
-pub fn format(seat: Seat, disk: &Arc<dyn Disk>, index: &dyn IndexDir) -> Result<(), Stop> {
+pub fn format(
+    seat: Seat,
+    generation: Generation,
+    disk: &Arc<dyn Disk>,
+    index: &dyn IndexDir,
+) -> Result<(), Stop> {
+    if seat.is_voter() && generation > Generation(0) {
+        let advice = "start the server on the empty directory, and it rejoins";
+        return Err(Stop::Fatal(format!("the first set has been founded already; {advice}")));
+    }
     if let Some(name) = disk.list("")?.iter().find(|name| *name != "lost+found") {
         let advice = "only an empty directory can be formatted";
         return Err(Stop::Fatal(format!("the data directory already holds `{name}`; {advice}")));
     }
-    create(seat, Incarnation::FIRST, disk, index)
+    create(seat, generation, Incarnation::FIRST, disk, index)
 }
 
 /// Gives a voter whose history has diverged an empty Raft log and index, and leaves it its vote. It
@@ -81,24 +93,59 @@ pub fn abandon_history(seat: Seat, disk: &Arc<dyn Disk>, index: &dyn IndexDir) -
 /// Makes the directory that of a new incarnation. It may have been mounted since it was last loaded.
 pub(super) fn recreate(context: &Context, incarnation: Incarnation) -> Result<(), Stop> {
     check_origin(context)?;
-    create(context.seat, incarnation, &context.disk, &*context.index_dir)
+    let generation = context.peers.generation();
+    create(context.seat, generation, incarnation, &context.disk, &*context.index_dir)
 }
 
 /// Replaces everything but the shares. A crash leaves the old directory whole, or no identity.
-fn create(
+pub(super) fn create(
     seat: Seat,
+    generation: Generation,
     incarnation: Incarnation,
     disk: &Arc<dyn Disk>,
     index: &dyn IndexDir,
 ) -> Result<(), Stop> {
+    if seat.is_voter()
+        && generation > Generation(0)
+        && let Some(earlier) = generation_of_voter(seat, &**disk, index)?
+        && earlier < generation
+    {
+        generation::retire_voter(&**disk, earlier)?;
+    }
     remove(&**disk, IDENTITY)?;
     if seat.is_voter() {
         create_voter_files(seat, incarnation, disk, index)?;
     }
-    remove(&**disk, SUSPECT)?;
-    note::save(&**disk, seat.owner(), VERSION_NOTE, &VERSION)?;
-    let identity = Identity { version: VERSION, seat, incarnation };
-    Ok(note::save(&**disk, seat.owner(), IDENTITY, &identity)?)
+    seal(seat, generation, incarnation, &**disk)
+}
+
+/// The generation of a voter's Raft log and index, by its identity or else by the index itself.
+fn generation_of_voter(
+    seat: Seat,
+    disk: &dyn Disk,
+    index: &dyn IndexDir,
+) -> Result<Option<Generation>, Stop> {
+    match read_identity(seat, disk) {
+        Err(Stop::Restart(_)) => {
+            let machine = index.open().and_then(|index| Machine::open(index, seat.shape));
+            let head = machine.ok().map(|mut machine| machine.publish().0.head);
+            Ok(head.filter(|head| head.applied > 0).map(|head| head.generation()))
+        }
+        identity => Ok(Some(identity?.generation)),
+    }
+}
+
+/// Writes the identity, which makes a directory usable. All else must be durable by now.
+pub(super) fn seal(
+    seat: Seat,
+    generation: Generation,
+    incarnation: Incarnation,
+    disk: &dyn Disk,
+) -> Result<(), Stop> {
+    remove(disk, SUSPECT)?;
+    note::save(disk, seat.owner(), VERSION_NOTE, &VERSION)?;
+    let identity = Identity { version: VERSION, seat, generation, incarnation };
+    Ok(note::save(disk, seat.owner(), IDENTITY, &identity)?)
 }
 
 fn create_voter_files(
@@ -114,19 +161,42 @@ fn create_voter_files(
     Ok(())
 }
 
-/// Refuses a directory that another version or another server wrote. That would look like damage,
-/// and damage is cured by overwriting it, so this comes before all else.
+/// Refuses a directory that another version or another server wrote, and brings the directory and
+/// the server to the same generation. This comes before all else.
 pub(super) fn check_origin(context: &Context) -> Result<(), Stop> {
+    let (seat, disk) = (context.seat, &*context.disk);
+    check_format(seat, disk)?;
+    let of_identity = match read_identity(seat, disk) {
+        Err(Stop::Restart(_)) => Generation(0),
+        identity => identity?.generation,
+    };
+    let known = generation::known(disk, seat.owner())?.max(of_identity);
+    if !context.peers.enter_generation(known) {
+        // The volume was mounted late. An error alone would only make the server ask to rejoin.
+        let stop = Stop::Restart(format!("the data directory is of generation {known}"));
+        context.stop(stop.clone());
+        return Err(stop);
+    }
+    generation::enter(disk, seat.owner(), context.peers.generation())
+}
+
+/// Another version's or another server's files would look like damage, and damage is cured by
+/// overwriting it.
+pub(super) fn check_format(seat: Seat, disk: &dyn Disk) -> Result<(), Stop> {
     // Either note will do, if the other is lost.
     for name in [VERSION_NOTE, IDENTITY] {
-        if let Some(found) = recall::<u8>(context, name)?.filter(|&found| found != VERSION) {
+        let found = match note::load::<u8>(disk, seat.owner(), name) {
+            Err(StoreError::Damaged(_)) => None,
+            found => found?,
+        };
+        if let Some(found) = found.filter(|&found| found != VERSION) {
             return Err(Stop::Fatal(format!(
                 "the data directory is in format version {found}, and this program knows only \
                  version {VERSION}; nothing was changed, so run the release that wrote it"
             )));
         }
     }
-    Ok(ShareStore::check_owner(&*context.disk, context.seat.owner())?)
+    Ok(ShareStore::check_owner(disk, seat.owner())?)
 }
 
 /// A rejoin could not replace such an index, so the server must not ask for one.
@@ -154,7 +224,10 @@ pub(crate) fn recall<T: DeserializeOwned>(
 pub(super) fn load(context: &Context) -> Result<Contents, Stop> {
     check_origin(context)?;
     let (seat, disk) = (context.seat, &*context.disk);
-    let incarnation = load_identity(seat, disk)?;
+    let Identity { generation, incarnation, .. } = read_identity(seat, disk)?;
+    if generation < context.peers.generation() {
+        return Err(Stop::Restart("this disk is from before the cluster was recovered".into()));
+    }
     let mut durable = None;
     if seat.is_voter() {
         if is_outdated(context)? {
@@ -174,7 +247,11 @@ pub(super) fn load(context: &Context) -> Result<Contents, Stop> {
 }
 
 pub(super) fn load_identity(expected: Seat, disk: &dyn Disk) -> Result<Incarnation, Stop> {
-    let Some(Identity { seat, incarnation, .. }) = note::load(disk, expected.owner(), IDENTITY)?
+    Ok(read_identity(expected, disk)?.incarnation)
+}
+
+pub(super) fn read_identity(expected: Seat, disk: &dyn Disk) -> Result<Identity, Stop> {
+    let Some(identity @ Identity { seat, .. }) = note::load(disk, expected.owner(), IDENTITY)?
     else {
         return Err(Stop::Restart("the data directory has no identity".into()));
     };
@@ -185,7 +262,7 @@ pub(super) fn load_identity(expected: Seat, disk: &dyn Disk) -> Result<Incarnati
             shape.servers()
         )));
     }
-    Ok(incarnation)
+    Ok(identity)
 }
 
 pub(super) fn is_outdated(context: &Context) -> Result<bool, Stop> {
@@ -223,7 +300,7 @@ pub(super) fn plant_discarded_identity(context: &Context) -> Result<(), Stop> {
     if Flaw::DiscardIdentity.is_planted() { remove(&*context.disk, IDENTITY) } else { Ok(()) }
 }
 
-fn exists(disk: &dyn Disk, path: &str) -> Result<bool, Stop> {
+pub(super) fn exists(disk: &dyn Disk, path: &str) -> Result<bool, Stop> {
     match disk.open(path) {
         Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(false),
         opened => Ok(opened.map(|_| true)?),
@@ -231,7 +308,7 @@ fn exists(disk: &dyn Disk, path: &str) -> Result<bool, Stop> {
 }
 
 /// Removes a file durably, if it is there.
-fn remove(disk: &dyn Disk, path: &str) -> Result<(), Stop> {
+pub(super) fn remove(disk: &dyn Disk, path: &str) -> Result<(), Stop> {
     if exists(disk, path)? {
         disk.remove(path)?;
         disk.sync_dir(parent(path))?;

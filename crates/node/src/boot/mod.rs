@@ -1,7 +1,9 @@
 //! Starting a server. The core's [`Startup`] makes the decisions, and this carries them out.
 
 mod directory;
+mod generation;
 mod memory;
+mod refounding;
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -20,7 +22,9 @@ use shardwright_store::{StoreError, note};
 
 pub(crate) use self::directory::{Contents, mark_as_doubtful, recall};
 pub use self::directory::{abandon_history, format};
+pub(crate) use self::generation::await_recovery;
 use self::memory::{MEMORY, Memory};
+pub use self::refounding::{inspect, refound};
 use crate::addresses::{self, Moves};
 use crate::context::{Context, Stop};
 use crate::divergence;

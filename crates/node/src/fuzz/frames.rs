@@ -14,7 +14,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use shardwright_api::{Attributes, Command, Name, Result, Service};
 use shardwright_code::Shape;
-use shardwright_core::ids::{Incarnation, ServerId, SetId};
+use shardwright_core::ids::{Generation, Incarnation, ServerId, SetId};
 use shardwright_core::membership::server_of;
 use shardwright_core::question::{SearchFor, SurvivorsIn};
 use shardwright_core::record::Rejoin;
@@ -65,13 +65,20 @@ pub(super) fn start(
     let seat = Seat { cluster: 1, me, shape: Shape::new(SERVERS.into()).unwrap() };
     let disk = MemoryDisk::new(1).shared();
     let index = Arc::new(LsmDir::new(disk.clone(), seat.owner()));
-    format(seat, &disk, &*index).unwrap();
+    format(seat, Generation(0), &disk, &*index).unwrap();
     let (host, network) = (Host::new(TokioRuntime::current()), Arc::new(Port(me, wire.clone())));
     let settings = Settings { segment_bytes: 1 << 20, ..settings };
     Node::start(
         seat,
         settings,
-        Surroundings { host, disk, index, network, address: me.to_string() },
+        Surroundings {
+            host,
+            disk,
+            index,
+            network,
+            address: me.to_string(),
+            generation: Generation(0),
+        },
     )
 }
 
@@ -102,7 +109,7 @@ impl Meddler {
     }
 
     fn meddle(&self, node: &Node, sent: &Sent, random: &mut StdRng) {
-        let Envelope { stamp, mut body } = Envelope::decode(&sent.frame).unwrap();
+        let Envelope { stamp, generation, mut body } = Envelope::decode(&sent.frame).unwrap();
         if let Body::Request(id, _) = &mut body {
             // Or the refusal of a copy would be taken for the answer, and no write would succeed.
             *id = 0;
@@ -114,7 +121,7 @@ impl Meddler {
         let mut examples = vec![postcard::to_stdvec(&body).unwrap(); count];
         examples.extend(rare_requests(&body).map(|body| postcard::to_stdvec(&body).unwrap()));
         for example in examples {
-            let stamp_bytes = postcard::to_stdvec(&stamp).unwrap();
+            let stamp_bytes = postcard::to_stdvec(&(stamp, generation)).unwrap();
             let frame = Bytes::from(match random.random_range(0..8) {
                 0 => mutate(random, &[stamp_bytes, example, NO_BULK.into()].concat()),
                 _ => [stamp_bytes, mutate(random, &example), NO_BULK.into()].concat(),

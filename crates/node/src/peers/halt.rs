@@ -68,6 +68,12 @@ impl Peers {
 impl Body {
     /// Whether a halted server may send or receive this. None of these changes what is stored.
     pub(super) fn is_harmless(&self) -> bool {
-        matches!(self, Body::Ping { .. } | Body::Halted(_) | Body::Reply(_, Reply::Refused))
+        matches!(
+            self,
+            Body::Ping { .. }
+                | Body::Halted(_)
+                | Body::Recovered(_)
+                | Body::Reply(_, Reply::Refused)
+        )
     }
 }

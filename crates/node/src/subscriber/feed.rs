@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use shardwright_core::ids::{Incarnation, PackId, SetId};
 use shardwright_core::ledger::{Contradiction, Page};
-use shardwright_core::record::Record;
 use shardwright_core::set::{Excerpt, Size};
 use shardwright_host::Lane;
 
@@ -81,9 +80,7 @@ impl Feed {
             News::None => return Ok(Step::Unchanged),
             News::Unknown => {
                 self.is_enlisting = true;
-                let is_relief = !self.context.settings.first_set_holds_values;
-                let enlist = if is_relief { Record::Relieve } else { Record::Enlist };
-                self.uplink.suggest(enlist(self.context.seat.set()));
+                self.uplink.suggest(self.context.settings.enlistment(self.context.seat.set()));
             }
             News::Removed => return Err(Stop::Removed),
             News::Update(update) if self.is_sound(&update, since) => match self.take(*update).await

@@ -123,8 +123,8 @@ pub fn shows(caller: &Caller, line: &Line) -> bool {
         Op::CreateBucket { bucket } | Op::DeleteBucket { bucket } => caller.may_read(bucket),
         Op::Put { key, .. } | Op::Delete { key } => caller.may_read(&key.bucket),
         Op::Append { .. } => caller.may_read(RESERVED),
-        // It takes away everybody's history.
-        Op::Trim { .. } => true,
+        // These take away everybody's history.
+        Op::Trim { .. } | Op::Recover { .. } => true,
     }
 }
 

@@ -43,6 +43,7 @@ impl Contents {
                 self.trimmed_before = self.trimmed_before.max(*before);
                 self.appends = self.appends.split_off(before);
             }
+            Op::Recover { .. } => {}
         }
     }
 

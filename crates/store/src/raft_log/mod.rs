@@ -132,6 +132,12 @@ impl RaftLog {
         recover::open(disk, owner)
     }
 
+    /// What [`RaftLog::open`] would find, and whose log it is. No file is changed, so what is
+    /// returned may not be durable.
+    pub fn read(disk: &dyn Disk, owner: Owner) -> Result<(Incarnation, Recovered)> {
+        recover::read(disk, owner).map(|found| (found.state.incarnation, found.recovered))
+    }
+
     fn new(disk: Arc<dyn Disk>, state: State, linked: VecDeque<Segment>, tip: Tip) -> RaftLog {
         let segment_bytes = SEGMENT_BYTES;
         RaftLog { disk, state, linked, tip, segment_bytes, scrubbed: (0, 0), fault: None }

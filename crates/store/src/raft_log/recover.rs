@@ -23,16 +23,27 @@ struct Scanned {
     torn_bytes: u64,
 }
 
-pub fn open(disk: Arc<dyn Disk>, owner: Owner) -> Result<(RaftLog, Recovered)> {
-    let present = segment::list(&*disk)?;
+/// A sound log as it was read.
+pub struct Found {
+    pub(super) state: State,
+    pub(super) recovered: Recovered,
+    linked: VecDeque<Segment>,
+    tip: Segment,
+    torn_bytes: u64,
+    /// The numbers of the segment files that are no part of it.
+    dead: Vec<u64>,
+}
+
+pub fn read(disk: &dyn Disk, owner: Owner) -> Result<Found> {
+    let present = segment::list(disk)?;
     let newest = *present.last().ok_or(StoreError::Damaged("the Raft log is missing".into()))?;
-    let (tip_number, state) = find_tip(&*disk, owner, newest)?;
+    let (tip_number, state) = find_tip(disk, owner, newest)?;
 
     let mut entries = VecDeque::new();
     let mut linked = VecDeque::new();
     let mut torn_bytes = 0;
     for number in state.first_segment..=tip_number {
-        let mut scanned = scan(&*disk, owner, number)?;
+        let mut scanned = scan(disk, owner, number)?;
         if scanned.linked != (number < tip_number) {
             let why =
                 if scanned.linked { "the next segment is missing" } else { "it is cut short" };
@@ -50,15 +61,22 @@ pub fn open(disk: Arc<dyn Disk>, owner: Owner) -> Result<(RaftLog, Recovered)> {
     let tip = linked.pop_back().filter(|_| whole);
     let tip = tip.ok_or_else(|| damaged(tip_number, "entries are missing"))?;
 
+    let is_dead = |number: &u64| !(state.first_segment..=tip_number).contains(number);
+    let dead = present.into_iter().filter(is_dead).collect();
+    let recovered = Recovered { ballot: state.ballot, base: state.base, entries: entries.into() };
+    Ok(Found { state, recovered, linked, tip, torn_bytes, dead })
+}
+
+pub fn open(disk: Arc<dyn Disk>, owner: Owner) -> Result<(RaftLog, Recovered)> {
+    let Found { state, recovered, linked, tip, torn_bytes, dead } = read(&*disk, owner)?;
     // A process that was killed leaves writes that can be read but are not yet durable.
     if let Some(previous) = linked.back() {
         segment::sync(&*segment::open(&*disk, previous.number)?, previous.number)?;
     }
     let tip = Tip::reopen(&*disk, tip, torn_bytes)?;
-    for &number in present.iter().filter(|n| !(state.first_segment..=tip_number).contains(n)) {
+    for number in dead {
         segment::remove(&*disk, number)?;
     }
-    let recovered = Recovered { ballot: state.ballot, base: state.base, entries: entries.into() };
     Ok((RaftLog::new(disk, state, linked, tip), recovered))
 }
 

@@ -184,6 +184,15 @@ impl ShareStore {
         }
     }
 
+    /// Whether there are any segments, without opening the store or reading one.
+    pub fn has_segments(disk: &dyn Disk, owner: Owner) -> Result<bool> {
+        let has_any = |listed: &names::Listed| listed.named(names::Kind::Segment).next().is_some();
+        match names::list_all(disk, owner, has_any) {
+            Err(StoreError::Damaged(_)) => Ok(false),
+            listed => Ok(has_any(&listed?)),
+        }
+    }
+
     /// One group commit, of under 2 GiB: durable on return, and visible no sooner. Layers that are
     /// held already are skipped, as are those that would leave a gap.
     pub fn append(&self, deliveries: &[Delivery]) -> Result<()> {

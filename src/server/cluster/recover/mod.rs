@@ -1,0 +1,340 @@
+//! `shardwright cluster recover`: found the first set anew from its best surviving voter.
+//!
+//! There are three steps: each stopped voter's disk is described in a report, the reports are
+//! compared to make a plan, and the plan is applied to each disk. For a cluster on one machine, one
+//! command takes all three. On real machines the first and the last are run on each voter's host,
+//! and the reports and the plan travel as small JSON files.
+
+mod preview;
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+use std::{io, thread};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use serde::de::DeserializeOwned;
+use shardwright_client::ClusterFile;
+use shardwright_code::Shape;
+use shardwright_core::ids::{Generation, ServerId, SetId};
+use shardwright_core::refounding::{DiskReport, NoPlan, Plan};
+use shardwright_node::Stop;
+
+use super::directory::Directory;
+use super::roster::Pen;
+use super::terminal::{program, say};
+use crate::files::{read_text, write_private};
+use crate::server::config::Config;
+use crate::server::data_dir::DataDir;
+
+const PLAN_FILE: &str = "recovery.json";
+const RUNBOOK: &str = "\"The first set is lost\" in docs/operations.md";
+/// A server that has just been killed holds its directory for a moment longer.
+const LOCK_PATIENCE: Duration = Duration::from_secs(1);
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+Stop every server of set 0 first. For a cluster on this machine:
+
+  shardwright cluster recover --dir DIR          # shows what may be lost
+  shardwright cluster recover --dir DIR --yes
+
+For real machines:
+
+  shardwright cluster recover --config node.toml > report-7.json           # on each voter's host
+  shardwright cluster recover --dir DIR --reports report-*.json [--yes]    # writes recovery.json
+  shardwright cluster recover --config node.toml --plan recovery.json --yes  # on each voter's host")]
+pub struct Args {
+    /// The cluster's directory, or its cluster.json [default: shardwright-data]
+    #[arg(long, visible_alias = "cluster", env = "SHARDWRIGHT_CLUSTER")]
+    dir: Option<PathBuf>,
+    /// Compare these reports from the voters' hosts, and not data directories on this machine.
+    #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with = "config")]
+    reports: Vec<PathBuf>,
+    /// Keep this voter's history, even if another is longer or a majority of the disks survives.
+    #[arg(long, value_name = "ID", conflicts_with = "config")]
+    from: Option<u16>,
+    /// Work on the one voter that has this configuration: print its report, or apply --plan.
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
+    /// The plan to apply to that voter.
+    #[arg(long, value_name = "FILE", requires = "config")]
+    plan: Option<PathBuf>,
+    /// Make the changes. Without this, the command only shows what it would do.
+    #[arg(long)]
+    yes: bool,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let Some(config) = &args.config else { return recover_cluster(&args) };
+    let config = Config::load(config)?;
+    ensure!(
+        config.set() == SetId::FIRST,
+        "server {} is not a voter; the servers of other sets follow a recovery by themselves",
+        config.id
+    );
+    match &args.plan {
+        Some(plan) => apply_on_host(&config, &read_json(plan)?, args.yes),
+        None if args.yes => bail!("--yes with --config needs a --plan; see {RUNBOOK}"),
+        None => {
+            let report = Voter::lock(config)?.inspect()?;
+            say!("{}", serde_json::to_string(&report)?);
+            Ok(())
+        }
+    }
+}
+
+fn recover_cluster(args: &Args) -> Result<()> {
+    let dir = open_directory(args.dir.as_deref().unwrap_or(ClusterFile::DEFAULT_DIR.as_ref()))?;
+    let _pen = args.yes.then(|| Pen::take(dir.path())).transpose()?;
+    let configs = read_configs(&dir)?;
+    let shape = configs[0].seat()?.shape;
+    let known = configs.iter().map(|config| config.generation).max().unwrap_or_default();
+    let is_local = args.reports.is_empty();
+    let voters = if is_local { lock_voters(&dir, &configs[0])? } else { Vec::new() };
+    let reports = match is_local {
+        true => voters.iter().map(Voter::inspect).collect::<Result<_>>()?,
+        false => read_reports(&args.reports, &configs[0])?,
+    };
+
+    preview::show_disks(shape, &reports);
+    let wanted = args.from.map(ServerId);
+    let Some(mut plan) = choose(&reports, known, wanted)? else { return Ok(()) };
+    if !is_local {
+        plan = earlier_plan(&dir, known, &reports, plan).unwrap_or(plan);
+    }
+    preview::show_losses(shape, &reports, &plan);
+    if !args.yes {
+        say!("Nothing has been changed. To go ahead, run this again with --yes.");
+        return Ok(());
+    }
+
+    // The configuration comes first, so that no old disk can start once any has been changed.
+    let generation = plan.generation;
+    dir.save_all(&Vec::from_iter(configs.into_iter().map(|it| Config { generation, ..it })))?;
+    match is_local {
+        true => apply_locally(&dir, voters, &plan),
+        false => publish_plan(&dir, shape, &plan),
+    }
+}
+
+/// The plan, unless the cluster needs none.
+fn choose(
+    reports: &[DiskReport],
+    known: Generation,
+    wanted: Option<ServerId>,
+) -> Result<Option<Plan>> {
+    match (Plan::choose(reports, known, wanted), wanted) {
+        (Ok(plan), _) => Ok(Some(plan)),
+        (Err(NoPlan::HasMajority(disks)), _) => {
+            say!(
+                "There is nothing to recover, and nothing has been changed: {disks} disks can vote, \
+                 which is a majority.\nStart the servers, and any others rejoin by themselves."
+            );
+            Ok(None)
+        }
+        (Err(NoPlan::NoHistory), Some(id)) => {
+            bail!("server {id} has no usable index to go on from")
+        }
+        (Err(NoPlan::NoHistory), None) => {
+            bail!("no voter has a usable index, so there is nothing to recover the cluster from")
+        }
+        (Err(NoPlan::Diverged), _) => {
+            bail!("the history has diverged; name a voter of the side to keep with --from ID")
+        }
+        (Err(NoPlan::NoGenerationLeft), _) => bail!("the cluster has been recovered too often"),
+    }
+}
+
+/// The plan that an earlier run made from the same reports. Some hosts may have applied it already,
+/// and a second plan would fence those.
+fn earlier_plan(
+    dir: &Directory,
+    known: Generation,
+    reports: &[DiskReport],
+    new: Plan,
+) -> Option<Plan> {
+    let earlier: Plan = read_json(&dir.path().join(PLAN_FILE)).ok()?;
+    let is_same = earlier == Plan { generation: known, ..new };
+    (is_same && reports.iter().all(|report| report.generation < known)).then_some(earlier)
+}
+
+fn apply_locally(dir: &Directory, mut voters: Vec<Voter>, plan: &Plan) -> Result<()> {
+    // No other survivor is touched until the source is durable. If this is interrupted, the next run
+    // finds the source's history again, or a majority that the rest can rejoin.
+    voters.sort_by_key(|voter| voter.config.id != plan.source);
+    for voter in voters {
+        voter.refound(plan).context("the recovery is not finished; mend this, and run it again")?;
+    }
+    let (program, path) = (program(), dir.path().display());
+    let start = match dir.born_path().exists() && !dir.is_locked() {
+        true => format!("{program} cluster up --dir {path}"),
+        false => format!("{program} node --config {path}/node-ID.toml    # each server of set 0"),
+    };
+    say!(
+        "Set 0 has been founded anew from server {}, as generation {}. Start it, and then list the \
+         keys whose bytes are gone:\n\n  {start}\n  {program} lost --cluster {path}",
+        plan.source,
+        plan.generation
+    );
+    Ok(())
+}
+
+fn publish_plan(dir: &Directory, shape: Shape, plan: &Plan) -> Result<()> {
+    let path = dir.path().join(PLAN_FILE);
+    write_private(&path, &serde_json::to_string(plan)?)?;
+    say!(
+        "Wrote the plan to {}, and generation {} into every node-ID.toml.
+
+Copy the plan and its node-ID.toml to each host of set 0, beginning with server {}. There, run:
+
+  shardwright cluster recover --config node.toml --plan {PLAN_FILE} --yes
+  shardwright node --config node.toml
+
+The cluster serves once server {} and {} others run. Then list the keys whose bytes are gone:
+
+  shardwright lost --cluster {}
+
+Delete the copies of the plan afterwards: like `format`, it is applied to a server only once.",
+        path.display(),
+        plan.generation,
+        plan.source,
+        plan.source,
+        shape.faults(),
+        dir.path().display()
+    );
+    Ok(())
+}
+
+fn apply_on_host(config: &Config, plan: &Plan, is_confirmed: bool) -> Result<()> {
+    let (id, Plan { generation, source, .. }) = (config.id, plan);
+    ensure!(
+        config.generation <= *generation,
+        "the plan is for generation {generation}, and the cluster has been recovered again since"
+    );
+    let voter = Voter::lock(config.clone())?;
+    let change = match id == *source {
+        true => "its history goes on as the cluster's".into(),
+        false => format!("it keeps its shares, and will copy the index of server {source}"),
+    };
+    if !is_confirmed {
+        say!("Server {id} would become a founder of generation {generation}: {change}.");
+        say!("Nothing has been changed. To go ahead, run this again with --yes.");
+    } else if voter.refound(plan)? {
+        say!("Server {id} is now a founder of generation {generation}: {change}. Start it.");
+    } else {
+        say!("Server {id} is in generation {generation} already. Start it.");
+    }
+    Ok(())
+}
+
+/// `cluster up` removes `cluster.json` when it stops, so that file need not exist.
+fn open_directory(path: &Path) -> Result<Directory> {
+    let names_file = path.is_file() || !path.exists() && path.ends_with(ClusterFile::NAME);
+    let dir = match path.parent().filter(|_| names_file) {
+        Some(parent) if parent.as_os_str().is_empty() => Directory::open(".".as_ref())?,
+        parent => Directory::open(parent.unwrap_or(path))?,
+    };
+    let is_cluster = dir.config_path(ServerId(0)).exists();
+    ensure!(is_cluster, "there is no cluster in {}; name one with --dir", dir.path().display());
+    Ok(dir)
+}
+
+/// The configurations of all sets, beginning with that of server 0.
+fn read_configs(dir: &Directory) -> Result<Vec<Config>> {
+    let ids = (0..=dir.last_server()?.unwrap_or_default().0).map(ServerId);
+    ids.filter(|&id| dir.config_path(id).exists()).map(|id| dir.read_config(id)).collect()
+}
+
+fn lock_voters(dir: &Directory, first: &Config) -> Result<Vec<Voter>> {
+    // On one host of many, every other voter's disk would seem to be lost.
+    let hosts: BTreeSet<_> = first.peers.iter().filter_map(|at| at.rsplit_once(':')).collect();
+    let is_loopback =
+        |host: &str| host == "localhost" || host == "[::1]" || host.starts_with("127.");
+    ensure!(
+        hosts.iter().all(|(host, _)| is_loopback(host)),
+        "the voters' disks are on other machines, so compare their --reports; see {RUNBOOK}"
+    );
+    let lock = |id| Voter::lock(Config::load(&dir.config_path(id))?);
+    let voters = SetId::FIRST.servers(first.seat()?.shape).map(lock).collect::<Result<_>>();
+    match dir.is_locked() {
+        true => voters.context("stop `cluster up`, or every server of set 0"),
+        false => voters,
+    }
+}
+
+fn read_reports(paths: &[PathBuf], first: &Config) -> Result<Vec<DiskReport>> {
+    let (seat, mut reports) = (first.seat()?, Vec::<DiskReport>::new());
+    for path in paths {
+        // A shell leaves an empty file for a host that could not be reached.
+        if read_text(path)?.trim().is_empty() {
+            continue;
+        }
+        let (report, path): (DiskReport, _) = (read_json(path)?, path.display());
+        let is_voter = report.server.set(seat.shape) == SetId::FIRST;
+        ensure!(report.cluster == seat.cluster && is_voter, "{path} is of another cluster");
+        let is_new = reports.iter().all(|other| other.server != report.server);
+        ensure!(is_new, "{path} is a second report of server {}; keep one", report.server);
+        reports.push(report);
+    }
+    Ok(reports)
+}
+
+fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    serde_json::from_str(&read_text(path)?).with_context(|| format!("in {}", path.display()))
+}
+
+/// A voter whose server is not running, and cannot start while this lives.
+struct Voter {
+    config: Config,
+    /// There is none if the directory does not exist. Only `--yes` may create it.
+    data_dir: Option<DataDir>,
+}
+
+impl Voter {
+    fn lock(config: Config) -> Result<Voter> {
+        let (id, started) = (config.id, Instant::now());
+        if !config.data_dir.try_exists()? {
+            return Ok(Voter { config, data_dir: None });
+        }
+        loop {
+            let error = match DataDir::lock(&config) {
+                Ok(data_dir) => return Ok(Voter { config, data_dir: Some(data_dir) }),
+                Err(error) => error,
+            };
+            if error.downcast_ref().map(io::Error::kind) != Some(io::ErrorKind::ResourceBusy) {
+                return Err(error);
+            }
+            ensure!(
+                started.elapsed() < LOCK_PATIENCE,
+                "server {id} is running, and every voter must be stopped first; nothing was changed"
+            );
+            thread::sleep(LOCK_PATIENCE / 50);
+        }
+    }
+
+    fn inspect(&self) -> Result<DiskReport> {
+        let (seat, path) = (self.config.seat()?, self.config.data_dir.display());
+        let report = match &self.data_dir {
+            Some(DataDir { disk, index }) => shardwright_node::inspect(seat, disk, &**index),
+            None => Ok(DiskReport::of_empty_disk(seat.owner())),
+        };
+        // An error says nothing about the bytes, so only the operator can give this disk up.
+        report.map_err(|stop| {
+            anyhow!("cannot read {path}: {}; mend that, or move it away if it is lost", why(stop))
+        })
+    }
+
+    /// Returns `false` if the plan had been applied here already.
+    fn refound(self, plan: &Plan) -> Result<bool> {
+        let Voter { config, data_dir } = self;
+        let DataDir { disk, index } = data_dir.map_or_else(|| DataDir::lock(&config), Ok)?;
+        shardwright_node::refound(config.seat()?, plan, &disk, &*index)
+            .map_err(|stop| anyhow!("cannot recover {}: {}", config.data_dir.display(), why(stop)))
+    }
+}
+
+/// The reason alone, without what a running server would do about it.
+fn why(stop: Stop) -> String {
+    if let Stop::Restart(why) = stop { why } else { stop.to_string() }
+}

@@ -1,0 +1,101 @@
+//! What `cluster recover` shows before it changes anything.
+
+use jiff::Timestamp;
+use shardwright_code::Shape;
+use shardwright_core::ids::{ServerId, SetId};
+use shardwright_core::refounding::{DiskReport, History, Plan};
+
+use crate::client::units;
+use crate::server::cluster::terminal::say;
+
+/// A line for each voter that has anything left, and then a list of the others.
+pub fn show_disks(shape: Shape, reports: &[DiskReport]) {
+    let (mut empty, mut unreported) = (Vec::new(), Vec::new());
+    say!("server  generation  term     Raft index       position  shares  can vote");
+    for id in SetId::FIRST.servers(shape) {
+        match reports.iter().find(|report| report.server == id) {
+            None => unreported.push(id),
+            Some(DiskReport { history: None, has_shares: false, vote: Err(_), .. }) => {
+                empty.push(id)
+            }
+            Some(report) => show_disk(report),
+        }
+    }
+    for (what, ids) in
+        [("Nothing usable is on the disks of", empty), ("No report from", unreported)]
+    {
+        if !ids.is_empty() {
+            say!("{what}: {}", list(&ids));
+        }
+    }
+    say!();
+}
+
+fn show_disk(DiskReport { server, vote, has_diverged, history, has_shares, .. }: &DiskReport) {
+    let [generation, term, index, position] = match history {
+        Some(it) => [it.generation.0.into(), it.term, it.index, it.position].map(|n| n.to_string()),
+        None => ["-"; 4].map(String::from),
+    };
+    let shares = if *has_shares { "yes" } else { "no" };
+    let vote = match vote {
+        _ if *has_diverged => "no: its history has diverged".into(),
+        Ok(_) => "yes".into(),
+        Err(why) => format!("no: {why}"),
+    };
+    say!(
+        "{:>6}  {generation:>10}  {term:>4}  {index:>13}  {position:>13}  {shares:<6}  {vote}",
+        server.0
+    );
+}
+
+/// What the plan keeps, and what it may lose.
+pub fn show_losses(shape: Shape, reports: &[DiskReport], plan: &Plan) {
+    let source = reports.iter().find(|report| report.server == plan.source);
+    let history = source.and_then(|it| it.history.as_ref()).expect("the source has a history");
+    let History { position, written_ms, generation, sizes, .. } = history;
+    let time = written_ms.and_then(|ms| Timestamp::from_second((ms / 1000) as i64).ok());
+    let time = time.map(|time| format!(", and its last write was at {time}")).unwrap_or_default();
+    say!(
+        "The cluster can go on from server {}. Its history ends at position {position}{time}.
+
+What may be lost:
+
+- Every write after position {position}, in every set, even if it was acknowledged. No surviving disk
+  says whether there were any. Their shares are freed once the servers start.
+- Older values that those writes deleted, overwrote or moved. Their keys come back, but their bytes
+  may not.
+- Changes to access keys and buckets made since then. Revoke again any key that was revoked.",
+        plan.source
+    );
+    if generation.0 + 1 < plan.generation.0 {
+        say!("- Anything written since an earlier recovery, of which this history knows nothing.");
+    }
+    for (set, size) in sizes.iter().filter(|(_, size)| size.live_bytes > 0) {
+        let bytes = units::bytes(size.live_bytes);
+        let (holders, needed) =
+            (reports.iter().filter(|it| it.has_shares).count(), shape.threshold());
+        if *set != SetId::FIRST {
+            say!(
+                "- Otherwise nothing of the {bytes} of values in set {set}, if its disks survive."
+            );
+        } else if holders < needed {
+            say!(
+                "- Most or all of the {bytes} of values in set 0. Only {holders} of its disks have \
+                 shares, and a value\n  needs {needed}, unless it was written while servers were away."
+            );
+        } else {
+            say!(
+                "- Those of the {bytes} of values in set 0 that have too few shares on the {holders} \
+                 disks that have any."
+            );
+        }
+    }
+    say!(
+        "\nThe other voters keep their shares. Their Raft logs and indexes are renamed, and can never \
+         vote again.\nOne more disk may mean less loss, so look for it before you go on.\n"
+    );
+}
+
+fn list(ids: &[ServerId]) -> String {
+    ids.iter().map(ServerId::to_string).collect::<Vec<_>>().join(", ")
+}
