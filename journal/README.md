@@ -64,6 +64,7 @@ The baseline is commit `d21590e`. Later versions are compared with [its figures]
 
 - [The commands for many sets](cluster-commands.md)
 - [Monitoring](monitoring.md)
+- [Going on after the first set is lost](losing-the-first-set.md)
 - [Replacing a machine](replacing.md) and [stopping a server](stopping.md)
 
 ## Testing

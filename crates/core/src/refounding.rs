@@ -178,8 +178,10 @@ impl Plan {
                 return Err(NoPlan::Diverged);
             }
             let ids: Vec<_> = votes.clone().map(|(server, life)| raft_id(server, life)).collect();
-            let can_be_elected = history.generation == latest && source.vote.is_ok();
-            if can_be_elected && history.membership.is_majority(|id| ids.contains(&id)) {
+            let electable =
+                histories().filter(|(it, history)| it.vote.is_ok() && history.generation == latest);
+            let leader = electable.map(|(_, history)| history).max_by_key(|history| history.rank());
+            if leader.is_some_and(|it| it.membership.is_majority(|id| ids.contains(&id))) {
                 return Err(NoPlan::HasMajority(ids.len()));
             }
         }
@@ -238,6 +240,11 @@ mod tests {
         assert_eq!(source(&reports, None), Err(NoPlan::HasMajority(3)));
         assert_eq!(source(&reports, Some(1)), Ok(1));
         assert_eq!(source(&reports, Some(3)), Err(NoPlan::NoHistory));
+        let unseated = DiskReport { vote: Err("it has no identity".into()), ..disk(3, 1, 8) };
+        assert_eq!(
+            source(&[&reports[..], &[unseated]].concat(), None),
+            Err(NoPlan::HasMajority(3))
+        );
         reports[0].vote = Err("its Raft log is missing".into());
         assert_eq!(source(&reports, None), Ok(2));
         reports[0].has_diverged = true;

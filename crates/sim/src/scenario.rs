@@ -13,7 +13,9 @@ use crate::check::{self, Auditor};
 use crate::client::{Client, STEADY_BUCKET, Workload};
 use crate::cluster::Cluster;
 use crate::dice::Dice;
-use crate::faults::{Disabled, Menace, Schedule, fill_voters, fork, lose_too_many_disks};
+use crate::faults::{
+    Disabled, Menace, Schedule, fill_voters, fork, lose_too_many_disks, lose_voters_and_recover,
+};
 use crate::history::Request;
 use crate::operator::Operator;
 use crate::trace::{count, say};
@@ -49,6 +51,8 @@ enum Ending {
     Doomed,
     /// One disk goes back while F servers are cut off, and a second history is written.
     Forked,
+    /// Most voters lose their logs, and an operator recovers the cluster from one of the rest.
+    Recovered,
 }
 
 impl Scenario {
@@ -74,6 +78,7 @@ impl Scenario {
                 (Ending::Filled, 1),
                 (Ending::Doomed, sets.min(2) * 2 - 1),
                 (Ending::Forked, if sets == 1 && shape.faults() > 0 { 6 } else { 0 }),
+                (Ending::Recovered, if shape.faults() > 0 { 4 } else { 0 }),
             ]),
         };
         if options.fill {
@@ -107,7 +112,7 @@ impl Scenario {
             say(format_args!("the faults are over"));
             founded.await;
             match self.ending {
-                Ending::Healed | Ending::Filled | Ending::Forked => {}
+                Ending::Healed | Ending::Filled | Ending::Forked | Ending::Recovered => {}
                 Ending::Maimed => outlast(&cluster, None).await,
                 Ending::Stranded => {
                     // A server that has yet to start needs F of its peers for that.
@@ -131,6 +136,9 @@ impl Scenario {
         check::linearizable(&cluster);
         if self.ending == Ending::Forked && !cluster.ids().any(|id| cluster.is_harmed(id)) {
             fork(&cluster).await;
+        }
+        if self.ending == Ending::Recovered && !cluster.ids().any(|id| cluster.is_harmed(id)) {
+            lose_voters_and_recover(&cluster).await;
         }
     }
 }

@@ -11,7 +11,9 @@ use shardwright_client::Status;
 use super::{SIZES, Setback, write_in_turn};
 use crate::faults::proxy::{Proxy, both_ways};
 use crate::harness::monitoring::watch;
-use crate::harness::{BUCKET, Cluster, KIB, UNCACHED, Value, Values, files, succeeds};
+use crate::harness::{
+    BUCKET, Cluster, KIB, UNCACHED, Value, Values, fails, files, shardwright, succeeds,
+};
 use crate::lost_disks::assert_all_refuse;
 
 /// They miss the first history, and write the second with the harmed server.
@@ -213,6 +215,23 @@ async fn a_fork_from_a_zeroed_tail_is_prevented_or_reported() {
         true => assert_reported_and_kept(fork).await,
         false => fork.assert_nothing_is_lost().await,
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn cluster_recover_keeps_the_side_of_a_fork_that_it_is_told_to() {
+    let mut fork = Fork::prepare(USUAL).await;
+    write_in_turn(&fork.cluster, AWAY[0], &mut fork.second, FEW).await;
+    fork.meet();
+    fork.assert_reported().await;
+    fork.cluster.kill(&fork.cluster.all());
+
+    let mut recover = shardwright("cluster recover --yes --dir");
+    assert!(fails(recover.arg(fork.cluster.site.dir())).await.contains("--from"));
+    succeeds(recover.args(["--from", &HOLDERS[0].to_string()])).await;
+    fork.cluster.start(&fork.cluster.all());
+    fork.cluster.settled().await;
+    fork.first.check(&fork.cluster.client()).await;
+    fork.earlier.check(&fork.cluster.client()).await;
 }
 
 /// One test for each row.

@@ -210,7 +210,8 @@ async fn a_majority_of_old_voters_is_fenced_by_the_servers_that_it_meets() {
     old.iter().for_each(|&id| cluster.back_up(id));
     cluster.wipe(&old);
 
-    let mut compare = recover(&cluster, "--yes --reports");
+    let mut compare = recover(&cluster, "--yes");
+    compare.arg("--reports");
     for id in [0, 3, 4] {
         let path = cluster.site.path(&format!("report-{id}.json"));
         fs::write(&path, succeeds(&mut recover_on_host(&cluster, id, "")).await).unwrap();

@@ -12,6 +12,7 @@ mod fork;
 mod full_voters;
 mod index;
 mod lasting;
+mod lost_voters;
 mod setbacks;
 mod silence;
 mod snapshots;
@@ -31,6 +32,7 @@ pub use self::full_voters::fill_voters;
 #[cfg(test)]
 pub use self::index::IndexFiles;
 pub use self::lasting::{Disabled, lose_too_many_disks};
+pub use self::lost_voters::lose_voters_and_recover;
 use self::silence::Reprieve;
 use crate::cluster::{Cluster, End};
 use crate::dice::Dice;

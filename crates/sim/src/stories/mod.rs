@@ -28,7 +28,7 @@ use shardwright_host::{DiskImage, Lane};
 
 use crate::client::Client;
 use crate::cluster::{Cluster, End};
-use crate::faults::{fill_voters, replace_disk};
+use crate::faults::{fill_voters, lose_voters_and_recover, replace_disk};
 use crate::history::{Answer, Request};
 use crate::network::{LANES, Link};
 use crate::scenario::found;
@@ -70,6 +70,21 @@ fn voters_that_fill_serve_reads_and_deletes_and_recover() {
         check::recovers(&cluster).await;
         fill_voters(&cluster).await;
     });
+}
+
+#[test]
+fn a_cluster_is_recovered_from_one_voter_whatever_crashes_interrupt_that() {
+    for seed in 0..60 {
+        let shape = Shape::new(3 + seed as usize % 2 * 2).ok();
+        let options = Options { shape, sets: Some(2), ..Options::default() };
+        let report = simulate(seed, options, async |_, cluster| {
+            cluster.add_set();
+            found(cluster.clone()).await;
+            check::recovers(&cluster).await;
+            lose_voters_and_recover(&cluster).await;
+        });
+        assert_eq!(report.failure, None, "seed {seed}");
+    }
 }
 
 #[test]

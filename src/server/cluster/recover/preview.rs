@@ -4,6 +4,7 @@ use jiff::Timestamp;
 use shardwright_code::Shape;
 use shardwright_core::ids::{ServerId, SetId};
 use shardwright_core::refounding::{DiskReport, History, Plan};
+use shardwright_core::set::Size;
 
 use crate::client::units;
 use crate::server::cluster::terminal::say;
@@ -70,29 +71,29 @@ What may be lost:
     if generation.0 + 1 < plan.generation.0 {
         say!("- Anything written since an earlier recovery, of which this history knows nothing.");
     }
-    for (set, size) in sizes.iter().filter(|(_, size)| size.live_bytes > 0) {
-        let bytes = units::bytes(size.live_bytes);
-        let (holders, needed) =
-            (reports.iter().filter(|it| it.has_shares).count(), shape.threshold());
-        if *set != SetId::FIRST {
-            say!(
-                "- Otherwise nothing of the {bytes} of values in set {set}, if its disks survive."
-            );
-        } else if holders < needed {
-            say!(
-                "- Most or all of the {bytes} of values in set 0. Only {holders} of its disks have \
-                 shares, and a value\n  needs {needed}, unless it was written while servers were away."
-            );
-        } else {
-            say!(
-                "- Those of the {bytes} of values in set 0 that have too few shares on the {holders} \
-                 disks that have any."
-            );
-        }
+    let (first, others): (Vec<&(SetId, Size)>, Vec<_>) =
+        sizes.iter().partition(|(set, _)| *set == SetId::FIRST);
+    let [first_bytes, other_bytes] =
+        [first, others].map(|sets| sets.iter().map(|(_, size)| size.live_bytes).sum::<u64>());
+    let (bytes, needed) = (units::bytes(first_bytes), shape.threshold());
+    match reports.iter().filter(|report| report.has_shares).count() {
+        _ if first_bytes == 0 => {}
+        holders if holders < needed => say!(
+            "- Most or all of the {bytes} of values in set 0. Shares survive on {holders} of its \
+             disks, and a value\n  needs {needed}, unless it was written while servers were away."
+        ),
+        holders => say!(
+            "- Any of the {bytes} of values in set 0 that have too few shares on its {holders} \
+             disks with shares."
+        ),
+    }
+    if other_bytes > 0 {
+        let bytes = units::bytes(other_bytes);
+        say!("\nApart from that, the {bytes} of values in the other sets are kept.");
     }
     say!(
-        "\nThe other voters keep their shares. Their Raft logs and indexes are renamed, and can never \
-         vote again.\nOne more disk may mean less loss, so look for it before you go on.\n"
+        "\nThe other voters keep their shares. Their Raft logs and indexes are renamed, and never \
+         used again.\nOne more disk may mean less loss, so look for it before you go on.\n"
     );
 }
 

@@ -1,0 +1,199 @@
+//! An ending beyond the fault bound: most voters lose their logs, and an operator recovers the cluster.
+//!
+//! The survivor has missed the last writes, which the other sets have followed. The operator's command
+//! is interrupted by crashes, and some old voters turn up afterwards with the longer history.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use shardwright_api::{Command, Condition, Key, LogRequest, Name, Position, Refusal};
+use shardwright_core::ids::Generation;
+use shardwright_core::refounding::{NoPlan, Plan};
+use shardwright_core::rows::Extent;
+use shardwright_host::{Disk, DiskImage};
+
+use crate::client::{Client, STEADY_BUCKET};
+use crate::cluster::{Cluster, End};
+use crate::dice::Dice;
+use crate::history::{Answer, Request, Value, Version};
+use crate::trace::{count, say};
+
+/// Plays the ending on a settled cluster. Nothing is compared with the oracle afterwards.
+pub async fn lose_voters_and_recover(cluster: &Arc<Cluster>) {
+    count("fault: most voters lost");
+    let mut dice = cluster.world.roll(Dice::fork);
+    let faults = usize::from(cluster.shape.faults());
+    let voters = dice.sample(cluster.members(0).collect(), usize::MAX);
+    let (survivor, others) = (voters[0], &voters[1..]);
+    let (late, lost) = others.split_at(dice.below(faults + 1));
+    say(format_args!("s{survivor} survives, {lost:?} are lost, and {late:?} turn up late"));
+
+    for id in cluster.present() {
+        write(cluster, id).await;
+    }
+    let before = live_values(cluster);
+    let applied = cluster.head().expect("voters run").applied;
+    let has_applied =
+        || cluster.process(survivor)?.1.applied_head().filter(|it| it.applied >= applied);
+    while has_applied().is_none() {
+        cluster.sleep(Duration::from_millis(100)).await;
+    }
+    // By then those entries are in its Raft log too.
+    cluster.sleep(Duration::from_secs(2)).await;
+    cluster.stop(survivor, End::Kill);
+    let mut missed = Vec::new();
+    for id in cluster.present().into_iter().filter(|&id| id != survivor) {
+        missed.push(write(cluster, id).await);
+    }
+    cluster.sleep(dice.millis(1..=3000)).await;
+
+    let (after, last_given) = (live_values(cluster), cluster.oracle.lock().order.len() as Position);
+    cluster.oracle.lock().is_forked = true;
+    let stopped = if dice.chance(0.5) { cluster.present() } else { voters.clone() };
+    stopped.iter().for_each(|&id| cluster.stop(id, End::PowerCut));
+    let keeps_shares = dice.chance(0.5);
+    for &id in lost {
+        match keeps_shares {
+            true => ["raft", "index"]
+                .into_iter()
+                .for_each(|name| _ = cluster.disk(id).move_entry(name, &format!("lost-{name}"))),
+            false => cluster.disk(id).restore(&DiskImage::default()),
+        }
+    }
+    let late_indexes: Vec<_> = late.iter().map(|&id| files_in(cluster, id, "index")).collect();
+    recover(cluster, &mut dice, &[&[survivor], lost].concat());
+
+    cluster.ids().for_each(|id| cluster.server(id).may_rejoin = true);
+    cluster.present().into_iter().filter(|id| !late.contains(id)).for_each(|id| cluster.start(id));
+    let first_new = write(cluster, survivor).await.1;
+    assert!(first_new.0 > last_given, "two orders: position {} is given out again", first_new.0);
+    late.iter().for_each(|&id| cluster.start(id));
+    // Long enough for every server to have met the new generation, and to drop what it takes for dead.
+    cluster.sleep(Duration::from_secs(15)).await;
+    let mut expected = Vec::new();
+    for id in cluster.present() {
+        let (key, version) = write(cluster, id).await;
+        expected.push((Name::Key(key), version));
+    }
+
+    // The lost history may have moved or deleted a value, and freed the shares that the survivor knew of.
+    let is_untouched = |position| after.get(position).map(|it| &it.2) == Some(&before[position].2);
+    for (position, (name, version, extents)) in &before {
+        let has_shares = keeps_shares || extents.iter().all(|extent| extent.set.0 > 0);
+        if has_shares && is_untouched(position) {
+            count("check: values read after a recovery");
+            expected.push((name.clone(), *version));
+        }
+    }
+    for (name, version) in expected {
+        let answer = ask(cluster, dice.pick(&cluster.present()), Request::Get(name, None)).await;
+        let is_there = matches!(answer, Answer::Fetched(found, _) if found == version);
+        assert!(is_there, "lost in recovery: {version:?} is answered with {answer:?}");
+    }
+    for (key, (position, _)) in missed {
+        let answer = ask(cluster, survivor, Request::Head(Name::Key(key))).await;
+        let is_absent = matches!(answer, Answer::Refused(Refusal::NoSuchKey));
+        assert!(is_absent, "unfenced: the lost write at {position} is answered with {answer:?}");
+        let request = LogRequest { from: position + 1, limit: 1, appends_only: false };
+        let answer = ask(cluster, survivor, Request::Log(request)).await;
+        let is_told =
+            matches!(answer, Answer::Refused(Refusal::Trimmed { oldest }) if oldest > last_given);
+        assert!(is_told, "unfenced: a reader of the lost line {position} gets {answer:?}");
+    }
+    for (&id, index) in late.iter().zip(late_indexes) {
+        let is_kept = files_in(cluster, id, "index.generation-0") == index;
+        assert!(is_kept, "overwritten history: server {id} has not kept its old index");
+        count("check: old voters fenced");
+    }
+}
+
+/// Does what `cluster recover` does with these voters' disks, the first of which is the best.
+fn recover(cluster: &Cluster, dice: &mut Dice, voters: &[usize]) {
+    let mut known = Generation(0);
+    'command: loop {
+        let inspect = |&id: &usize| {
+            let disk = cluster.disk(id);
+            let operations = (disk.files(), disk.used_bytes());
+            let report = shardwright_node::inspect(
+                cluster.seat(id),
+                &disk.shared(),
+                &cluster.index_on(id, &disk),
+            );
+            assert!(
+                operations == (disk.files(), disk.used_bytes()),
+                "overwritten history: by a report"
+            );
+            report.expect("a sound disk can be inspected")
+        };
+        let plan = match Plan::choose(&Vec::from_iter(voters.iter().map(inspect)), known, None) {
+            Err(NoPlan::HasMajority(_)) if known > Generation(0) => return,
+            plan => plan.expect("one voter has survived"),
+        };
+        assert_eq!(usize::from(plan.source.0), voters[0], "lost in recovery: the wrong source");
+        known = plan.generation;
+        for &id in voters {
+            while !apply(cluster, dice, id, &plan) {
+                count("fault: crash in a recovery");
+                // On one machine the whole command is run again, and on real ones only this step.
+                if dice.chance(0.5) {
+                    continue 'command;
+                }
+            }
+        }
+        return;
+    }
+}
+
+/// Applies the plan to one disk, and then cuts its power. Returns `false` if it crashed on the way.
+fn apply(cluster: &Cluster, dice: &mut Dice, id: usize, plan: &Plan) -> bool {
+    let disk = cluster.disk(id).for_process();
+    if dice.chance(1.5 / cluster.shape.servers() as f64) {
+        disk.die_after(dice.spread(1..=300));
+    }
+    let index = cluster.index_on(id, &disk);
+    let outcome = shardwright_node::refound(cluster.seat(id), plan, &disk.shared(), &index);
+    assert!(outcome.is_ok() || disk.is_dead(), "lost in recovery: server {id} says {outcome:?}");
+    match outcome.is_ok() || dice.chance(0.5) {
+        true => cluster.disk(id).crash(),
+        false => cluster.disk(id).kill(),
+    }
+    outcome.is_ok()
+}
+
+/// Every value that no lifecycle rule can remove, and where it lies, by position.
+fn live_values(cluster: &Cluster) -> BTreeMap<Position, (Name, Version, Vec<Extent>)> {
+    let oracle = cluster.oracle.lock();
+    let may_expire = |name: &Name| match (name, &oracle.mortal) {
+        (Name::Key(key), Some(rule)) => key.bucket == rule.bucket && key.key.starts_with(&rule.key),
+        _ => false,
+    };
+    let live = oracle.contents.live().filter(|(name, _)| !may_expire(name));
+    live.map(|(name, version)| (version.0, (name, version, oracle.extents[&version.0].clone())))
+        .collect()
+}
+
+/// Writes a new key through one server.
+async fn write(cluster: &Arc<Cluster>, gateway: usize) -> (Key, Version) {
+    let value = Value { seed: cluster.world.roll(Dice::bits), size: 50 };
+    let key = Key { bucket: STEADY_BUCKET.into(), key: format!("recovery-{:x}", value.seed) };
+    let (attributes, condition) = (value.attributes(), Condition::Absent);
+    let put = Request::Write(Command::Put { key: key.clone(), attributes, condition });
+    ask(cluster, gateway, put).await;
+    // An earlier attempt may have been the one that took effect.
+    match ask(cluster, gateway, Request::Head(Name::Key(key.clone()))).await {
+        Answer::Described(version) => (key, version),
+        answer => panic!("lost in recovery: a new write is answered with {answer:?}"),
+    }
+}
+
+async fn ask(cluster: &Arc<Cluster>, server: usize, request: Request) -> Answer {
+    Client::new(cluster).insist(server, || request.clone()).await;
+    cluster.history.lock().last().expect("the request").answer.clone()
+}
+
+fn files_in(cluster: &Cluster, id: usize, directory: &str) -> Vec<(String, Option<Vec<u8>>)> {
+    let disk = cluster.disk(id);
+    let names = disk.list(directory).unwrap_or_default().into_iter();
+    names.map(|name| (name.clone(), disk.contents(&format!("{directory}/{name}")))).collect()
+}
