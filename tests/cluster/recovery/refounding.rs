@@ -11,7 +11,7 @@ use shardwright_client::{
 
 use super::{SIZES, write_in_turn};
 use crate::harness::{
-    BUCKET, Cluster, KIB, Process, Site, UNCACHED, Value, Values, eventually, fails, files,
+    BUCKET, Cluster, KIB, MIB, Process, Site, UNCACHED, Value, Values, eventually, fails, files,
     shardwright, succeeds,
 };
 
@@ -119,11 +119,13 @@ async fn one_voter_of_twenty_five_brings_back_the_values_of_another_set() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_set_that_followed_the_lost_history_goes_on_and_no_position_is_given_out_twice() {
     let (mut cluster, mut values) = with_dedicated_voters(3).await;
+    // It is large, since a few dead shares stay on disk and are found again at the next start.
+    cluster.client().put(BUCKET, "deleted", Value::fresh(24 * MIB).bytes()).await.unwrap();
     let kept = cluster.client().append("kept").await.unwrap();
     cluster.settled().await;
     cluster.kill(&[0]);
 
-    // The lost history has writes, new sessions, a rejoin and a whole new set.
+    // The lost history has writes, a delete, new sessions, a rejoin and a whole new set.
     let mut lost_values = Values::default();
     cluster.kill(&[4]);
     cluster.wipe(&[4]);
@@ -134,6 +136,7 @@ async fn a_set_that_followed_the_lost_history_goes_on_and_no_position_is_given_o
     cluster.recovered().await;
     write_in_turn(&cluster, 3, &mut lost_values, 20).await;
     write_in_turn(&cluster, 6, &mut lost_values, 20).await;
+    cluster.client().delete(BUCKET, "deleted").await.unwrap();
     let last_lost = cluster.client().append("lost").await.unwrap();
     cluster.settled().await;
     cluster.kill(&cluster.running());
@@ -141,12 +144,18 @@ async fn a_set_that_followed_the_lost_history_goes_on_and_no_position_is_given_o
 
     succeeds(&mut recover(&cluster, "--yes")).await;
     cluster.start(&cluster.all());
-    cluster.settled().await;
+    cluster.serving().await;
     let client = cluster.client();
     values.check(&client).await;
     assert!(client.get(BUCKET, lost_values.keys().next().unwrap()).await.unwrap().is_none());
     let new = client.append("new").await.unwrap();
     assert!(new > last_lost, "position {new} may have been given out before");
+
+    // The deleted key is back, and its shares are not.
+    let lost = succeeds(shardwright("lost --cluster").arg(cluster.site.dir())).await;
+    assert!(lost.contains("test/deleted\n") && lost.matches("test/").count() == 1, "{lost}");
+    assert!(cluster.at(0).get(BUCKET, "deleted").await.is_err_and(|error| error.is_transient()));
+    client.delete(BUCKET, "deleted").await.unwrap();
     for id in cluster.all() {
         write_in_turn(&cluster, id, &mut values, 20).await;
     }
@@ -347,7 +356,8 @@ async fn a_cluster_of_cluster_up_is_recovered_and_lists_the_keys_whose_bytes_are
     let (_process, client) = up().await;
     Values::write(&client, SIZES).await.check(&client).await;
     assert!(client.get(BUCKET, "empty").await.unwrap().is_some());
-    // LOST
+    let lost = succeeds(&mut command("lost")).await;
+    assert!(lost.contains("102.4 kB  test/gone\n") && lost.matches("test/").count() == 1, "{lost}");
     client.delete(BUCKET, "gone").await.unwrap();
     eventually("every server to be up", async || {
         ensure!(client.status().await?.spare_failures == 2);
