@@ -38,7 +38,7 @@ pub const MAX_PACK_BYTES: u32 = 8 << 20;
 /// No pack at all is longer than this: 64 MiB of values, and room for their names.
 pub const MAX_VOLUME_BYTES: u32 = 72 << 20;
 
-const VERSION: u8 = 5;
+const VERSION: u8 = 6;
 
 /// An object, an appended value or a part.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -214,6 +214,14 @@ pub fn count(bucket: &str) -> Vec<u8> {
 
 pub(crate) fn upload(key: &Key, upload: UploadId) -> Vec<u8> {
     [&ByKey::Uploads.start(&key.bucket, &key.key), &[0][..], &upload.to_be_bytes()].concat()
+}
+
+/// The reverse of [`upload`], for a row that is a pending upload's.
+pub(crate) fn pending_key_in(row: &[u8]) -> Option<Key> {
+    let name = row.strip_prefix(b"u")?;
+    let name = String::from_utf8_lossy(&name[..name.len().checked_sub(1 + size_of::<UploadId>())?]);
+    let (bucket, key) = name.split_once('\0')?;
+    Some(Key { bucket: bucket.into(), key: key.into() })
 }
 
 pub(crate) fn part(upload: UploadId, number: u16) -> Vec<u8> {

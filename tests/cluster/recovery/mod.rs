@@ -12,6 +12,7 @@ mod late_volumes;
 mod old_disks;
 #[cfg(target_os = "linux")]
 mod one_faulty_server;
+mod refounding;
 #[cfg(target_os = "linux")]
 mod sick_minorities;
 

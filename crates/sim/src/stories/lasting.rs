@@ -93,7 +93,7 @@ fn play<F>(
 }
 
 pub(super) fn follower(cluster: &Cluster) -> usize {
-    (cluster.leader().unwrap() + 1) % cluster.size()
+    (cluster.leader().unwrap() + 1) % cluster.shape.servers()
 }
 
 /// Leaves these servers unable to write. A Raft log has some room set aside, which must run out.
