@@ -7,6 +7,7 @@ mod access;
 mod command;
 mod config;
 mod error;
+pub mod fair;
 mod loss;
 mod multipart;
 mod read;
@@ -25,6 +26,7 @@ pub use access::{
 pub use command::{Attributes, Change, Command, Condition, Etag, Key, Likeness, Position};
 pub use config::{BucketConfig, BucketSetting, CorsRule, LifecycleRule, Lifetime, Policy};
 pub use error::{Error, Refusal, Result};
+pub use fair::Client;
 pub use loss::{Loss, LostPage, LostValue, ValueName};
 pub use multipart::{
     Layout, ObjectParts, ObjectPartsRequest, PartListing, PartsRequest, Pending, Step, UploadId,
@@ -40,13 +42,14 @@ pub use traffic::{Dial, Flow, Meter, Tally, Traffic};
 #[async_trait]
 pub trait Service: Send + Sync + 'static {
     /// Begins a write that carries a value. Call it before reading the body, so that an overloaded
-    /// server refuses early. `size` is the value's length, if the client declared one.
-    async fn upload(&self, size: Option<u64>) -> Result<Box<dyn Upload>>;
+    /// server refuses early. `size` is the value's length, if the client declared one. The
+    /// memory and the queues that it needs are shared [fairly](fair) among clients.
+    async fn upload(&self, client: Client, size: Option<u64>) -> Result<Box<dyn Upload>>;
 
     /// The same for one of many writes whose latency matters to nobody. It yields to other writes, and
     /// waits instead of being shed. Values larger than a pack do so in any case.
-    async fn upload_bulk(&self, size: Option<u64>) -> Result<Box<dyn Upload>> {
-        self.upload(size).await
+    async fn upload_bulk(&self, client: Client, size: Option<u64>) -> Result<Box<dyn Upload>> {
+        self.upload(client, size).await
     }
 
     /// Performs a write that carries no value.
@@ -74,7 +77,7 @@ pub trait Service: Send + Sync + 'static {
     async fn head(&self, name: &Name) -> Result<Info>;
 
     /// Reads a value, or a range of it.
-    async fn get(&self, name: &Name, span: Option<Span>) -> Result<Download>;
+    async fn get(&self, client: Client, name: &Name, span: Option<Span>) -> Result<Download>;
 
     /// All buckets, by name.
     async fn buckets(&self) -> Result<Vec<Bucket>>;

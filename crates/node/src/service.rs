@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use shardwright_api::{
-    Author, Bucket, BucketConfig, Change, Command, Download, Error, HeldKeyring, Info, Keyring,
-    Line, ListRequest, Listing, LogRequest, LostPage, Meter, Name, ObjectParts, ObjectPartsRequest,
-    PartListing, PartsRequest, Position, Refusal, Result, Service, Span, Status, Upload,
-    UploadListing, UploadsRequest,
+    Author, Bucket, BucketConfig, Change, Client, Command, Download, Error, HeldKeyring, Info,
+    Keyring, Line, ListRequest, Listing, LogRequest, LostPage, Meter, Name, ObjectParts,
+    ObjectPartsRequest, PartListing, PartsRequest, Position, Refusal, Result, Service, Span,
+    Status, Upload, UploadListing, UploadsRequest,
 };
 use shardwright_core::record::Action;
 
@@ -52,12 +52,13 @@ impl Node {
 
 #[async_trait]
 impl Service for Node {
-    async fn upload(&self, size: Option<u64>) -> Result<Box<dyn Upload>> {
-        self.serve(async |server| server.gateway.upload(size, Priority::Foreground).await).await
+    async fn upload(&self, client: Client, size: Option<u64>) -> Result<Box<dyn Upload>> {
+        self.serve(async |server| server.gateway.upload(client, size, Priority::Foreground).await)
+            .await
     }
 
-    async fn upload_bulk(&self, size: Option<u64>) -> Result<Box<dyn Upload>> {
-        self.serve(async |server| server.gateway.upload(size, Priority::Bulk).await).await
+    async fn upload_bulk(&self, client: Client, size: Option<u64>) -> Result<Box<dyn Upload>> {
+        self.serve(async |server| server.gateway.upload(client, size, Priority::Bulk).await).await
     }
 
     async fn execute(&self, command: Command) -> Result<Position> {
@@ -94,9 +95,10 @@ impl Service for Node {
         self.serve(async |server| Ok(server.order.ask(name.clone()).await?.info)).await
     }
 
-    async fn get(&self, name: &Name, span: Option<Span>) -> Result<Download> {
+    async fn get(&self, client: Client, name: &Name, span: Option<Span>) -> Result<Download> {
         let fell_short = &AtomicBool::new(false);
-        match self.serve(async |server| server.download(name, span, fell_short).await).await {
+        match self.serve(async |server| server.download(client, name, span, fell_short).await).await
+        {
             Err(Error::Unavailable(_)) if fell_short.load(Ordering::Relaxed) => {
                 Err(Error::Unavailable(TOO_FEW_FRAGMENTS.into()))
             }

@@ -11,9 +11,9 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use shardwright_api::Client;
 use tokio::time::Instant;
 
-use crate::budget::client::Client;
 use crate::connections::Connection;
 
 /// Smaller writes are never bulk.

@@ -97,23 +97,25 @@ impl Dispatcher {
         document: Bytes,
     ) -> S3Result<Reply> {
         let (service, Request { head, query, .. }) = (&*self.service, request);
+        let client = payload.connection().client();
         match operation {
             Operation::Put(key) => object::put(service, key, &head.headers, payload).await,
-            Operation::Read(name) => object::read(service, name, head, query).await,
+            Operation::Read(name) => object::read(service, client, name, head, query).await,
             Operation::Delete(key) => object::delete(service, key, &head.headers).await,
             Operation::Attributes(key) => {
                 Box::pin(attributes::get(service, key, &head.headers)).await
             }
             Operation::Copy(copy) => {
                 let service = self.service.clone();
-                Box::pin(copy.run(service, caller, &head.headers, query, &self.limits)).await
+                Box::pin(copy.run(service, caller, client, &head.headers, query, &self.limits))
+                    .await
             }
 
             Operation::PutPart(key) => {
                 Box::pin(multipart::put_part(service, key, query, payload)).await
             }
             Operation::ReadPart(key) => {
-                Box::pin(multipart::read_part(service, key, head, query)).await
+                Box::pin(multipart::read_part(service, client, key, head, query)).await
             }
             Operation::Multipart(verb, key) => {
                 Box::pin(multipart::answer(service, verb, key, request, &document)).await

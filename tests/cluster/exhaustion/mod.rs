@@ -2,6 +2,7 @@
 //!
 //! Each test attacks server 0. The honest requests are sent once, so one refusal fails the test.
 
+mod fairness;
 mod raw;
 
 use std::fs;
@@ -34,6 +35,21 @@ async fn target() -> Cluster {
     Cluster::new(3).await
 }
 
+/// Server 0 may have this many files open, and so takes half as many connections.
+async fn target_with_open_files(limit: usize) -> Cluster {
+    allow_many_sockets();
+    let mut cluster = Cluster::formatted(3).await;
+    open_with_open_files(&mut cluster, limit).await;
+    cluster
+}
+
+async fn open_with_open_files(cluster: &mut Cluster, limit: usize) {
+    let (node, mut limited) = (cluster.command("node", 0), Command::new("sh"));
+    limited.args(["-c", &format!(r#"ulimit -n {limit} && exec "$@""#), "sh"]);
+    cluster.start_with(0, limited.arg(node.get_program()).args(node.get_args()));
+    cluster.open().await;
+}
+
 fn peak_memory_bytes(cluster: &Cluster) -> usize {
     let status = fs::read_to_string(format!("/proc/{}/status", cluster.pid(0))).unwrap();
     let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
@@ -53,10 +69,7 @@ async fn idle_connections_leave_room_for_files_peers_and_new_clients() {
     let mut cluster = Cluster::formatted(3).await;
     // Every few writes then need a new file.
     cluster.tune(&cluster.all(), &[("segment_bytes", 256 * KIB)]);
-    let (node, mut limited) = (cluster.command("node", 0), Command::new("sh"));
-    limited.args(["-c", r#"ulimit -n 512 && exec "$@""#, "sh"]);
-    cluster.start_with(0, limited.arg(node.get_program()).args(node.get_args()));
-    cluster.open().await;
+    open_with_open_files(&mut cluster, 512).await;
 
     let peer_port = format!("127.0.0.1:{}", cluster.site.port() + 3);
     let mut idle = Vec::new();
@@ -92,14 +105,20 @@ async fn unfinished_xml_bodies_take_bounded_memory_and_keep_nobody_out() {
     assert_memory_is_bounded(&cluster, before_bytes);
 }
 
-/// Stores a page of keys that are made of `filler`, and asks 300 times for `line` without reading.
-async fn leave_pages_unread(filler: &str, line: &str) {
-    let cluster = target().await;
-    let (address, client) = (cluster.endpoint(0), cluster.client());
+/// Stores a page of keys that are made of `filler`.
+async fn store_long_keys(cluster: &Cluster, filler: &str) {
+    let client = cluster.client();
     let put = async |at| {
         client.put(BUCKET, &format!("{at:04}{}", filler.repeat(1000)), "").await.unwrap();
     };
     stream::iter(0..1000).for_each_concurrent(64, put).await;
+}
+
+/// Stores such a page, and asks 300 times for `line` without reading.
+async fn leave_pages_unread(filler: &str, line: &str) {
+    let cluster = target().await;
+    let address = cluster.endpoint(0);
+    store_long_keys(&cluster, filler).await;
 
     let (head, before_bytes) = (presigned(&cluster, line, 0), peak_memory_bytes(&cluster));
     let mut unread = Vec::new();

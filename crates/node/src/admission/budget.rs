@@ -4,35 +4,60 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use shardwright_api::{Error, Result};
+use shardwright_api::fair::{self, Semaphore, Sharing};
+use shardwright_api::{Client, Error, Result};
 use shardwright_host::Host;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 const WAIT: Duration = Duration::from_millis(1000);
 const RECHECK: Duration = Duration::from_millis(5);
 
 /// Memory that is given back when this is dropped.
-pub(crate) type Reservation = OwnedSemaphorePermit;
+pub(crate) type Reservation = fair::Permit;
 
 pub(crate) struct Budget {
     host: Host,
     total_bytes: u64,
-    free: Arc<Semaphore>,
+    semaphore: Arc<Semaphore>,
 }
 
 impl Budget {
+    /// Clients take turns, and any of them may have all of it.
     pub(crate) fn new(host: Host, total_bytes: u64) -> Budget {
-        Budget { host, total_bytes, free: Arc::new(Semaphore::new(total_bytes as usize)) }
+        Budget { host, total_bytes, semaphore: Semaphore::new(total_bytes, Sharing::Turns) }
     }
 
+    /// A party that is alone may have about `percent` of it, and leaves room for the next.
+    pub(super) fn with_threshold(host: Host, total_bytes: u64, percent: u64) -> Budget {
+        let semaphore = Semaphore::new(total_bytes, Sharing::Threshold(factor(percent)));
+        Budget { host, total_bytes, semaphore }
+    }
+
+    /// Memory for the server's own work, which is served in order of arrival.
     pub(crate) async fn reserve(&self, bytes: u64) -> Result<Reservation> {
-        self.host.timeout(WAIT, self.wait_for(bytes)).await.ok_or(Error::Overloaded)
+        self.reserve_for(Client::default(), bytes).await
+    }
+
+    pub(crate) async fn reserve_for(&self, client: Client, bytes: u64) -> Result<Reservation> {
+        let mut reservation = self.semaphore.permit(client);
+        self.grow(&mut reservation, bytes).await?;
+        Ok(reservation)
+    }
+
+    pub(super) async fn grow(&self, reservation: &mut Reservation, bytes: u64) -> Result<()> {
+        let grown = reservation.grow(bytes.min(self.total_bytes));
+        self.host.timeout(WAIT, grown).await.ok_or(Error::Overloaded)
     }
 
     /// For work that has been admitted already, and so waits as long as it takes.
     pub(crate) async fn wait_for(&self, bytes: u64) -> Reservation {
-        let acquire = self.free.clone().acquire_many_owned(bytes.min(self.total_bytes) as u32);
-        acquire.await.expect("the semaphore is never closed")
+        let mut reservation = self.semaphore.permit(Client::default());
+        reservation.grow(bytes.min(self.total_bytes)).await;
+        reservation
+    }
+
+    pub(crate) fn try_reserve(&self, bytes: u64) -> Option<Reservation> {
+        let mut reservation = self.semaphore.permit(Client::default());
+        reservation.try_grow(bytes.min(self.total_bytes)).then_some(reservation)
     }
 
     pub(crate) fn total_bytes(&self) -> u64 {
@@ -40,7 +65,7 @@ impl Budget {
     }
 
     pub(crate) fn used_bytes(&self) -> u64 {
-        self.total_bytes - self.free.available_permits() as u64
+        self.semaphore.used_bytes()
     }
 
     /// Whether more than `percent` of it is in use.
@@ -48,14 +73,20 @@ impl Budget {
         self.used_bytes() * 100 > self.total_bytes * percent
     }
 
+    /// Whether a client's party has under `percent` of the memory that the other parties have left.
+    pub(super) fn is_within(&self, client: Client, percent: u64) -> bool {
+        self.semaphore.is_under_threshold(client, factor(percent))
+    }
+
     /// It does not join the queue for memory, so it holds up none of those who need more to finish.
-    pub(crate) async fn until_within(&self, percent: u64) {
-        while self.is_over(percent) {
+    pub(super) async fn until_within(&self, client: Client, percent: u64) {
+        while !self.is_within(client, percent) {
             self.host.sleep(RECHECK).await;
         }
     }
+}
 
-    pub(crate) fn try_reserve(&self, bytes: u64) -> Option<Reservation> {
-        self.free.clone().try_acquire_many_owned(bytes.min(self.total_bytes) as u32).ok()
-    }
+/// The ratio of a party's memory to the free memory, when it has `percent` of the two together.
+fn factor(percent: u64) -> f64 {
+    percent as f64 / (100 - percent) as f64
 }

@@ -6,23 +6,28 @@
 //!
 //! A request may queue for the target's time, which absorbs a burst. Once one has been shed, the queue
 //! only adds delay, so others wait a tenth as long until the shedding stops (as in CoDel).
+//!
+//! One party alone is held to the limit. Others may go beyond it, by half at most between them, so a
+//! party that fills the limit with requests that stall delays nobody else.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use shardwright_api::{Error, Result};
+use shardwright_api::fair::{self, Semaphore, Sharing};
+use shardwright_api::{Client, Error, Result};
 use shardwright_host::{Host, Moment};
-use tokio::sync::oneshot;
 
 /// What a request weighs beyond its bytes.
 const REQUEST_BYTES: u64 = 16 << 10;
 /// The limit is never lower, since this much keeps the disks and links busy.
 const LEAST_BYTES: u64 = 4 << 20;
+/// A party waits while it has this many times what is free of the capacity.
+const THRESHOLD: f64 = 2.0;
 
 pub(crate) struct Limiter {
     host: Host,
+    in_flight: Arc<Semaphore>,
     state: Mutex<State>,
 }
 
@@ -30,71 +35,60 @@ struct State {
     target: Duration,
     limit_bytes: u64,
     most_bytes: u64,
-    in_flight_bytes: u64,
     /// The bytes of all the requests that have ever been started and have ended.
     delivered_bytes: u64,
     /// Of the requests that have ended lately, the longest latency and the least bytes.
     extremes: Option<(Duration, u64)>,
     /// When a request was last shed.
     shed_at: Option<Moment>,
-    /// Oldest first.
-    queue: BTreeMap<u64, Waiter>,
-    next_id: u64,
 }
 
-struct Waiter {
-    bytes: u64,
-    admitted: oneshot::Sender<()>,
-}
-
-/// A request's place, in the queue or in flight, until this is dropped.
+/// A request's place among those in flight, until this is dropped.
 pub(crate) struct Permit {
     limiter: Arc<Limiter>,
-    /// Its key in the queue, if it had to wait.
-    id: Option<u64>,
-    bytes: u64,
+    place: fair::Permit,
     /// When it was started, and how much had been delivered by then.
     start: Option<(Moment, u64)>,
 }
 
 impl Limiter {
     pub(crate) fn new(host: &Host, target: Duration, most_bytes: u64) -> Arc<Limiter> {
-        Arc::new(Limiter { host: host.clone(), state: Mutex::new(State::new(target, most_bytes)) })
+        let state = State::new(target, most_bytes);
+        let in_flight = Semaphore::new(state.capacity_bytes(), Sharing::SoftThreshold(THRESHOLD));
+        Arc::new(Limiter { host: host.clone(), in_flight, state: Mutex::new(state) })
     }
 
     /// Admits a request, or sheds it once it has queued for too long.
-    pub(crate) async fn admit(self: &Arc<Self>, bytes: usize) -> Result<Permit> {
-        if let Some(permit) = self.try_admit(bytes) {
+    pub(crate) async fn admit(self: &Arc<Self>, client: Client, bytes: usize) -> Result<Permit> {
+        let mut permit = self.empty(client);
+        if permit.place.try_grow(weight(bytes)) {
             return Ok(permit);
         }
         let timeout = self.state.lock().queue_timeout(self.host.now());
-        let permit = self.host.timeout(timeout, self.wait_for(bytes)).await;
-        permit.ok_or_else(|| {
+        if self.host.timeout(timeout, permit.place.grow(weight(bytes))).await.is_none() {
             self.state.lock().shed_at = Some(self.host.now());
-            Error::Overloaded
-        })
-    }
-
-    pub(crate) fn try_admit(self: &Arc<Self>, bytes: usize) -> Option<Permit> {
-        let mut state = self.state.lock();
-        state.has_room().then(|| self.enter(&mut state, bytes))
-    }
-
-    pub(super) async fn wait_for(self: &Arc<Self>, bytes: usize) -> Permit {
-        if let Some(permit) = self.try_admit(bytes) {
-            return permit;
+            return Err(Error::Overloaded);
         }
-        let (admitted, is_admitted) = oneshot::channel();
-        let bytes = weight(bytes);
-        let id = self.state.lock().enqueue(Waiter { bytes, admitted });
-        let permit = Permit { limiter: self.clone(), id: Some(id), bytes, start: None };
-        is_admitted.await.expect("a waiter leaves the queue only with its permit or an answer");
+        Ok(permit)
+    }
+
+    /// Admits optional work for another server, if the limit has not been reached.
+    pub(crate) fn try_admit(self: &Arc<Self>, bytes: usize) -> Option<Permit> {
+        let has_room = self.in_flight.used_bytes() < self.state.lock().limit_bytes;
+        has_room.then(|| self.force(Client::default(), bytes))
+    }
+
+    pub(super) async fn wait_for(self: &Arc<Self>, client: Client, bytes: usize) -> Permit {
+        let mut permit = self.empty(client);
+        permit.place.grow(weight(bytes)).await;
         permit
     }
 
     /// Counts a request that was admitted earlier and gave its permit back, even if there is no room.
-    pub(super) fn force(self: &Arc<Self>, bytes: usize) -> Permit {
-        self.enter(&mut self.state.lock(), bytes)
+    pub(super) fn force(self: &Arc<Self>, client: Client, bytes: usize) -> Permit {
+        let mut permit = self.empty(client);
+        permit.place.resize(weight(bytes));
+        permit
     }
 
     /// The longest latency and the least bytes of the requests that have ended since the last call.
@@ -102,9 +96,8 @@ impl Limiter {
         self.state.lock().extremes.take()
     }
 
-    fn enter(self: &Arc<Self>, state: &mut State, bytes: usize) -> Permit {
-        state.in_flight_bytes += weight(bytes);
-        Permit { limiter: self.clone(), id: None, bytes: weight(bytes), start: None }
+    fn empty(self: &Arc<Self>, client: Client) -> Permit {
+        Permit { limiter: self.clone(), place: self.in_flight.permit(client), start: None }
     }
 }
 
@@ -123,16 +116,14 @@ impl Permit {
 
 impl Drop for Permit {
     fn drop(&mut self) {
-        let now = self.limiter.host.now();
+        let Some((started_at, delivered_before)) = self.start else { return };
+        let latency = self.limiter.host.since(started_at);
         let mut state = self.limiter.state.lock();
-        if self.id.is_some_and(|id| state.queue.remove(&id).is_some()) {
-            return;
+        let old_limit_bytes = state.limit_bytes;
+        state.adjust(self.place.bytes(), latency, delivered_before);
+        if state.limit_bytes != old_limit_bytes {
+            self.limiter.in_flight.set_capacity(state.capacity_bytes());
         }
-        if let Some((started_at, delivered_before)) = self.start {
-            state.adjust(self.bytes, now.saturating_sub(started_at), delivered_before);
-        }
-        state.in_flight_bytes -= self.bytes;
-        state.admit_waiters();
     }
 }
 
@@ -143,40 +134,20 @@ impl State {
             target,
             limit_bytes: most_bytes,
             most_bytes,
-            in_flight_bytes: 0,
             delivered_bytes: 0,
             extremes: None,
             shed_at: None,
-            queue: BTreeMap::new(),
-            next_id: 0,
         }
     }
 
-    /// The last request may overshoot the limit, so that large ones are not starved by small ones.
-    fn has_room(&self) -> bool {
-        self.in_flight_bytes < self.limit_bytes
+    /// The capacity at which a party that is alone reaches its threshold exactly at the limit.
+    fn capacity_bytes(&self) -> u64 {
+        self.limit_bytes + (self.limit_bytes as f64 / THRESHOLD) as u64
     }
 
     fn queue_timeout(&self, now: Moment) -> Duration {
         let is_overloaded = self.shed_at.is_some_and(|at| now < at + self.target);
         if is_overloaded { self.target / 10 } else { self.target }
-    }
-
-    fn enqueue(&mut self, waiter: Waiter) -> u64 {
-        self.next_id += 1;
-        self.queue.insert(self.next_id, waiter);
-        self.admit_waiters();
-        self.next_id
-    }
-
-    fn admit_waiters(&mut self) {
-        while self.has_room()
-            && let Some((_, waiter)) = self.queue.pop_first()
-        {
-            self.in_flight_bytes += waiter.bytes;
-            // If it has just given up, dropping its permit takes the bytes out again.
-            waiter.admitted.send(()).ok();
-        }
     }
 
     /// Learns from a request that has ended.
@@ -198,6 +169,8 @@ impl State {
 mod tests {
     use std::collections::VecDeque;
 
+    use futures::FutureExt;
+
     use super::*;
 
     /// The cluster completes one request of this size each millisecond.
@@ -215,6 +188,7 @@ mod tests {
     /// last of these phases.
     fn offer(phases: &[(f64, u64)]) -> Outcome {
         let mut state = State::new(TARGET, 48 << 20);
+        let semaphore = Semaphore::new(state.capacity_bytes(), Sharing::SoftThreshold(THRESHOLD));
         let mut waiting = Vec::new();
         let mut in_flight = VecDeque::new();
         let mut outcome = Outcome::default();
@@ -224,29 +198,35 @@ mod tests {
             outcome = Outcome::default();
             for _ in 0..ms {
                 now += Duration::from_millis(1);
-                if let Some((arrived_at, started_at, delivered_before)) = in_flight.pop_front() {
+                if let Some((arrived_at, started_at, delivered_before, place)) =
+                    in_flight.pop_front()
+                {
                     state.adjust(BYTES, now - started_at, delivered_before);
-                    state.in_flight_bytes -= BYTES;
-                    state.admit_waiters();
+                    semaphore.set_capacity(state.capacity_bytes());
+                    drop(place);
                     outcome.completed += 1;
                     outcome.slowest = outcome.slowest.max(now - arrived_at);
                 }
                 due += load;
                 while due >= 1.0 {
                     due -= 1.0;
-                    let (admitted, is_admitted) = oneshot::channel();
-                    let id = state.enqueue(Waiter { bytes: BYTES, admitted });
-                    waiting.push((id, now, now + state.queue_timeout(now), is_admitted));
+                    let mut place = semaphore.permit(Client::default());
+                    let admitted = Box::pin(async move {
+                        place.grow(BYTES).await;
+                        place
+                    });
+                    waiting.push((now, now + state.queue_timeout(now), admitted));
                 }
-                waiting.retain_mut(|(id, arrived_at, deadline, is_admitted)| {
-                    if is_admitted.try_recv().is_ok() {
-                        in_flight.push_back((*arrived_at, now, state.delivered_bytes));
-                    } else if now >= *deadline {
+                waiting.retain_mut(|(arrived_at, deadline, admitted)| {
+                    if let Some(place) = admitted.now_or_never() {
+                        in_flight.push_back((*arrived_at, now, state.delivered_bytes, place));
+                        return false;
+                    }
+                    if now >= *deadline {
                         state.shed_at = Some(now);
-                        state.queue.remove(id);
                         outcome.shed += 1;
                     }
-                    state.queue.contains_key(id)
+                    now < *deadline
                 });
             }
         }

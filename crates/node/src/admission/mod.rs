@@ -8,6 +8,9 @@
 //! - Every gateway's bulk writes go to the same disks and links. So a [`Pacer`] also slows them
 //!   whenever other writes are being delayed anywhere in the set.
 //! - A [`Buffer`] applies all this to one value as it arrives.
+//!
+//! An upload has memory and a place in a limiter while it waits for its client, who may be hostile. So
+//! both are shared [fairly](shardwright_api::fair), and a party that takes all it can leaves room.
 
 mod budget;
 mod buffer;
@@ -17,7 +20,7 @@ mod pacer;
 use std::sync::Arc;
 use std::time::Duration;
 
-use shardwright_api::{Error, Result};
+use shardwright_api::{Client, Error, Result};
 use shardwright_host::Host;
 
 pub(crate) use self::budget::{Budget, Reservation};
@@ -28,11 +31,14 @@ use crate::Settings;
 
 /// While more than this much of the memory for writes is in use, slow uploads give theirs back.
 const SCARCE_PERCENT: u64 = 50;
-/// Beyond this, no bulk write is admitted.
+/// Each party (a credential's own requests, or all its presigned URLs) is held to the following parts
+/// of the memory that the other parties have left. Beyond this one, its bulk writes wait.
 const BULK_PERCENT: u64 = 58;
-/// Beyond this, no upload begins. Uploads reserve as they grow, so if new ones could take the last of
-/// the memory, all would wait for each other with half a value each.
+/// Beyond this, it begins no upload. Uploads reserve as they grow, so if new ones could take the last
+/// of the memory, all would wait for each other with half a value each.
 const LOW_PERCENT: u64 = 67;
+/// Beyond this, its uploads cannot grow.
+const MOST_PERCENT: u64 = 85;
 /// A write under this size is never taken for part of an import.
 const SMALL_BYTES: u64 = 768 << 10;
 /// How long a bulk write may queue. The pacer lets it through in half of this, so it is reached only
@@ -65,7 +71,7 @@ impl WriteAdmission {
             host: host.clone(),
             pack_bytes: settings.pack_bytes,
             backlog: settings.backlog(),
-            memory: Budget::new(host.clone(), memory_bytes),
+            memory: Budget::with_threshold(host.clone(), memory_bytes, MOST_PERCENT),
             foreground: Limiter::new(host, settings.backlog(), memory_bytes / 2),
             bulk: Limiter::new(host, settings.backlog(), memory_bytes / 3),
             pacer: Pacer::new(host, Duration::from_millis(settings.bulk_yield_ms)),
@@ -78,26 +84,29 @@ impl WriteAdmission {
 
     /// Waits until a foreground write may begin, or sheds it before any of its body has been read.
     /// It keeps no place, since its client may never send anything.
-    async fn shed_if_overloaded(&self) -> Result<()> {
-        if self.memory.is_over(LOW_PERCENT) {
-            let relieved = self.memory.until_within(LOW_PERCENT);
+    async fn shed_if_overloaded(&self, client: Client) -> Result<()> {
+        if !self.memory.is_within(client, LOW_PERCENT) {
+            let relieved = self.memory.until_within(client, LOW_PERCENT);
             self.host.timeout(self.backlog, relieved).await.ok_or(Error::Overloaded)?;
         }
-        self.foreground.admit(0).await.map(drop)
+        self.foreground.admit(client, 0).await.map(drop)
     }
 
     /// Waits until `bytes` of a value that has begun to arrive may be taken in.
-    async fn admit(&self, priority: Priority, bytes: usize) -> Result<Permit> {
+    async fn admit(&self, client: Client, priority: Priority, bytes: usize) -> Result<Permit> {
         if priority == Priority::Foreground {
             // This outlasts the permits of clients that have stalled.
-            let admit = self.host.timeout(2 * self.backlog, self.foreground.wait_for(bytes));
+            let admit =
+                self.host.timeout(2 * self.backlog, self.foreground.wait_for(client, bytes));
             return admit.await.ok_or(Error::Overloaded);
         }
         let admit = async {
-            // Only the first in the pacer's queue goes on, so bulk writes are served in order.
-            let _turn = self.pacer.turn(bytes).await;
-            self.memory.until_within(BULK_PERCENT).await;
-            self.bulk.wait_for(bytes).await
+            // The limiter comes first, since it serves clients in turn and the pacer does not.
+            let waiting = self.pacer.enqueue();
+            let permit = self.bulk.wait_for(client, bytes).await;
+            self.pacer.pass(waiting, bytes).await;
+            self.memory.until_within(client, BULK_PERCENT).await;
+            permit
         };
         self.host.timeout(BULK_TIMEOUT, admit).await.ok_or(Error::Overloaded)
     }

@@ -50,7 +50,7 @@ struct State {
 }
 
 /// Counts a write as waiting until it is dropped.
-struct Waiting<'a>(&'a AtomicU32);
+pub(super) struct Waiting<'a>(&'a AtomicU32);
 
 impl Drop for Waiting<'_> {
     fn drop(&mut self) {
@@ -64,18 +64,22 @@ impl Pacer {
         Pacer { host: host.clone(), state, queue: Default::default(), waiting: AtomicU32::new(0) }
     }
 
-    /// Waits until the rate allows `bytes` more. The next write waits until the result is dropped.
-    pub(super) async fn turn(&self, bytes: usize) -> tokio::sync::MutexGuard<'_, ()> {
+    /// Counts a write among those that must be served within `LONGEST_WAIT`.
+    pub(super) fn enqueue(&self) -> Waiting<'_> {
         self.waiting.fetch_add(1, Ordering::Relaxed);
-        let _waiting = Waiting(&self.waiting);
-        let head = self.queue.lock().await;
+        Waiting(&self.waiting)
+    }
+
+    /// Waits until the rate allows `bytes` more.
+    pub(super) async fn pass(&self, _waiting: Waiting<'_>, bytes: usize) {
+        let _head = self.queue.lock().await;
         // Gateways that kept in step would all send at once.
         let bytes = bytes / 2 + self.host.random() as usize % (bytes + 1);
         loop {
             let waiting = self.waiting.load(Ordering::Relaxed);
             let wait = self.state.lock().try_pass(self.host.now(), bytes, waiting);
             match wait {
-                Ok(()) => return head,
+                Ok(()) => return,
                 Err(wait) => self.host.sleep(wait.min(RECHECK)).await,
             }
         }

@@ -221,11 +221,11 @@ fn rare_requests(body: &Body) -> impl Iterator<Item = Body> + use<> {
 /// Appends a value at one server, and reads it at another.
 pub(super) async fn round_trip(nodes: &[Arc<Node>], turn: usize) -> Result<bool> {
     let value = Bytes::from(vec![turn as u8; 1 + turn * 131 % 10_000]);
-    let mut upload = nodes[turn % nodes.len()].upload(None).await?;
+    let mut upload = nodes[turn % nodes.len()].upload(Default::default(), None).await?;
     upload.push(value.clone()).await?;
     let append = Command::Append { attributes: Attributes::default(), idempotency_key: None };
     let name = Name::Position(upload.finish(append).await?);
-    let download = nodes[(turn + 1) % nodes.len()].get(&name, None).await?;
+    let download = nodes[(turn + 1) % nodes.len()].get(Default::default(), &name, None).await?;
     Ok(download.body.try_collect::<Vec<_>>().await?.concat() == value)
 }
 

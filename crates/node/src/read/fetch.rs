@@ -15,7 +15,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use shardwright_api::Result;
+use shardwright_api::{Client, Result};
 use shardwright_code::Level;
 use shardwright_core::ids::ServerId;
 use shardwright_core::rows::Extent;
@@ -100,13 +100,14 @@ impl Reader {
     /// A range of an extent, for a client. `None` if too few servers gave their fragments.
     pub(super) async fn read(
         self: &Arc<Self>,
+        client: Client,
         extent: &Extent,
         range: Range<usize>,
         source: Source,
     ) -> Result<Option<Claim>> {
         assert!(extent.is_sound(self.context.seat.shape), "an extent is checked before it is read");
         assert!(range.end <= extent.len as usize, "a read stays inside its extent");
-        let memory = self.shelf.reserve(range.len() as u64).await?;
+        let memory = self.shelf.reserve(client, range.len() as u64).await?;
         if let Some(value) = self.cache.get(extent) {
             self.context.counters.cache_hits.inc();
             // A short slice would keep the whole value, uncounted, after the cache has let go.
@@ -117,18 +118,19 @@ impl Reader {
         }
         self.context.counters.cache_misses.inc();
         // Boxed, so that a hit does not carry this large future around.
-        Box::pin(self.read_uncached(extent, range, source, memory)).await
+        Box::pin(self.read_uncached(client, extent, range, source, memory)).await
     }
 
     async fn read_uncached(
         self: &Arc<Self>,
+        client: Client,
         extent: &Extent,
         range: Range<usize>,
         source: Source,
         memory: Reservation,
     ) -> Result<Option<Claim>> {
         let len = range.len();
-        let permit = self.limiter.admit(len).await?.start();
+        let permit = self.limiter.admit(client, len).await?.start();
         let pieces = match source {
             Source::Portion => self.fetch_from_set(extent, range).await?,
             Source::Value { gateway } if self.is_worth_caching(extent, gateway) => {

@@ -15,7 +15,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use shardwright_api::Result;
+use shardwright_api::{Client, Result};
 
 use super::fetch::Source;
 use super::portions::{Portion, Rest};
@@ -31,6 +31,7 @@ type Fetched = (Portion, Claim);
 
 pub(super) struct Flow {
     server: Arc<Server>,
+    client: Client,
     current: Option<Fetched>,
     ahead: VecDeque<BoxFuture<'static, Result<Fetched>>>,
     rest: Rest,
@@ -43,12 +44,14 @@ pub(super) struct Flow {
 impl Flow {
     pub(super) fn new(
         server: Arc<Server>,
+        client: Client,
         first: Option<Fetched>,
         rest: Rest,
         owed_bytes: u64,
     ) -> Flow {
         Flow {
             server,
+            client,
             current: first,
             ahead: VecDeque::new(),
             rest,
@@ -115,16 +118,21 @@ impl Flow {
     fn start(&self, portion: Portion) -> BoxFuture<'static, Result<Fetched>> {
         let earned_bytes = (self.streak_bytes / 2).min(portion.range.len() as u64) as usize;
         let bytes = earned_bytes.max(self.server.reader.shelf.copy_bytes());
-        self.server.apart(fetch(self.server.clone(), portion, bytes).map(Ok)).boxed()
+        self.server.apart(fetch(self.server.clone(), self.client, portion, bytes).map(Ok)).boxed()
     }
 }
 
 /// Fetches the start of a portion. The response has begun, so there is nothing to do but keep
 /// trying, wherever the extent has been moved meanwhile.
-async fn fetch(server: Arc<Server>, mut portion: Portion, most_bytes: usize) -> Fetched {
+async fn fetch(
+    server: Arc<Server>,
+    client: Client,
+    mut portion: Portion,
+    most_bytes: usize,
+) -> Fetched {
     let range = portion.range.start..portion.range.end.min(portion.range.start + most_bytes);
     loop {
-        let read = server.reader.read(&portion.extent, range.clone(), Source::Portion);
+        let read = server.reader.read(client, &portion.extent, range.clone(), Source::Portion);
         if let Ok(Some(claim)) = read.await {
             return (portion, claim);
         }

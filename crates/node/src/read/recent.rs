@@ -128,7 +128,7 @@ impl Reader {
             bytes = *left_bytes;
         }
         *left_bytes -= bytes;
-        let memory = memory.split(bytes.min(memory.num_permits())).expect("it has that many");
+        let memory = memory.split(bytes as u64);
         Ok(Some(self.shelf.put(pieces, memory)))
     }
 }

@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
 use parking_lot::Mutex;
-use shardwright_api::Result;
+use shardwright_api::{Client, Result};
 use tokio::sync::oneshot;
 
 use crate::admission::{Budget, Reservation};
@@ -91,10 +91,10 @@ impl Shelf {
         self.copy_bytes
     }
 
-    /// The memory for a fetch.
-    pub(super) async fn reserve(&self, bytes: u64) -> Result<Reservation> {
+    /// The memory for a fetch. Taking turns is fair enough, since no client can keep it.
+    pub(super) async fn reserve(&self, client: Client, bytes: u64) -> Result<Reservation> {
         self.make_room(bytes);
-        self.memory.reserve(bytes).await
+        self.memory.reserve_for(client, bytes).await
     }
 
     pub(super) fn put(self: &Arc<Self>, pieces: Vec<Bytes>, memory: Reservation) -> Claim {
@@ -166,7 +166,7 @@ impl Drop for Claim {
 
 impl Stock {
     fn bytes(&self) -> u64 {
-        self.memory.num_permits() as u64
+        self.memory.bytes()
     }
 
     fn copy(&mut self, most_bytes: usize) -> Bytes {

@@ -80,11 +80,12 @@ impl<'a> Payload<'a> {
     pub async fn upload(&mut self, service: &dyn Service) -> S3Result<(Box<dyn Upload>, Verified)> {
         self.check_size()?;
         let connection = self.connection().clone();
-        let mut arriving = Arriving::begin(&connection)?;
+        let mut arriving = Arriving::new(&connection);
+        let client = connection.client();
         let began = Instant::now();
         let mut upload = match bulk::begin(&connection, self.declared_bytes) {
-            true => service.upload_bulk(self.declared_bytes).await,
-            false => service.upload(self.declared_bytes).await,
+            true => service.upload_bulk(client, self.declared_bytes).await,
+            false => service.upload(client, self.declared_bytes).await,
         }
         .map_err(from_service)?;
         let mut waited = began.elapsed();

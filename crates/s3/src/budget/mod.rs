@@ -2,18 +2,18 @@
 //!
 //! A fixed limit alone would let one client take everything and lock the others out. So each limit
 //! here, like that on connections, is max-min fair: clients wait their turn, and when one has to
-//! give way it is the one that has the most. `client` says who counts as one client, and `pool`
-//! does the accounting. A plain GET or a prompt PUT takes nothing from any pool.
+//! give way it is the one that has the most. [`shardwright_api::fair`] says who counts as one
+//! client and whose turn it is, `eviction` says who gives way, and `pool` joins the two. A plain
+//! GET or a prompt PUT takes nothing from any pool.
 
-pub mod client;
 pub mod documents;
+pub mod eviction;
 pub mod pool;
 pub mod slow_uploads;
 
 use std::sync::Arc;
 
 use self::pool::Pool;
-use self::slow_uploads::SlowUploads;
 use crate::Limits;
 use crate::bulk::Importers;
 
@@ -29,7 +29,8 @@ pub struct Budgets {
     /// For bodies that are read before their signatures can be checked. They have their own, since
     /// anyone can send them.
     pub held_bodies: Arc<Pool>,
-    pub slow_uploads: SlowUploads,
+    /// For counting what slow uploads keep of the service's memory. Nobody waits for this one.
+    pub slow_uploads: Arc<Pool>,
     pub importers: Importers,
 }
 
@@ -39,7 +40,7 @@ impl Budgets {
             documents: Pool::new(DOCUMENT_BYTES),
             monitoring: Pool::new(MONITORING_BYTES),
             held_bodies: Pool::new(4 * limits.held_body_bytes),
-            slow_uploads: SlowUploads::new(limits.write_memory_bytes),
+            slow_uploads: Pool::new(limits.write_memory_bytes),
             importers: Importers::default(),
         }
     }

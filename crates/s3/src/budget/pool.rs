@@ -6,18 +6,17 @@
 //! are closed. The other half is work in progress, which ends without any client's help.
 
 use std::collections::HashMap;
-use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use s3s::S3Result;
 use shardwright_api::Error;
-use tokio::sync::Notify;
-use tokio::time::{Instant, timeout};
+use shardwright_api::fair::{Client, Permit, Semaphore, Sharing};
+use tokio::time::{Instant, sleep, timeout};
 
-use super::client::{Candidate, Client, Level, eviction_order};
+use super::eviction::{Candidate, eviction_order};
 use crate::connections::Connection;
 use crate::reply::error::from_service;
 
@@ -29,35 +28,33 @@ const EVICTION_PERIOD: Duration = Duration::from_millis(50);
 /// A document up to this size is not counted, since every connection has larger buffers anyway.
 pub const UNCOUNTED_BYTES: usize = 8 << 10;
 
-/// A first-in, first-out queue, whose head is whoever has the lock.
-type Queue = tokio::sync::Mutex<()>;
-
 pub struct Pool {
     capacity_bytes: usize,
-    /// It changes only while `state` is locked.
-    used_bytes: AtomicUsize,
+    semaphore: Arc<Semaphore>,
     state: Mutex<State>,
-    /// The heads of all credentials' queues wait here.
-    queue: Queue,
-    freed: Notify,
+    /// The waiter that has this lock evicts on behalf of all.
+    evictor: tokio::sync::Mutex<()>,
 }
 
 #[derive(Default)]
 struct State {
     entries: HashMap<u64, Entry>,
     next_id: u64,
-    /// The queue of each group of clients. Only its head may join the queue of the wider group.
-    queues: HashMap<Vec<u64>, Weak<Queue>>,
-    prune_queues_at: usize,
     evicted_at: Option<Instant>,
 }
 
 struct Entry {
     client: Client,
     connection: Arc<Connection>,
-    bytes: usize,
+    permit: Permit,
     /// When it turns slow, if it is waiting for its client.
     slow_at: Option<Instant>,
+}
+
+impl Entry {
+    fn bytes(&self) -> usize {
+        self.permit.bytes() as usize
+    }
 }
 
 /// Memory that goes back to its pool when this is dropped.
@@ -71,31 +68,22 @@ impl Pool {
     pub fn new(capacity_bytes: usize) -> Arc<Pool> {
         Arc::new(Pool {
             capacity_bytes,
-            used_bytes: AtomicUsize::new(0),
+            semaphore: Semaphore::new(capacity_bytes as u64, Sharing::Turns),
             state: Mutex::default(),
-            queue: Queue::default(),
-            freed: Notify::new(),
+            evictor: Default::default(),
         })
     }
 
     /// An empty reservation, for the request that a connection is carrying.
     pub fn open(self: &Arc<Self>, connection: &Arc<Connection>) -> Reservation {
         let client = connection.client();
-        let entry = Entry { client, connection: connection.clone(), bytes: 0, slow_at: None };
+        let permit = self.semaphore.permit(client);
+        let entry = Entry { client, connection: connection.clone(), permit, slow_at: None };
         let mut state = self.state.lock();
         let id = state.next_id;
         state.next_id += 1;
         state.entries.insert(id, entry);
         Reservation { pool: self.clone(), id, client }
-    }
-
-    pub fn used_bytes(&self) -> usize {
-        self.used_bytes.load(Ordering::Relaxed)
-    }
-
-    /// Every reservation's client and size.
-    pub fn usage(&self) -> Vec<(Client, usize)> {
-        self.state.lock().entries.values().map(|entry| (entry.client, entry.bytes)).collect()
     }
 
     /// Closes the connections of slow reservations, until the rest take half of the pool at most.
@@ -108,7 +96,7 @@ impl Pool {
         state.evicted_at = Some(now);
         let is_slow = |entry: &&Entry| entry.slow_at.is_some_and(|at| at <= now);
         let slow = state.entries.values().filter(is_slow);
-        let slow = slow.filter_map(|entry| entry.connection.candidate(entry.client, entry.bytes));
+        let slow = slow.filter_map(|entry| entry.connection.candidate(entry.client, entry.bytes()));
         let slow: Vec<_> = slow.collect();
         drop(state);
 
@@ -125,18 +113,12 @@ impl Pool {
         }
     }
 
-    fn queue_of(&self, group: &[u64]) -> Arc<Queue> {
-        let mut state = self.state.lock();
-        if let Some(queue) = state.queues.get(group).and_then(Weak::upgrade) {
-            return queue;
+    async fn keep_evicting(&self) {
+        let _evictor = self.evictor.lock().await;
+        loop {
+            self.evict();
+            sleep(EVICTION_PERIOD).await;
         }
-        if state.queues.len() >= state.prune_queues_at {
-            state.queues.retain(|_, queue| queue.strong_count() > 0);
-            state.prune_queues_at = 2 * state.queues.len();
-        }
-        let queue = Arc::default();
-        state.queues.insert(group.to_vec(), Arc::downgrade(&queue));
-        queue
     }
 }
 
@@ -149,46 +131,22 @@ impl Reservation {
 
     /// The same for a request whose answer has begun, and which therefore cannot be refused.
     pub async fn grow_eventually(&self, bytes: usize) {
-        if bytes == 0 || self.pool.queue.try_lock().is_ok() && self.try_grow(bytes) {
-            return;
+        let mut more = self.pool.semaphore.permit(self.client);
+        tokio::select! {
+            biased;
+            () = more.grow(bytes as u64) => {}
+            () = self.pool.keep_evicting() => {}
         }
-        let mut heads = Vec::new();
-        for level in Level::NARROWEST_FIRST {
-            heads.push(self.pool.queue_of(self.client.group(level)).lock_owned().await);
-        }
-        let _head = self.pool.queue.lock().await;
-        while !self.try_grow(bytes) {
-            self.pool.evict();
-            timeout(EVICTION_PERIOD, self.pool.freed.notified()).await.ok();
-        }
-    }
-
-    fn try_grow(&self, bytes: usize) -> bool {
-        self.update(|entry| {
-            let fits = self.pool.used_bytes() + bytes <= self.pool.capacity_bytes;
-            if fits {
-                entry.bytes += bytes;
-                self.pool.used_bytes.fetch_add(bytes, Ordering::Relaxed);
-            }
-            fits
-        })
+        self.update(|entry| entry.permit.merge(more));
     }
 
     /// Records memory that is in use already, so it neither waits nor fails.
     pub fn resize(&self, bytes: usize) {
-        self.update(|entry| {
-            self.pool
-                .used_bytes
-                .store(self.pool.used_bytes() - entry.bytes + bytes, Ordering::Relaxed);
-            if bytes < entry.bytes {
-                self.pool.freed.notify_one();
-            }
-            entry.bytes = bytes;
-        });
+        self.update(|entry| entry.permit.resize(bytes as u64));
     }
 
     pub fn shrink(&self, bytes: usize) {
-        self.resize(self.update(|entry| entry.bytes) - bytes);
+        self.resize(self.update(|entry| entry.bytes()) - bytes);
     }
 
     /// From now on the memory is given back only if the client does its part, so it may be evicted.
@@ -224,7 +182,6 @@ impl Reservation {
 
 impl Drop for Reservation {
     fn drop(&mut self) {
-        self.resize(0);
         self.pool.state.lock().entries.remove(&self.id);
     }
 }

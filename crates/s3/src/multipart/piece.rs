@@ -4,7 +4,7 @@ use hyper::Method;
 use hyper::header::{CONTENT_LENGTH, HeaderValue, RANGE};
 use hyper::http::request::Parts;
 use s3s::{S3Result, s3_error};
-use shardwright_api::{Key, Name, ObjectParts, ObjectPartsRequest, Service};
+use shardwright_api::{Client, Key, Name, ObjectParts, ObjectPartsRequest, Service};
 
 use super::part_number;
 use super::scheme::TYPE;
@@ -19,6 +19,7 @@ const ATTEMPTS: usize = 4;
 
 pub async fn read(
     service: &dyn Service,
+    client: Client,
     key: Key,
     request: &Parts,
     query: &Query<'_>,
@@ -32,7 +33,8 @@ pub async fn read(
         let wanted = ObjectPartsRequest { key: key.clone(), after: number - 1, limit: 1 };
         let found = service.object_parts(wanted).await.map_err(from_service)?;
         let narrowed = narrow(request, number, &found)?;
-        let mut reply = object::read(service, Name::Key(key.clone()), &narrowed, query).await?;
+        let mut reply =
+            object::read(service, client, Name::Key(key.clone()), &narrowed, query).await?;
         if reply.headers().get(reply::POSITION) == Some(&found.info.position.into()) {
             describe(&found, request, &mut reply)?;
             return Ok(reply);

@@ -14,7 +14,7 @@ use s3s::dto::CopySource;
 use s3s::xml::{Serialize, Serializer};
 use s3s::{S3Error, S3Result, s3_error};
 use shardwright_api::{
-    Command, Condition, Download, Error, Info, Key, Name, Position, Refusal, Service, Span,
+    Client, Command, Condition, Download, Error, Info, Key, Name, Position, Refusal, Service, Span,
 };
 use tokio::time::timeout;
 
@@ -83,6 +83,7 @@ impl Copy {
         self,
         service: Arc<dyn Service>,
         caller: Caller,
+        client: Client,
         request: &HeaderMap,
         query: &Query<'_>,
         limits: &Limits,
@@ -92,12 +93,12 @@ impl Copy {
             false => None,
         };
         let source = Name::Key(self.source.clone());
-        let download = open(&*service, &source, request, limits.value_bytes).await?;
+        let download = open(&*service, client, &source, request, limits.value_bytes).await?;
         let (root, target) = match slot {
             Some(slot) => ("CopyPartResult", Target::Part(slot)),
             None => ("CopyObjectResult", self.object(&download.info, request)?),
         };
-        let copying = Box::pin(transfer(service, caller, source, download, target));
+        let copying = Box::pin(transfer(service, caller, client, source, download, target));
         answer(root, limits.keep_alive_time, copying).await
     }
 
@@ -138,13 +139,14 @@ enum Target {
 /// Begins to read the source, if it is what the client says that it must be.
 async fn open(
     service: &dyn Service,
+    client: Client,
     source: &Name,
     request: &HeaderMap,
     limit_bytes: u64,
 ) -> S3Result<Download> {
     let range = header(request, "x-amz-copy-source-range")?.map(parse_range).transpose()?;
     let span = range.map(|(first, last)| Span::From { first, last: Some(last) });
-    let download = service.get(source, span).await.map_err(from_service)?;
+    let download = service.get(client, source, span).await.map_err(from_service)?;
 
     let of_source = |name: &'static str| {
         Some((name.try_into().ok()?, request.get(format!("{SOURCE}-{name}"))?.clone()))
@@ -182,6 +184,7 @@ type Copied = S3Result<(Option<Position>, Document)>;
 async fn transfer(
     service: Arc<dyn Service>,
     caller: Caller,
+    client: Client,
     source: Name,
     Download { info, range, mut body }: Download,
     target: Target,
@@ -192,8 +195,8 @@ async fn transfer(
         Target::Part(slot) => slot.algorithm,
     });
     let mut upload = match range.end - range.start {
-        size @ bulk::LEAST_BYTES.. => service.upload_bulk(Some(size)).await,
-        size => service.upload(Some(size)).await,
+        size @ bulk::LEAST_BYTES.. => service.upload_bulk(client, Some(size)).await,
+        size => service.upload(client, Some(size)).await,
     }
     .map_err(from_service)?;
     while let Some(bytes) = body.try_next().await.map_err(source_failed)? {

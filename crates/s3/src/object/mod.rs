@@ -12,7 +12,7 @@ use hyper::header::{self, HeaderValue};
 use hyper::http::request::Parts;
 use hyper::{HeaderMap, Method, StatusCode};
 use s3s::{S3Result, s3_error};
-use shardwright_api::{Command, Error, Info, Key, Name, Refusal, Service};
+use shardwright_api::{Client, Command, Error, Info, Key, Name, Refusal, Service};
 
 use self::conditions::Read;
 use crate::body::checksum;
@@ -59,6 +59,7 @@ pub async fn delete(service: &dyn Service, key: Key, request: &HeaderMap) -> S3R
 /// Answers a GET or a HEAD, of an object or of a position in the log.
 pub async fn read(
     service: &dyn Service,
+    client: Client,
     name: Name,
     request: &Parts,
     query: &Query<'_>,
@@ -80,10 +81,10 @@ pub async fn read(
     }
 
     // The key may have been written since, so the version in hand is judged afresh.
-    let mut download = service.get(&name, span).await.map_err(from_service)?;
+    let mut download = service.get(client, &name, span).await.map_err(from_service)?;
     if span.is_some() && read.span_of(&download.info).is_none() {
         span = None;
-        download = service.get(&name, span).await.map_err(from_service)?;
+        download = service.get(client, &name, span).await.map_err(from_service)?;
     }
     if read.is_cached(&download.info)? {
         return identify(&download.info, StatusCode::NOT_MODIFIED, request, query);

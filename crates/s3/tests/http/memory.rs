@@ -158,7 +158,7 @@ impl State {
 
 #[async_trait]
 impl Service for Memory {
-    async fn upload(&self, _size: Option<u64>) -> Result<Box<dyn Upload>> {
+    async fn upload(&self, _: Client, _size: Option<u64>) -> Result<Box<dyn Upload>> {
         self.with(|state| {
             state.uploads_begun += 1;
             Ok(Box::new(Pending(self.clone(), Vec::new())) as _)
@@ -182,7 +182,7 @@ impl Service for Memory {
         self.with(|state| Ok(state.find(name)?.0))
     }
 
-    async fn get(&self, name: &Name, span: Option<Span>) -> Result<Download> {
+    async fn get(&self, _: Client, name: &Name, span: Option<Span>) -> Result<Download> {
         self.with(|state| {
             let (info, value) = state.find(name)?;
             let range = span.map_or(Ok(0..info.size), |span| span.within(info.size))?;

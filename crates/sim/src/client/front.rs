@@ -25,7 +25,7 @@ pub(super) async fn serve(
         }),
         Request::Head(name) => Answer::Described(version(&service.head(&name).await?)),
         Request::Get(name, span) => {
-            let download = service.get(&name, span).await?;
+            let download = service.get(Default::default(), &name, span).await?;
             let (version, range) = (version(&download.info), download.range);
             let body = receive(download.body, slowness, world).await;
             // Its headers have gone out, so any error now only cuts the response short.
@@ -75,7 +75,12 @@ pub(super) async fn upload(
     let mut dice = world.roll(Dice::fork);
     let size = dice.chance(0.7).then_some(rest.len() as u64);
     let is_bulk = rest.len() % 10 == 1;
-    let mut upload = if is_bulk { service.upload_bulk(size) } else { service.upload(size) }.await?;
+    let mut upload = if is_bulk {
+        service.upload_bulk(Default::default(), size)
+    } else {
+        service.upload(Default::default(), size)
+    }
+    .await?;
     while !rest.is_empty() {
         let len = if dice.chance(0.5) { rest.len() } else { 1 + dice.below(rest.len()) };
         upload.push(rest.split_to(len)).await?;

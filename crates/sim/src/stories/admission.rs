@@ -21,7 +21,12 @@ pub(super) async fn put(
 ) -> Result<Position> {
     let node = cluster.process(gateway).expect("it runs").1;
     let size = Some(value.size);
-    let mut upload = if is_bulk { node.upload_bulk(size) } else { node.upload(size) }.await?;
+    let mut upload = if is_bulk {
+        node.upload_bulk(Default::default(), size)
+    } else {
+        node.upload(Default::default(), size)
+    }
+    .await?;
     upload.push(value.bytes()).await?;
     let key = Key { bucket: STEADY_BUCKET.into(), key: value.seed.to_string() };
     let attributes = value.attributes();

@@ -32,7 +32,7 @@ async fn put(cluster: &Arc<Cluster>, value: Value) {
 }
 
 async fn open(node: &Node) -> Body {
-    node.get(&Name::Key(key()), None).await.expect("the download begins").body
+    node.get(Default::default(), &Name::Key(key()), None).await.expect("the download begins").body
 }
 
 /// Reads on until this many bytes have been received in all.
@@ -48,7 +48,7 @@ async fn put_in_parts(node: &Arc<Node>, bytes: &[u8]) {
     let command = |step| Command::Multipart { key: key(), step: Box::new(step) };
     let upload = node.execute(command(Step::Begin { headers: Vec::new() })).await.unwrap();
     for (number, &byte) in (1..).zip(bytes) {
-        let mut part = node.upload(Some(1)).await.unwrap();
+        let mut part = node.upload(Default::default(), Some(1)).await.unwrap();
         part.push(vec![byte].into()).await.unwrap();
         let attributes = Attributes::default();
         part.finish(command(Step::Part { upload, number, attributes })).await.unwrap();
@@ -133,7 +133,7 @@ fn a_crowd_of_fast_downloads_is_not_cut_short_by_overwrites() {
         let write = async |seed| {
             let value = Value { seed, size: PACK_BYTES };
             let (attributes, condition) = (value.attributes(), Condition::Always);
-            let mut upload = node.upload(Some(PACK_BYTES)).await.unwrap();
+            let mut upload = node.upload(Default::default(), Some(PACK_BYTES)).await.unwrap();
             upload.push(value.bytes()).await.unwrap();
             upload.finish(Command::Put { key: key(), attributes, condition }).await.unwrap();
         };

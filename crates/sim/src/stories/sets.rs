@@ -100,7 +100,8 @@ fn a_slow_download_outlasts_the_set_that_held_its_value() {
     tell(|cluster| async move {
         fill_second_set(&cluster).await;
         let node = cluster.process(0).expect("it runs").1;
-        let mut body = node.get(&Name::Key(key()), None).await.expect("it is there").body;
+        let mut body =
+            node.get(Default::default(), &Name::Key(key()), None).await.expect("it is there").body;
         let mut received = body.try_next().await.unwrap().expect("a first piece").to_vec();
         drain(&cluster).await;
         until(&cluster, || (3..6).all(|id| cluster.server(id).retired)).await;
@@ -128,7 +129,7 @@ fn a_subscriber_that_starts_leaves_a_relay_whose_disk_is_full() {
 /// Fills a set's disks in the middle of a large put through server 3.
 async fn fill_during_put(cluster: &Cluster, mut set: std::ops::Range<usize>) {
     let node = cluster.process(3).expect("it runs").1;
-    let mut upload = node.upload(None).await.unwrap();
+    let mut upload = node.upload(Default::default(), None).await.unwrap();
     upload.push(LARGE.bytes()).await.unwrap();
     set.clone().for_each(|id| cluster.limit_disk(id, 0));
     cluster.sleep(Duration::from_secs(1)).await;

@@ -33,7 +33,7 @@ fn put() -> Command {
 
 /// An upload that has spilled all its bytes, and has only to be finished.
 async fn spilled(cluster: &Cluster, node: &Arc<Node>) -> Box<dyn Upload> {
-    let mut upload = node.upload(Some(SEGMENT.size)).await.unwrap();
+    let mut upload = node.upload(Default::default(), Some(SEGMENT.size)).await.unwrap();
     for piece in SEGMENT.bytes().chunks(SPILL_BYTES) {
         upload.push(piece.to_vec().into()).await.unwrap();
         cluster.sleep(Duration::from_secs(2)).await;
@@ -52,7 +52,8 @@ fn any_range_of_a_spilled_value_is_right_though_its_bytes_are_reclaimed() {
         for first in (0..SEGMENT.size).step_by(25) {
             for last in (first..SEGMENT.size).step_by(93) {
                 let span = Some(Span::From { first, last: Some(last) });
-                let body = node.get(&Name::Key(key()), span).await.unwrap().body;
+                let body =
+                    node.get(Default::default(), &Name::Key(key()), span).await.unwrap().body;
                 downloads.push((body, &bytes[first as usize..=last as usize]));
             }
         }
@@ -81,7 +82,7 @@ fn a_spilled_upload_is_refused_if_a_disk_is_lost_meanwhile() {
         }
         let outcome = upload.finish(put()).await;
         assert!(matches!(&outcome, Err(Error::Unavailable(why)) if why.contains("disk was lost")));
-        let found = node.get(&Name::Key(key()), None).await;
+        let found = node.get(Default::default(), &Name::Key(key()), None).await;
         assert!(matches!(found, Err(Error::Refused(Refusal::NoSuchKey))));
     });
 }

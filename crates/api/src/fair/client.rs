@@ -1,0 +1,88 @@
+//! Who counts as one client.
+//!
+//! Clients form a tree, and a resource is shared equally among the branches at each [`Level`]. So an
+//! attacker gains nothing at the expense of other credentials by using more URLs or addresses, and
+//! the holders of a key's presigned URLs gain nothing at the expense of the key's own requests.
+
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
+use std::net::IpAddr;
+
+/// The sender of a request, as a path through the tree. The default is the server itself.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Client([u64; 4]);
+
+const NONE: u64 = 0;
+
+/// A level of the tree. The clients under one of its nodes are a group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Level {
+    /// A key or a token. All requests that have none count as one credential.
+    Credential,
+    /// Either the requests of the credential's own holder, or all of its presigned URLs together.
+    Party,
+    /// One presigned URL. The other party has only one group at this level.
+    Url,
+    /// An IPv4 address, or the /64 that one machine usually has of IPv6.
+    Address,
+}
+
+impl Level {
+    /// All levels, from the root of the tree to its leaves.
+    pub const ALL: [Level; 4] = [Level::Credential, Level::Party, Level::Url, Level::Address];
+}
+
+impl Client {
+    /// A client that has proved nothing.
+    pub fn anonymous(address: IpAddr) -> Client {
+        let network = match address.to_canonical() {
+            IpAddr::V4(address) => hash(address),
+            IpAddr::V6(address) => hash(address.to_bits() >> 64),
+        };
+        Client([NONE, NONE, NONE, network])
+    }
+
+    /// The client at the same address that has proved this credential, perhaps by a presigned URL.
+    pub fn with(self, credential: Option<&str>, url_signature: Option<&str>) -> Client {
+        let credential = credential.map_or(NONE, hash);
+        let party = u64::from(url_signature.is_some());
+        let url = url_signature.map_or(NONE, hash);
+        Client([credential, party, url, self.branch(Level::Address)])
+    }
+
+    /// Whether it has shown no credential.
+    pub fn is_anonymous(&self) -> bool {
+        self.branch(Level::Credential) == NONE
+    }
+
+    /// Whether its credential is a presigned URL.
+    pub fn is_presigned(&self) -> bool {
+        self.branch(Level::Party) != NONE
+    }
+
+    /// What it has in common with the rest of its group.
+    pub fn group(&self, level: Level) -> &[u64] {
+        &self.0[..=level as usize]
+    }
+
+    /// What tells its group from the other groups under the same parent.
+    pub(super) fn branch(&self, level: Level) -> u64 {
+        self.0[level as usize]
+    }
+}
+
+fn hash(value: impl Hash) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::new().hash_one(value)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_ipv6_network_is_one_client() {
+        let at = |address: &str| Client::anonymous(address.parse().unwrap());
+        assert_eq!(at("2001:db8::1"), at("2001:db8::2"));
+        assert_ne!(at("2001:db8::1"), at("2001:db8:0:1::1"));
+        assert_ne!(at("::ffff:10.0.0.1"), at("::ffff:10.0.0.2"));
+    }
+}

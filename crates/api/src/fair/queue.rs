@@ -1,0 +1,135 @@
+//! A queue that is served round robin at each level of the tree of clients, and in order of arrival
+//! for each client. A group with a thousand waiters gets one turn, like a group with one.
+
+use std::collections::BTreeMap;
+
+use super::{Client, Level};
+
+/// How many groups one search passes over at each node. The next search goes on from there, so an
+/// attacker with thousands of groups that must wait cannot make every search slow.
+const MOST_SKIPPED: usize = 32;
+
+pub(super) struct Queue<T> {
+    root: Node<T>,
+    next_id: u64,
+}
+
+/// Where a waiter is in the queue.
+#[derive(Clone, Copy)]
+pub(super) struct Place {
+    pub(super) client: Client,
+    id: u64,
+}
+
+/// A group that has waiters. Only the root is ever empty.
+struct Node<T> {
+    /// Each branch, with the number of its turn.
+    branches: BTreeMap<u64, (u64, Node<T>)>,
+    /// The branches by the numbers of their turns.
+    turns: BTreeMap<u64, u64>,
+    /// Only a leaf has any.
+    waiters: BTreeMap<u64, (Client, T)>,
+}
+
+impl<T> Queue<T> {
+    pub(super) fn new() -> Queue<T> {
+        Queue { root: Node::new(), next_id: 0 }
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.root.is_empty()
+    }
+
+    pub(super) fn push(&mut self, client: Client, waiter: T) -> Place {
+        let mut node = &mut self.root;
+        for level in Level::ALL {
+            let (branch, turn) = (client.branch(level), node.last_turn() + 1);
+            let (_, child) = node.branches.entry(branch).or_insert_with(|| {
+                node.turns.insert(turn, branch);
+                (turn, Node::new())
+            });
+            node = child;
+        }
+        self.next_id += 1;
+        node.waiters.insert(self.next_id, (client, waiter));
+        Place { client, id: self.next_id }
+    }
+
+    /// The waiter whose turn it is. A group loses its turn unless `may_go` holds for its first waiter.
+    pub(super) fn next(
+        &mut self,
+        may_go: impl Fn(Level, Client, &T) -> bool,
+    ) -> Option<(Place, &T)> {
+        self.root.skip(&Level::ALL, &may_go).then(|| self.root.first())
+    }
+
+    /// Takes out a waiter that has had its turn. Its groups go to the back.
+    pub(super) fn serve(&mut self, place: Place) -> Option<T> {
+        self.root.remove(&Level::ALL, place, true)
+    }
+
+    /// Takes out a waiter that has given up, unless it has been served. Its groups keep their turns.
+    pub(super) fn cancel(&mut self, place: Place) -> Option<T> {
+        self.root.remove(&Level::ALL, place, false)
+    }
+}
+
+impl<T> Node<T> {
+    fn new() -> Node<T> {
+        Node { branches: BTreeMap::new(), turns: BTreeMap::new(), waiters: BTreeMap::new() }
+    }
+
+    fn is_empty(&self) -> bool {
+        self.branches.is_empty() && self.waiters.is_empty()
+    }
+
+    fn last_turn(&self) -> u64 {
+        self.turns.last_key_value().map_or(0, |(&turn, _)| turn)
+    }
+
+    fn first(&self) -> (Place, &T) {
+        if let Some((_, branch)) = self.turns.first_key_value() {
+            return self.branches[branch].1.first();
+        }
+        let (&id, (client, waiter)) = self.waiters.first_key_value().expect("no group is empty");
+        (Place { client: *client, id }, waiter)
+    }
+
+    /// Sends groups to the back until the first waiter may go. Says whether there is such a waiter.
+    fn skip(&mut self, levels: &[Level], may_go: &impl Fn(Level, Client, &T) -> bool) -> bool {
+        let Some((&level, below)) = levels.split_first() else { return true };
+        for _ in 0..self.branches.len().min(MOST_SKIPPED) {
+            let (_, &branch) = self.turns.first_key_value().expect("each branch has a turn");
+            let (_, child) = self.branches.get_mut(&branch).expect("each turn has a branch");
+            let (place, waiter) = child.first();
+            if may_go(level, place.client, waiter) && child.skip(below, may_go) {
+                return true;
+            }
+            self.send_to_back(branch);
+        }
+        false
+    }
+
+    fn send_to_back(&mut self, branch: u64) {
+        let last = self.last_turn() + 1;
+        let (turn, _) = self.branches.get_mut(&branch).expect("the branch has waiters");
+        self.turns.remove(&std::mem::replace(turn, last));
+        self.turns.insert(last, branch);
+    }
+
+    fn remove(&mut self, levels: &[Level], place: Place, is_served: bool) -> Option<T> {
+        let Some((&level, below)) = levels.split_first() else {
+            return self.waiters.remove(&place.id).map(|(_, waiter)| waiter);
+        };
+        let branch = place.client.branch(level);
+        let (turn, child) = self.branches.get_mut(&branch)?;
+        let waiter = child.remove(below, place, is_served)?;
+        if child.is_empty() {
+            self.turns.remove(turn);
+            self.branches.remove(&branch);
+        } else if is_served {
+            self.send_to_back(branch);
+        }
+        Some(waiter)
+    }
+}

@@ -1,0 +1,373 @@
+//! A semaphore for bytes that serves clients in turn, and can keep room for those that have little.
+//!
+//! Turns are enough where bytes come back by themselves, or can be taken back. They are not enough
+//! where a client decides how long it keeps them, since everybody else would wait that long. There a
+//! party may take more only while it has less than some multiple of what is still free. This is the
+//! dynamic threshold of a switch's shared buffer (Choudhury and Hahne, 1998): one party alone can use
+//! most of the capacity, and some is always left for the next.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use futures::channel::oneshot;
+use parking_lot::Mutex;
+
+use super::queue::{Place, Queue};
+use super::{Client, Level};
+
+/// Once a key's presigned URLs together have one such part of the capacity, a URL that has more than
+/// its equal share of that part must wait. A few greedy URLs then leave room for the key's other URLs.
+const URL_PARTS: u64 = 3;
+
+/// What a [`Semaphore`] does besides serving clients in turn.
+#[derive(Clone, Copy)]
+pub enum Sharing {
+    /// Nothing: any client may take all that is free.
+    Turns,
+    /// A party waits while it has this many times what is free.
+    Threshold(f64),
+    /// The same, but the last request may exceed the capacity, so large ones need not wait for a gap.
+    SoftThreshold(f64),
+}
+
+/// A number of bytes that clients share.
+pub struct Semaphore {
+    /// It changes only while `state` is locked.
+    used_bytes: AtomicU64,
+    state: Mutex<State>,
+}
+
+struct State {
+    queue: Queue<Waiter>,
+    usage: Usage,
+}
+
+struct Usage {
+    sharing: Sharing,
+    capacity_bytes: u64,
+    used_bytes: u64,
+    /// Those that have any bytes. It is kept only if there is a threshold.
+    parties: BTreeMap<[u64; 2], Party>,
+}
+
+#[derive(Default)]
+struct Party {
+    bytes: u64,
+    /// The bytes of each presigned URL that has any.
+    urls: BTreeMap<u64, u64>,
+}
+
+struct Waiter {
+    bytes: u64,
+    /// What its permit has already. That is not held against it, or a request could block itself.
+    own_bytes: u64,
+    granted: oneshot::Sender<()>,
+}
+
+/// Bytes that go back to their semaphore when this is dropped.
+pub struct Permit {
+    semaphore: Arc<Semaphore>,
+    client: Client,
+    bytes: u64,
+}
+
+impl Semaphore {
+    /// A semaphore whose bytes are all free.
+    pub fn new(capacity_bytes: u64, sharing: Sharing) -> Arc<Semaphore> {
+        let usage = Usage { sharing, capacity_bytes, used_bytes: 0, parties: BTreeMap::new() };
+        let state = Mutex::new(State { queue: Queue::new(), usage });
+        Arc::new(Semaphore { used_bytes: AtomicU64::new(0), state })
+    }
+
+    /// A permit that has no bytes yet.
+    pub fn permit(self: &Arc<Self>, client: Client) -> Permit {
+        Permit { semaphore: self.clone(), client, bytes: 0 }
+    }
+
+    /// The bytes of all permits.
+    pub fn used_bytes(&self) -> u64 {
+        self.used_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Changes the capacity. Permits keep what they have.
+    pub fn set_capacity(&self, bytes: u64) {
+        self.change(|state| state.usage.capacity_bytes = bytes);
+    }
+
+    /// Whether a client would be let in if the threshold were `factor`. A caller can thus hold new
+    /// requests to a lower threshold than those that have begun.
+    pub fn is_under_threshold(&self, client: Client, factor: f64) -> bool {
+        let usage = &self.state.lock().usage;
+        usage.party_has_room(client, 0, factor) && usage.url_has_room(client, 0)
+    }
+
+    /// Makes a change, and then serves the waiters that there is room for.
+    fn change<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
+        let mut state = self.state.lock();
+        let result = change(&mut state);
+        state.serve_waiters();
+        self.used_bytes.store(state.usage.used_bytes, Ordering::Relaxed);
+        result
+    }
+}
+
+impl State {
+    /// A waiter that is too large for what is free keeps its turn, so small ones cannot starve it.
+    fn serve_waiters(&mut self) {
+        let State { queue, usage } = self;
+        while !queue.is_empty()
+            && usage.free_bytes() > 0
+            && let Some((place, waiter)) =
+                queue.next(|level, client, waiter| usage.may_go(level, client, waiter.own_bytes))
+            && usage.fits(waiter.bytes)
+        {
+            let waiter = queue.serve(place).expect("it has just been found");
+            usage.record(place.client, 0, waiter.bytes);
+            waiter.granted.send(()).ok();
+        }
+    }
+
+    fn try_take(&mut self, permit: &Permit, bytes: u64) -> bool {
+        let Permit { client, bytes: own_bytes, .. } = *permit;
+        let may_go = |&level| self.usage.may_go(level, client, own_bytes);
+        let is_granted =
+            self.queue.is_empty() && self.usage.fits(bytes) && Level::ALL.iter().all(may_go);
+        if is_granted {
+            self.usage.record(client, 0, bytes);
+        }
+        is_granted
+    }
+}
+
+impl Usage {
+    fn free_bytes(&self) -> u64 {
+        self.capacity_bytes.saturating_sub(self.used_bytes)
+    }
+
+    fn fits(&self, bytes: u64) -> bool {
+        matches!(self.sharing, Sharing::SoftThreshold(_)) || bytes <= self.free_bytes()
+    }
+
+    fn may_go(&self, level: Level, client: Client, own_bytes: u64) -> bool {
+        let (Sharing::Threshold(factor) | Sharing::SoftThreshold(factor)) = self.sharing else {
+            return true;
+        };
+        match level {
+            Level::Party => self.party_has_room(client, own_bytes, factor),
+            Level::Url => self.url_has_room(client, own_bytes),
+            Level::Credential | Level::Address => true,
+        }
+    }
+
+    fn party_has_room(&self, client: Client, own_bytes: u64, factor: f64) -> bool {
+        let bytes = self.parties.get(&party_of(client)).map_or(0, |party| party.bytes);
+        ((bytes - own_bytes) as f64) < factor * self.free_bytes() as f64
+    }
+
+    fn url_has_room(&self, client: Client, own_bytes: u64) -> bool {
+        if !client.is_presigned() {
+            return true;
+        }
+        let Some(party) = self.parties.get(&party_of(client)) else { return true };
+        let Some(bytes) = party.urls.get(&client.branch(Level::Url)) else { return true };
+        let part_bytes = self.capacity_bytes / URL_PARTS;
+        party.bytes < part_bytes || bytes - own_bytes <= part_bytes / party.urls.len() as u64
+    }
+
+    /// Notes that a client has `new_bytes` in place of `old_bytes`.
+    fn record(&mut self, client: Client, old_bytes: u64, new_bytes: u64) {
+        let update = |bytes: &mut u64| {
+            *bytes = *bytes + new_bytes - old_bytes;
+            *bytes
+        };
+        update(&mut self.used_bytes);
+        if matches!(self.sharing, Sharing::Turns) {
+            return;
+        }
+        let party = self.parties.entry(party_of(client)).or_default();
+        let url = client.branch(Level::Url);
+        if client.is_presigned() && update(party.urls.entry(url).or_default()) == 0 {
+            party.urls.remove(&url);
+        }
+        if update(&mut party.bytes) == 0 {
+            self.parties.remove(&party_of(client));
+        }
+    }
+}
+
+fn party_of(client: Client) -> [u64; 2] {
+    [client.branch(Level::Credential), client.branch(Level::Party)]
+}
+
+impl Permit {
+    /// How many bytes it has.
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    /// Adds bytes if there is room and nobody is waiting.
+    pub fn try_grow(&mut self, bytes: u64) -> bool {
+        let is_granted = bytes == 0 || self.semaphore.change(|state| state.try_take(self, bytes));
+        if is_granted {
+            self.bytes += bytes;
+        }
+        is_granted
+    }
+
+    /// Adds bytes in its client's turn. If the future is dropped, nothing is added.
+    pub async fn grow(&mut self, bytes: u64) {
+        if self.try_grow(bytes) {
+            return;
+        }
+        let (granted, is_granted) = oneshot::channel();
+        let waiter = Waiter { bytes, own_bytes: self.bytes, granted };
+        let place = self.semaphore.change(|state| state.queue.push(self.client, waiter));
+        let mut waiting = Waiting { semaphore: &self.semaphore, place: Some(place), bytes };
+        is_granted.await.expect("only this future removes a waiter that has not been served");
+        waiting.place = None;
+        self.bytes += bytes;
+    }
+
+    /// Gives bytes back, or counts bytes that are in use already, even beyond the capacity.
+    pub fn resize(&mut self, bytes: u64) {
+        if bytes != self.bytes {
+            self.semaphore.change(|state| state.usage.record(self.client, self.bytes, bytes));
+            self.bytes = bytes;
+        }
+    }
+
+    /// Moves up to `bytes` into a permit of their own.
+    pub fn split(&mut self, bytes: u64) -> Permit {
+        let bytes = bytes.min(self.bytes);
+        self.bytes -= bytes;
+        Permit { semaphore: self.semaphore.clone(), client: self.client, bytes }
+    }
+
+    /// Takes over the bytes of another permit of the same semaphore and client.
+    pub fn merge(&mut self, mut other: Permit) {
+        let is_alike =
+            Arc::ptr_eq(&self.semaphore, &other.semaphore) && self.client == other.client;
+        assert!(is_alike, "bytes go back to the account that they were taken from");
+        self.bytes += std::mem::take(&mut other.bytes);
+    }
+}
+
+impl Drop for Permit {
+    fn drop(&mut self) {
+        self.resize(0);
+    }
+}
+
+/// Leaves the queue when it is dropped, or gives back bytes that were granted too late.
+struct Waiting<'a> {
+    semaphore: &'a Semaphore,
+    place: Option<Place>,
+    bytes: u64,
+}
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        let Some(place) = self.place else { return };
+        self.semaphore.change(|state| {
+            if state.queue.cancel(place).is_none() {
+                state.usage.record(place.client, self.bytes, 0);
+            }
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use futures::future::BoxFuture;
+
+    use super::*;
+
+    fn own(key: &str) -> Client {
+        Client::default().with(Some(key), None)
+    }
+
+    fn url(key: &str, number: usize) -> Client {
+        Client::default().with(Some(key), Some(&number.to_string()))
+    }
+
+    fn ask(semaphore: &Arc<Semaphore>, client: Client, bytes: u64) -> BoxFuture<'static, Permit> {
+        let mut permit = semaphore.permit(client);
+        async move {
+            permit.grow(bytes).await;
+            permit
+        }
+        .boxed()
+    }
+
+    /// Asks for bytes that cannot be had at once.
+    fn wait(semaphore: &Arc<Semaphore>, client: Client, bytes: u64) -> BoxFuture<'static, Permit> {
+        let mut waiting = ask(semaphore, client, bytes);
+        assert!((&mut waiting).now_or_never().is_none());
+        waiting
+    }
+
+    /// Has each client in turn take one byte, for as long as any can.
+    fn hog(semaphore: &Arc<Semaphore>, clients: &[Client]) -> Vec<Permit> {
+        let attempts = clients.iter().cycle().take(10_000);
+        attempts.filter_map(|&client| ask(semaphore, client, 1).now_or_never()).collect()
+    }
+
+    #[test]
+    fn turns_alternate_among_keys_then_between_a_key_and_its_urls_and_then_among_those() {
+        let semaphore = Semaphore::new(1, Sharing::Turns);
+        let mut holder = ask(&semaphore, own("x"), 1).now_or_never();
+        let clients = [url("a", 1), url("a", 1), url("a", 2), own("a"), own("b"), own("b")];
+        let mut waiting: Vec<_> =
+            clients.iter().map(|&client| wait(&semaphore, client, 1)).zip(0..).collect();
+        let mut order = Vec::new();
+        while holder.take().is_some() {
+            waiting.retain_mut(|(asked, number)| {
+                let Some(permit) = asked.now_or_never() else { return true };
+                holder = Some(permit);
+                order.push(*number);
+                false
+            });
+        }
+        assert_eq!(order, [0, 4, 3, 5, 2, 1]);
+    }
+
+    #[test]
+    fn any_number_of_urls_leave_room_for_their_key_though_they_are_waiting() {
+        let semaphore = Semaphore::new(90, Sharing::Threshold(2.0));
+        let urls: Vec<_> = (0..1000).map(|number| url("a", number)).collect();
+        let held = hog(&semaphore, &urls);
+        assert_eq!(held.len(), 60);
+        let _waiting: Vec<_> = urls.iter().map(|&url| wait(&semaphore, url, 1)).collect();
+        assert_eq!(hog(&semaphore, &[own("a")]).len(), 20);
+    }
+
+    #[test]
+    fn a_few_urls_leave_room_for_the_others() {
+        let semaphore = Semaphore::new(90, Sharing::Threshold(2.0));
+        let _held = hog(&semaphore, &[url("a", 1), url("a", 2)]);
+        let _waiting = [1, 2].map(|number| wait(&semaphore, url("a", number), 1));
+        assert!(ask(&semaphore, url("a", 3), 10).now_or_never().is_some());
+    }
+
+    #[test]
+    fn a_request_alone_can_grow_to_the_whole_capacity() {
+        let semaphore = Semaphore::new(90, Sharing::Threshold(2.0));
+        let mut permit = semaphore.permit(url("a", 1));
+        assert_eq!((0..100).filter(|_| permit.try_grow(1)).count(), 90);
+    }
+
+    #[test]
+    fn a_large_request_keeps_its_turn_and_one_that_gives_up_keeps_nothing() {
+        let semaphore = Semaphore::new(10, Sharing::Turns);
+        let holder = ask(&semaphore, own("a"), 5).now_or_never();
+        let large = wait(&semaphore, own("b"), 10);
+        let small = wait(&semaphore, own("c"), 1);
+        drop(large);
+        assert_eq!(semaphore.used_bytes(), 6);
+        drop((holder, small));
+        assert_eq!(semaphore.used_bytes(), 0);
+        assert!(semaphore.state.lock().queue.is_empty());
+    }
+}

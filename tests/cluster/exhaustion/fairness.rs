@@ -1,0 +1,242 @@
+//! A client that takes all it can of a server gets nobody else's request refused: not another key's,
+//! not those of the key that signed its URLs, and not those of that key's other URLs.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use shardwright_client::{Config, CredentialKind, Grant, NewCredential, Right, SingleClient};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::{Instant, sleep};
+
+use super::raw::{assert_status, begin, presigned, request, send};
+use super::{store_long_keys, target, target_with_open_files};
+use crate::harness::{BUCKET, Cluster, KIB, MIB, Value};
+
+/// A connection that is renewed this often is never found to be slow.
+const BRIEFLY: Duration = Duration::from_millis(900);
+const LONG: Duration = Duration::from_secs(25);
+
+/// Keeps `count` connections open, each of which sends one of the `heads` and some of its body, and
+/// then neither sends nor reads. Each is renewed after `lifetime`.
+async fn stall(
+    cluster: &Cluster,
+    heads: &[String],
+    count: usize,
+    sent_bytes: usize,
+    lifetime: Duration,
+) {
+    let body = &vec![0; sent_bytes];
+    let attacker = async |number: usize| {
+        sleep(BRIEFLY.mul_f64(number as f64 / count as f64)).await;
+        loop {
+            let pieces = [heads[number % heads.len()].as_bytes(), body];
+            let _open = begin(cluster.endpoint(0), &pieces).await;
+            sleep(lifetime).await;
+        }
+    };
+    join_all((0..count).map(attacker)).await;
+}
+
+/// Does `honest` 40 times, beginning when the attack is under way. One failure fails the test.
+async fn during<T>(attack: impl Future<Output = T>, honest: impl AsyncFn()) {
+    let rounds = async {
+        sleep(Duration::from_secs(2)).await;
+        let mut slowest = Duration::ZERO;
+        for _ in 0..40 {
+            let began = Instant::now();
+            honest().await;
+            slowest = slowest.max(began.elapsed());
+            sleep(Duration::from_millis(100)).await;
+        }
+        println!("the slowest honest round took {slowest:?}");
+    };
+    tokio::select! {
+        _ = attack => unreachable!("the attack never ends"),
+        () = rounds => {}
+    }
+}
+
+/// The heads of requests to so many different presigned URLs. A number is appended to `line`.
+fn urls(cluster: &Cluster, count: usize, line: &str, body_bytes: usize) -> Vec<String> {
+    (0..count).map(|number| presigned(cluster, &format!("{line}{number}"), body_bytes)).collect()
+}
+
+fn uploads(cluster: &Cluster, count: usize, body_bytes: usize) -> Vec<String> {
+    urls(cluster, count, &format!("PUT /{BUCKET}/stalled"), body_bytes)
+}
+
+async fn another_key(cluster: &Cluster) -> Config {
+    let grant = Grant::everywhere(Right::Write);
+    let wanted = NewCredential { kind: CredentialKind::Key, label: String::new(), grant };
+    let made = cluster.at(0).create_credential(&wanted).await.unwrap();
+    Config { access_key: made.id, secret_key: made.secret.0, ..cluster.credentials() }
+}
+
+async fn put(server: &SingleClient, bytes: usize) {
+    server.put(BUCKET, "honest", Value::fresh(bytes).bytes()).await.unwrap();
+}
+
+async fn put_by_url(cluster: &Cluster, bytes: usize) {
+    assert_status(&send(cluster, &format!("PUT /{BUCKET}/honest"), &"v".repeat(bytes)).await, 200);
+}
+
+#[tokio::test]
+async fn stalled_uploads_to_two_urls_get_neither_their_key_nor_its_other_urls_refused() {
+    let cluster = target().await;
+    let (heads, server) = (uploads(&cluster, 2, 60_000), cluster.at(0));
+    let attack = async {
+        tokio::join!(
+            stall(&cluster, &heads, 420, 59_000, LONG),
+            stall(&cluster, &heads, 30, 59_000, BRIEFLY)
+        )
+    };
+    during(attack, async || {
+        put(&server, 500 * KIB).await;
+        put_by_url(&cluster, 500 * KIB).await;
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_thousand_stalled_bulk_uploads_to_one_url_do_not_hold_up_other_bulk_writes() {
+    let cluster = target().await;
+    let other = SingleClient::single(cluster.endpoint(0), &another_key(&cluster).await).unwrap();
+    let heads = uploads(&cluster, 1, 8 * MIB);
+    during(stall(&cluster, &heads, 1000, 20 * KIB, LONG), async || {
+        put(&other, 6_000_000).await;
+        put_by_url(&cluster, 6_000_000).await;
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn stalled_parts_to_a_thousand_urls_do_not_hold_up_their_keys_writes_and_copies() {
+    let cluster = target().await;
+    let begun = send(&cluster, &format!("POST /{BUCKET}/parts?uploads="), "").await;
+    let id = begun.split(['<', '>']).skip_while(|text| *text != "UploadId").nth(1).unwrap();
+    let line = format!("PUT /{BUCKET}/parts?uploadId={id}&partNumber=1");
+    let (heads, server) = (urls(&cluster, 1000, &line, 8 * MIB), cluster.at(0));
+    during(stall(&cluster, &heads, 1000, 20 * KIB, LONG), async || {
+        put(&server, 6_000_000).await;
+        let copy = request(&cluster, &format!("PUT /{BUCKET}/copy"));
+        let copy = copy.header(&format!("x-amz-copy-source: {BUCKET}/honest"));
+        let (status, answer) = copy.signed(&cluster.credentials()).send().await;
+        assert!(status == 200 && answer.contains("<CopyObjectResult"), "{answer}");
+    })
+    .await;
+}
+
+/// With 300 KiB sent, an upload has its place among those in flight, and memory for all of its 4 MiB.
+#[tokio::test]
+async fn segments_that_stall_after_admission_get_nobody_else_refused() {
+    let cluster = target().await;
+    let server = cluster.at(0);
+    for (url_count, spares_other_urls) in [(2, true), (200, false)] {
+        let heads = uploads(&cluster, url_count, 4 * MIB);
+        during(stall(&cluster, &heads, 200, 300 * KIB, BRIEFLY), async || {
+            put(&server, 2 * MIB).await;
+            if spares_other_urls {
+                put_by_url(&cluster, 2 * MIB).await;
+            }
+        })
+        .await;
+    }
+}
+
+#[tokio::test]
+async fn a_token_and_a_key_that_stall_together_get_no_other_key_refused() {
+    let cluster = target().await;
+    let (server, line) = (cluster.at(0), format!("PUT /{BUCKET}/stalled"));
+    let grant = Grant { buckets: Some([BUCKET.into()].into()), ..Grant::everywhere(Right::Write) };
+    let wanted = NewCredential { kind: CredentialKind::Token, label: String::new(), grant };
+    let token = server.create_credential(&wanted).await.unwrap().secret.0;
+    let heads = [
+        request(&cluster, &line).header(&format!("authorization: Bearer {token}")),
+        request(&cluster, &line).signed(&another_key(&cluster).await),
+    ];
+    let heads = heads.map(|request| request.head(4 * MIB));
+    let attack = stall(&cluster, &heads, 200, 300 * KIB, BRIEFLY);
+    during(attack, async || put(&server, 2 * MIB).await).await;
+}
+
+#[tokio::test]
+async fn unread_downloads_from_many_urls_get_none_of_their_keys_reads_refused() {
+    let cluster = target().await;
+    let (writer, server) = (cluster.at(1), cluster.at(0));
+    writer.put(BUCKET, "film", Value::fresh(32 * MIB).bytes()).await.unwrap();
+    put(&writer, 6_000_000).await;
+    let heads = urls(&cluster, 1000, &format!("GET /{BUCKET}/film?response-content-type="), 0);
+    during(stall(&cluster, &heads, 1000, 0, BRIEFLY), async || {
+        assert_eq!(server.get(BUCKET, "honest").await.unwrap().unwrap().bytes.len(), 6_000_000);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn unread_listings_and_logs_from_many_urls_get_none_of_their_keys_listings_refused() {
+    let cluster = target().await;
+    store_long_keys(&cluster, "\u{1}").await;
+    let listings = urls(&cluster, 250, &format!("GET /{BUCKET}?max-keys=100"), 0);
+    let followers = urls(&cluster, 250, "GET /shardwright/log?follow=true&limit=1000", 0);
+    let (heads, server) = ([listings, followers].concat(), cluster.at(0));
+    during(stall(&cluster, &heads, 500, 0, LONG), async || {
+        server.list_all(BUCKET, "honest").await.unwrap();
+    })
+    .await;
+}
+
+/// The same head, for a connection that stays open after the answer.
+fn keep_alive(head: String) -> String {
+    head.replace("connection: close\r\n", "")
+}
+
+/// Sends the rest of a request whose answer has no body, and expects 200.
+async fn finish(socket: &mut TcpStream, rest: &str) {
+    socket.write_all(rest.as_bytes()).await.expect("the connection is still open");
+    let mut answer = Vec::new();
+    while !answer.ends_with(b"\r\n\r\n") {
+        assert!(socket.read_buf(&mut answer).await.is_ok_and(|n| n > 0), "the server hung up");
+    }
+    assert_status(&String::from_utf8_lossy(&answer), 200);
+}
+
+/// Opens a connection for each head, and leaves it idle after the answer.
+async fn leave_idle(cluster: &Cluster, heads: impl IntoIterator<Item = String>) -> Vec<TcpStream> {
+    let mut sockets = Vec::new();
+    for head in heads {
+        let mut socket = begin(cluster.endpoint(0), &[]).await;
+        finish(&mut socket, &keep_alive(head)).await;
+        sockets.push(socket);
+    }
+    sockets
+}
+
+fn signed_head(cluster: &Cluster, line: &str, body_bytes: usize) -> String {
+    keep_alive(request(cluster, line).signed(&cluster.credentials()).head(body_bytes))
+}
+
+#[tokio::test]
+async fn viewers_with_many_urls_do_not_get_their_keys_encoders_disconnected() {
+    let cluster = target_with_open_files(1024).await;
+    let segment = signed_head(&cluster, &format!("PUT /{BUCKET}/segment"), 1) + "v";
+    let mut encoders = leave_idle(&cluster, vec![segment.clone(); 50]).await;
+    let line = format!("HEAD /{BUCKET}/segment?response-content-type=");
+    let _viewers = leave_idle(&cluster, urls(&cluster, 1000, &line, 0)).await;
+    for encoder in &mut encoders {
+        finish(encoder, &segment).await;
+    }
+}
+
+#[tokio::test]
+async fn a_key_loses_its_idle_connections_before_one_that_carries_an_upload() {
+    let cluster = target_with_open_files(1024).await;
+    put(&cluster.at(0), 1).await;
+    let head = signed_head(&cluster, &format!("PUT /{BUCKET}/segment"), 2);
+    let mut encoder = begin(cluster.endpoint(0), &[head.as_bytes(), b"v"]).await;
+    // Any request has this long before its connection can be taken.
+    sleep(Duration::from_secs(1)).await;
+    let look = signed_head(&cluster, &format!("HEAD /{BUCKET}/honest"), 0);
+    let _idle = leave_idle(&cluster, vec![look; 600]).await;
+    finish(&mut encoder, "v").await;
+}
