@@ -3,14 +3,14 @@
 
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use shardwright_client::{Config, CredentialKind, Grant, NewCredential, Right, SingleClient};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep};
 
 use super::raw::{assert_status, begin, presigned, request, send};
-use super::{store_long_keys, target, target_with_open_files};
+use super::{allow_many_sockets, store_long_keys, target, target_with_open_files};
 use crate::harness::{BUCKET, Cluster, KIB, MIB, Value};
 
 /// A connection that is renewed this often is never found to be slow.
@@ -127,6 +127,30 @@ async fn stalled_parts_to_a_thousand_urls_do_not_hold_up_their_keys_writes_and_c
     .await;
 }
 
+/// An upload that is queued cannot be evicted as slow, since it is the server that keeps it waiting.
+#[tokio::test]
+async fn queued_bulk_uploads_of_two_keys_leave_memory_for_a_third() {
+    allow_many_sockets();
+    let cluster = Cluster::tuned(3, &[("write_memory_bytes", 32 * MIB)]).await;
+    let mut queued = Vec::new();
+    for _ in 0..2 {
+        let upload = request(&cluster, &format!("PUT /{BUCKET}/stalled"));
+        let head = upload.signed(&another_key(&cluster).await).head(8 * MIB);
+        // The first bytes earn memory, and the next a place in the queue.
+        let first = [head.as_bytes(), &[0; 16_000]];
+        for _ in 0..18 {
+            let sockets = join_all((0..100).map(|_| begin(cluster.endpoint(0), &first))).await;
+            sleep(Duration::from_millis(50)).await;
+            for mut socket in sockets {
+                socket.write_all(&[0; 1000]).await.ok();
+                queued.push(socket);
+            }
+        }
+    }
+    let server = cluster.at(0);
+    during(std::future::pending::<()>(), async || put(&server, 6_000_000).await).await;
+}
+
 /// With 300 KiB sent, an upload has its place among those in flight, and memory for all of its 4 MiB.
 #[tokio::test]
 async fn segments_that_stall_after_admission_get_nobody_else_refused() {
@@ -148,7 +172,11 @@ async fn segments_that_stall_after_admission_get_nobody_else_refused() {
 async fn a_token_and_a_key_that_stall_together_get_no_other_key_refused() {
     let cluster = target().await;
     let (server, line) = (cluster.at(0), format!("PUT /{BUCKET}/stalled"));
-    let grant = Grant { buckets: Some([BUCKET.into()].into()), ..Grant::everywhere(Right::Write) };
+    let grant = Grant {
+        buckets: Some([BUCKET.into()].into()),
+        prefix: Some("stalled".into()),
+        ..Grant::everywhere(Right::Write)
+    };
     let wanted = NewCredential { kind: CredentialKind::Token, label: String::new(), grant };
     let token = server.create_credential(&wanted).await.unwrap().secret.0;
     let heads = [
@@ -163,12 +191,14 @@ async fn a_token_and_a_key_that_stall_together_get_no_other_key_refused() {
 #[tokio::test]
 async fn unread_downloads_from_many_urls_get_none_of_their_keys_reads_refused() {
     let cluster = target().await;
-    let (writer, server) = (cluster.at(1), cluster.at(0));
+    let writer = cluster.at(1);
     writer.put(BUCKET, "film", Value::fresh(32 * MIB).bytes()).await.unwrap();
-    put(&writer, 6_000_000).await;
     let heads = urls(&cluster, 1000, &format!("GET /{BUCKET}/film?response-content-type="), 0);
     during(stall(&cluster, &heads, 1000, 0, BRIEFLY), async || {
-        assert_eq!(server.get(BUCKET, "honest").await.unwrap().unwrap().bytes.len(), 6_000_000);
+        // A new value is in no cache, so its read needs a place among those in flight.
+        put(&writer, 500 * KIB).await;
+        let read = request(&cluster, &format!("GET /{BUCKET}/honest"));
+        assert_eq!(read.signed(&cluster.credentials()).send().await.0, 200);
     })
     .await;
 }
@@ -181,7 +211,7 @@ async fn unread_listings_and_logs_from_many_urls_get_none_of_their_keys_listings
     let followers = urls(&cluster, 250, "GET /shardwright/log?follow=true&limit=1000", 0);
     let (heads, server) = ([listings, followers].concat(), cluster.at(0));
     during(stall(&cluster, &heads, 500, 0, LONG), async || {
-        server.list_all(BUCKET, "honest").await.unwrap();
+        try_join_all((0..6).map(|_| server.list_all(BUCKET, "honest"))).await.unwrap();
     })
     .await;
 }

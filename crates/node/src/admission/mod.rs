@@ -20,6 +20,7 @@ mod pacer;
 use std::sync::Arc;
 use std::time::Duration;
 
+use shardwright_api::fair::{self, Semaphore, Sharing};
 use shardwright_api::{Client, Error, Result};
 use shardwright_host::Host;
 
@@ -61,6 +62,8 @@ pub(crate) struct WriteAdmission {
     memory: Budget,
     foreground: Arc<Limiter>,
     bulk: Arc<Limiter>,
+    /// Counts the memory of the bulk writes that are queued, which cannot be evicted as slow ones can.
+    bulk_queue: Arc<Semaphore>,
     pacer: Pacer,
 }
 
@@ -74,6 +77,7 @@ impl WriteAdmission {
             memory: Budget::with_threshold(host.clone(), memory_bytes, MOST_PERCENT),
             foreground: Limiter::new(host, settings.backlog(), memory_bytes / 2),
             bulk: Limiter::new(host, settings.backlog(), memory_bytes / 3),
+            bulk_queue: Semaphore::new(memory_bytes / 3, Sharing::SoftThreshold(2.0)),
             pacer: Pacer::new(host, Duration::from_millis(settings.bulk_yield_ms)),
         })
     }
@@ -90,6 +94,12 @@ impl WriteAdmission {
             self.host.timeout(self.backlog, relieved).await.ok_or(Error::Overloaded)?;
         }
         self.foreground.admit(client, 0).await.map(drop)
+    }
+
+    /// Refuses a bulk write if its party's queued ones have their share of the memory already.
+    fn join_bulk_queue(&self, client: Client, memory_bytes: u64) -> Result<fair::Permit> {
+        let mut place = self.bulk_queue.permit(client);
+        place.try_grow(memory_bytes).then_some(place).ok_or(Error::Overloaded)
     }
 
     /// Waits until `bytes` of a value that has begun to arrive may be taken in.
