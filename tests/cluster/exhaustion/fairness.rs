@@ -194,11 +194,14 @@ async fn unread_downloads_from_many_urls_get_none_of_their_keys_reads_refused() 
     let writer = cluster.at(1);
     writer.put(BUCKET, "film", Value::fresh(32 * MIB).bytes()).await.unwrap();
     let heads = urls(&cluster, 1000, &format!("GET /{BUCKET}/film?response-content-type="), 0);
-    during(stall(&cluster, &heads, 1000, 0, BRIEFLY), async || {
+    during(stall(&cluster, &heads, 2000, 0, 3 * BRIEFLY), async || {
         // A new value is in no cache, so its read needs a place among those in flight.
         put(&writer, 500 * KIB).await;
-        let read = request(&cluster, &format!("GET /{BUCKET}/honest"));
-        assert_eq!(read.signed(&cluster.credentials()).send().await.0, 200);
+        let read = || request(&cluster, &format!("GET /{BUCKET}/honest"));
+        let reads = (0..8).map(|_| read().signed(&cluster.credentials()).send());
+        for (status, _) in join_all(reads).await {
+            assert_eq!(status, 200);
+        }
     })
     .await;
 }
@@ -210,7 +213,7 @@ async fn unread_listings_and_logs_from_many_urls_get_none_of_their_keys_listings
     let listings = urls(&cluster, 250, &format!("GET /{BUCKET}?max-keys=100"), 0);
     let followers = urls(&cluster, 250, "GET /shardwright/log?follow=true&limit=1000", 0);
     let (heads, server) = ([listings, followers].concat(), cluster.at(0));
-    during(stall(&cluster, &heads, 500, 0, LONG), async || {
+    during(stall(&cluster, &heads, 500, 0, 3 * BRIEFLY), async || {
         try_join_all((0..6).map(|_| server.list_all(BUCKET, "honest"))).await.unwrap();
     })
     .await;
