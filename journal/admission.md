@@ -73,6 +73,7 @@ Bursts of 1,000 uploads that declare 4 or 8 MiB and send one byte now get none o
 
 ## What is left
 
+- Since these runs, the limits have been [shared among clients](exhaustion.md#stalled-uploads-and-presigned-urls), and a bulk write gets its permit before it waits for the pacer.
 - An import of objects under 768 KiB is not recognised. Nor is one of up to 4 MiB whose connections all rest.
 - An encoder that sends seven large segments back to back on one connection, with no playlist between them, is taken for an importer.
 - Only the delay of writes is watched, so an import does not yield to a load of reads alone, nor to one of large writes alone.

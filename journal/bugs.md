@@ -442,3 +442,17 @@ a second, and each turn took 6 s. Only the first source is now waited for. Test:
 reachable copy of an entry, and then restarted, took back a late disk, or refused 100 ms too late, an old disk could elect a leader without that entry.
 The time that a peer has spent voting is now forgotten when it starts again or refuses a pre-vote. Only the time in which it could not vote adds up.
 Tests: `a_peer_that_restarts_is_waited_for_however_long_it_ran_without_a_leader`, `a_peer_that_has_just_refused_is_waited_for`.
+
+## Found by holders of presigned URLs
+
+**Two presigned URLs with 450 stalled uploads got their key's own PUTs refused** (outside testing). The throttle on slow uploads counted a key
+together with its URLs. They are now separate parties, and [thresholds](exhaustion.md#stalled-uploads-and-presigned-urls) have replaced the throttle.
+Test: `stalled_uploads_to_two_urls_get_neither_their_key_nor_its_other_urls_refused`.
+
+**One URL with 1,000 stalled uploads held up every other bulk write** (outside testing), since the bulk queue was first come, first served. So were the
+limits on other writes, on reads and on memory. Tests: `a_thousand_stalled_bulk_uploads_to_one_url_do_not_hold_up_other_bulk_writes`,
+`segments_that_stall_after_admission_get_nobody_else_refused`, and their neighbours.
+
+**At the limit on connections, viewers with many URLs got their key's encoders disconnected** (outside testing). Each URL counted as the equal of all the
+key's own requests. A connection in the middle of an upload could also go before idle ones. Tests:
+`viewers_with_many_urls_do_not_get_their_keys_encoders_disconnected`, `a_key_loses_its_idle_connections_before_one_that_carries_an_upload`.
