@@ -1,5 +1,13 @@
 # Clients that try to exhaust a server
 
+## What holds now
+
+Every limit that a client can occupy is shared among credentials, then between a key's own requests and all its presigned URLs, then among
+those URLs, and then among addresses. One semaphore (`api/src/fair`) does that for the front end's memory, the memory for writes and reads, and
+the bytes in flight. It serves waiters in turn, and where a client decides how long it keeps its bytes, it also keeps room for the next party.
+Connections and slow requests are evicted from the client that has the most. [Security](../docs/security.md#sharing-a-server) has the limits.
+The sections below are in the order in which we learned this.
+
 ## The problem
 
 Values had budgets, but nothing else did, and the limits that existed were first come, first served. Outside testing
@@ -20,7 +28,7 @@ We built and measured only the last.
 | **A fixed limit, with turns, and eviction from the client that has the most** | |
 
 This is longest-queue drop with round robin, as in a router. It costs nothing until a limit is reached, and needs no
-tuning. One ordering (`s3/src/budget/client.rs`) serves connections and all four pools of memory.
+tuning. One ordering (`s3/src/budget/eviction.rs`) serves connections and all four pools of memory.
 
 - **A presigned URL is a client of its own.** The application that signed it usually writes with the same key, and
   must not pay for whoever it gave the URL to.
@@ -29,7 +37,7 @@ tuning. One ordering (`s3/src/budget/client.rs`) serves connections and all four
 - **An operation reserves its worst case before it runs,** which is 8 MiB for a full listing, so 16 of those run at once. The
   same reservation bounds the bulk deletes and changes of configuration that one gateway has in Raft.
 - **Eviction alone does not stop slow uploads,** by our reckoning: the attacker comes back, and has its memory for
-  another second. So a client that has much is also limited in the uploads that it may begin.
+  another second. So a client that has much was also limited in the uploads that it may begin. Thresholds have since replaced that throttle.
 - **Configuration is checked against a current catalog before it is proposed,** by the function that the state machine
   uses. A check of the request's size alone would let through what is too large only together with other settings.
 
@@ -74,10 +82,58 @@ was scarce still failed the test, at 526 MiB. They are now shrunk in any case.
 
 In the first row, "before" is the code with the limits above.
 
+## Stalled uploads and presigned URLs
+
+Outside testing of `80c4248` found three more attacks: two URLs got 96% of their key's PUTs refused, one URL held another key's 6 MB PUT for
+20 s, and viewers got their key's encoders disconnected. There were two causes. Each URL counted as the equal of all the key's own requests. And
+the service did not know who was asking, so its memory, its limiters and the bulk queue were first come, first served. The second cause allowed
+cheaper attacks too: an upload that declares 4 MiB and sends 300 KiB has a permit for all of it for 275 ms, and the memory for a second.
+
+We built and measured only the last option.
+
+| option | why not |
+|---|---|
+| Mend the throttle's grouping | It counts only uploads that are known to be slow, which takes a second. An attacker that reconnects is never counted. |
+| Turns alone | The honest request is next, but still waits until a stalled upload gives up its permit. That takes 275 ms, and a write is shed after 250 ms, or 25 ms under overload. |
+| A fair gate in the front end, before the service | It hides the length of the bulk queue from the pacer, which needs it so that imports do not time out. |
+| Take permits and memory back as soon as a socket is silent | Honest uploads on a congested link would lose theirs too, and all would wait for each other with half a value each. |
+| **Turns, and a dynamic threshold for each party** | |
+
+A party may take more only while it has less than some multiple of what is free, as a port may in a switch's shared buffer. We chose the multiples so that a
+party that is alone meets the limits that there were before: 58% of the memory for bulk writes, 67% for new uploads, and the limiter's own limit.
+One limit is new, since its uploads stop growing at 85%. The throttle is gone, as is the front end's own queue.
+
+Idle connections go first only within a party. Otherwise stalled requests could displace every other key's idle connections. A connection that has yet to
+send its first request is not idle, or new clients would go before all others.
+
+Three servers on a busy 32-core machine, with the attack on one server and default settings unless stated. Each row is one run of a test in
+`tests/cluster/exhaustion/fairness.rs`, which ends at the first refusal. "After" is the slowest of 40 honest rounds, in a build with debug assertions; none was refused.
+
+| attack | an honest round | `80c4248` | after |
+|---|---|---|---|
+| 450 stalled uploads of 60 KB to 2 URLs | 500 KiB by the key, then by a third URL | `SlowDown` | 49 ms |
+| 1,000 stalled uploads of 8 MiB to 1 URL | 6 MB by another key, then by another URL | no answer in 30 s | 105 ms |
+| 1,000 stalled parts, each to its own URL | 6 MB by the key, then a copy | no answer in 30 s | 160 ms |
+| 200 uploads of 4 MiB that stall at 300 KiB, renewed every 0.9 s, to 2 URLs | 2 MiB by the key, then by a third URL | `SlowDown` | 71 ms |
+| the same by a token and a key | 2 MiB by another key | `SlowDown` | 47 ms |
+| 1,800 queued bulk uploads from each of two keys, with 32 MiB of memory | 6 MB by a third key | `SlowDown` | 400 ms |
+| 2,000 unread downloads from 1,000 URLs, renewed every 2.7 s | a PUT and 8 GETs by the key | a GET was refused | 483 ms |
+| 500 unread listings and follows, each from its own URL, renewed as often | 6 listings by the key | `SlowDown` | 1.2 s |
+| 1,000 viewers' URLs, with room for 512 connections | the key's 50 idle encoders write again | disconnected | all stayed |
+| 600 idle connections of a key, with the same room | its one upload finishes | disconnected | it finished |
+
+Taking bytes from the semaphore and giving them back costs 53 to 128 ns without contention. A small PUT does that about six times.
+
+We first thought that thresholds on memory were enough for bulk writes. But an upload that is queued keeps up to 18 KiB for 25 s, and cannot be evicted as slow. Two keys
+in succession each took 85% of what was left, and a third key's PUT took 21 s. Queued bulk writes may now have a third of the memory between them.
+
 ## What is left
 
 - A burst of hundreds of new uploads still got others refused for a moment, as the last row shows. That was [mended later](admission.md).
-- There is no rate limit, and admission control for writes does not know who is asking.
+- There is no rate limit.
+- Many hostile URLs of one key cannot be told from as many users, so the key's other URLs then only take turns with them.
+- By our reckoning, two hostile parties in succession can still take nearly all the memory for writes, for the second that it takes to find their uploads slow.
+- Under real overload from many credentials, the bytes in flight can reach 1.5 times the limit, and latency should rise with them. We have not measured that.
 - A reader of the log who may see little of it has the server scan all of it, a page at a time, in one request.
 - The index keeps every table open, so a voter with more than about 5,000 tables needs a limit on open files above 24,576.
 - The kernel's socket buffers are still outside every budget.

@@ -156,7 +156,7 @@ async fn queued_bulk_uploads_of_two_keys_leave_memory_for_a_third() {
 async fn segments_that_stall_after_admission_get_nobody_else_refused() {
     let cluster = target().await;
     let server = cluster.at(0);
-    for (url_count, spares_other_urls) in [(2, true), (200, false)] {
+    for (url_count, spares_other_urls) in [(2, true), (8, true), (200, false)] {
         let heads = uploads(&cluster, url_count, 4 * MIB);
         during(stall(&cluster, &heads, 200, 300 * KIB, BRIEFLY), async || {
             put(&server, 2 * MIB).await;
