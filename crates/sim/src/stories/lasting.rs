@@ -170,8 +170,9 @@ fn too_many_lost_disks_are_reported_though_a_leader_is_still_believed_in() {
     tell(5, settings, |cluster| async move {
         let leader = cluster.leader().unwrap();
         let [witness, lost @ ..] = [1, 2, 3, 4].map(|step| (leader + step) % 5);
-        lost.into_iter().for_each(|id| wipe(&cluster, id));
         let status = || cluster.process(witness).expect("it runs").1.status();
+        until(&cluster, || status().leader.is_some()).await;
+        lost.into_iter().for_each(|id| wipe(&cluster, id));
         until(&cluster, || status().problem.is_some_and(|it| it.contains("lost their disks")))
             .await;
         assert_eq!(status().leader, Some(leader as u16), "it spoke only once the leader was gone");

@@ -5,11 +5,11 @@ use std::time::Duration;
 use shardwright_api::{Command, Name, Service};
 use shardwright_core::ids::Owner;
 use shardwright_host::DiskImage;
-use shardwright_node::{Node, Settings};
+use shardwright_node::Settings;
 use shardwright_store::note;
 
 use super::lasting::{follower, tell};
-use super::wipe;
+use super::{until, wipe};
 use crate::check;
 use crate::client::Client;
 use crate::cluster::{End, owner};
@@ -23,13 +23,8 @@ pub(super) fn links_between(some: &[usize], others: &[usize]) -> Vec<Link> {
     pairs.flat_map(|(from, to)| LANES.map(|lane| Link { from, to, lane })).collect()
 }
 
-fn term_of(node: &Node) -> u64 {
-    let term = node.metrics().into_iter().find(|family| family.name() == "shardwright_term");
-    term.expect("a voter reports its term").get_metric()[0].get_gauge().get_value() as u64
-}
-
 /// One disk is old, and nobody is out of reach for as long as the silence limit. The candidate's
-/// quorum is not complete when the old disk asks for its peers' terms, so none of them tells it.
+/// quorum is not complete when the old disk restarts, so the old leader can still confirm that it leads.
 #[test]
 fn a_vote_that_an_old_disk_has_forgotten_does_not_elect_a_leader() {
     tell(5, Settings::default(), |cluster| async move {
@@ -37,15 +32,15 @@ fn a_vote_that_an_old_disk_has_forgotten_does_not_elect_a_leader() {
         let leader = cluster.leader().expect("a leader");
         let [loyal, candidate, forgetful, late] = [1, 2, 3, 4].map(|step| (leader + step) % 5);
         let process = |id| cluster.process(id).expect("it runs");
-        let term = |id| term_of(&process(id).1);
+        let term = |id| cluster.term(id);
         let old_term = term(leader);
 
         // The leader is paused and cut off, and only the candidate can reach a majority.
         cluster.world.pause(process(leader).0);
         let from_rest = links_between(&[leader, loyal], &[candidate, forgetful, late]);
         cluster.wires.cut(&from_rest);
-        let from_witness = links_between(&[forgetful], &[late]);
-        cluster.wires.cut(&from_witness);
+        let from_late = links_between(&[forgetful], &[late]);
+        cluster.wires.cut(&from_late);
         let deadline = cluster.world.now() + Duration::from_secs(60);
         while term(candidate) == old_term {
             assert!(cluster.world.now() < deadline, "the story does not go as told");
@@ -62,26 +57,34 @@ fn a_vote_that_an_old_disk_has_forgotten_does_not_elect_a_leader() {
         let from_candidate = links_between(&[forgetful], &[candidate]);
         cluster.wires.cut(&from_candidate);
 
-        // The voter comes back without its vote, and helps the old leader to commit a write.
+        // The voter comes back without its vote, and follows the old leader. So does the late one.
         cluster.stop(forgetful, End::Kill);
         replace_disk(&cluster, forgetful, &image);
-        let from_holders = links_between(&[leader, loyal], &[candidate, late]);
+        let from_holders = links_between(&[leader, loyal], &[candidate]);
         cluster.wires.cut(&from_holders);
-        cluster.wires.mend(&[from_rest, from_witness].concat());
+        cluster.wires.mend(&from_rest);
         cluster.start(forgetful);
         cluster.world.resume(process(leader).0);
+        until(&cluster, || process(forgetful).1.status().leader == Some(leader as u16)).await;
+        assert_eq!(term(leader), old_term, "the story does not go as told");
+
+        // It helps to commit a write that the late one misses.
+        let from_leader = links_between(&[leader, loyal], &[late]);
+        cluster.wires.cut(&from_leader);
         let put = check::put(&cluster);
         let Request::Write(Command::Put { key, .. }) = put.clone() else { unreachable!() };
         let answer = Client::prompt(&cluster).ask(leader, put, Duration::from_secs(3)).await;
         assert!(matches!(answer, Answer::Written(_)), "the write got {answer:?}");
+        until(&cluster, || process(late).1.status().leader.is_none()).await;
 
         // The request arrives, and the candidate has three votes from logs that lack the write.
         cluster.wires.stall(&[]);
         cluster.world.resume(process(candidate).0);
         cluster.sleep(Duration::from_millis(100)).await;
+        assert_eq!(term(late), old_term + 1, "the story does not go as told");
         assert_ne!(process(candidate).1.status().leader, Some(candidate as u16), "it was elected");
 
-        cluster.wires.mend(&[from_holders, from_candidate].concat());
+        cluster.wires.mend(&[from_holders, from_candidate, from_late, from_leader].concat());
         Client::new(&cluster).insist(late, || Request::Get(Name::Key(key.clone()), None)).await;
         check::linearizable(&cluster);
         check::recovers(&cluster).await;
