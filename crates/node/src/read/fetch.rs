@@ -248,11 +248,19 @@ impl Reader {
     /// cluster would answer slowness with K times the load.
     pub(super) fn hedge_after(&self, lane: Lane) -> Duration {
         let usual = Duration::from_micros(self.usual_us(lane).load(Ordering::Relaxed));
-        (usual * 4).max(Duration::from_millis(self.context.settings.hedge_ms))
+        let least = Duration::from_millis(self.context.settings.hedge_ms);
+        (usual * 4).min(self.longest_hedge(lane)).max(least)
+    }
+
+    /// Waiting for silent servers raises the usual wait too. Without this limit, a client's read would
+    /// come to spend all of its time on them, and never ask the others.
+    pub(super) fn longest_hedge(&self, lane: Lane) -> Duration {
+        let timeout = self.context.settings.request_timeout();
+        if lane == Lane::Background { timeout } else { timeout / 8 }
     }
 
     pub(super) fn patience(&self, lane: Lane) -> Duration {
-        LEAST_PATIENCE.max(self.hedge_after(lane) * 2)
+        LEAST_PATIENCE.min(self.longest_hedge(lane) * 2).max(self.hedge_after(lane) * 2)
     }
 
     /// One slow answer counts as no more than twice the hedge, so the average rises only if most are.

@@ -102,7 +102,7 @@ impl<'a> Strip<'a> {
         let mut last_wait = false;
         while !self.is_complete() {
             if degraded {
-                self.ask_enough();
+                self.ask_until(self.threshold());
             }
             let reply = tokio::select! {
                 biased;
@@ -117,7 +117,9 @@ impl<'a> Strip<'a> {
             } else {
                 reader.context.counters.hedges.inc();
                 (degraded, self.expected) = (true, 0);
-                self.ask_enough();
+                // Each round may pick only servers that are silent too, so time can run out.
+                let is_urgent = host.since(started) > reader.longest_hedge(lane) * 2 + transfer;
+                self.ask_until(if is_urgent { self.asked.len() } else { self.threshold() });
                 last_wait = (0..self.asked.len())
                     .all(|row| self.asked[row] || !self.is_worth_asking(row, false));
                 let wait = if last_wait { reader.patience(lane) } else { reader.hedge_after(lane) };
@@ -132,12 +134,12 @@ impl<'a> Strip<'a> {
         self.wanted.iter().all(|(_, bytes)| bytes.is_some()) || self.rows.len() >= self.threshold()
     }
 
-    /// Asks more rows, until K have come or are expected. Servers that seem to be away are not
+    /// Asks more rows, until so many have come or are expected. Servers that seem to be away are not
     /// waited for: if the others are too few, the upper layers are needed too.
-    fn ask_enough(&mut self) {
+    fn ask_until(&mut self, rows: usize) {
         for sparing in [true, false] {
             for row in 0..self.asked.len() {
-                let is_needed = self.rows.len() + self.expected < self.threshold();
+                let is_needed = self.rows.len() + self.expected < rows;
                 if is_needed && !self.asked[row] && self.is_worth_asking(row, sparing) {
                     self.ask((row, self.columns.clone()));
                 }
