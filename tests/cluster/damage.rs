@@ -167,8 +167,8 @@ macro_rules! harms {
     )*};
 }
 
-// Shares can be had again from the others. A server that cannot trust its Raft log or its index
-// may have forgotten a promise, so it must become a new incarnation.
+// Shares can be had again from the others, and so can the end of a Raft log. A server that cannot
+// load its Raft log or its index must become a new incarnation.
 harms! {
     rot_in_the_raft_log_is_found_at_the_start: Stopped, 2, rot_the_raft_log;
     rot_in_the_raft_log_is_found_while_running: Running, 2, rot_the_raft_log;
@@ -179,14 +179,13 @@ harms! {
     rot_in_the_identity_is_found_while_running: Running, 2, |dir| {
         files::flip(&dir.join("identity"), [15]);
     };
-    rot_in_the_witness: Stopped, 1, |dir| files::flip(&dir.join("witness"), [15]);
 
     a_torn_write_at_the_end_of_the_raft_log: Stopped, 1, |dir| {
         let (file, end) = raft_tail(dir);
         // The last commit may itself end in a few zeros.
         files::edit(&file).write_all_at(&Value::fresh(700).bytes(), end + 64).unwrap();
     };
-    a_raft_log_that_has_lost_synced_commits: Stopped, 2, |dir| {
+    a_raft_log_that_has_lost_synced_commits: Stopped, 1, |dir| {
         let (file, end) = raft_tail(dir);
         files::edit(&file).set_len(end / 2).unwrap();
     };
@@ -205,7 +204,6 @@ harms! {
     a_missing_index: Stopped, 2, |dir| remove(dir.join("index"));
     a_missing_identity: Stopped, 2, |dir| remove(dir.join("identity"));
     an_identity_that_goes_missing_while_running: Running, 2, |dir| remove(dir.join("identity"));
-    a_missing_witness: Stopped, 1, |dir| remove(dir.join("witness"));
 }
 
 #[tokio::test]

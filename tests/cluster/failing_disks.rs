@@ -9,7 +9,7 @@ const FREQUENT_CHECKPOINTS: [(&str, usize); 1] = [("checkpoint_bytes", 4 * KIB)]
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn one_failed_sync_stops_a_server_and_the_others_go_on() {
-    for part in ["shares", "raft", "index", "witness"] {
+    for part in ["shares", "raft", "index"] {
         let (mut cluster, shim) = Shim::cluster(3, &FREQUENT_CHECKPOINTS).await;
         let mut load = Load::start(&cluster).await;
         let victim = cluster.leader().await;

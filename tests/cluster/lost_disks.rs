@@ -74,7 +74,7 @@ async fn every_disk_is_replaced_in_turn_under_load() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn twelve_old_disks_come_back_as_new_incarnations_under_load() {
+async fn twelve_old_disks_are_brought_up_to_date_under_load() {
     let mut cluster = Cluster::uncached(25).await;
     let mut values = Values::write(&cluster.client(), SIZES).await;
     let mut load = Load::start(&cluster).await;
@@ -92,7 +92,6 @@ async fn twelve_old_disks_come_back_as_new_incarnations_under_load() {
     old.iter().for_each(|&id| cluster.restore(id));
     cluster.start(&old);
     cluster.recovered().await;
-    cluster.until(old[0], "new incarnations", |status| reborn(status) == old).await;
     cluster.depend_on(&old);
     load.advance(100).await;
     values.merge(load.finish().await);
@@ -100,33 +99,20 @@ async fn twelve_old_disks_come_back_as_new_incarnations_under_load() {
 }
 
 #[tokio::test]
-async fn an_old_disk_is_recognised_after_the_whole_cluster_was_killed() {
+async fn one_voter_that_remembers_is_enough_after_the_whole_cluster_was_killed() {
     let mut cluster = Cluster::uncached(5).await;
     let mut values = Values::write(&cluster.client(), SIZES).await;
     // Servers 0, 1 and 2 will be a majority that knows nothing of the later writes.
     back_up(&mut cluster, &[2]);
     cluster.kill(&[0, 1]);
     values.write_more(&cluster.client(), SIZES).await;
-    // What a server has witnessed is saved in the background. The first new version of the file
-    // may have been on its way already.
-    let witness = cluster.data_dir(3).join("witness");
-    for _ in 0..2 {
-        let before = fs::read(&witness).ok();
-        eventually("the witness to be saved", async || {
-            cluster.client().append("more").await?;
-            ensure!(fs::read(&witness).ok() != before);
-            Ok(())
-        })
-        .await;
-    }
-
     cluster.kill(&[2, 3, 4]);
     cluster.restore(2);
     cluster.start(&[3]);
-    cluster.until(3, "the witness to start", |status| status.problem.is_some()).await;
+    cluster.until(3, "the only holder to start", |status| status.problem.is_some()).await;
     cluster.start(&[0, 1, 2]);
     values.check(&cluster.client()).await;
-    assert_eq!(reborn(&cluster.settled().await), [2]);
+    assert_eq!(reborn(&cluster.settled().await), [0; 0]);
     cluster.kill(&[3]);
     values.check(&cluster.client()).await;
 }

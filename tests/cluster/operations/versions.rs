@@ -27,8 +27,6 @@ async fn used_cluster() -> (Cluster, Values) {
     let mut cluster = Cluster::uncached(3).await;
     let values = Values::write(&cluster.client(), [100 * KIB; 8]).await;
     cluster.settled().await;
-    let witness = cluster.data_dir(0).join("witness");
-    eventually("a witness", async || Ok(fs::metadata(&witness)?)).await;
     cluster.kill(&[0]);
     (cluster, values)
 }
@@ -48,8 +46,7 @@ async fn each_kind_of_file_is_refused_if_its_frames_are_newer() {
         .unwrap();
     let largest = |name| files::under(&dir.join(name)).into_iter().max_by_key(|it| files::len(it));
     // The index's tables are reached only through its manifest, whose version covers them.
-    for name in ["version", "identity", "witness", "addresses", "index/manifest", "raft", "shares"]
-    {
+    for name in ["version", "identity", "addresses", "index/manifest", "raft", "shares"] {
         let path = largest(name).expect(name);
         let old = fs::read(&path).unwrap();
         let mut new = old.clone();

@@ -114,8 +114,8 @@ impl Fork {
         let cluster = &mut self.cluster;
         for id in cluster.all() {
             let is_unwanted = |name: &str| match id {
-                _ if cluster.set_of(id) > 0 => name == "witness",
-                _ if kept.contains(&id) => ["diverged", "witness"].contains(&name),
+                _ if cluster.set_of(id) > 0 => name == "followed",
+                _ if kept.contains(&id) => name == "diverged",
                 _ if helper == Some(id) => ["raft", "index"].contains(&name),
                 _ => name != "shares",
             };

@@ -29,16 +29,19 @@ async fn subscribers_with_empty_and_old_disks_are_refilled_under_load() {
     scene.cluster.settled().await;
 
     let traffic = scene.traffic(MIX).await;
-    let mut victims = [emptied, old.clone()].concat();
+    let mut victims = [&emptied[..], &old].concat();
     victims.sort_unstable();
     scene.cluster.kill(&victims);
     scene.cluster.wipe(&victims);
     old.iter().for_each(|&id| files::copy(&backup(&scene, id), scene.cluster.data_dir(id)));
     scene.cluster.start(&victims);
     scene.cluster.recovered().await;
+    // An old disk is brought up to date in place.
     let are_reborn = |status: &Status| {
         let reborn = status.nodes.iter().filter(|node| node.incarnation > 1);
-        reborn.map(|node| usize::from(node.id)).eq(victims.iter().copied())
+        reborn
+            .map(|node| usize::from(node.id))
+            .eq(victims.iter().copied().filter(|id| emptied.contains(id)))
     };
     scene.cluster.until(0, "new incarnations", are_reborn).await;
 
