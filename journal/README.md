@@ -12,7 +12,7 @@ The baseline is commit `d21590e`. Later versions are compared with [its figures]
 - [The pruning rule](pruning-rule.md), and [why its watermarks go through Raft](marks-in-the-log.md)
 - [The layered code](layered-code.md)
 - [The Raft library](raft-library.md)
-- [Lost disks and old disks](old-disks.md), then [restarting without trusting a disk](restarts.md) and [histories that diverge](divergence.md)
+- [Lost disks and old disks](old-disks.md), then [restarting without trusting a disk](restarts.md), which [recovering before voting](recovering-before-voting.md) replaced; and [histories that diverge](divergence.md)
 - [Compaction](compaction.md) and [healing](healing.md)
 - [Many sets](sets.md), and [what ten cost beyond one](ten-sets.md)
 

@@ -456,3 +456,14 @@ limits on other writes, on reads and on memory. Tests: `a_thousand_stalled_bulk_
 **At the limit on connections, viewers with many URLs got their key's encoders disconnected** (outside testing). Each URL counted as the equal of all the
 key's own requests. A connection in the middle of an upload could also go before idle ones. Tests:
 `viewers_with_many_urls_do_not_get_their_keys_encoders_disconnected`, `a_key_loses_its_idle_connections_before_one_that_carries_an_upload`.
+
+## Found by faults that sit on the bound
+
+**One server with an old disk and broken links forked the history** (outside testing), because only the candidate judged who could be reached.
+**A sick server with the fullest log kept a sound majority leaderless** (outside testing). [One new design](recovering-before-voting.md) mends both.
+Tests: `tests/cluster/recovery/one_faulty_server.rs` and `sick_minorities.rs`, and the stories of the same names.
+
+**A voter whose Raft log was out of sight for a second replaced it, and its index** (outside testing). It now [looks first](recovering-before-voting.md#files-that-are-out-of-sight).
+Tests: `tests/cluster/recovery/hidden_logs.rs`.
+
+**Sound servers that had no link to a faulty leader served nothing** (the simulator's check of progress). A follower now passes their messages on.

@@ -1,6 +1,6 @@
 # Lost disks and old disks
 
-*The witnesses described here were not enough, and the identity is no longer removed: see [restarts](restarts.md).*
+*What holds now: a rejoin record picks the new incarnation, as below. The witnesses are gone, and the identity is no longer removed: see [recovering before voting](recovering-before-voting.md).*
 
 ## The problem
 

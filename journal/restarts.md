@@ -1,5 +1,8 @@
 # Restarting without trusting a disk
 
+*What holds now: the sections on the end of the Raft log and on the found disk. The election rule chosen here could lose data and could wait for ever, and
+[recovering before voting](recovering-before-voting.md) has replaced it.*
+
 ## The problem
 
 Outside testing lost acknowledged writes with every server up. Twelve servers were down while thirteen took writes. One of the
