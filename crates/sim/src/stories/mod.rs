@@ -17,6 +17,7 @@ mod relays;
 mod restarts;
 mod sets;
 mod sick_minorities;
+mod sick_peers;
 mod snapshots;
 mod strain;
 mod uploads;
