@@ -7,6 +7,8 @@ mod access;
 mod command;
 mod config;
 mod error;
+pub mod fair;
+mod loss;
 mod multipart;
 mod read;
 mod status;
@@ -24,9 +26,11 @@ pub use access::{
 pub use command::{Attributes, Change, Command, Condition, Etag, Key, Likeness, Position};
 pub use config::{BucketConfig, BucketSetting, CorsRule, LifecycleRule, Lifetime, Policy};
 pub use error::{Error, Refusal, Result};
+pub use fair::Client;
+pub use loss::{Loss, LostPage, LostValue, ValueName};
 pub use multipart::{
     Layout, ObjectParts, ObjectPartsRequest, PartListing, PartsRequest, Pending, Step, UploadId,
-    UploadListing, UploadsRequest,
+    UploadListing, UploadsRequest, upload_id_text,
 };
 pub use read::{Bucket, Download, Info, Line, ListRequest, Listing, LogRequest, Name, Op, Span};
 pub use status::{
@@ -38,13 +42,14 @@ pub use traffic::{Dial, Flow, Meter, Tally, Traffic};
 #[async_trait]
 pub trait Service: Send + Sync + 'static {
     /// Begins a write that carries a value. Call it before reading the body, so that an overloaded
-    /// server refuses early. `size` is the value's length, if the client declared one.
-    async fn upload(&self, size: Option<u64>) -> Result<Box<dyn Upload>>;
+    /// server refuses early. `size` is the value's length, if the client declared one. The
+    /// memory and the queues that it needs are shared [fairly](fair) among clients.
+    async fn upload(&self, client: Client, size: Option<u64>) -> Result<Box<dyn Upload>>;
 
     /// The same for one of many writes whose latency matters to nobody. It yields to other writes, and
     /// waits instead of being shed. Values larger than a pack do so in any case.
-    async fn upload_bulk(&self, size: Option<u64>) -> Result<Box<dyn Upload>> {
-        self.upload(size).await
+    async fn upload_bulk(&self, client: Client, size: Option<u64>) -> Result<Box<dyn Upload>> {
+        self.upload(client, size).await
     }
 
     /// Performs a write that carries no value.
@@ -72,7 +77,7 @@ pub trait Service: Send + Sync + 'static {
     async fn head(&self, name: &Name) -> Result<Info>;
 
     /// Reads a value, or a range of it.
-    async fn get(&self, name: &Name, span: Option<Span>) -> Result<Download>;
+    async fn get(&self, client: Client, name: &Name, span: Option<Span>) -> Result<Download>;
 
     /// All buckets, by name.
     async fn buckets(&self) -> Result<Vec<Bucket>>;
@@ -94,6 +99,9 @@ pub trait Service: Send + Sync + 'static {
 
     /// One page of the log. It is short only if the log has no more lines.
     async fn log(&self, request: LogRequest) -> Result<Vec<Line>>;
+
+    /// One page of the values whose bytes cannot be rebuilt. `after` is the `next` of the last page.
+    async fn lost(&self, after: Option<&str>) -> Result<LostPage>;
 
     /// Returns once this server has applied `position`, which may be never.
     async fn reached(&self, position: Position);

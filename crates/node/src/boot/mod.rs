@@ -2,6 +2,8 @@
 
 mod directory;
 mod followed;
+mod generation;
+mod refounding;
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -20,6 +22,8 @@ use shardwright_store::{StoreError, note};
 pub(crate) use self::directory::{Contents, mark_as_superseded, mark_as_suspect, recall};
 pub use self::directory::{abandon_history, format};
 use self::followed::FOLLOWED;
+pub(crate) use self::generation::await_recovery;
+pub use self::refounding::{inspect, refound};
 use crate::addresses::{self, Moves};
 use crate::context::{Context, Stop};
 use crate::divergence;

@@ -15,6 +15,7 @@ mod fork;
 mod full_voters;
 mod index;
 mod lasting;
+mod lost_voters;
 mod setbacks;
 mod snapshots;
 mod stops;
@@ -39,6 +40,7 @@ pub use self::index::IndexFiles;
 #[cfg(test)]
 pub use self::lasting::crash_with_longest_logs_on;
 pub use self::lasting::{Disabled, lose_too_many_disks, outlast_sick_minorities};
+pub use self::lost_voters::lose_voters_and_recover;
 #[cfg(test)]
 pub use self::setbacks::{Backup, hide, reveal};
 use crate::cluster::{Cluster, End};
