@@ -55,8 +55,8 @@ hundredth of an election timeout on a local network.
 | The vector of runs in each vote, the flag for having caught up, the lapse of a candidacy, and the last call | The second round replaces them, and needs no clock. |
 | Two kinds of patience for each peer, which restarts and refusals could reset | An inquiry has one deadline. |
 
-Three timers are left, all multiples of `silence_limit_ms`: the deadline, twice that for a voter that pings, and half of it as the time that an election is given before another
-inquiry may disturb it. We gave up one thing. Beyond the fault bound, a witness could sometimes stop an old disk while all the other holders were down. Now that always forks
+Three timers are left, all multiples of `silence_limit_ms`: the deadline, twice that for a voter that pings, and a fifth of it as the time for which a voter puts off leaving
+a term in which it has voted, so that an election can finish. We gave up one thing. Beyond the fault bound, a witness could sometimes stop an old disk while all the other holders were down. Now that always forks
 the history, which [is loud](divergence.md).
 
 ## Wrong guesses
@@ -69,6 +69,9 @@ the history, which [is loud](divergence.md).
 - **Four mistakes in the first draft,** which the author of the model checker found by reading. Ten dead peers with fuller logs could take every turn to be fetched from, and so starve the only sound holder.
   A restarted voter kept findings whose tail had been lost in a crash. An inquirer that heard no answers raised its peers' terms in every tick. And a new leader would not confirm its lead before its first commit,
   for which it might need the restarted voter.
+- **That the inquirer could decide when to leave an election in peace.** The inquirer may be the faulty one. The model showed a half-deaf voter in a crash loop spoiling every election, so the voter that is asked now protects itself.
+- **That the same servers are faulty throughout a recovery,** as XPaxos assumes of a view change. Our bound counts only those that are faulty at one moment. The model cut off two voters in turn, each for a whole deadline, and
+  both reported that there was nothing to learn. An inquiry therefore stays open after its deadline, and offers whatever it finds to all the voters.
 
 ## Files that are out of sight
 

@@ -12,9 +12,13 @@
 //!    This fences any earlier leader, which may still be counting a forgotten acknowledgement.
 //! 2. It says how far its log goes. If that is further than the inquirer's, it hands over its tail.
 //!
-//! The inquiry ends when every voter has done both, or at a deadline, which nothing resets. Whoever
-//! has not done them by then is faulty. This is the one place where safety depends on time. Time is
-//! counted in ticks that the inquirer has lived through, so its own pause is not its peers' silence.
+//! The inquirer reports its findings when every voter has done both, or at a deadline, which nothing
+//! resets. Whoever has not done them by then is faulty. This is the one place where safety depends on
+//! time. Time is counted in ticks that the inquirer has lived through, so its own pause is not its
+//! peers' silence.
+//!
+//! The inquirer may itself have been the faulty one, and be sound again while another is not. So it goes
+//! on asking until there is a leader, and offers the fullest tail that it finds to every voter that lacks it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -33,12 +37,14 @@ pub struct Inquiry {
     /// The term and the end of the log of each voter that has answered.
     answers: BTreeMap<ServerId, (u64, LogEnd)>,
     waited: Duration,
+    /// Everyone has answered, or has been waited for long enough.
+    pub has_findings: bool,
 }
 
 impl Inquiry {
     /// An inquiry that nobody has answered yet.
     pub fn new(run: Run) -> Inquiry {
-        Inquiry { run, answers: BTreeMap::new(), waited: Duration::ZERO }
+        Inquiry { run, answers: BTreeMap::new(), waited: Duration::ZERO, has_findings: false }
     }
 
     /// Notes that a voter has durably entered `term`, and that its log then ended at `end`.
@@ -49,10 +55,12 @@ impl Inquiry {
 
     /// Notes that time has passed.
     pub fn tick(&mut self, elapsed: Duration) {
-        self.waited += elapsed;
+        if !self.has_findings {
+            self.waited += elapsed;
+        }
     }
 
-    /// How long it has lasted.
+    /// How long it has waited for its findings.
     pub fn waited(&self) -> Duration {
         self.waited
     }
@@ -65,6 +73,11 @@ impl Inquiry {
     /// Whether a voter has yet to answer in that term.
     pub fn must_ask(&self, voter: ServerId) -> bool {
         self.answers.get(&voter).is_none_or(|&(term, _)| term < self.term())
+    }
+
+    /// Whether a voter has answered with a log that does not reach `held`.
+    pub fn is_behind(&self, voter: ServerId, held: LogEnd) -> bool {
+        self.answers.get(&voter).is_some_and(|&(_, end)| end < held)
     }
 
     /// The voters that have yet to answer, or to hand over a tail that goes further than `held`.

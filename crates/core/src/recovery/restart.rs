@@ -41,6 +41,8 @@ use crate::ids::{COUNTER_LIMIT, ServerId, SetId};
 
 /// A tail may be megabytes, so one peer is asked for its own no more often than this.
 const FETCH_INTERVAL: Duration = Duration::from_secs(1);
+/// A voter puts off an answer for at most this part of an inquiry's deadline.
+const DEFERRAL_DIVISOR: u32 = 5;
 
 /// What voters say to each other about restarts. Any of these may be lost, late or repeated.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -49,7 +51,7 @@ pub enum Message {
     Recover(Run),
     /// The sender has confirmed that it leads, since it heard of this run.
     FromLeader(Run, Findings),
-    /// The sender's inquiry for this run has ended.
+    /// The sender's inquiry for this run has heard from every voter, or has reached its deadline.
     FromInquiry(Run, Findings),
     /// The receiver must leave any term in which it voted before it heard of these runs, enter this
     /// term or a later one, and answer.
@@ -61,7 +63,7 @@ pub enum Message {
     },
     /// The sender has durably done so.
     Answer(Vec<(ServerId, Run)>, Findings),
-    /// To a candidate: the sender holds a tail that ends here, and will vote for no shorter log.
+    /// The sender has a log or a tail that ends here, and will vote for no shorter log.
     Holds(LogEnd),
     /// The sender wants the receiver's tail, if that goes further than this.
     Fetch(LogEnd),
@@ -141,10 +143,10 @@ pub struct Recovery {
     /// For the latest run of each voter, the term that this one entered when it was first asked about
     /// it. Asking again changes no term, or an inquirer that hears no answers would spoil every election.
     fences: BTreeMap<ServerId, (Run, u64)>,
-    /// The latest run of each voter that has asked for help while there was no leader.
-    requests: BTreeMap<ServerId, Request>,
-    /// How long a majority has been able to vote, and has elected nobody, since an inquiry last began.
-    electing_for: Duration,
+    /// For the latest run of each voter that has asked for help since there was last a leader.
+    inquiries: BTreeMap<ServerId, Inquiry>,
+    /// How long ago an inquiry first asked this voter to leave a term in which it has voted.
+    deferred_for: Option<Duration>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -161,23 +163,6 @@ struct Offer {
     wait: Duration,
 }
 
-/// How far this voter has got with helping one that has restarted.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-enum Request {
-    Waiting(Run),
-    Inquiring(Inquiry),
-    Answered(Run, Findings),
-}
-
-impl Request {
-    fn run(&self) -> Run {
-        match self {
-            Request::Waiting(run) | Request::Answered(run, _) => *run,
-            Request::Inquiring(inquiry) => inquiry.run,
-        }
-    }
-}
-
 impl Recovery {
     /// The state of a voter that has just loaded its disk.
     pub fn new(shape: Shape, me: ServerId, run: Run, deadline: Duration) -> Recovery {
@@ -190,8 +175,8 @@ impl Recovery {
             tail: None,
             offers: VecDeque::new(),
             fences: BTreeMap::new(),
-            requests: BTreeMap::new(),
-            electing_for: Duration::ZERO,
+            inquiries: BTreeMap::new(),
+            deferred_for: None,
         }
     }
 
@@ -246,8 +231,10 @@ impl Recovery {
             Message::FromLeader(..) | Message::FromInquiry(..) => {}
             Message::Inquire { runs, term } => return self.answer(raft, from, runs, term),
             Message::Answer(runs, Findings { term, end }) => {
-                let asked = self.inquiries().filter(|(asker, it)| runs.contains(&(*asker, it.run)));
-                asked.for_each(|(_, inquiry)| inquiry.record(from, term, end));
+                for (asker, run) in runs {
+                    let asked = self.inquiries.get_mut(&asker).filter(|inquiry| inquiry.run == run);
+                    asked.into_iter().for_each(|inquiry| inquiry.record(from, term, end));
+                }
                 self.note_offer(raft, from, end, &mut actions);
             }
             Message::Holds(end) => self.note_offer(raft, from, end, &mut actions),
@@ -269,7 +256,7 @@ impl Recovery {
             }
             Message::Fetch(_) | Message::VoteStands(_) => {}
         }
-        self.end_inquiries(raft, |_, _| false, &mut actions);
+        self.report_findings(raft, |_, _| false, &mut actions);
         actions.extend(self.recover(raft));
         actions
     }
@@ -292,10 +279,11 @@ impl Recovery {
         self.tail.take_if(|tail| tail.end() <= raft.end);
         self.offers.retain(|offer| offer.end > held);
         self.offers.iter_mut().for_each(|offer| offer.wait = offer.wait.saturating_sub(elapsed));
+        let deferred_for = self.deferred_for.map(|time| time + elapsed);
+        self.deferred_for = deferred_for.filter(|&time| time < 2 * self.deferral());
         if raft.leader.is_some() {
-            self.requests.clear();
+            self.inquiries.clear();
             self.offers.clear();
-            self.electing_for = Duration::ZERO;
             return actions;
         }
         if !self.is_recovered() {
@@ -309,10 +297,7 @@ impl Recovery {
 
     /// The voters that this one is waiting for, before it or another can take part in an election.
     pub fn awaited(&self, raft: RaftState) -> Vec<ServerId> {
-        let inquiries = self.requests.values().filter_map(|request| match request {
-            Request::Inquiring(inquiry) => Some(inquiry),
-            _ => None,
-        });
+        let inquiries = self.inquiries.values().filter(|inquiry| !inquiry.has_findings);
         // The oldest is the first to end, and may well be enough for an election.
         let oldest = inquiries.max_by_key(|inquiry| inquiry.waited());
         match (oldest, &self.told) {
@@ -359,14 +344,13 @@ impl Recovery {
         if let Some(leader) = raft.leader {
             return (leader == self.me).then_some(Action::ConfirmLead(asker, run));
         }
-        match self.requests.get(&asker).filter(|request| request.run() == run) {
-            Some(&Request::Answered(_, findings)) => {
-                return Some(Action::Send(asker, Message::FromInquiry(run, findings)));
-            }
-            Some(_) => {}
-            None => _ = self.requests.insert(asker, Request::Waiting(run)),
+        let end = self.held(raft);
+        let inquiry = self.inquiries.entry(asker).or_insert_with(|| Inquiry::new(run));
+        if inquiry.run != run {
+            *inquiry = Inquiry::new(run);
         }
-        None
+        let findings = Findings { term: inquiry.term(), end };
+        inquiry.has_findings.then_some(Action::Send(asker, Message::FromInquiry(run, findings)))
     }
 
     /// Takes part in another voter's inquiry, or in this one's own.
@@ -385,13 +369,26 @@ impl Recovery {
             }
             term = term.max(fence.1);
         }
+        // Leaving a term spoils its election or deposes its leader. That is put off for a moment, or
+        // voters in a crash loop could spoil every election. If it succeeds, nobody asks again.
+        if term > raft.term && raft.vote.is_some() && self.is_recovered() {
+            let deferred_for = *self.deferred_for.get_or_insert_default();
+            if deferred_for < self.deferral() {
+                return Vec::new();
+            }
+            self.deferred_for = None;
+        }
         let enter = (term > raft.term && !Flaw::InquireWithoutFence.is_planted())
             .then_some(Action::EnterTerm(term, None));
         let answer = Message::Answer(runs, Findings { term, end: self.held(raft) });
         enter.into_iter().chain([Action::SendWhenDurable(to, answer)]).collect()
     }
 
-    /// Begins the inquiries that are due, ends those whose time is up, and asks for the others.
+    fn deferral(&self) -> Duration {
+        self.deadline / DEFERRAL_DIVISOR
+    }
+
+    /// Reports the findings whose time is up, and asks for the answers that are missing.
     fn inquire(
         &mut self,
         raft: RaftState,
@@ -401,60 +398,43 @@ impl Recovery {
     ) {
         // An inquiry deposes any leader, so it needs a majority that has none. Its time also stands
         // still without one, or a voter that started before the rest would give up on all of them.
-        let count = |stage| self.voters().filter(|&voter| stage_of(voter) == Some(stage)).count();
-        let (electing, restarted) = (count(Stage::Electing), count(Stage::Restarted));
-        if electing + restarted < self.shape.threshold() {
+        let has_no_leader =
+            |&voter: &ServerId| matches!(stage_of(voter), Some(Stage::Restarted | Stage::Electing));
+        if self.voters().filter(has_no_leader).count() < self.shape.threshold() {
             return;
         }
-        // It also spoils an election that is under way. So a majority that can vote is given time to
-        // do so, or voters in a crash loop could spoil every election.
-        let can_elect = electing >= self.shape.threshold();
-        self.electing_for = if can_elect { self.electing_for + elapsed } else { Duration::ZERO };
-        self.inquiries().for_each(|(_, inquiry)| inquiry.tick(elapsed));
-        if !can_elect || self.electing_for >= self.deadline / 2 {
-            self.electing_for = Duration::ZERO;
-            for request in self.requests.values_mut() {
-                if let Request::Waiting(run) = *request {
-                    *request = Request::Inquiring(Inquiry::new(run));
-                }
-            }
-        }
+        self.inquiries.values_mut().for_each(|inquiry| inquiry.tick(elapsed));
         // A voter that can be heard may be loading a large disk, so it gets twice as long.
         let deadline = self.deadline;
         let is_late =
             |voter, waited| waited >= deadline * (1 + u32::from(stage_of(voter).is_some()));
-        self.end_inquiries(raft, is_late, actions);
+        self.report_findings(raft, is_late, actions);
+        let held = self.held(raft);
         for voter in self.voters() {
-            let open = self.inquiries().filter(|(_, inquiry)| inquiry.must_ask(voter));
+            let open = self.inquiries.iter().filter(|(_, inquiry)| inquiry.must_ask(voter));
             let (runs, terms): (Vec<_>, Vec<_>) =
-                open.map(|(asker, inquiry)| ((asker, inquiry.run), inquiry.term())).unzip();
+                open.map(|(&asker, inquiry)| ((asker, inquiry.run), inquiry.term())).unzip();
             let inquire = terms.into_iter().max().map(|term| Message::Inquire { runs, term });
             actions.extend(inquire.map(|inquire| Action::Send(voter, inquire)));
+            if voter != self.me && self.inquiries.values().any(|it| it.is_behind(voter, held)) {
+                actions.push(Action::Send(voter, Message::Holds(held)));
+            }
         }
     }
 
-    fn inquiries(&mut self) -> impl Iterator<Item = (ServerId, &mut Inquiry)> {
-        self.requests.iter_mut().filter_map(|(&asker, request)| match request {
-            Request::Inquiring(inquiry) => Some((asker, inquiry)),
-            _ => None,
-        })
-    }
-
-    /// Ends each inquiry that waits for nobody, or only for voters that are late.
-    fn end_inquiries(
+    /// Reports the findings of each inquiry that waits for nobody, or only for voters that are late.
+    fn report_findings(
         &mut self,
         raft: RaftState,
         is_late: impl Fn(ServerId, Duration) -> bool,
         actions: &mut Vec<Action>,
     ) {
         let end = self.held(raft);
-        for (&asker, request) in &mut self.requests {
-            if let Request::Inquiring(inquiry) = request
-                && inquiry.awaited(self.shape, end).all(|voter| is_late(voter, inquiry.waited()))
-            {
-                let (run, findings) = (inquiry.run, Findings { term: inquiry.term(), end });
-                *request = Request::Answered(run, findings);
-                actions.push(Action::Send(asker, Message::FromInquiry(run, findings)));
+        for (&asker, inquiry) in self.inquiries.iter_mut().filter(|(_, it)| !it.has_findings) {
+            if inquiry.awaited(self.shape, end).all(|voter| is_late(voter, inquiry.waited())) {
+                inquiry.has_findings = true;
+                let findings = Findings { term: inquiry.term(), end };
+                actions.push(Action::Send(asker, Message::FromInquiry(inquiry.run, findings)));
             }
         }
     }

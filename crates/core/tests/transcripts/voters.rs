@@ -157,6 +157,7 @@ fn describe(message: &Message) -> String {
         Message::FromInquiry(_, findings) => format!("FromInquiry: {}", told(findings)),
         Message::Inquire { term, .. } => format!("Inquire: at least term {term}"),
         Message::Answer(_, findings) => format!("Answer: {}", told(findings)),
+        Message::Holds(held) => format!("Holds: up to {}", end(*held)),
         Message::Fetch(held) => format!("Fetch: beyond {}", end(*held)),
         Message::Tail(tail) => format!("Tail: up to {}", end(tail.end())),
         other => format!("{other:?}"),
