@@ -123,6 +123,16 @@ Three servers on a busy 32-core machine, with the attack on one server and defau
 | 600 idle connections of a key, with the same room | its one upload finishes | disconnected | it finished |
 
 Taking bytes from the semaphore and giving them back costs 53 to 128 ns without contention. A small PUT does that about six times.
+Release builds on three servers, on tmpfs and a very busy machine, showed no difference beyond the noise. These are three alternating runs of 4 s each,
+and none had a `SlowDown`.
+
+| workload | figure | `80c4248` | after |
+|---|---|---|---|
+| `mix-64k --rate 1000` | user CPU-seconds per GB | 19.8, 17.4, 17.2 | 16.3, 16.7, 18.6 |
+| `put-4m` | the same | 3.4, 3.6, 3.6 | 3.5, 3.3, 3.5 |
+| | MB/s | 714, 612, 592 | 576, 615, 641 |
+| `put-1m --concurrency 768` | user CPU-seconds per GB | 3.8, 3.7, 3.7 | 3.5, 3.5, 3.7 |
+| | MB/s | 656, 705, 691 | 733, 739, 505 |
 
 We first thought that thresholds on memory were enough for bulk writes. But an upload that is queued keeps up to 18 KiB for 25 s, and cannot be evicted as slow. Two keys
 in succession each took 85% of what was left, and a third key's PUT took 21 s. Queued bulk writes may now have a third of the memory between them.
@@ -131,7 +141,8 @@ in succession each took 85% of what was left, and a third key's PUT took 21 s. Q
 
 - A burst of hundreds of new uploads still got others refused for a moment, as the last row shows. That was [mended later](admission.md).
 - There is no rate limit.
-- Many hostile URLs of one key cannot be told from as many users, so the key's other URLs then only take turns with them.
+- Many hostile URLs of one key cannot be told from as many users, so the key's other URLs then only take turns with them. Eight hostile
+  URLs got no other refused. By our reckoning twelve can, since twelve packs fill the limiter.
 - By our reckoning, two hostile parties in succession can still take nearly all the memory for writes, for the second that it takes to find their uploads slow.
 - Under real overload from many credentials, the bytes in flight can reach 1.5 times the limit, and latency should rise with them. We have not measured that.
 - A reader of the log who may see little of it has the server scan all of it, a page at a time, in one request.
