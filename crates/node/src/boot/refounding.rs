@@ -82,6 +82,8 @@ pub fn refound(
     }
     let identity = unless_damaged(read_identity(seat, &**disk))?;
     if identity.is_ok_and(|identity| identity.generation >= plan.generation) {
+        // An earlier attempt may have been killed before the identity's name was durable.
+        disk.sync_dir("")?;
         return Ok(false);
     }
     let replayed = unless_damaged(replay(seat, &**disk, index))?;

@@ -8,13 +8,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shardwright_api::{Command, Condition, Key, LogRequest, Name, Position, Refusal};
+use shardwright_core::head::Head;
 use shardwright_core::ids::Generation;
+use shardwright_core::machine::Machine;
+use shardwright_core::recovery::lineage::Relation;
 use shardwright_core::refounding::{NoPlan, Plan};
 use shardwright_core::rows::Extent;
-use shardwright_host::{Disk, DiskImage};
+use shardwright_host::DiskImage;
+use shardwright_node::{IndexDir, LsmDir};
 
 use crate::client::{Client, STEADY_BUCKET};
-use crate::cluster::{Cluster, End};
+use crate::cluster::{Cluster, End, owner};
 use crate::dice::Dice;
 use crate::history::{Answer, Request, Value, Version};
 use crate::trace::{count, say};
@@ -61,7 +65,7 @@ pub async fn lose_voters_and_recover(cluster: &Arc<Cluster>) {
             false => cluster.disk(id).restore(&DiskImage::default()),
         }
     }
-    let late_indexes: Vec<_> = late.iter().map(|&id| files_in(cluster, id, "index")).collect();
+    let late_indexes: Vec<_> = late.iter().map(|&id| checkpoint_in(cluster, id, "index")).collect();
     recover(cluster, &mut dice, &[&[survivor], lost].concat());
 
     cluster.ids().for_each(|id| cluster.server(id).may_rejoin = true);
@@ -102,7 +106,11 @@ pub async fn lose_voters_and_recover(cluster: &Arc<Cluster>) {
         assert!(is_told, "unfenced: a reader of the lost line {position} gets {answer:?}");
     }
     for (&id, index) in late.iter().zip(late_indexes) {
-        let is_kept = files_in(cluster, id, "index.generation-0") == index;
+        // Until it hears of the recovery it may apply the rest of its own log, and compact.
+        let kept = checkpoint_in(cluster, id, "index.generation-0");
+        let is_kept = kept.generation() == Generation(0)
+            && kept.applied >= index.applied
+            && kept.lineage.compare(&index.lineage) == Relation::Consistent;
         assert!(is_kept, "overwritten history: server {id} has not kept its old index");
         count("check: old voters fenced");
     }
@@ -192,8 +200,18 @@ async fn ask(cluster: &Arc<Cluster>, server: usize, request: Request) -> Answer 
     cluster.history.lock().last().expect("the request").answer.clone()
 }
 
-fn files_in(cluster: &Cluster, id: usize, directory: &str) -> Vec<(String, Option<Vec<u8>>)> {
-    let disk = cluster.disk(id);
-    let names = disk.list(directory).unwrap_or_default().into_iter();
-    names.map(|name| (name.clone(), disk.contents(&format!("{directory}/{name}")))).collect()
+/// The head of the index in a directory, after checking every byte of it.
+fn checkpoint_in(cluster: &Cluster, id: usize, directory: &str) -> Arc<Head> {
+    let disk = cluster.disk(id).copy();
+    if directory != "index" {
+        disk.move_entry("index", "successor");
+        disk.move_entry(directory, "index");
+    }
+    let index = LsmDir::new(disk.shared(), owner(id)).open();
+    let machine = index.and_then(|index| {
+        index.scrub(u64::MAX)?;
+        Machine::open(index, cluster.shape)
+    });
+    let lost = |error| panic!("overwritten history: server {id} has no `{directory}`: {error}");
+    machine.unwrap_or_else(lost).publish().0.head
 }
