@@ -56,6 +56,16 @@ Giving out the lost positions again would keep the log free of gaps. But a follo
 from 151 of the new one, and never learn that 101 to 150 are now other writes. So positions skip, a `recover` line says which are lost, and a reader
 that asks for one beyond the first gets 410, as after a trim. Nobody knows how far the lost history went, so the skip is simply large: seven months of writes at 50,000 a second.
 
+## How it was tested
+
+Eight tests use real processes, among them one with 24 of 25 voters' disks lost beside a second set of 25. In the simulator, 3,000 seeds were made to end
+with a recovery, and 1,988 of them were sound enough to reach it. None failed. They had 1,850 crashes inside the command, fenced 1,551 old voters, and read
+back 26,378 values. Each of six planted mistakes was caught within the first seven seeds: no fence, no skip of positions, no renaming of old
+indexes, keeping what was witnessed before, not syncing the source's checkpoint, and not applying its Raft log.
+
+We expected a value that the lost history had deleted to be gone. A small one was read back whole: the store leaves a few dead shares in their
+segments, and finds them again at the next start.
+
 ## Limits
 
 - The lost history may have deleted or moved older values, and freed their shares. Their keys come back without their bytes. If a value was

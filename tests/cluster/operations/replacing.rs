@@ -52,6 +52,13 @@ impl Fleet {
 
     /// Starts a successor to a server that is dead. Returns the old machine's configuration.
     async fn replace(&mut self, id: usize) -> PathBuf {
+        let old = self.prepare_successor(id).await;
+        self.start(&[id]);
+        old
+    }
+
+    /// The same, but the successor is not started.
+    async fn prepare_successor(&mut self, id: usize) -> PathBuf {
         let (old, servers) = (self.configs[&id].clone(), self.cluster.all().len());
         // Above the first machines' ports, and those for peers of the successors so far.
         let (set_size, nth) = (servers / 2, self.machines - servers);
@@ -63,7 +70,6 @@ impl Fleet {
         self.cluster.reload();
         assert_eq!(self.cluster.endpoint(id), format!("127.0.0.1:{port}"));
         self.install(id);
-        self.start(&[id]);
         old
     }
 
@@ -203,4 +209,43 @@ async fn a_replacement_that_cannot_be_is_refused() {
         assert!(said.contains(complaint), "{said}");
     }
     assert_eq!(fs::read(cluster.config(1)).unwrap(), before);
+}
+
+/// The runbook for real machines. The survivor remembers an earlier move of server 0, which is now wrong.
+#[tokio::test]
+async fn a_lost_first_set_is_recovered_onto_new_machines() {
+    let mut fleet = Fleet::new(3).await;
+    fleet.cluster.kill(&[0]);
+    fleet.replace(0).await;
+    fleet.cluster.client_of(&[1]).drain_set(0).await.unwrap();
+    let mut values = Values::write(&fleet.cluster.client_of(&[3, 4, 5]), SIZES).await;
+    fleet.cluster.until(1, "set 0 to hold nothing", |it| it.sets[0].live_bytes == 0).await;
+    fleet.settle().await;
+    fleet.cluster.kill(&[0, 1, 2]);
+    fleet.prepare_successor(0).await;
+    let old_machine = fleet.prepare_successor(1).await;
+
+    let on_host = |id, options: &str| {
+        let mut command = shardwright(&format!("cluster recover {options} --config"));
+        command.arg(&fleet.configs[&id]);
+        command
+    };
+    let site = &fleet.cluster.site;
+    fs::write(site.path("report.json"), succeeds(&mut on_host(2, "")).await).unwrap();
+    let mut compare = command(&fleet.cluster, "cluster recover --yes");
+    succeeds(compare.arg("--reports").arg(site.path("report.json"))).await;
+    for id in [2, 1, 0] {
+        fs::copy(fleet.cluster.config(id), &fleet.configs[&id]).unwrap();
+        succeeds(on_host(id, "--yes").arg("--plan").arg(site.path("recovery.json"))).await;
+    }
+    // The survivor needs server 0 for a majority.
+    fleet.start(&[0, 2]);
+    values.write_more(&fleet.cluster.client_of(&[0, 2]), SIZES).await;
+    fleet.start(&[1]);
+    fleet.settle().await;
+
+    fleet.haunt(&old_machine).await;
+    fleet.cluster.kill(&[2]);
+    values.write_more(&fleet.cluster.client_of(&[3, 4, 5]), SIZES).await;
+    values.check(&fleet.cluster.client_of(&[3, 4, 5])).await;
 }

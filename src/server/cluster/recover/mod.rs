@@ -258,7 +258,7 @@ fn lock_voters(dir: &Directory, first: &Config) -> Result<Vec<Voter>> {
     let lock = |id| Voter::lock(Config::load(&dir.config_path(id))?);
     let voters = SetId::FIRST.servers(first.seat()?.shape).map(lock).collect::<Result<_>>();
     match dir.is_locked() {
-        true => voters.context("stop `cluster up`, or every server of set 0"),
+        true => voters.map_err(|error| anyhow!("{error:#}; stop `cluster up`, and run this again")),
         false => voters,
     }
 }
@@ -307,7 +307,7 @@ impl Voter {
             }
             ensure!(
                 started.elapsed() < LOCK_PATIENCE,
-                "server {id} is running, and every voter must be stopped first; nothing was changed"
+                "server {id} is running, and every server of set 0 must be stopped first"
             );
             thread::sleep(LOCK_PATIENCE / 50);
         }
