@@ -329,6 +329,9 @@ seeds). It now steps down. Test: `a_former_incarnation_that_is_elected_steps_dow
 **A forwarded write was refused as `full` and took effect all the same** (the simulator, 2 seeds in 1,000, before it was merged). Its packer was
 late, and the gateway's own copy found no room. The gateway now commits a refusal under the write's number before it says so.
 
+**The simulator's budget excused a loss to one faulty server** ([more](aimed-faults.md#counting)). It counted every peer that an old disk could not hear.
+Tests: `the_fewest_servers_that_explain_the_broken_pairs_are_counted`, `an_old_disk_that_hears_no_holder_loses_nothing`.
+
 ## Found by a stricter check of full voters
 
 **A follower whose log was full stopped serving reads once it missed an entry.** Its refusal of the next append waited for its

@@ -25,6 +25,9 @@ itself. It is what catches six of the nine planted flaws.
 **One round of faults to a seed.** Nobody can tell when the last rot has been found, so a server with
 rot counts as failed to the end. Many short runs make that cheap.
 
+**Faults are counted from the simulator's own record.** Twice the budget had excused a real loss, because it asked what a server could
+have noticed or heard. [It now counts](aimed-faults.md) the fewest servers that explain what was done.
+
 ## 100,000 seeds
 
 Seeds 0 to 99,999 at commit `e22d970`: none failed. They simulated 590 hours in 6,280 CPU-seconds, or
@@ -75,6 +78,8 @@ seeds of the test command could miss a real bug of that kind: run 100,000 after 
 
 - Demanding progress only after everything had healed. The read that waited for an absent server
   passed 33,000 such seeds, and showed only once F servers stayed away.
+- Demanding it only of servers whose peers were cleanly out of action, and allowing a minute. A peer that keeps restarting, or answers
+  seconds late, is harder to ignore than a dead one. With such peers and a limit of 20 s, 22 of 500 seeds had no leader at `80c4248`.
 - Leaving unanswered writes open for ever in `porcupine-rs`. One seed in 5,000 was still undecided
   after two minutes. Such a write must now take effect before any client is shown a later position,
   which admits fewer histories.
