@@ -467,3 +467,18 @@ Tests: `tests/cluster/recovery/one_faulty_server.rs` and `sick_minorities.rs`, a
 Tests: `tests/cluster/recovery/hidden_logs.rs`.
 
 **Sound servers that had no link to a faulty leader served nothing** (the simulator's check of progress). A follower now passes their messages on.
+
+**Reads failed for good while a few disks hung** (the same check). The wait before a hedge follows the usual wait, which the hedged reads themselves
+raised, until it reached the request's timeout. It is now at most an eighth of that, and a read that has taken a quarter asks every server.
+Such reads are still slow: the wait rises to that limit whenever more than about a quarter of them meet a silent server.
+Test: `reads_go_on_being_served_while_f_disks_hang`.
+
+**A full leader with broken links refused every write** (the same check), because it took the voters that it reached for the only majority. A voter
+that only its peers can reach now counts as having room. Test: `a_full_leader_that_reaches_a_bare_majority_does_not_take_all_voters_for_full`.
+
+**One broken link between two borrowers failed every lent write,** if `request_timeout_ms` was 1,000 or less (the same check). The first attempt at a
+dispersal now has at most a quarter of the request's time. Each such write still waits for that attempt to fail, which takes 1 s by default.
+Test: `a_write_outlasts_a_lender_that_only_its_gateway_reaches`.
+
+**Queued bulk writes waited for each other's memory,** until they were refused after 25 s (the same check, on a server with little memory). The bound
+on the memory of that queue prevents it. Test: `bulk_writes_that_hold_most_of_the_memory_do_not_wait_for_each_other`.
