@@ -1,0 +1,159 @@
+//! A bounded search, as a model for the `stateright` checker.
+
+use std::fmt::Write;
+use std::time::Instant;
+
+use shardwright_core::flaws::Flaw;
+use stateright::{Checker, HasDiscoveries, Model, Property};
+
+use crate::progress::{self, Ailment};
+use crate::search::{Fate, Outcome, State, Step};
+use crate::server::Message;
+
+/// The limits within which every run is tried.
+#[derive(Clone, Debug)]
+pub struct Bounds {
+    pub servers: usize,
+    /// The highest term. The search begins in term 1, and both elections and inquiries use terms up.
+    pub term: u64,
+    /// Clients' writes. Each new leader adds an entry too.
+    pub writes: u8,
+    pub crashes: u8,
+    /// Restarts on any earlier state of the same server's disk, since the last such restart.
+    pub roll_backs: u8,
+    /// Times that a server's files go out of sight, for any time or for good.
+    pub hidings: u8,
+    /// Times that a voter stops because its seat has passed to a later incarnation.
+    pub retirements: u8,
+    /// Messages that are late at one time.
+    pub late: usize,
+    /// Inquiries that are open at one time.
+    pub inquiries: usize,
+    /// The servers whose disks may be rolled back or hidden.
+    pub victims: &'static [usize],
+    /// The servers that may stand for election.
+    pub candidates: &'static [usize],
+    /// The servers that count as faulty throughout, so that no deadline need wait for them.
+    pub unreliable: &'static [usize],
+    /// Whether each deadline may find different servers faulty, while one disk stays old.
+    pub faults_move: bool,
+    /// Whether an append may stop short of the end of the leader's log, and a heartbeat may be sent only
+    /// to pass on the commit index. Logs and their tails then differ in more ways.
+    pub spreads_logs: bool,
+    /// Whether to do without the reduction by which servers forget their finished inquiries.
+    pub keeps_findings: bool,
+}
+
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    pub bounds: Bounds,
+    /// Steps that lead to the first state. They are not counted against the bounds.
+    pub prelude: Vec<(Step, &'static [Fate])>,
+    /// In every state, a write must commit although a minority has any one of these from then on.
+    pub ailments: &'static [Ailment],
+    pub flaw: Option<Flaw>,
+}
+
+impl Scenario {
+    pub fn new(bounds: Bounds) -> Scenario {
+        Scenario { bounds, prelude: Vec::new(), ailments: &[], flaw: None }
+    }
+
+    /// Adds steps to the prelude, with all their messages delivered.
+    pub fn after(mut self, steps: impl IntoIterator<Item = Step>) -> Scenario {
+        self.prelude.extend(steps.into_iter().map(|step| (step, &[][..])));
+        self
+    }
+
+    /// Visits every state, or stops at the first that breaks a promise and tells how it came about.
+    ///
+    /// The search is breadth first. With one thread, the story is a shortest one.
+    pub fn check(&self) -> Result<(), String> {
+        let threads = std::env::var("MODEL_THREADS").map_or(4, |threads| threads.parse().unwrap());
+        let began = Instant::now();
+        let checker = self.clone().checker().threads(threads);
+        let checker = checker.finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
+        println!(
+            "{}: {} states, to depth {}, in {:.1?}",
+            std::thread::current().name().unwrap_or_default(),
+            checker.unique_state_count(),
+            checker.max_depth(),
+            began.elapsed()
+        );
+        match checker.discoveries().into_values().next() {
+            Some(path) => Err(self.tell(&path.into_actions())),
+            None => Ok(()),
+        }
+    }
+
+    fn tell(&self, outcomes: &[Outcome]) -> String {
+        let prelude = self.prelude.iter().map(|(step, fates)| (step, *fates));
+        let searched = outcomes.iter().map(|outcome| (&outcome.step, &outcome.fates[..]));
+        let mut state = State::new(self.bounds.servers);
+        let mut story = String::new();
+        for (step, fates) in prelude.chain(searched) {
+            let (next, messages) = state.take(step, fates, &self.bounds);
+            writeln!(story, "{step:?}").unwrap();
+            for (envelope, fate) in messages {
+                let what = match envelope.message {
+                    Message::Raft { term, body, .. } => format!("{body:?} in term {term}"),
+                    Message::Recovery(message) => format!("{message:?}"),
+                };
+                writeln!(story, "    {} to {}, {fate:?}: {what}", envelope.from, envelope.to).unwrap();
+            }
+            state = next;
+        }
+        let verdict = match state.world.violation {
+            Some(violation) => format!("{violation:?}"),
+            None => format!("{:?}", progress::find_stall(&state, self.ailments).unwrap()),
+        };
+        story + &verdict
+    }
+
+    /// A flaw is planted in one thread, and the checker has threads of its own.
+    fn plant_flaw(&self) {
+        #[cfg(feature = "flaws")]
+        shardwright_core::flaws::plant(self.flaw);
+        assert!(self.flaw.is_none_or(Flaw::is_planted), "flaws need the `flaws` feature");
+    }
+}
+
+impl Model for Scenario {
+    type State = State;
+    type Action = Outcome;
+
+    fn init_states(&self) -> Vec<State> {
+        self.plant_flaw();
+        let mut state = State::new(self.bounds.servers);
+        for (step, fates) in &self.prelude {
+            state = state.take(step, fates, &self.bounds).0;
+        }
+        state.writes = self.bounds.writes;
+        state.crashes = self.bounds.crashes;
+        state.roll_backs = self.bounds.roll_backs;
+        state.hidings = self.bounds.hidings;
+        state.retirements = self.bounds.retirements;
+        vec![state]
+    }
+
+    fn actions(&self, state: &State, outcomes: &mut Vec<Outcome>) {
+        self.plant_flaw();
+        if state.world.violation.is_none() {
+            state.outcomes(&self.bounds, outcomes);
+        }
+    }
+
+    fn next_state(&self, _: &State, outcome: Outcome) -> Option<State> {
+        Some(outcome.next)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always("safety", |_, state: &State| state.world.violation.is_none()),
+            Property::always("progress", |scenario: &Scenario, state| {
+                scenario.plant_flaw();
+                progress::find_stall(state, scenario.ailments).is_none()
+            }),
+        ]
+    }
+}

@@ -1,0 +1,447 @@
+//! One server: a small Raft, wired to the real [`Recovery`] and [`Tally`] as `node`'s driver wires
+//! the Raft library to them.
+//!
+//! Every change to the disk is durable before the messages that follow from it are sent.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use shardwright_code::Shape;
+use shardwright_core::ids::{Incarnation, ServerId};
+use shardwright_core::membership::{self, Membership, RaftId, raft_id, server_of};
+use shardwright_core::recovery::election::Tally;
+use shardwright_core::recovery::restart::{self, Action, RaftState, Recovery};
+use shardwright_core::recovery::tail::LogEnd;
+use shardwright_core::recovery::{Run, Stage};
+
+use crate::disk::{Disk, Entry, Payload, index_of};
+
+/// How long an inquiry waits for a voter that cannot be heard. It is the server's default.
+pub const DEADLINE: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Envelope {
+    pub from: usize,
+    pub to: usize,
+    pub message: Message,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Message {
+    Raft { from: RaftId, to: RaftId, term: u64, body: Raft },
+    Recovery(restart::Message),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Raft {
+    RequestPreVote(LogEnd),
+    PreVote,
+    RequestVote(LogEnd),
+    Vote(Run),
+    Append { after: LogEnd, entries: Vec<Entry>, commit: usize },
+    Appended(usize),
+    /// The sender lacks the entry at this index, or is in a later term than the message that it got.
+    Refused(usize),
+    Heartbeat { commit: LogEnd, round: u32 },
+    Echo(u32),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Role {
+    /// With the leader that it has heard within an election timeout.
+    Follower(Option<usize>),
+    PreCandidate(BTreeSet<RaftId>),
+    Candidate(Tally),
+    Leader(Leader),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Leader {
+    /// How much each follower has acknowledged. This outlives a roll-back of that follower's disk.
+    pub matched: BTreeMap<RaftId, usize>,
+    pub round: Option<Round>,
+}
+
+/// A leader's check that it still leads.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Round {
+    number: u32,
+    /// The restarted voter that waits for it. Without one, it is for a client's read.
+    asker: Option<(ServerId, Run)>,
+    echoes: BTreeSet<RaftId>,
+}
+
+/// What a server is given besides its input, and what it puts out.
+#[derive(Clone, Debug, Default)]
+pub struct Io {
+    pub sent: Vec<Envelope>,
+    /// A number that no heartbeat or echo in the network carries.
+    pub fresh_round: u32,
+    pub has_served_read: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Server {
+    pub servers: usize,
+    pub run: Run,
+    pub disk: Disk,
+    pub role: Role,
+    pub recovery: Recovery,
+    /// It has seen a message for a later incarnation of itself.
+    pub has_seen_successor: bool,
+    /// Its disk hangs, so as a leader it cannot count itself towards a commit.
+    pub is_stuck: bool,
+}
+
+impl Server {
+    /// A server that has just loaded this disk.
+    pub fn start(servers: usize, run: Run, disk: Disk) -> Server {
+        let recovery = Recovery::new(Shape::new(servers).unwrap(), server_of(disk.id), run, DEADLINE);
+        let role = Role::Follower(None);
+        Server { servers, run, disk, role, recovery, has_seen_successor: false, is_stuck: false }
+    }
+
+    pub fn me(&self) -> usize {
+        index_of(self.disk.id)
+    }
+
+    pub fn leader(&self) -> Option<usize> {
+        match self.role {
+            Role::Follower(leader) => leader,
+            Role::Leader(_) => Some(self.me()),
+            Role::PreCandidate(_) | Role::Candidate(_) => None,
+        }
+    }
+
+    pub fn leads(&self) -> bool {
+        matches!(self.role, Role::Leader(_))
+    }
+
+    pub fn is_confirming(&self) -> bool {
+        matches!(self.role, Role::Leader(Leader { round: Some(_), .. }))
+    }
+
+    pub fn state(&self) -> RaftState {
+        RaftState {
+            term: self.disk.term,
+            vote: self.disk.vote.map(server_of),
+            end: self.disk.end(),
+            leader: self.leader().map(|leader| ServerId(leader as u16)),
+        }
+    }
+
+    pub fn membership(&self) -> Membership {
+        self.disk.seats(self.servers).membership
+    }
+
+    fn is_voter(&self) -> bool {
+        let Membership { voters, outgoing, .. } = self.membership();
+        voters.contains(&self.disk.id) || outgoing.contains(&self.disk.id)
+    }
+
+    pub fn is_superseded(&self) -> bool {
+        self.has_seen_successor || self.disk.seats(self.servers).newest[self.me()] > self.disk.id
+    }
+
+    pub fn is_seated(&self) -> bool {
+        !self.is_superseded() && self.membership().is_settled_voter(self.disk.id)
+    }
+
+    pub fn may_stand(&self) -> bool {
+        self.recovery.is_recovered()
+            && self.recovery.tail(self.state()).is_none()
+            && self.is_voter()
+    }
+
+    /// The Raft ids under which this server knows a peer. There are two while that peer rejoins.
+    fn ids_of(&self, peer: usize) -> BTreeSet<RaftId> {
+        let Membership { voters, outgoing, learners } = self.membership();
+        let ids = voters.into_iter().chain(outgoing).chain(learners);
+        ids.filter(|&id| index_of(id) == peer && id != self.disk.id).collect()
+    }
+
+    fn send(&self, to: RaftId, term: u64, body: Raft, io: &mut Io) {
+        let message = Message::Raft { from: self.disk.id, to, term, body };
+        io.sent.push(Envelope { from: self.me(), to: index_of(to), message });
+    }
+
+    fn send_recovery(&self, to: ServerId, message: restart::Message, io: &mut Io) {
+        let message = Message::Recovery(message);
+        io.sent.push(Envelope { from: self.me(), to: to.0.into(), message });
+    }
+
+    fn enter_term(&mut self, term: u64) {
+        if term > self.disk.term {
+            self.disk.term = term;
+            self.disk.vote = None;
+        }
+        self.role = Role::Follower(None);
+    }
+
+    // What a server does of its own accord.
+
+    pub fn tick(&mut self, elapsed: Duration, stage_of: impl Fn(usize) -> Option<Stage>, io: &mut Io) {
+        let actions = self.recovery.tick(self.state(), elapsed, |id| stage_of(id.0.into()));
+        self.carry_out(actions, io);
+    }
+
+    pub fn ask_for_pre_votes(&mut self, io: &mut Io) {
+        self.role = Role::PreCandidate(BTreeSet::from([self.disk.id]));
+        for id in (0..self.servers).flat_map(|peer| self.ids_of(peer)) {
+            self.send(id, self.disk.term + 1, Raft::RequestPreVote(self.disk.end()), io);
+        }
+    }
+
+    pub fn stand(&mut self) {
+        self.disk.term += 1;
+        self.disk.vote = Some(self.disk.id);
+        self.role = Role::Candidate(Tally::new(self.disk.id, self.run, self.disk.term));
+    }
+
+    pub fn request_vote(&self, peer: usize, io: &mut Io) {
+        for id in self.ids_of(peer) {
+            self.send(id, self.disk.term, Raft::RequestVote(self.disk.end()), io);
+        }
+    }
+
+    pub fn propose(&mut self, payload: Payload) {
+        self.disk.log.push(Entry { term: self.disk.term, payload });
+    }
+
+    /// Sends a peer the entries that it has not acknowledged, as far as `last`.
+    pub fn replicate(&self, peer: usize, last: usize, io: &mut Io) {
+        let Role::Leader(leader) = &self.role else { return };
+        for id in self.ids_of(peer) {
+            let matched = leader.matched.get(&id).copied().unwrap_or(0);
+            if matched < last {
+                let after = self.disk.end_at(matched);
+                let entries = self.disk.log[matched..last].to_vec();
+                let append = Raft::Append { after, entries, commit: self.disk.commit };
+                self.send(id, self.disk.term, append, io);
+            }
+        }
+    }
+
+    pub fn heartbeat(&self, peer: usize, io: &mut Io) {
+        let Role::Leader(leader) = &self.role else { return };
+        for id in self.ids_of(peer) {
+            let matched = leader.matched.get(&id).copied().unwrap_or(0);
+            let commit = self.disk.end_at(matched.min(self.disk.commit));
+            let round = leader.round.as_ref().map_or(0, |round| round.number);
+            self.send(id, self.disk.term, Raft::Heartbeat { commit, round }, io);
+        }
+    }
+
+    /// Begins a round of confirmation, unless one is under way.
+    pub fn confirm_lead(&mut self, asker: Option<(ServerId, Run)>, io: &mut Io) {
+        let has_committed = self.disk.end_at(self.disk.commit).term == self.disk.term;
+        if let Role::Leader(Leader { round: round @ None, .. }) = &mut self.role
+            && has_committed
+        {
+            let echoes = BTreeSet::from([self.disk.id]);
+            *round = Some(Round { number: io.fresh_round, asker, echoes });
+            io.fresh_round += 1;
+        }
+    }
+
+    // What a server does with a message.
+
+    pub fn receive(&mut self, sender: usize, message: Message, io: &mut Io) {
+        match message {
+            Message::Recovery(restart::Message::VoteStands(check)) => {
+                if let Role::Candidate(tally) = &mut self.role {
+                    tally.confirm(check);
+                }
+                self.check_votes(io);
+            }
+            Message::Recovery(message) => {
+                let actions = self.recovery.receive(self.state(), ServerId(sender as u16), message);
+                self.carry_out(actions, io);
+            }
+            Message::Raft { .. } if !self.recovery.is_recovered() => {}
+            Message::Raft { from, to, term, body } => {
+                self.has_seen_successor |= to > self.disk.id;
+                let asks_for_vote = matches!(body, Raft::RequestPreVote(_) | Raft::RequestVote(_));
+                if to == self.disk.id || asks_for_vote && self.is_voter() {
+                    self.receive_raft(from, term, body, io);
+                }
+            }
+        }
+    }
+
+    fn carry_out(&mut self, actions: Vec<Action>, io: &mut Io) {
+        for action in actions {
+            match action {
+                Action::Send(to, message) | Action::SendWhenDurable(to, message) => {
+                    self.send_recovery(to, message, io)
+                }
+                Action::SendOwnTail(to) => {
+                    self.send_recovery(to, restart::Message::Tail(self.disk.tail()), io)
+                }
+                Action::EnterTerm(term, vote) => {
+                    self.enter_term(term);
+                    let blocking_vote = vote.map(|leader| raft_id(leader, Incarnation(u32::MAX)));
+                    self.disk.vote = blocking_vote.or(self.disk.vote);
+                }
+                Action::ConfirmLead(asker, run) => self.confirm_lead(Some((asker, run)), io),
+            }
+        }
+        if let Some(tail) = self.recovery.tail(self.state())
+            && self.leader().is_none()
+            && self.disk.append_tail(tail)
+        {
+            self.enter_term(self.disk.end().term);
+        }
+    }
+
+    fn receive_raft(&mut self, from: RaftId, term: u64, body: Raft, io: &mut Io) {
+        if let Raft::RequestPreVote(end) | Raft::RequestVote(end) = body {
+            if let Some(objection) = self.recovery.objection(self.state(), end) {
+                return self.send_recovery(server_of(from), objection, io);
+            }
+            // A follower that hears its leader ignores candidates. So does a leader, but in the
+            // search it may have timed out unseen.
+            if self.leader().is_some() && matches!(body, Raft::RequestPreVote(_)) {
+                return;
+            }
+        }
+        if term < self.disk.term {
+            if let Raft::Append { .. } | Raft::Heartbeat { .. } | Raft::RequestPreVote(_) = body {
+                self.send(from, self.disk.term, Raft::Refused(0), io);
+            }
+            return;
+        }
+        if term > self.disk.term && !matches!(body, Raft::RequestPreVote(_) | Raft::PreVote) {
+            self.enter_term(term);
+        }
+        match body {
+            Raft::RequestPreVote(end) => {
+                let is_free = term > self.disk.term || self.disk.vote.is_none();
+                let is_granted = is_free && end >= self.disk.end();
+                match is_granted {
+                    true => self.send(from, term, Raft::PreVote, io),
+                    false => self.send(from, self.disk.term, Raft::Refused(0), io),
+                }
+            }
+            Raft::PreVote => self.count_pre_vote(from, term, io),
+            Raft::RequestVote(end) => {
+                if self.disk.vote.is_none_or(|vote| vote == from) && end >= self.disk.end() {
+                    self.disk.vote = Some(from);
+                    self.send(from, term, Raft::Vote(self.run), io);
+                }
+            }
+            Raft::Vote(run) => {
+                if let Role::Candidate(tally) = &mut self.role {
+                    tally.grant(from, run);
+                }
+                self.check_votes(io);
+            }
+            Raft::Append { after, entries, commit } => {
+                self.role = Role::Follower(Some(index_of(from)));
+                let (index, last) = (after.index as usize, after.index as usize + entries.len());
+                if !self.disk.contains(after) {
+                    return self.send(from, term, Raft::Refused(index), io);
+                }
+                self.disk.merge(index, &entries);
+                self.disk.commit = self.disk.commit.max(commit.min(last));
+                self.send(from, term, Raft::Appended(last), io);
+            }
+            Raft::Heartbeat { commit, round } => {
+                self.role = Role::Follower(Some(index_of(from)));
+                let index = commit.index as usize;
+                match self.disk.contains(commit) {
+                    true => self.disk.commit = self.disk.commit.max(index),
+                    false => self.send(from, term, Raft::Refused(index), io),
+                }
+                self.send(from, term, Raft::Echo(round), io);
+            }
+            Raft::Appended(index) => self.count_acknowledgement(from, index),
+            Raft::Refused(index) => {
+                if let Role::Leader(Leader { matched, .. }) = &mut self.role
+                    && matched.get(&from).is_some_and(|&known| (1..=known).contains(&index))
+                {
+                    matched.remove(&from);
+                }
+            }
+            Raft::Echo(number) => self.count_echo(from, number, io),
+        }
+    }
+
+    fn count_pre_vote(&mut self, from: RaftId, term: u64, io: &mut Io) {
+        let voters = self.membership();
+        if let Role::PreCandidate(granted) = &mut self.role
+            && term == self.disk.term + 1
+            && granted.insert(from)
+            && voters.is_majority(|id| granted.contains(&id))
+        {
+            self.stand();
+            (0..self.servers).for_each(|peer| self.request_vote(peer, io));
+        }
+    }
+
+    fn check_votes(&mut self, io: &mut Io) {
+        let voters = self.membership();
+        let Role::Candidate(tally) = &mut self.role else { return };
+        let checks = tally.check(&voters, self.disk.end());
+        if tally.is_won(&voters) {
+            self.role = Role::Leader(Leader::default());
+            return self.propose(Payload::Write);
+        }
+        for (voter, check) in checks {
+            self.send_recovery(server_of(voter), restart::Message::CheckVote(check), io);
+        }
+    }
+
+    fn count_acknowledgement(&mut self, from: RaftId, index: usize) {
+        let voters = self.membership();
+        let Role::Leader(Leader { matched, .. }) = &mut self.role else { return };
+        let known = matched.entry(from).or_default();
+        *known = index.max(*known);
+        let has = |id, index| match id == self.disk.id {
+            true => !self.is_stuck,
+            false => matched.get(&id).is_some_and(|&known| known >= index),
+        };
+        let is_committed = |&index: &usize| {
+            self.disk.end_at(index).term == self.disk.term && voters.is_majority(|id| has(id, index))
+        };
+        let commit = (self.disk.commit + 1..=self.disk.log.len()).rfind(is_committed);
+        self.disk.commit = commit.unwrap_or(self.disk.commit);
+        self.move_seats();
+    }
+
+    /// Proposes the next change of membership, if the last one and an entry of this term are committed.
+    fn move_seats(&mut self) {
+        let Role::Leader(Leader { matched, .. }) = &self.role else { return };
+        let is_change = |entry: &Entry| !matches!(entry.payload, Payload::Write | Payload::Rejoin(_));
+        if self.disk.log[self.disk.commit..].iter().any(is_change)
+            || self.disk.end_at(self.disk.commit).term < self.disk.term
+        {
+            return;
+        }
+        let seats = self.disk.seats(self.servers);
+        let caught_up = |id| matched.get(&id).is_some_and(|&known| known >= self.disk.commit);
+        let payload = match seats.membership.next_step(&seats.newest, caught_up) {
+            Some(membership::Step::AddLearner(id)) => Payload::AddLearner(id),
+            Some(membership::Step::RemoveLearner(id)) => Payload::RemoveLearner(id),
+            Some(membership::Step::Swap(pairs)) => Payload::Swap(pairs[0].0, pairs[0].1),
+            Some(membership::Step::Finish) => Payload::Finish,
+            None => return,
+        };
+        self.propose(payload);
+    }
+
+    fn count_echo(&mut self, from: RaftId, number: u32, io: &mut Io) {
+        let Role::Leader(Leader { round: Some(_), .. }) = self.role else { return };
+        let voters = self.membership();
+        let Role::Leader(Leader { round: open, .. }) = &mut self.role else { return };
+        let is_confirmed = |round: &mut Round| {
+            round.echoes.extend((round.number == number).then_some(from));
+            voters.is_majority(|id| round.echoes.contains(&id))
+        };
+        let Some(round) = open.take_if(is_confirmed) else { return };
+        let Some((asker, run)) = round.asker else { return io.has_served_read = true };
+        if let Some(message) = self.recovery.lead_confirmed(self.state(), run) {
+            self.send_recovery(asker, message, io);
+        }
+    }
+}
