@@ -69,6 +69,7 @@ fn probe() {
                     "K" => Step::Copy(a[0]),
                     "B" => Step::RollBack(a[0]),
                     "A" => Step::Recover { asker: a[0], helper: a[1] },
+                    "D" => Step::Deadline { server: a[0], faulty: a[1..].iter().copied().collect() },
                     "H" => Step::Hide(a[0]),
                     _ => panic!(),
                 }]);

@@ -232,11 +232,11 @@ impl Server {
         }
     }
 
-    /// Begins a round of confirmation, unless one is under way.
+    /// Begins a round of confirmation, unless one is under way. A read also needs a commit in this term.
     pub fn confirm_lead(&mut self, asker: Option<(ServerId, Run)>, io: &mut Io) {
         let has_committed = self.disk.end_at(self.disk.commit).term == self.disk.term;
         if let Role::Leader(Leader { round: round @ None, .. }) = &mut self.role
-            && has_committed
+            && (has_committed || asker.is_some())
         {
             let echoes = BTreeSet::from([self.disk.id]);
             *round = Some(Round { number: io.fresh_round, asker, echoes });
