@@ -57,6 +57,8 @@ fn probe() {
             "split" => b.spreads_logs = true,
             "keep" => b.keeps_findings = true,
             "a" => s.ailments = list(v).iter().map(|&i| Ailment::ALL[i]).collect::<Vec<_>>().leak(),
+            "hd" => s.ailments = vec![Ailment::HalfDeaf(v.parse().unwrap())].leak(),
+            "cl" => s.ailments = vec![Ailment::CrashLoop(v.parse().unwrap())].leak(),
             "f" => s.flaw = Flaw::ALL.into_iter().find(|f| format!("{f:?}") == v),
             "pre" => for p in v.split(',') {
                 let a = list(&p[1..]);

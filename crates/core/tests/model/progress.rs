@@ -173,7 +173,9 @@ impl TimedRun {
             }
             _ => {}
         }
-        let heard: Vec<_> = self.world.servers().map(|peer| self.has_link(peer, me)).collect();
+        // A ping counts only if it shows that its sender hears this server too.
+        let is_heard = |peer| self.has_link(peer, me) && self.has_link(me, peer);
+        let heard: Vec<_> = self.world.servers().map(is_heard).collect();
         self.world.retire_if_due(me, |peer| heard[peer]);
         if self.world.running(me).is_none() {
             let leads = |&peer: &usize| heard[peer] && self.world.running(peer).is_some_and(Server::leads);

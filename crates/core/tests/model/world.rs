@@ -37,6 +37,7 @@ pub enum Violation {
 pub struct Boot {
     startup: Startup,
     pub next: startup::Action,
+    has_retired: bool,
 }
 
 /// What the model has done to one server's disk. No server can see this.
@@ -124,8 +125,12 @@ impl World {
 
     /// The servers that their disks make faulty.
     pub fn damaged(&self) -> BTreeSet<usize> {
-        let is_damaged = |damage: &Damage| damage.is_old || damage.is_new || damage.is_hidden;
-        self.servers().filter(|&server| is_damaged(&self.machine(server).damage)).collect()
+        let is_damaged = |Machine { damage, boot, .. }: &Machine| {
+            // Files that turn up after the last look, or after the server has retired, come too late.
+            let is_given_up = boot.as_ref().is_some_and(|boot| boot.has_retired || matches!(boot.next, startup::Action::Create(_)));
+            damage.is_old || damage.is_new || damage.is_hidden || is_given_up
+        };
+        self.servers().filter(|&server| is_damaged(self.machine(server))).collect()
     }
 
     /// Has a server do something, if it is running, and checks the outcome against the record.
@@ -197,7 +202,7 @@ impl World {
         let Machine { server, boot, .. } = self.machine_mut(me);
         *server = Server::start(server.servers, Run(server.run.0 + 1), server.disk.clone());
         let (startup, next) = Startup::new(ServerId(me as u16), PATIENCE, server.run.0, is_superseded);
-        *boot = Some(Boot { startup, next });
+        *boot = Some(Boot { startup, next, has_retired: is_superseded });
         if next == startup::Action::Load {
             self.boot(me, None);
         }
