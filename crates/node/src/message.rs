@@ -1,12 +1,15 @@
 //! What servers say to each other.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use shardwright_api::{Error, NodeStatus, Tally};
+use shardwright_api::{Error, Loss, NodeStatus, Tally};
 use shardwright_code::Level;
 use shardwright_core::effect::Effect;
-use shardwright_core::ids::{Incarnation, PackId, ServerId};
+use shardwright_core::ids::{Generation, Incarnation, PackId, Serial, ServerId};
 use shardwright_core::index::Listed;
+use shardwright_core::marks::Marks;
 use shardwright_core::packers::Demand;
 use shardwright_core::placement::Fitness;
 use shardwright_core::record::{Cover, Record, Rejoin};
@@ -26,7 +29,17 @@ use crate::write::{Loans, Parcel, Receipt};
 // A pack travels in one frame, and so does a share, which with its checksums can be a little larger.
 const _: () = assert!(2 * MAX_PACK_BYTES as usize <= MAX_FRAME_BYTES);
 
+/// The most packs that one request asks about.
+pub(crate) const MAX_LISTED_PACKS: usize = 4096;
+
 /// One frame.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Envelope {
+    /// A server hears only servers of its own generation.
+    pub(crate) generation: Generation,
+    pub(crate) body: Body,
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Body {
     Ping {
@@ -51,6 +64,8 @@ pub(crate) enum Body {
     Notice(Notice),
     Request(u64, Request),
     Reply(u64, Reply),
+    /// The cluster has been recovered into this generation, which is later than the receiver's.
+    Recovered(Generation),
 }
 
 /// How pings measure round trips, without replies and without comparing two servers' clocks.
@@ -210,6 +225,28 @@ pub(crate) enum Request {
     Fitness,
     /// How are the servers of the receiver's set doing?
     Roll,
+    /// Which level of each of these packs does the receiver have on disk?
+    Levels(Vec<PackId>),
+    /// What can the receiver vouch for at present?
+    Marks,
+    /// Which packs of the receiver's set cannot be rebuilt?
+    LostPacks(LossQuery),
+}
+
+/// Which packs of a set to check.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum LossQuery {
+    /// One page of those that too few servers vouch for, from this serial on.
+    From(Serial),
+    Among(Vec<PackId>),
+}
+
+/// The answer to a [`LossQuery`].
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct LostPacks {
+    pub(crate) packs: BTreeMap<PackId, Loss>,
+    /// The serial at which the next page begins, if there is one.
+    pub(crate) next: Option<Serial>,
 }
 
 impl Request {
@@ -232,6 +269,7 @@ impl Request {
                 | Relay(_)
                 | Fitness
                 | Roll
+                | Request::LostPacks(_)
         )
     }
 }
@@ -295,10 +333,13 @@ pub(crate) enum Reply {
     Relay(Relayed),
     Fitness(Fitness),
     Roll(Roll),
+    Levels(Vec<Option<Level>>),
+    Marks(Marks),
+    LostPacks(LostPacks),
 }
 
-impl Body {
-    /// A frame is the body without its bulk fields, their lengths, and then their bytes, which
+impl Envelope {
+    /// A frame is the envelope without its bulk fields, their lengths, and then their bytes, which
     /// are thus never copied on the way out or in.
     pub(crate) fn encode(mut self) -> Frame {
         let bulk: Vec<Bytes> = self.bulk().into_iter().map(std::mem::take).collect();
@@ -308,17 +349,17 @@ impl Body {
         std::iter::once(head).chain(bulk.into_iter().filter(|bytes| !bytes.is_empty())).collect()
     }
 
-    pub(crate) fn decode(frame: &Bytes) -> Option<Body> {
-        let ((mut body, lens), mut rest) =
-            postcard::take_from_bytes::<(Body, Vec<usize>)>(frame).ok()?;
-        for (field, len) in body.bulk().into_iter().zip(lens) {
+    pub(crate) fn decode(frame: &Bytes) -> Option<Envelope> {
+        let ((mut envelope, lens), mut rest) =
+            postcard::take_from_bytes::<(Envelope, Vec<usize>)>(frame).ok()?;
+        for (field, len) in envelope.bulk().into_iter().zip(lens) {
             *field = frame.slice_ref(rest.split_off(..len)?);
         }
-        rest.is_empty().then_some(body)
+        rest.is_empty().then_some(envelope)
     }
 
     fn bulk(&mut self) -> Vec<&mut Bytes> {
-        match self {
+        match &mut self.body {
             Body::PassOn { frame, .. } | Body::PassedOn { frame, .. } => vec![frame],
             Body::Request(_, Request::Pack(parcel)) => vec![&mut parcel.value],
             Body::Request(_, Request::Disperse { bytes, .. } | Request::Lend { bytes, .. })

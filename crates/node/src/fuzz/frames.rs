@@ -14,7 +14,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use shardwright_api::{Attributes, Command, Name, Result, Service};
 use shardwright_code::Shape;
-use shardwright_core::ids::{Incarnation, ServerId, SetId};
+use shardwright_core::ids::{Generation, Incarnation, ServerId, SetId};
 use shardwright_core::membership::server_of;
 use shardwright_core::question::{SearchFor, SurvivorsIn};
 use shardwright_core::record::Rejoin;
@@ -24,7 +24,7 @@ use shardwright_host::{Frame, Host, Inbox, Lane, MemoryDisk, Network, TokioRunti
 use tokio::sync::mpsc;
 
 use super::{assert_no_wild_allocation, mutate, scaled};
-use crate::message::{Body, Notice, Purpose, Request, SnapshotRequest};
+use crate::message::{Body, Envelope, Notice, Purpose, Request, SnapshotRequest};
 use crate::relay::{Errand, Follow, Stale};
 use crate::write::Loans;
 use crate::{LsmDir, Node, Seat, Settings, Surroundings, format};
@@ -65,13 +65,20 @@ pub(super) fn start(
     let seat = Seat { cluster: 1, me, shape: Shape::new(SERVERS.into()).unwrap() };
     let disk = MemoryDisk::new(1).shared();
     let index = Arc::new(LsmDir::new(disk.clone(), seat.owner()));
-    format(seat, &disk, &*index).unwrap();
+    format(seat, Generation(0), &disk, &*index).unwrap();
     let (host, network) = (Host::new(TokioRuntime::current()), Arc::new(Port(me, wire.clone())));
     let settings = Settings { segment_bytes: 1 << 20, ..settings };
     Node::start(
         seat,
         settings,
-        Surroundings { host, disk, index, network, address: me.to_string() },
+        Surroundings {
+            host,
+            disk,
+            index,
+            network,
+            address: me.to_string(),
+            generation: Generation(0),
+        },
     )
 }
 
@@ -102,7 +109,7 @@ impl Meddler {
     }
 
     fn meddle(&self, node: &Node, sent: &Sent, random: &mut StdRng) {
-        let mut body = Body::decode(&sent.frame).unwrap();
+        let Envelope { generation, mut body } = Envelope::decode(&sent.frame).unwrap();
         if let Body::Request(id, _) = &mut body {
             // Or the refusal of a copy would be taken for the answer, and no write would succeed.
             *id = 0;
@@ -112,11 +119,12 @@ impl Meddler {
         let mut examples = vec![postcard::to_stdvec(&body).unwrap(); count];
         examples.extend(rare_requests(&body).map(|body| postcard::to_stdvec(&body).unwrap()));
         for example in examples {
+            let head = postcard::to_stdvec(&generation).unwrap();
             let frame = Bytes::from(match random.random_range(0..8) {
-                0 => mutate(random, &[example, NO_BULK.into()].concat()),
-                _ => [mutate(random, &example), NO_BULK.into()].concat(),
+                0 => mutate(random, &[head, example, NO_BULK.into()].concat()),
+                _ => [head, mutate(random, &example), NO_BULK.into()].concat(),
             });
-            let mutant = Body::decode(&frame);
+            let mutant = Envelope::decode(&frame).map(|envelope| envelope.body);
             let from = match &mutant {
                 Some(Body::Notice(Notice::Propose(_) | Notice::Suggest(_))) => continue,
                 Some(Body::Request(_, Request::Relay(Errand::Propose(_)))) => continue,
@@ -201,11 +209,11 @@ fn rare_requests(body: &Body) -> impl Iterator<Item = Body> + use<> {
 /// Appends a value at one server, and reads it at another.
 pub(super) async fn round_trip(nodes: &[Arc<Node>], turn: usize) -> Result<bool> {
     let value = Bytes::from(vec![turn as u8; 1 + turn * 131 % 10_000]);
-    let mut upload = nodes[turn % nodes.len()].upload(None).await?;
+    let mut upload = nodes[turn % nodes.len()].upload(Default::default(), None).await?;
     upload.push(value.clone()).await?;
     let append = Command::Append { attributes: Attributes::default(), idempotency_key: None };
     let name = Name::Position(upload.finish(append).await?);
-    let download = nodes[(turn + 1) % nodes.len()].get(&name, None).await?;
+    let download = nodes[(turn + 1) % nodes.len()].get(Default::default(), &name, None).await?;
     Ok(download.body.try_collect::<Vec<_>>().await?.concat() == value)
 }
 
