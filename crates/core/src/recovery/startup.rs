@@ -27,6 +27,8 @@ use crate::record::Rejoin;
 
 /// How often a directory that cannot be used is loaded again.
 const RELOAD_INTERVAL: Duration = Duration::from_millis(500);
+/// How long a voter runs before it retires again, if the others could not admit it without its vote.
+const RETIREMENT_RETRY: Duration = Duration::from_secs(60);
 
 /// What the server must do next. Each action but the last two is answered by one [`Event`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -72,6 +74,8 @@ pub struct Startup {
     admitted: Option<Incarnation>,
     /// The directory is known to be that of a former incarnation, so another look would change nothing.
     is_superseded: bool,
+    /// The last run retired, and no new directory has been made since.
+    has_retired: bool,
 }
 
 impl Startup {
@@ -93,6 +97,7 @@ impl Startup {
             until_reload: patience,
             admitted: None,
             is_superseded,
+            has_retired: is_superseded,
         };
         (startup, if is_superseded { Action::AskToRejoin(rejoin) } else { Action::Load })
     }
@@ -100,6 +105,7 @@ impl Startup {
     /// Takes the outcome of the last action, which took `elapsed`, and returns the next.
     pub fn step(&mut self, elapsed: Duration, event: Event) -> Action {
         self.is_superseded &= matches!(event, Event::Sponsored(_));
+        self.has_retired &= event != Event::Created;
         match event {
             Event::Loaded => Action::Serve,
             Event::Unusable if Flaw::VoteAsFormerSelf.is_planted() => {
@@ -117,6 +123,15 @@ impl Startup {
             Event::Sponsored(effect) => self.sponsored(elapsed, effect),
             Event::Waited | Event::Created => Action::Load,
         }
+    }
+
+    /// How long the server must run, after [`Action::Serve`], before it heeds [`should_retire`].
+    ///
+    /// Peers can have their seats and still be too sick to commit. A voter that has just retired in
+    /// vain is probably needed, and would never get as far as voting if it retired again at once.
+    pub fn retirement_delay(&self) -> Duration {
+        let must_wait = self.has_retired && !Flaw::DeposeFoundDisk.is_planted();
+        if must_wait { RETIREMENT_RETRY } else { Duration::ZERO }
     }
 
     fn sponsored(&mut self, elapsed: Duration, effect: Option<Effect>) -> Action {

@@ -49,11 +49,17 @@ pub(crate) struct Booting {
     /// It is 0 until a data directory has been loaded.
     incarnation: Watch<Incarnation>,
     obstacle: Watch<Option<String>>,
+    /// How long this run must last before it may stop in order to rejoin.
+    pub(crate) retirement_delay: Watch<Duration>,
 }
 
 impl Booting {
     pub(crate) fn new() -> Booting {
-        Booting { incarnation: Watch::new(Incarnation::default()), obstacle: Watch::new(None) }
+        Booting {
+            incarnation: Watch::new(Incarnation::default()),
+            obstacle: Watch::new(None),
+            retirement_delay: Watch::new(Duration::ZERO),
+        }
     }
 
     /// What keeps the server from starting, if it knows.
@@ -126,6 +132,7 @@ async fn start(context: &Arc<Context>) -> Result<Loaded, Stop> {
                 let contents = contents.expect("a server starts only after loading its directory");
                 tracing::info!(incarnation = %contents.incarnation, "loaded the data directory");
                 peers.set_stage(if seat.is_voter() { Stage::Restarted } else { Stage::Running });
+                context.booting.retirement_delay.set(startup.retirement_delay());
                 return Ok(Loaded { contents, moves });
             }
             Action::Leave => return Err(Stop::Removed),

@@ -235,7 +235,11 @@ impl Driver {
         }
         let context = &self.voter.context;
         let is_superseded = self.voter.is_superseded.load(Ordering::Relaxed);
-        if is_superseded && should_retire(context.seat.shape, context.peers.seated_peers()) {
+        let is_due = || TICK.mul_f64(self.ticks as f64) >= context.booting.retirement_delay.get();
+        if is_superseded
+            && is_due()
+            && should_retire(context.seat.shape, context.peers.seated_peers())
+        {
             return Err(Stop::Superseded);
         }
         Ok(())
