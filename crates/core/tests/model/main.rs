@@ -1,83 +1,38 @@
-//! x
+//! A model check of start-up, recovery, election and rejoin.
+//!
+//! The model runs the real state machines of [`shardwright_core::recovery`] and the real `Membership`
+//! inside a small Raft of its own. The `stateright` checker visits every state that a set can reach
+//! within a scenario's bounds, and checks two things in each.
+//!
+//! - Safety: a term has one leader, no committed entry is lost or changed, no read is stale, and no
+//!   directory is replaced for having been out of sight for a moment.
+//! - Progress: if F+1 servers are sound from here on, a write commits, whatever ails the others.
+//!
+//! The model judges faults by its own record of what it has done. Crashes, pauses and lost or late
+//! messages are not limited to F servers, and with no old disk a deadline may pass at any moment. While
+//! some disk is old, at most F servers are faulty, and a sound server's deadline passes only after it
+//! has exchanged messages with the other sound ones.
+//!
+//! Read the modules in this order: [`disk`], [`server`], [`world`], [`search`], [`progress`],
+//! [`scenario`], and then the tests in [`scenarios`] and `flaws`. `journal/model-checking.md` has the
+//! results, and says what the model leaves out.
+//!
+//! ```text
+//! cargo test -p shardwright-core --test model -- --nocapture
+//! cargo test -p shardwright-core --test model --features flaws flaws::
+//! MODEL_THREADS=8 cargo test -p shardwright-core --test model -- --ignored --test-threads 1 --nocapture
+//! ```
+
 mod disk;
+#[cfg(feature = "flaws")]
+mod flaws;
 mod progress;
 mod scenario;
+mod scenarios;
 mod search;
 mod server;
 mod world;
 
-use progress::Ailment;
-use scenario::{Bounds, Scenario};
-use search::Step;
-use shardwright_core::flaws::Flaw;
-
+/// The search spends most of its time in cloning and dropping states.
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
-const THREE: Bounds = Bounds {
-    servers: 3,
-    term: 2,
-    writes: 0,
-    crashes: 0,
-    roll_backs: 0,
-    hidings: 0,
-    retirements: 0,
-    late: 0,
-    inquiries: 1,
-    victims: &[0, 1],
-    candidates: &[0, 1, 2],
-    unreliable: &[],
-    faults_move: false,
-    spreads_logs: false,
-    keeps_findings: false,
-};
-
-#[test]
-fn probe() {
-    let spec = std::env::var("P").unwrap();
-    let mut s = Scenario::new(THREE);
-    let list = |v: &str| -> &'static [usize] { v.bytes().map(|b| (b - b'0') as usize).collect::<Vec<_>>().leak() };
-    for kv in spec.split_whitespace() {
-        let (k, v) = kv.split_once('=').unwrap();
-        let b = &mut s.bounds;
-        match k {
-            "n" => b.servers = v.parse().unwrap(),
-            "t" => b.term = v.parse().unwrap(),
-            "w" => b.writes = v.parse().unwrap(),
-            "c" => b.crashes = v.parse().unwrap(),
-            "r" => b.roll_backs = v.parse().unwrap(),
-            "h" => b.hidings = v.parse().unwrap(),
-            "ret" => b.retirements = v.parse().unwrap(),
-            "l" => b.late = v.parse().unwrap(),
-            "i" => b.inquiries = v.parse().unwrap(),
-            "v" => b.victims = list(v),
-            "cand" => b.candidates = list(v),
-            "u" => b.unreliable = list(v),
-            "move" => b.faults_move = true,
-            "split" => b.spreads_logs = true,
-            "keep" => b.keeps_findings = true,
-            "a" => s.ailments = list(v).iter().map(|&i| Ailment::ALL[i]).collect::<Vec<_>>().leak(),
-            "hd" => s.ailments = vec![Ailment::HalfDeaf(v.parse().unwrap())].leak(),
-            "cl" => s.ailments = vec![Ailment::CrashLoop(v.parse().unwrap())].leak(),
-            "f" => s.flaw = Flaw::ALL.into_iter().find(|f| format!("{f:?}") == v),
-            "pre" => for p in v.split(',') {
-                let a = list(&p[1..]);
-                s = s.after([match &p[..1] {
-                    "S" => Step::Stand(a[0]),
-                    "V" => Step::RequestVote { candidate: a[0], voter: a[1] },
-                    "W" => Step::Write(a[0]),
-                    "R" => Step::Replicate { leader: a[0], follower: a[1], last: a[2] },
-                    "C" => Step::Crash(a[0]),
-                    "K" => Step::Copy(a[0]),
-                    "B" => Step::RollBack(a[0]),
-                    "A" => Step::Recover { asker: a[0], helper: a[1] },
-                    "D" => Step::Deadline { server: a[0], faulty: a[1..].iter().copied().collect() },
-                    "H" => Step::Hide(a[0]),
-                    _ => panic!(),
-                }]);
-            },
-            _ => panic!(),
-        }
-    }
-    if let Err(e) = s.check() { println!("{e}"); }
-}

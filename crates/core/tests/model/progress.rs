@@ -146,7 +146,9 @@ impl TimedRun {
         match (self.ailment_of(from), self.ailment_of(to)) {
             (Some(Ailment::Down), _) | (_, Some(Ailment::Down)) => false,
             (None, Some(Ailment::Deaf)) => false,
-            (None, Some(Ailment::HalfDeaf(_))) => (0..from).all(|other| self.faulty.contains(&other)),
+            (None, Some(Ailment::HalfDeaf(_))) => {
+                (0..from).all(|other| self.faulty.contains(&other))
+            }
             _ => true,
         }
     }
@@ -157,7 +159,10 @@ impl TimedRun {
             (Some(Ailment::Feeble), Message::Recovery(Tail(_))) => false,
             (Some(Ailment::Stuck), Message::Recovery(Answer(..))) => false,
             (Some(Ailment::Stuck), Message::Raft { body, .. }) => {
-                matches!(body, Raft::Append { .. } | Raft::Heartbeat { .. } | Raft::Echo(_) | Raft::Refused(_))
+                matches!(
+                    body,
+                    Raft::Append { .. } | Raft::Heartbeat { .. } | Raft::Echo(_) | Raft::Refused(_)
+                )
             }
             _ => true,
         }
@@ -176,15 +181,17 @@ impl TimedRun {
         // A ping counts only if it shows that its sender hears this server too.
         let is_heard = |peer| self.has_link(peer, me) && self.has_link(me, peer);
         let heard: Vec<_> = self.world.servers().map(is_heard).collect();
-        self.world.retire_if_due(me, |peer| heard[peer]);
+        self.world.retire_if_due(me, TICK, |peer| heard[peer]);
         if self.world.running(me).is_none() {
-            let leads = |&peer: &usize| heard[peer] && self.world.running(peer).is_some_and(Server::leads);
+            let leads =
+                |&peer: &usize| heard[peer] && self.world.running(peer).is_some_and(Server::leads);
             let sponsor = self.world.servers().find(leads);
             return self.world.boot(me, sponsor);
         }
         let servers = self.world.servers();
         let is_recent = |tick: usize| self.now - tick < ELECTION_TIMEOUT_TICKS;
-        let followers = servers.clone().filter(|&peer| peer != me && is_recent(self.heard_at[me][peer]));
+        let followers =
+            servers.clone().filter(|&peer| peer != me && is_recent(self.heard_at[me][peer]));
         let has_majority = followers.count() >= self.world.tolerance();
         let is_calm = is_recent(self.calm_at[me]);
         let is_able = !matches!(self.ailment_of(me), Some(Ailment::Feeble | Ailment::Stuck));

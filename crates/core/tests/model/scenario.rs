@@ -3,12 +3,19 @@
 use std::fmt::Write;
 use std::time::Instant;
 
+use rand::SeedableRng;
+use rand::distr::Distribution;
+use rand::distr::weighted::WeightedIndex;
+use rand::rngs::StdRng;
 use shardwright_core::flaws::Flaw;
-use stateright::{Checker, HasDiscoveries, Model, Property};
+use stateright::{Checker, CheckerBuilder, Chooser, HasDiscoveries, Model, Property};
 
 use crate::progress::{self, Ailment};
 use crate::search::{Fate, Outcome, State, Step};
 use crate::server::Message;
+
+/// The most steps in one random run.
+const LONGEST_SAMPLE: usize = 120;
 
 /// The limits within which every run is tried.
 #[derive(Clone, Debug)]
@@ -65,14 +72,32 @@ impl Scenario {
         self
     }
 
+    /// Has the search check progress too.
+    pub fn despite(self, ailments: &'static [Ailment]) -> Scenario {
+        Scenario { ailments, ..self }
+    }
+
     /// Visits every state, or stops at the first that breaks a promise and tells how it came about.
     ///
-    /// The search is breadth first. With one thread, the story is a shortest one.
+    /// The search is breadth first. With `MODEL_THREADS=1`, the story is a shortest one.
     pub fn check(&self) -> Result<(), String> {
+        self.conclude(self.builder().spawn_bfs())
+    }
+
+    /// Follows random runs instead, for bounds that are too wide to exhaust.
+    pub fn sample(&self, steps: usize) -> Result<(), String> {
+        let builder = self.builder().target_max_depth(LONGEST_SAMPLE).target_state_count(steps);
+        self.conclude(builder.spawn_simulation(0, MostlyCalm))
+    }
+
+    fn builder(&self) -> CheckerBuilder<Scenario> {
         let threads = std::env::var("MODEL_THREADS").map_or(4, |threads| threads.parse().unwrap());
+        self.clone().checker().threads(threads).finish_when(HasDiscoveries::AnyFailures)
+    }
+
+    fn conclude(&self, checker: impl Checker<Scenario>) -> Result<(), String> {
         let began = Instant::now();
-        let checker = self.clone().checker().threads(threads);
-        let checker = checker.finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
+        let checker = checker.join();
         println!(
             "{}: {} states, to depth {}, in {:.1?}",
             std::thread::current().name().unwrap_or_default(),
@@ -99,7 +124,8 @@ impl Scenario {
                     Message::Raft { term, body, .. } => format!("{body:?} in term {term}"),
                     Message::Recovery(message) => format!("{message:?}"),
                 };
-                writeln!(story, "    {} to {}, {fate:?}: {what}", envelope.from, envelope.to).unwrap();
+                writeln!(story, "    {} to {}, {fate:?}: {what}", envelope.from, envelope.to)
+                    .unwrap();
             }
             state = next;
         }
@@ -155,5 +181,35 @@ impl Model for Scenario {
                 progress::find_stall(state, scenario.ailments).is_none()
             }),
         ]
+    }
+}
+
+/// Chooses the steps of a random run. With even odds, it would spend its faults at once, and lose too
+/// many messages for anything to come of them.
+#[derive(Clone)]
+struct MostlyCalm;
+
+impl Chooser<Scenario> for MostlyCalm {
+    type State = StdRng;
+
+    fn new_state(&self, seed: u64) -> StdRng {
+        StdRng::seed_from_u64(seed)
+    }
+
+    fn choose_initial_state(&self, _: &mut StdRng, _: &[State]) -> usize {
+        0
+    }
+
+    fn choose_action(&self, random: &mut StdRng, _: &State, outcomes: &[Outcome]) -> usize {
+        let weight = |Outcome { step, fates, .. }: &Outcome| {
+            let mishaps = fates.iter().filter(|&&fate| fate != Fate::Delivered).count();
+            let odds = match step {
+                Step::Crash(_) | Step::Hide(_) | Step::Stand(_) => 0.05,
+                Step::RollBack(_) | Step::Arrive(_) | Step::RecoverAtFormerLeader { .. } => 0.2,
+                _ => 1.0,
+            };
+            odds * 0.15_f64.powi(mishaps as i32)
+        };
+        WeightedIndex::new(outcomes.iter().map(weight)).unwrap().sample(random)
     }
 }

@@ -32,21 +32,43 @@ use crate::world::{Violation, World};
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Step {
     Stand(usize),
-    RequestVote { candidate: usize, voter: usize },
+    RequestVote {
+        candidate: usize,
+        voter: usize,
+    },
     Write(usize),
     /// A leader sends a follower its log, as far as index `last`.
-    Replicate { leader: usize, follower: usize, last: usize },
-    Heartbeat { leader: usize, follower: usize },
+    Replicate {
+        leader: usize,
+        follower: usize,
+        last: usize,
+    },
+    Heartbeat {
+        leader: usize,
+        follower: usize,
+    },
     /// A leader that lacks a committed entry begins a read. Any other leader's read cannot be stale.
     BeginStaleRead(usize),
     /// A restarted voter's request for help reaches one voter.
-    Recover { asker: usize, helper: usize },
+    Recover {
+        asker: usize,
+        helper: usize,
+    },
     /// The same, just after that voter has stepped down as the leader.
-    RecoverAtFormerLeader { asker: usize, helper: usize },
+    RecoverAtFormerLeader {
+        asker: usize,
+        helper: usize,
+    },
     /// A server repeats its inquiries to one peer.
-    Inquire { inquirer: usize, peer: usize },
+    Inquire {
+        inquirer: usize,
+        peer: usize,
+    },
     /// A server's deadline passes. If it is sound, it first exchanges messages with all who are.
-    Deadline { server: usize, faulty: BTreeSet<usize> },
+    Deadline {
+        server: usize,
+        faulty: BTreeSet<usize>,
+    },
     /// The late message with this number arrives.
     Arrive(usize),
     Crash(usize),
@@ -57,7 +79,10 @@ pub enum Step {
     /// A server's files go out of sight, which restarts it.
     Hide(usize),
     Reveal(usize),
-    Boot { server: usize, sponsor: Option<usize> },
+    Boot {
+        server: usize,
+        sponsor: Option<usize>,
+    },
     Retire(usize),
 }
 
@@ -139,7 +164,12 @@ impl State {
     }
 
     /// Takes one step, and returns the messages too. Those beyond the given fates are delivered.
-    pub fn take(&self, step: &Step, fates: &[Fate], bounds: &Bounds) -> (State, Vec<(Envelope, Fate)>) {
+    pub fn take(
+        &self,
+        step: &Step,
+        fates: &[Fate],
+        bounds: &Bounds,
+    ) -> (State, Vec<(Envelope, Fate)>) {
         let mut unfinished = self.begin(step);
         let mut messages = Vec::new();
         while unfinished.has_message() {
@@ -151,7 +181,9 @@ impl State {
     }
 
     fn is_within(&self, bounds: &Bounds) -> bool {
-        self.world.servers().all(|server| self.world.machine(server).server.disk.term <= bounds.term)
+        self.world
+            .servers()
+            .all(|server| self.world.machine(server).server.disk.term <= bounds.term)
     }
 
     fn steps(&self, bounds: &Bounds) -> Vec<Step> {
@@ -186,7 +218,10 @@ impl State {
             let latest = self.world.committed.last().map_or(0, |entry| entry.term);
             steps.extend((disk.term < latest).then_some(Step::BeginStaleRead(me)));
             for follower in self.peers(me) {
-                if bounds.spreads_logs || server.is_confirming() || self.world.machine(follower).damage.is_old {
+                if bounds.spreads_logs
+                    || server.is_confirming()
+                    || self.world.machine(follower).damage.is_old
+                {
                     steps.push(Step::Heartbeat { leader: me, follower });
                 }
                 let first = if bounds.spreads_logs { 2 } else { disk.log.len() };
@@ -276,7 +311,8 @@ impl State {
             Message::Raft { body: Raft::Heartbeat { round, .. } | Raft::Echo(round), .. } => round,
             _ => 0,
         };
-        let fresh_round = (1..).find(|&round| !self.late.iter().map(round_of).contains(&round)).unwrap();
+        let fresh_round =
+            (1..).find(|&round| !self.late.iter().map(round_of).contains(&round)).unwrap();
         let io = Io { fresh_round, ..Io::default() };
         let mut unfinished = Unfinished { state: self.clone(), io, fates: Vec::new() };
         unfinished.carry_out(step);
@@ -300,14 +336,20 @@ impl Unfinished {
             Step::Replicate { leader, follower, last } => {
                 world.machine(leader).server.replicate(follower, last, io)
             }
-            Step::Heartbeat { leader, follower } => world.machine(leader).server.heartbeat(follower, io),
-            Step::BeginStaleRead(me) => world.act(me, io, |server, io| server.confirm_lead(None, io)),
+            Step::Heartbeat { leader, follower } => {
+                world.machine(leader).server.heartbeat(follower, io)
+            }
+            Step::BeginStaleRead(me) => {
+                world.act(me, io, |server, io| server.confirm_lead(None, io))
+            }
             Step::Recover { asker, helper } => self.ask_for_help(asker, helper),
             Step::RecoverAtFormerLeader { asker, helper } => {
                 world.act(helper, io, |server, _| server.role = Role::Follower(None));
                 self.ask_for_help(asker, helper);
             }
-            Step::Inquire { inquirer, peer } => self.tick(inquirer, Duration::ZERO, |to| to == peer),
+            Step::Inquire { inquirer, peer } => {
+                self.tick(inquirer, Duration::ZERO, |to| to == peer)
+            }
             Step::Deadline { server, ref faulty } => self.pass_deadline(server, faulty),
             Step::Arrive(number) => {
                 let envelope = state.late.remove(number);
@@ -333,7 +375,7 @@ impl Unfinished {
             Step::Reveal(me) => world.machine_mut(me).damage.is_hidden = false,
             Step::Boot { server, sponsor } => world.boot(server, sponsor),
             Step::Retire(me) => {
-                world.retire_if_due(me, |_| true);
+                world.retire_if_due(me, Duration::MAX, |_| true);
                 if world.running(me).is_none() {
                     state.retirements = state.retirements.saturating_sub(1);
                     state.inquiries.retain(|&(inquirer, _)| inquirer != me);
@@ -385,8 +427,12 @@ impl Unfinished {
                 while self.has_message() {
                     let envelope = self.next_message();
                     match envelope.message {
-                        Message::Recovery(restart::Message::FromInquiry(..)) => findings.push(envelope),
-                        _ if is_sound(envelope.to) => self.state.world.deliver(envelope, &mut self.io),
+                        Message::Recovery(restart::Message::FromInquiry(..)) => {
+                            findings.push(envelope)
+                        }
+                        _ if is_sound(envelope.to) => {
+                            self.state.world.deliver(envelope, &mut self.io)
+                        }
                         _ => {}
                     }
                 }
@@ -429,11 +475,14 @@ impl Unfinished {
         if self.io.has_served_read {
             state.world.violation = Some(Violation::StaleRead);
         }
-        let is_waiting = |asker| state.world.running(asker).is_some_and(|asker| !asker.recovery.is_recovered());
+        let is_waiting =
+            |asker| state.world.running(asker).is_some_and(|asker| !asker.recovery.is_recovered());
         state.inquiries.retain(|&(_, asker)| is_waiting(asker));
         state.late.retain(|late| !is_obsolete(late, &state.world.machine(late.to).server));
         for me in state.world.servers() {
-            if !state.world.has_touched(&before.world, me) && before.is_inquiring(me) == state.is_inquiring(me) {
+            if !state.world.has_touched(&before.world, me)
+                && before.is_inquiring(me) == state.is_inquiring(me)
+            {
                 continue;
             }
             let forgets = !bounds.keeps_findings && !state.is_inquiring(me);

@@ -38,11 +38,18 @@ pub enum Raft {
     PreVote,
     RequestVote(LogEnd),
     Vote(Run),
-    Append { after: LogEnd, entries: Vec<Entry>, commit: usize },
+    Append {
+        after: LogEnd,
+        entries: Vec<Entry>,
+        commit: usize,
+    },
     Appended(usize),
     /// The sender lacks the entry at this index, or is in a later term than the message that it got.
     Refused(usize),
-    Heartbeat { commit: LogEnd, round: u32 },
+    Heartbeat {
+        commit: LogEnd,
+        round: u32,
+    },
     Echo(u32),
 }
 
@@ -96,7 +103,8 @@ pub struct Server {
 impl Server {
     /// A server that has just loaded this disk.
     pub fn start(servers: usize, run: Run, disk: Disk) -> Server {
-        let recovery = Recovery::new(Shape::new(servers).unwrap(), server_of(disk.id), run, DEADLINE);
+        let recovery =
+            Recovery::new(Shape::new(servers).unwrap(), server_of(disk.id), run, DEADLINE);
         let role = Role::Follower(None);
         Server { servers, run, disk, role, recovery, has_seen_successor: false, is_stuck: false }
     }
@@ -180,7 +188,12 @@ impl Server {
 
     // What a server does of its own accord.
 
-    pub fn tick(&mut self, elapsed: Duration, stage_of: impl Fn(usize) -> Option<Stage>, io: &mut Io) {
+    pub fn tick(
+        &mut self,
+        elapsed: Duration,
+        stage_of: impl Fn(usize) -> Option<Stage>,
+        io: &mut Io,
+    ) {
         let actions = self.recovery.tick(self.state(), elapsed, |id| stage_of(id.0.into()));
         self.carry_out(actions, io);
     }
@@ -402,7 +415,8 @@ impl Server {
             false => matched.get(&id).is_some_and(|&known| known >= index),
         };
         let is_committed = |&index: &usize| {
-            self.disk.end_at(index).term == self.disk.term && voters.is_majority(|id| has(id, index))
+            self.disk.end_at(index).term == self.disk.term
+                && voters.is_majority(|id| has(id, index))
         };
         let commit = (self.disk.commit + 1..=self.disk.log.len()).rfind(is_committed);
         self.disk.commit = commit.unwrap_or(self.disk.commit);
@@ -412,7 +426,8 @@ impl Server {
     /// Proposes the next change of membership, if the last one and an entry of this term are committed.
     fn move_seats(&mut self) {
         let Role::Leader(Leader { matched, .. }) = &self.role else { return };
-        let is_change = |entry: &Entry| !matches!(entry.payload, Payload::Write | Payload::Rejoin(_));
+        let is_change =
+            |entry: &Entry| !matches!(entry.payload, Payload::Write | Payload::Rejoin(_));
         if self.disk.log[self.disk.commit..].iter().any(is_change)
             || self.disk.end_at(self.disk.commit).term < self.disk.term
         {

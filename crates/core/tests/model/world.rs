@@ -58,6 +58,8 @@ pub struct Damage {
 pub struct Machine {
     pub server: Server,
     pub boot: Option<Boot>,
+    /// How much longer it must run before it may retire.
+    retirement_delay: Duration,
     pub damage: Damage,
 }
 
@@ -86,7 +88,12 @@ impl World {
                 let matched = (1..servers).map(|peer| (first_id(peer), 1)).collect();
                 server.role = Role::Leader(Leader { matched, round: None });
             }
-            Arc::new(Machine { server, boot: None, damage: Damage::default() })
+            Arc::new(Machine {
+                server,
+                boot: None,
+                retirement_delay: Duration::ZERO,
+                damage: Damage::default(),
+            })
         };
         let machines = (0..servers).map(machine).collect();
         World { machines, committed: log, winners: BTreeMap::from([(1, Run(0))]), violation: None }
@@ -127,7 +134,9 @@ impl World {
     pub fn damaged(&self) -> BTreeSet<usize> {
         let is_damaged = |Machine { damage, boot, .. }: &Machine| {
             // Files that turn up after the last look, or after the server has retired, come too late.
-            let is_given_up = boot.as_ref().is_some_and(|boot| boot.has_retired || matches!(boot.next, startup::Action::Create(_)));
+            let is_given_up = boot.as_ref().is_some_and(|boot| {
+                boot.has_retired || matches!(boot.next, startup::Action::Create(_))
+            });
             damage.is_old || damage.is_new || damage.is_hidden || is_given_up
         };
         self.servers().filter(|&server| is_damaged(self.machine(server))).collect()
@@ -159,7 +168,9 @@ impl World {
         // A leader commits only by entries of its own term, so the last one tells when that was.
         let term = self.committed.last().map_or(0, |entry| entry.term);
         let lacks_entries = |server: &Server| {
-            server.leads() && server.disk.term >= term && !server.disk.log.starts_with(&self.committed)
+            server.leads()
+                && server.disk.term >= term
+                && !server.disk.log.starts_with(&self.committed)
         };
         match self.servers().filter_map(|server| self.running(server)).any(lacks_entries) {
             true => Err(Violation::CommittedEntryLost),
@@ -178,7 +189,9 @@ impl World {
             && leader.is_seated()
             && leader.membership() == server.membership()
         {
-            self.machine_mut(me).damage = Damage::default();
+            let damage = &mut self.machine_mut(me).damage;
+            damage.is_old = false;
+            damage.is_new = false;
         }
     }
 
@@ -187,12 +200,20 @@ impl World {
         self.reboot(server, false);
     }
 
-    /// Restarts a server if it has been superseded, and may stop. `is_heard` says which peers it hears.
-    pub fn retire_if_due(&mut self, me: usize, is_heard: impl Fn(usize) -> bool) {
+    /// Restarts a superseded server, if it may stop now that `elapsed` has passed.
+    pub fn retire_if_due(
+        &mut self,
+        me: usize,
+        elapsed: Duration,
+        is_heard: impl Fn(usize) -> bool,
+    ) {
         if self.running(me).is_some_and(Server::is_superseded) {
+            let delay = &mut self.machine_mut(me).retirement_delay;
+            *delay = delay.saturating_sub(elapsed);
+            let is_due = delay.is_zero();
             let peers = self.servers().filter(|&peer| peer != me && is_heard(peer));
             let seated = peers.filter(|&peer| self.running(peer).is_some_and(Server::is_seated));
-            if should_retire(Shape::new(self.machines.len()).unwrap(), seated.count()) {
+            if is_due && should_retire(Shape::new(self.machines.len()).unwrap(), seated.count()) {
                 self.reboot(me, true);
             }
         }
@@ -201,7 +222,8 @@ impl World {
     fn reboot(&mut self, me: usize, is_superseded: bool) {
         let Machine { server, boot, .. } = self.machine_mut(me);
         *server = Server::start(server.servers, Run(server.run.0 + 1), server.disk.clone());
-        let (startup, next) = Startup::new(ServerId(me as u16), PATIENCE, server.run.0, is_superseded);
+        let (startup, next) =
+            Startup::new(ServerId(me as u16), PATIENCE, server.run.0, is_superseded);
         *boot = Some(Boot { startup, next, has_retired: is_superseded });
         if next == startup::Action::Load {
             self.boot(me, None);
@@ -235,6 +257,7 @@ impl World {
             machine.damage.hidden_for = PATIENCE.min(machine.damage.hidden_for + elapsed);
         }
         boot.next = boot.startup.step(elapsed, event);
+        machine.retirement_delay = boot.startup.retirement_delay();
         machine.boot = (boot.next != startup::Action::Serve).then_some(boot);
     }
 
@@ -257,7 +280,10 @@ impl World {
                 let seats = server.disk.seats(server.servers);
                 let admitted_by = seats.admitted_by[usize::from(rejoin.server.0)]?;
                 let incarnation = Incarnation(admitted_by.replaces.0 + 1);
-                return Some(Effect::Seated { incarnation, is_ours: admitted_by.nonce == rejoin.nonce });
+                return Some(Effect::Seated {
+                    incarnation,
+                    is_ours: admitted_by.nonce == rejoin.nonce,
+                });
             }
             None if server.leads() => self.machine_mut(sponsor).server.propose(record),
             _ => {}

@@ -1,0 +1,54 @@
+//! Shows that the model can fail: each flaw breaks a promise in a scenario that passes without it.
+
+use shardwright_core::flaws::Flaw;
+
+use crate::progress::Ailment;
+use crate::scenario::Scenario;
+use crate::scenarios::*;
+
+fn assert_found(flaw: Flaw, scenario: Scenario) {
+    let story =
+        Scenario { flaw: Some(flaw), ..scenario }.check().expect_err("the flaw is not found");
+    println!("{story}");
+}
+
+#[test]
+fn skip_recovery() {
+    assert_found(Flaw::SkipRecovery, one_old_disk());
+}
+
+#[test]
+fn inquire_alone() {
+    assert_found(Flaw::InquireAlone, one_old_disk());
+}
+
+#[test]
+fn ignore_fuller_log() {
+    assert_found(Flaw::IgnoreFullerLog, one_old_disk());
+}
+
+/// On three servers this needs more than one faulty server, and so does the next.
+#[test]
+fn inquire_without_fence() {
+    assert_found(Flaw::InquireWithoutFence, forgotten_acknowledgement(3));
+}
+
+#[test]
+fn count_forgotten_vote() {
+    assert_found(Flaw::CountForgottenVote, forgotten_vote());
+}
+
+#[test]
+fn rejoin_in_haste() {
+    assert_found(Flaw::RejoinInHaste, hidden_directory());
+}
+
+#[test]
+fn vote_as_former_self() {
+    assert_found(Flaw::VoteAsFormerSelf, hidden_directory());
+}
+
+#[test]
+fn depose_found_disk() {
+    assert_found(Flaw::DeposeFoundDisk, hidden_directory().despite(Ailment::ALL));
+}

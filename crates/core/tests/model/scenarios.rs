@@ -1,0 +1,173 @@
+//! The searches. Each begins with server 0 leading term 1, and every log holding one committed entry.
+//!
+//! No single search can have every kind of fault at once, so each spends its states on a few.
+
+use std::collections::BTreeSet;
+
+use crate::progress::Ailment;
+use crate::scenario::{Bounds, Scenario};
+use crate::search::Step::{self, *};
+
+/// Three servers that may hold one election, and may lose any message. Servers 1 and 2 begin alike, so
+/// only one of them need be a victim.
+pub const THREE: Bounds = Bounds {
+    servers: 3,
+    term: 2,
+    writes: 0,
+    crashes: 0,
+    roll_backs: 0,
+    hidings: 0,
+    retirements: 0,
+    late: 0,
+    inquiries: 1,
+    victims: &[0, 1],
+    candidates: &[0, 1, 2],
+    unreliable: &[],
+    faults_move: false,
+    spreads_logs: false,
+    keeps_findings: false,
+};
+
+const FIVE: Bounds = Bounds { servers: 5, candidates: &[0, 1, 2, 3, 4], ..THREE };
+
+fn holds(scenario: Scenario) {
+    scenario.check().unwrap_or_else(|story| panic!("\n{story}"));
+}
+
+fn deadline<const N: usize>(server: usize, faulty: [usize; N]) -> Step {
+    Deadline { server, faulty: BTreeSet::from(faulty) }
+}
+
+/// Server 0 takes a write that only server 1 gets, and then `victim` forgets it.
+fn forget_a_write(victim: usize) -> [Step; 4] {
+    [Copy(victim), Write(0), Replicate { leader: 0, follower: 1, last: 2 }, RollBack(victim)]
+}
+
+pub fn one_old_disk() -> Scenario {
+    Scenario::new(Bounds { writes: 1, roll_backs: 1, ..THREE })
+}
+
+/// Server 2 misses a write, all three crash, and one of the two holders comes back without it.
+pub fn restart_of_all(victim: usize, bounds: Bounds) -> Scenario {
+    Scenario::new(bounds).after(forget_a_write(victim)).after([Crash(1 - victim), Crash(2)])
+}
+
+pub fn hidden_directory() -> Scenario {
+    Scenario::new(Bounds { term: 1, hidings: 1, retirements: 1, victims: &[1], ..THREE })
+}
+
+/// Server 1 votes for server 4, which may then be paused, and comes back without that vote.
+pub fn forgotten_vote() -> Scenario {
+    let bounds = Bounds { writes: 1, inquiries: 0, candidates: &[], unreliable: &[4], ..FIVE };
+    let vote = RequestVote { candidate: 4, voter: 1 };
+    Scenario::new(bounds).after([Copy(1), Stand(4), vote, RollBack(1)])
+}
+
+/// The leader is paused with an acknowledgement in hand that server 1 then forgets. Server 1 recovers
+/// by the inquiries of the sound servers, of which it has had this many.
+pub fn forgotten_acknowledgement(inquiries: usize) -> Scenario {
+    let bounds = Bounds { term: 3, candidates: &[3], unreliable: &[0], ..FIVE };
+    let inquiry = |helper| [Recover { asker: 1, helper }, deadline(helper, [0, 1])];
+    Scenario::new(bounds).after(forget_a_write(1)).after((1..=inquiries).flat_map(inquiry))
+}
+
+mod safety_on_three {
+    use super::*;
+
+    #[test]
+    fn an_old_disk() {
+        holds(one_old_disk());
+    }
+
+    #[test]
+    fn an_old_disk_and_two_more_terms() {
+        holds(Scenario::new(Bounds { term: 3, roll_backs: 1, victims: &[1], ..THREE }));
+    }
+
+    #[test]
+    fn an_old_disk_and_a_late_message() {
+        holds(Scenario::new(Bounds { roll_backs: 1, late: 1, ..THREE }));
+    }
+
+    #[test]
+    fn a_restart_of_all_with_an_old_follower() {
+        holds(restart_of_all(1, Bounds { term: 3, ..THREE }));
+    }
+
+    #[test]
+    fn a_restart_of_all_with_an_old_leader() {
+        holds(restart_of_all(0, Bounds { term: 3, ..THREE }));
+    }
+
+    #[test]
+    fn crashes_and_deadlines_that_pass_too_soon() {
+        holds(Scenario::new(Bounds { writes: 1, crashes: 1, spreads_logs: true, ..THREE }));
+    }
+
+    #[test]
+    fn a_leader_loses_its_disk_and_may_find_it() {
+        let bounds =
+            Bounds { hidings: 1, retirements: 1, victims: &[0], candidates: &[1], ..THREE };
+        holds(Scenario::new(bounds));
+    }
+
+    #[test]
+    fn a_disk_turns_up_after_it_has_been_replaced() {
+        let bounds = hidden_directory().bounds;
+        holds(Scenario::new(Bounds { roll_backs: 1, ..bounds }));
+    }
+}
+
+mod progress_on_three {
+    use super::*;
+
+    #[test]
+    fn after_a_crash() {
+        let bounds = Bounds { crashes: 1, keeps_findings: true, ..THREE };
+        holds(Scenario::new(bounds).despite(Ailment::ALL));
+    }
+
+    #[test]
+    fn with_an_old_disk() {
+        holds(Scenario::new(Bounds { roll_backs: 1, ..THREE }).despite(Ailment::ALL));
+    }
+
+    /// Server 0 has the fullest log. Term 1 leaves no room for an inquiry before the timed runs begin.
+    #[test]
+    fn after_a_restart_of_all() {
+        let scenario =
+            Scenario::new(Bounds { term: 1, writes: 2, crashes: 3, spreads_logs: true, ..THREE });
+        holds(scenario.despite(Ailment::ALL));
+    }
+
+    #[test]
+    fn with_a_hidden_directory() {
+        holds(hidden_directory().despite(Ailment::ALL));
+    }
+}
+
+mod five {
+    use super::*;
+
+    #[test]
+    fn a_paused_candidate_does_not_win_by_a_forgotten_vote() {
+        holds(forgotten_vote());
+    }
+
+    #[test]
+    fn a_paused_leader_does_not_commit_by_a_forgotten_acknowledgement() {
+        holds(forgotten_acknowledgement(3));
+    }
+
+    /// This marks the edge of the promise. Never more than two servers are faulty at once, but they are
+    /// not the same two throughout server 1's recovery, so none of its three inquirers was sound.
+    #[test]
+    fn a_write_is_lost_if_each_inquirer_in_turn_is_cut_off_for_a_whole_deadline() {
+        let bounds = Bounds { term: 3, candidates: &[3], faults_move: true, ..FIVE };
+        let commit = Replicate { leader: 0, follower: 2, last: 2 };
+        let inquiry = |helper| [Recover { asker: 1, helper }, deadline(helper, [1, helper])];
+        let scenario = Scenario::new(bounds).after(forget_a_write(1)).after([commit]);
+        let story = scenario.after([1, 3, 4].into_iter().flat_map(inquiry)).check().unwrap_err();
+        assert!(story.ends_with("CommittedEntryLost"), "{story}");
+    }
+}
