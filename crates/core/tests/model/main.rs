@@ -26,11 +26,13 @@
 mod disk;
 #[cfg(feature = "flaws")]
 mod flaws;
+mod moving_faults;
 mod progress;
 mod scenario;
 mod scenarios;
 mod search;
 mod server;
+mod timed;
 mod world;
 
 /// The search spends most of its time in cloning and dropping states.

@@ -42,8 +42,8 @@ pub struct Bounds {
     pub candidates: &'static [usize],
     /// The servers that count as faulty throughout, so that no deadline need wait for them.
     pub unreliable: &'static [usize],
-    /// Whether each deadline may find different servers faulty, while one disk stays old.
-    pub faults_move: bool,
+    /// Whether a voter may put off its answer to an inquiry while other things happen.
+    pub defers: bool,
     /// Whether an append may stop short of the end of the leader's log, and a heartbeat may be sent only
     /// to pass on the commit index. Logs and their tails then differ in more ways.
     pub spreads_logs: bool,

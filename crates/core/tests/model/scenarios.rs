@@ -23,12 +23,12 @@ pub const THREE: Bounds = Bounds {
     victims: &[0, 1],
     candidates: &[0, 1, 2],
     unreliable: &[],
-    faults_move: false,
+    defers: false,
     spreads_logs: false,
     keeps_findings: false,
 };
 
-const FIVE: Bounds = Bounds { servers: 5, candidates: &[0, 1, 2, 3, 4], ..THREE };
+pub const FIVE: Bounds = Bounds { servers: 5, candidates: &[0, 1, 2, 3, 4], ..THREE };
 
 fn holds(scenario: Scenario) {
     scenario.check().unwrap_or_else(|story| panic!("\n{story}"));
@@ -39,7 +39,7 @@ fn deadline<const N: usize>(server: usize, faulty: [usize; N]) -> Step {
 }
 
 /// Server 0 takes a write that only server 1 gets, and then `victim` forgets it.
-fn forget_a_write(victim: usize) -> [Step; 4] {
+pub fn forget_a_write(victim: usize) -> [Step; 4] {
     [Copy(victim), Write(0), Replicate { leader: 0, follower: 1, last: 2 }, RollBack(victim)]
 }
 
@@ -157,17 +157,5 @@ mod five {
     #[test]
     fn a_paused_leader_does_not_commit_by_a_forgotten_acknowledgement() {
         holds(forgotten_acknowledgement(3));
-    }
-
-    /// This marks the edge of the promise. Never more than two servers are faulty at once, but they are
-    /// not the same two throughout server 1's recovery, so none of its three inquirers was sound.
-    #[test]
-    fn a_write_is_lost_if_each_inquirer_in_turn_is_cut_off_for_a_whole_deadline() {
-        let bounds = Bounds { term: 3, candidates: &[3], faults_move: true, ..FIVE };
-        let commit = Replicate { leader: 0, follower: 2, last: 2 };
-        let inquiry = |helper| [Recover { asker: 1, helper }, deadline(helper, [1, helper])];
-        let scenario = Scenario::new(bounds).after(forget_a_write(1)).after([commit]);
-        let story = scenario.after([1, 3, 4].into_iter().flat_map(inquiry)).check().unwrap_err();
-        assert!(story.ends_with("CommittedEntryLost"), "{story}");
     }
 }

@@ -29,6 +29,9 @@ use crate::scenario::Bounds;
 use crate::server::{DEADLINE, Envelope, Io, Message, Raft, Role, Server};
 use crate::world::{Violation, World};
 
+/// A voter that is asked once a second has answered after this many times.
+const ASKS_PER_ANSWER: usize = 2;
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Step {
     Stand(usize),
@@ -90,6 +93,8 @@ pub enum Step {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fate {
     Delivered,
+    /// It is an inquiry, and its receiver puts off the answer and is not asked again in time.
+    Deferred,
     Lost,
     Late,
 }
@@ -156,6 +161,9 @@ impl State {
                 }
                 if unfinished.state.late.len() < bounds.late {
                     open.push(unfinished.clone().decide(Fate::Late));
+                }
+                if bounds.defers && is_inquiry(&unfinished.io.sent[0]) {
+                    open.push(unfinished.clone().decide(Fate::Deferred));
                 }
                 open.push(unfinished.clone().decide(Fate::Lost));
                 open.push(unfinished.decide(Fate::Delivered));
@@ -242,25 +250,21 @@ impl State {
                 steps.extend((has_room && leads).then_some(after_resigning));
             }
         }
-        if self.is_inquiring(me) {
+        if self.is_inquiring(me) || bounds.keeps_findings {
             steps.extend(self.peers(me).map(|peer| Step::Inquire { inquirer: me, peer }));
-            let deadline = |faulty| Step::Deadline { server: me, faulty };
-            steps.extend(self.possible_faults(bounds).into_iter().map(deadline));
+        }
+        if self.is_inquiring(me) {
+            // Only an old disk limits how many servers may be faulty.
+            let faulty = if self.world.has_old_disk() {
+                self.faulty(bounds)
+            } else {
+                self.world.servers().collect()
+            };
+            steps.push(Step::Deadline { server: me, faulty });
         }
         if self.retirements > 0 && server.is_superseded() {
             steps.push(Step::Retire(me));
         }
-    }
-
-    /// The sets of servers that may be faulty while a deadline passes. Only an old disk limits them.
-    fn possible_faults(&self, bounds: &Bounds) -> Vec<BTreeSet<usize>> {
-        if !self.world.has_old_disk() {
-            return vec![self.world.servers().collect()];
-        }
-        let known = self.faulty(bounds);
-        let spare = if bounds.faults_move { self.world.tolerance() - known.len() } else { 0 };
-        let others = self.world.servers().filter(|server| !known.contains(server));
-        others.combinations(spare).map(|more| known.iter().copied().chain(more).collect()).collect()
     }
 
     fn faulty(&self, bounds: &Bounds) -> BTreeSet<usize> {
@@ -353,7 +357,7 @@ impl Unfinished {
             Step::Deadline { server, ref faulty } => self.pass_deadline(server, faulty),
             Step::Arrive(number) => {
                 let envelope = state.late.remove(number);
-                world.deliver(envelope, io);
+                self.deliver(envelope);
             }
             Step::Crash(me) => {
                 state.crashes = state.crashes.saturating_sub(1);
@@ -430,9 +434,7 @@ impl Unfinished {
                         Message::Recovery(restart::Message::FromInquiry(..)) => {
                             findings.push(envelope)
                         }
-                        _ if is_sound(envelope.to) => {
-                            self.state.world.deliver(envelope, &mut self.io)
-                        }
+                        _ if is_sound(envelope.to) => self.deliver(envelope),
                         _ => {}
                     }
                 }
@@ -446,9 +448,32 @@ impl Unfinished {
     fn has_message(&mut self) -> bool {
         while self.io.sent.first().is_some_and(|envelope| envelope.from == envelope.to) {
             let envelope = self.next_message();
-            self.state.world.deliver(envelope, &mut self.io);
+            self.deliver(envelope);
         }
         !self.io.sent.is_empty()
+    }
+
+    /// If the receiver puts off its answer to an inquiry, that time passes and it is asked again.
+    fn deliver(&mut self, envelope: Envelope) {
+        let (world, io) = (&mut self.state.world, &mut self.io);
+        if !is_inquiry(&envelope) {
+            return world.deliver(envelope, io);
+        }
+        let earlier = io.sent.len();
+        let is_answer = |sent: &Envelope| {
+            matches!(sent.message, Message::Recovery(restart::Message::Answer(..)))
+        };
+        for _ in 0..ASKS_PER_ANSWER {
+            world.deliver(envelope.clone(), io);
+            if io.sent[earlier..].iter().any(is_answer) {
+                return;
+            }
+            // With nobody to be heard, the time of its own inquiries stands still.
+            world.act(envelope.to, io, |server, io| {
+                server.tick(Duration::from_secs(1), |_| None, io)
+            });
+            io.sent.truncate(earlier);
+        }
     }
 
     fn next_message(&mut self) -> Envelope {
@@ -462,7 +487,8 @@ impl Unfinished {
     fn decide(mut self, fate: Fate) -> Unfinished {
         let envelope = self.next_message();
         match fate {
-            Fate::Delivered => self.state.world.deliver(envelope, &mut self.io),
+            Fate::Delivered => self.deliver(envelope),
+            Fate::Deferred => self.state.world.deliver(envelope, &mut self.io),
             Fate::Lost => {}
             Fate::Late => self.state.late.push(envelope),
         }
@@ -512,4 +538,8 @@ fn is_obsolete(envelope: &Envelope, receiver: &Server) -> bool {
         Message::Recovery(FromLeader(run, _) | FromInquiry(run, _)) => run != receiver.run,
         _ => false,
     }
+}
+
+fn is_inquiry(envelope: &Envelope) -> bool {
+    matches!(envelope.message, Message::Recovery(restart::Message::Inquire { .. }))
 }
