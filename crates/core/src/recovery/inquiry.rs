@@ -12,10 +12,10 @@
 //!    This fences any earlier leader, which may still be counting a forgotten acknowledgement.
 //! 2. It says how far its log goes. If that is further than the inquirer's, it hands over its tail.
 //!
-//! The inquirer reports its findings when every voter has done both, or at a deadline, which nothing
-//! resets. Whoever has not done them by then is faulty. This is the one place where safety depends on
-//! time. Time is counted in ticks that the inquirer has lived through, so its own pause is not its
-//! peers' silence.
+//! The inquirer reports its findings when every voter has done both, or once a majority has had no
+//! leader for a whole deadline, which no faulty minority can reset. Whoever has not done them by then is
+//! faulty. This is the one place where safety depends on time. Time is counted in ticks that the
+//! inquirer has lived through, so its own pause is not its peers' silence.
 //!
 //! The inquirer may itself have been the faulty one, and be sound again while another is not. So it goes
 //! on asking until there is a leader, and offers the fullest tail that it finds to every voter that lacks it.
@@ -58,6 +58,11 @@ impl Inquiry {
         if !self.has_findings {
             self.waited += elapsed;
         }
+    }
+
+    /// Forgets the time that has passed, but none of the answers.
+    pub fn wait_afresh(&mut self) {
+        self.waited = Duration::ZERO;
     }
 
     /// How long it has waited for its findings.

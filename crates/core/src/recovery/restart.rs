@@ -396,12 +396,13 @@ impl Recovery {
         stage_of: impl Fn(ServerId) -> Option<Stage>,
         actions: &mut Vec<Action>,
     ) {
-        // An inquiry deposes any leader, so it needs a majority that has none. Its time also stands
-        // still without one, or a voter that started before the rest would give up on all of them.
+        // An inquiry deposes any leader, so it needs a majority that has none. Its time runs only
+        // while there is one, or a voter that started before the rest would give up on all of them. It
+        // then begins again, or a voter that is cut off could add up the moments of many failovers.
         let has_no_leader =
             |&voter: &ServerId| matches!(stage_of(voter), Some(Stage::Restarted | Stage::Electing));
         if self.voters().filter(has_no_leader).count() < self.shape.threshold() {
-            return;
+            return self.inquiries.values_mut().for_each(Inquiry::wait_afresh);
         }
         self.inquiries.values_mut().for_each(|inquiry| inquiry.tick(elapsed));
         // A voter that can be heard may be loading a large disk, so it gets twice as long.
