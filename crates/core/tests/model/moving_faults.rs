@@ -23,6 +23,8 @@ const HOLDERS: [usize; 2] = [0, 2];
 const LAGGARDS: [usize; 2] = [3, 4];
 /// Each laggard is worked on for a minute, and then they have a minute to win an election.
 const EPISODE_TICKS: usize = 600;
+/// This is long enough for the sound servers to elect a leader.
+const ELECTION_TICKS: usize = 30;
 
 /// The second fault stays at a laggard for some ticks, then at a holder for some, and so on.
 #[derive(Clone, Copy, Debug)]
@@ -88,6 +90,8 @@ impl Schedule {
                     run.world.restart(holder);
                 }
             }
+            // If the laggard comes back to a leader, it drops its inquiry without having learned anything.
+            (0..ELECTION_TICKS).for_each(|_| run.tick(&Faults { second: laggard, asked }));
         }
         run.world.violation.is_some()
     }

@@ -30,6 +30,8 @@ pub enum Ailment {
     /// They are heard by all, but of the sound servers they hear only one. They also restart every this
     /// many ticks.
     HalfDeaf(usize),
+    /// They reach only one sound server, and only for the first second of every this many ticks.
+    Flapping(usize),
 }
 
 impl Ailment {
@@ -42,6 +44,7 @@ impl Ailment {
         Ailment::Deaf,
         Ailment::HalfDeaf(3),
         Ailment::HalfDeaf(45),
+        Ailment::Flapping(35),
     ];
 }
 
@@ -59,6 +62,7 @@ pub struct Stall {
 struct SickMinority {
     faulty: BTreeSet<usize>,
     ailment: Ailment,
+    now: usize,
 }
 
 pub fn find_stall(state: &State, ailments: &[Ailment]) -> Option<Stall> {
@@ -70,12 +74,12 @@ pub fn find_stall(state: &State, ailments: &[Ailment]) -> Option<Stall> {
     let minorities = world.servers().combinations(world.tolerance()).map(BTreeSet::from_iter);
     let minorities = minorities.filter(|faulty| faulty.is_superset(&damaged));
     let mut cases = minorities.cartesian_product(ailments);
-    cases.find_map(|(faulty, &ailment)| SickMinority { faulty, ailment }.stall(state))
+    cases.find_map(|(faulty, &ailment)| SickMinority { faulty, ailment, now: 0 }.stall(state))
 }
 
 impl SickMinority {
     /// Runs until a sound server knows that a new entry is committed, or until the time is up.
-    fn stall(self, state: &State) -> Option<Stall> {
+    fn stall(mut self, state: &State) -> Option<Stall> {
         let mut run = TimedRun::new(state.world.clone(), state.late.clone());
         for &server in &self.faulty {
             run.world.machine_mut(server).server.is_stuck = self.ailment == Ailment::Stuck;
@@ -90,6 +94,7 @@ impl SickMinority {
             {
                 self.faulty.iter().for_each(|&server| run.world.restart(server));
             }
+            self.now = run.now;
             run.tick(&self);
         }
         let term = |server| run.world.machine(server).server.disk.term;
@@ -104,12 +109,15 @@ impl SickMinority {
 
 impl Adversary for SickMinority {
     fn has_link(&self, from: usize, to: usize) -> bool {
+        let is_first_sound = |server| (0..server).all(|other| self.faulty.contains(&other));
         match (self.ailment_of(from), self.ailment_of(to)) {
             (Some(Ailment::Down), _) | (_, Some(Ailment::Down)) => false,
             (None, Some(Ailment::Deaf)) => false,
-            (None, Some(Ailment::HalfDeaf(_))) => {
-                (0..from).all(|other| self.faulty.contains(&other))
+            (None, Some(Ailment::HalfDeaf(_))) => is_first_sound(from),
+            (None, Some(Ailment::Flapping(period))) => {
+                is_first_sound(from) && self.now % period < 10
             }
+            (Some(Ailment::Flapping(period)), None) => is_first_sound(to) && self.now % period < 10,
             _ => true,
         }
     }

@@ -468,7 +468,7 @@ impl Unfinished {
             if io.sent[earlier..].iter().any(is_answer) {
                 return;
             }
-            // With nobody to be heard, the time of its own inquiries stands still.
+            // With nobody to be heard, the deadlines of its own inquiries come no nearer.
             world.act(envelope.to, io, |server, io| {
                 server.tick(Duration::from_secs(1), |_| None, io)
             });
