@@ -485,3 +485,14 @@ Test: `a_write_outlasts_a_lender_that_only_its_gateway_reaches`.
 
 **Queued bulk writes waited for each other's memory,** until they were refused after 25 s (the same check, on a server with little memory). The bound
 on the memory of that queue prevents it. Test: `bulk_writes_that_hold_most_of_the_memory_do_not_wait_for_each_other`.
+
+## Found by losing shares during an upload
+
+**A PUT got 200 although its first pack was gone.** Servers that had lost shares kept their incarnations, so their acknowledgements of an uncommitted
+pack still counted. They now [retract](retractions.md) them. Tests: `a_put_is_not_acknowledged_after_three_of_five_have_lost_its_first_pack` and its neighbours.
+
+**Nothing reported a pack that could not be rebuilt.** It is now a `PROBLEM` and an alert, and [a command lists its keys](lost-values.md).
+Test: `lost_values_are_a_problem_and_are_listed_until_they_are_deleted`.
+
+**A running server stayed `up` when its whole `shares/` directory was removed,** until the scrub or a read met the loss.
+Test: `a_running_server_notices_that_its_whole_directory_of_shares_is_gone`.

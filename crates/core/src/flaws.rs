@@ -22,6 +22,8 @@ pub enum Flaw {
     AnnounceBeforeSync,
     /// A cover counts an acknowledgement from a disk that has since been lost.
     CountLostDisk,
+    /// A server that may have lost some shares lets its acknowledgements of them stand.
+    SkipRetraction,
     /// A server that lost its disk is whole again with one fragment of each pack.
     RejoinWithOneFragment,
     /// It is whole again wherever the servers' marks make a cover, though it holds nothing.
@@ -52,6 +54,8 @@ pub enum Flaw {
     KeepOutdatedPages,
     /// A session that a server has not heard of yet, such as a new guest's, is taken to be closed.
     DropUnheardOf,
+    /// A subscriber that starts does not retract what its disk may have forgotten.
+    TrustOldShares,
     /// A guest session is closed only by its own gateway, and so never if that crashes.
     KeepIdleGuests,
     /// A share that cannot be read is taken to be lost, and its blocks are freed.
@@ -130,10 +134,11 @@ pub(crate) fn spoil_table(entries: &mut Vec<Entry>) {
 
 impl Flaw {
     /// Every flaw.
-    pub const ALL: [Flaw; 30] = [
+    pub const ALL: [Flaw; 32] = [
         Flaw::CommitOnMajority,
         Flaw::AnnounceBeforeSync,
         Flaw::CountLostDisk,
+        Flaw::SkipRetraction,
         Flaw::RejoinWithOneFragment,
         Flaw::RejoinOnOthersWord,
         Flaw::SkipReadIndex,
@@ -149,6 +154,7 @@ impl Flaw {
         Flaw::FollowPartOfTable,
         Flaw::KeepOutdatedPages,
         Flaw::DropUnheardOf,
+        Flaw::TrustOldShares,
         Flaw::KeepIdleGuests,
         Flaw::FreeUnreadable,
         Flaw::TrustCache,
