@@ -16,6 +16,7 @@ mod restarts;
 mod sets;
 mod snapshots;
 mod strain;
+mod unequal_disks;
 mod uploads;
 mod volumes;
 
