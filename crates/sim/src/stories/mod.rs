@@ -21,6 +21,7 @@ mod sick_minorities;
 mod sick_peers;
 mod snapshots;
 mod strain;
+mod unequal_disks;
 mod uploads;
 mod volumes;
 
