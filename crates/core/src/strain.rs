@@ -13,6 +13,8 @@ use shardwright_code::Shape;
 const LEAST_LAG: Duration = Duration::from_millis(40);
 /// How many times the median lag is far behind.
 const FACTOR: u32 = 3;
+/// A burst delays one or two pings, so a server must have been far behind for this long.
+const PERSISTENCE: Duration = Duration::from_millis(700);
 /// Being spared cures the lag, so it proves nothing. The server tries again after this long, and
 /// after twice as long each time that it soon falls behind again.
 const FIRST_REST: Duration = Duration::from_secs(4);
@@ -26,6 +28,8 @@ pub fn most_strained(shape: Shape) -> usize {
 /// One server's judgement of itself.
 #[derive(Debug, Default)]
 pub struct Strain {
+    /// Since when it has been far behind without a break.
+    behind_since: Option<Duration>,
     until: Duration,
     rest: Duration,
 }
@@ -45,9 +49,11 @@ impl Strain {
             lags.get(lags.len() / 2).is_some_and(|&median| lag > LEAST_LAG.max(median * FACTOR));
         let go_first = peers.iter().filter(|&&(other, strained)| strained || other > lag).count();
         let absent = shape.servers() - 1 - peers.len();
-        if is_behind && go_first + absent / 2 < most_strained(shape) {
+        self.behind_since = is_behind.then(|| self.behind_since.unwrap_or(now));
+        let is_relapse = now < self.until + self.rest;
+        let lasts = self.behind_since.is_some_and(|since| is_relapse || now >= since + PERSISTENCE);
+        if lasts && go_first + absent / 2 < most_strained(shape) {
             if now >= self.until {
-                let is_relapse = now < self.until + self.rest;
                 self.rest = if is_relapse { LONGEST_REST.min(self.rest * 2) } else { FIRST_REST };
             }
             self.until = now + self.rest;
@@ -79,17 +85,22 @@ mod tests {
 
     #[test]
     fn only_a_few_that_are_far_behind_are_spared() {
-        assert!(judge(&mut Strain::default(), 1, 100, 10, 2));
-        assert!(!judge(&mut Strain::default(), 1, 100, 10, 3), "enough are spared already");
-        assert!(!judge(&mut Strain::default(), 1, 500, 200, 0), "everyone is slow");
-        assert!(!judge(&mut Strain::default(), 1, 20, 1, 0), "nobody would notice");
+        let is_spared = |lag_ms, usual_ms, strained| {
+            let mut strain = Strain::default();
+            assert!(!judge(&mut strain, 1, lag_ms, usual_ms, strained), "it may be a burst");
+            judge(&mut strain, 2, lag_ms, usual_ms, strained)
+        };
+        assert!(is_spared(100, 10, 2));
+        assert!(!is_spared(100, 10, 3), "enough are spared already");
+        assert!(!is_spared(500, 200, 0), "everyone is slow");
+        assert!(!is_spared(20, 1, 0), "nobody would notice");
     }
 
     #[test]
     fn a_relapse_doubles_the_rest() {
         let mut strain = Strain::default();
-        let story = [(10, 100), (13, 1), (14, 1), (15, 100), (22, 1), (23, 1)];
+        let story = [(9, 100), (10, 100), (13, 1), (14, 1), (15, 100), (22, 1), (23, 1)];
         let verdicts = story.map(|(second, lag_ms)| judge(&mut strain, second, lag_ms, 1, 0));
-        assert_eq!(verdicts, [true, true, false, true, true, false]);
+        assert_eq!(verdicts, [false, true, true, false, true, true, false]);
     }
 }

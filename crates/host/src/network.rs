@@ -32,6 +32,11 @@ pub trait Network: Send + Sync + 'static {
     /// Says at which `host:port` a server is to be dialled from now on.
     fn locate(&self, server: ServerId, address: &str);
 
+    /// Whether the other servers are on this machine, so that there is no link to them worth measuring.
+    fn is_loopback(&self) -> bool {
+        true
+    }
+
     /// What tells this machine from those that have had its seat before. Theirs were lower.
     fn tenure(&self) -> u64 {
         0

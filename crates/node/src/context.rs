@@ -11,6 +11,7 @@ use shardwright_core::recovery::lineage::Lineage;
 use shardwright_host::{Disk, Host, Network};
 use shardwright_store::StoreError;
 
+use crate::admission::HedgeBudget;
 use crate::boot::{self, Booting};
 use crate::monitor::Counters;
 use crate::peers::Peers;
@@ -90,6 +91,7 @@ pub(crate) struct Context {
     pub(crate) address: String,
     pub(crate) code: Code,
     pub(crate) peers: Arc<Peers>,
+    pub(crate) hedges: HedgeBudget,
     pub(crate) counters: Counters,
     pub(crate) meter: Meter,
     pub(crate) booting: Booting,
@@ -117,6 +119,7 @@ impl Context {
             address,
             code,
             peers,
+            hedges: HedgeBudget::default(),
             counters: Counters::new(seat.shape),
             meter: Meter::default(),
             booting: Booting::new(),

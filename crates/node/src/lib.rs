@@ -24,6 +24,7 @@ mod holder;
 mod keyring;
 mod lag;
 mod leaving;
+mod link_rate;
 mod lost;
 mod message;
 mod monitor;

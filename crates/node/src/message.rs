@@ -177,8 +177,6 @@ pub(crate) enum Request {
     Fragment { pack: PackId, start: u32, end: u32 },
     /// To a pack's gateway or lender: these bytes of it, if it is still in memory.
     Recent { pack: PackId, start: u32, end: u32 },
-    /// The checksum of each chunk of those bytes.
-    RecentSums { pack: PackId, start: u32, end: u32, chunk_bytes: u32 },
     /// Of all the layers held, the blocks that are needed to decode these columns of layer 0.
     Share { pack: PackId, pack_len: u32, start: u32, end: u32 },
     /// The receiver's share of this pack may have been miscoded. Nobody waits for the reply.
@@ -195,6 +193,8 @@ pub(crate) enum Request {
     Extent { extent: Extent, start: u32, end: u32 },
     /// From a subscriber to its relay.
     Relay(Errand),
+    /// Some padding, with which the asker measures its link.
+    Probe,
     /// How good a place is the receiver's set for new packs?
     Fitness,
     /// How are the servers of the receiver's set doing?
@@ -234,12 +234,11 @@ impl Request {
 
     /// Whether a server of another set may ask this. The rest concern the shares of one set.
     pub(crate) fn is_for_anyone(&self) -> bool {
-        use Request::{Disperse, Extent, Fitness, Recent, RecentSums, Rejoin, Relay, Roll};
+        use Request::{Disperse, Extent, Fitness, Recent, Rejoin, Relay, Roll};
         matches!(
             self,
             Disperse { .. }
                 | Recent { .. }
-                | RecentSums { .. }
                 | Extent { .. }
                 | Rejoin(_)
                 | Relay(_)
@@ -276,7 +275,6 @@ pub(crate) enum Reply {
     Lend,
     Fragment(Sealed),
     Recent(Bytes),
-    RecentSums(Vec<u32>),
     Share(Vec<Sealed>),
     Doubt,
     Rebuild(Vec<Sealed>),
@@ -299,6 +297,7 @@ pub(crate) enum Reply {
     /// The server has too much to do.
     Busy,
     Relay(Relayed),
+    Probe(Bytes),
     Fitness(Fitness),
     Roll(Roll),
     Levels(Incarnation, Vec<Option<Level>>),
@@ -333,7 +332,8 @@ impl Envelope {
             Body::Request(_, Request::Pack(parcel)) => vec![&mut parcel.value],
             Body::Request(_, Request::Disperse { bytes, .. } | Request::Lend { bytes, .. })
             | Body::Reply(_, Reply::Extent { bytes, .. } | Reply::Chunk { bytes, .. })
-            | Body::Reply(_, Reply::Fragment(Sealed { bytes, .. }) | Reply::Recent(bytes)) => {
+            | Body::Reply(_, Reply::Fragment(Sealed { bytes, .. }) | Reply::Recent(bytes))
+            | Body::Reply(_, Reply::Probe(bytes)) => {
                 vec![bytes]
             }
             Body::Request(_, Request::Store { layers, .. })

@@ -39,6 +39,9 @@ pub struct Settings {
     /// How long it then waits for the requests that it has taken.
     pub stop_timeout_ms: u64,
 
+    /// The rate of this server's network link in each direction, in Mbit/s. With 0 the server
+    /// estimates it.
+    pub link_mbit: u64,
     /// The size of a full pack. Larger values are cut into packs of this size, 20,480 at most.
     pub pack_bytes: u64,
     /// The longest that values wait for the previous pack to be committed, sharing the next meanwhile.
@@ -175,6 +178,7 @@ impl Default for Settings {
             silence_limit_ms: 5000,
             stop_notice_ms: 500,
             stop_timeout_ms: 10_000,
+            link_mbit: 0,
             pack_bytes: 4 * MIB,
             pack_wait_ms: 20,
             forward_bytes: 640 << 10,
@@ -242,6 +246,7 @@ impl Settings {
             ("stop_timeout_ms", self.stop_timeout_ms, 0, 3_600_000),
             ("ping_ms", self.ping_ms, 10, 5000),
             ("silence_limit_ms", self.silence_limit_ms, 1000, 3_600_000),
+            ("link_mbit", self.link_mbit, 0, 10_000_000),
             ("pack_bytes", self.pack_bytes, 64, MAX_PACK_BYTES.into()),
             ("pack_wait_ms", self.pack_wait_ms, 0, 60_000),
             ("dispersal_bytes", self.dispersal_bytes, 1, 1024 * MIB),

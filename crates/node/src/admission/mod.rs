@@ -14,6 +14,7 @@
 
 mod budget;
 mod buffer;
+mod hedges;
 mod limiter;
 mod pacer;
 
@@ -26,6 +27,7 @@ use shardwright_host::Host;
 
 pub(crate) use self::budget::{Budget, Reservation};
 pub(crate) use self::buffer::{Buffer, WRITE_OVERHEAD_BYTES};
+pub(crate) use self::hedges::HedgeBudget;
 pub(crate) use self::limiter::{Limiter, Permit};
 use self::pacer::Pacer;
 use crate::Settings;

@@ -6,7 +6,7 @@
 //! Before it tries a pack again, it asks the set whether enough of that pack is left. This is how
 //! lost packs are noticed: each is short on at least F+1 servers, and no other pack need be visited.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -29,6 +29,9 @@ use crate::peers::Peers;
 /// The time between looks at the ledger. A pack is repaired only if it was committed by the last
 /// look, since a straggler's share is usually just about to arrive.
 const INTERVAL: Duration = Duration::from_millis(500);
+/// A share that was merely never sent is repaired only once its pack is this old, while clients write.
+/// The pack is covered without it, and most live video has been deleted by then.
+const YOUNG: Duration = Duration::from_secs(30);
 
 /// The most packs taken on from one look, and how long they may take before the next look.
 const ROUND_PACKS: usize = 32_768;
@@ -70,21 +73,32 @@ impl Pace {
 }
 
 pub(super) async fn run(holder: Arc<Holder>, order: Order) {
-    let (host, mut known) = (holder.host(), 0);
+    // The last serial at each earlier look, back to one that is no longer young.
+    let (host, mut looks) = (holder.host(), VecDeque::from([(Moment::ZERO, 0)]));
     loop {
         let (started, newest) = (host.now(), holder.last_serial());
-        let mut wants = holder.most_urgent(known);
+        while looks.get(1).is_some_and(|&(at, _)| at + YOUNG <= started) {
+            looks.pop_front();
+        }
+        let look = if holder.may_leave_young() { looks.front() } else { looks.back() };
+        let mut wants = holder.most_urgent(look.expect("one look is kept").1);
         let lost = holder.postpone_lost(&order, &wants).await;
         wants.retain(|want| !lost.contains(&want.id));
         holder.repair_all(&wants).await;
         host.sleep(INTERVAL.saturating_sub(host.since(started))).await;
-        known = newest;
+        looks.push_back((started, newest));
     }
 }
 
 impl Holder {
     fn last_serial(&self) -> Serial {
         self.ledger.lock().excerpt().set.last_serial
+    }
+
+    /// Whether young packs can wait. They cannot if anything has failed, nor need they if nobody is writing.
+    fn may_leave_young(&self) -> bool {
+        let is_anyone_down = self.context.peers.takers().absent(Purpose::Upkeep) > 0;
+        !self.is_quiet() && !is_anyone_down && !self.ledger.lock().is_recovering()
     }
 
     /// A strained server puts off its repairs for the clients' sake. But strain may never end, so

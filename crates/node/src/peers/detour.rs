@@ -40,7 +40,14 @@ impl Peers {
     /// Passes a frame on to the voter that it is meant for.
     pub(super) fn pass_on(&self, from: ServerId, to: ServerId, frame: Bytes) {
         if to != self.seat.me && !self.seat.is_foreign(to) {
-            self.send_directly(to, Lane::Order, Body::PassedOn { from, frame });
+            self.send(to, Lane::Order, Body::PassedOn { from, frame });
         }
+    }
+}
+
+impl Body {
+    /// A ping must show whether the direct link works, and a frame takes one detour at most.
+    pub(super) fn may_be_passed_on(&self) -> bool {
+        matches!(self, Body::Notice(_) | Body::Request(..) | Body::Reply(..))
     }
 }

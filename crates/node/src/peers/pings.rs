@@ -284,7 +284,7 @@ impl Peers {
         let echo_us = self.heard.lock().get(&peer).and_then(echo);
         let clock = Clock { sent_us: self.host.now().as_micros() as u64, echo_us };
         let stage = *self.stage.lock();
-        self.send_directly(peer, Lane::Order, Body::Ping { run: self.run, stage, clock, report });
+        self.send(peer, Lane::Order, Body::Ping { run: self.run, stage, clock, report });
     }
 
     fn is_alive(&self, heard: &Heard) -> bool {

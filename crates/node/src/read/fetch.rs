@@ -25,10 +25,9 @@ use shardwright_host::Lane;
 use super::cache::Cache;
 use super::home::HitRate;
 use super::rebuild::REBUILD_BYTES;
-use super::recent::Chunks;
 use super::shelf::{Claim, Shelf};
 use super::strip::{Cut, Strip, TooFew};
-use crate::admission::{Budget, Limiter, Reservation};
+use crate::admission::{Budget, HedgeBudget, Limiter, Reservation};
 use crate::context::Context;
 use crate::order::Order;
 
@@ -130,17 +129,13 @@ impl Reader {
         memory: Reservation,
     ) -> Result<Option<Claim>> {
         let len = range.len();
-        let permit = self.limiter.admit(client, len).await?.start();
+        let _permit = self.limiter.admit(client, len).await?.start();
+        self.context.hedges.earn(len as u64);
         let pieces = match source {
             Source::Portion => self.fetch_from_set(extent, range).await?,
             Source::Value { gateway } if self.is_worth_caching(extent, gateway) => {
                 let fetch = self.fetch_value(extent, gateway);
                 self.cache.get_or_fetch(extent, fetch).await?.map(|value| vec![value])
-            }
-            Source::Value { gateway: Some(gateway) }
-                if self.is_worth_streaming(extent, gateway) =>
-            {
-                return self.stream(Chunks::ask(self, extent, gateway), memory, permit).await;
             }
             Source::Value { gateway } => self.fetch_value(extent, gateway).await?,
         };
@@ -174,8 +169,19 @@ impl Reader {
         extent: &Extent,
     ) -> Fetched {
         let (host, mut shortcut) = (&self.context.host, pin!(shortcut));
-        let started = host.now();
-        let answer = host.timeout(self.hedge_after(Lane::Read), shortcut.as_mut()).await;
+        let (len, mut started) = (u64::from(extent.len), host.now());
+        let is_late = async {
+            let peers = &self.context.peers;
+            peers.link.inbound.passed(peers.rank(Lane::Read, len)).await;
+            started = host.now();
+            host.sleep(self.hedge_after(Lane::Read)).await;
+            host.sleep(self.further_wait(Lane::Read, len, host.since(started))).await;
+        };
+        let answer = tokio::select! {
+            biased;
+            answer = shortcut.as_mut() => Some(answer),
+            () = is_late => None,
+        };
         self.observe(Lane::Read, host.since(started));
         let long_way = || Box::pin(self.fetch_from_set(extent, 0..extent.len as usize));
         match answer {
@@ -252,6 +258,13 @@ impl Reader {
         let usual = Duration::from_micros(self.usual_us(lane).load(Ordering::Relaxed));
         let least = Duration::from_millis(self.context.settings.hedge_ms);
         (usual * 4).min(self.longest_hedge(lane)).max(least)
+    }
+
+    /// How much longer to wait for an answer that is late, before a hedge of so many bytes. If that is no
+    /// time at all, the hedge has been paid for.
+    pub(super) fn further_wait(&self, lane: Lane, bytes: u64, waited: Duration) -> Duration {
+        let wait = HedgeBudget::LONGEST_WAIT.min(self.longest_hedge(lane)).saturating_sub(waited);
+        if wait.is_zero() || self.context.hedges.try_spend(bytes) { Duration::ZERO } else { wait }
     }
 
     /// Waiting for silent servers raises the usual wait too. Without this limit, a client's read would

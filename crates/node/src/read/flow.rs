@@ -14,12 +14,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
 use shardwright_api::{Client, Result};
+use shardwright_host::{Class, LinkQueue, Moment, Rank, Transfer};
 
 use super::fetch::Source;
 use super::portions::{Portion, Rest};
 use super::shelf::{Claim, Taken};
+use crate::peers::SMALL_BYTES;
 use crate::server::Server;
 
 /// A download needs no majority to go on with a value, so it waits only this long for one.
@@ -60,11 +62,20 @@ impl Flow {
         }
     }
 
-    pub(super) fn into_body(self) -> BoxStream<'static, Result<Bytes>> {
-        let pieces = stream::try_unfold(self, async |mut flow| -> Result<_> {
-            Ok(flow.next().await?.map(|pieces| (pieces, flow)))
-        });
-        pieces.map_ok(|pieces| stream::iter(pieces).map(Ok)).try_flatten().boxed()
+    /// The bytes, each piece when it has had its turn on the link. The request `began` at this time.
+    pub(super) fn into_body(self, began: Moment) -> BoxStream<'static, Result<Bytes>> {
+        let outbound = self.server.context.peers.link.outbound.clone();
+        let batches =
+            stream::try_unfold((self, Some(began)), async |(mut flow, began)| -> Result<_> {
+                let Some(pieces) = flow.next().await? else { return Ok(None) };
+                // Only the first batch is as old as the request, or a long download would always go first.
+                let began = began.unwrap_or_else(|| flow.server.context.host.now());
+                Ok(Some(((pieces, began), (flow, None))))
+            });
+        batches
+            .map_ok(move |(pieces, began)| paced(&outbound, pieces, began).map(Ok))
+            .try_flatten()
+            .boxed()
     }
 
     async fn next(&mut self) -> Result<Option<Vec<Bytes>>> {
@@ -83,12 +94,7 @@ impl Flow {
                     tracing::debug!("a slow download's bytes were reclaimed");
                     self.streak_bytes = 0;
                 }
-                Taken::Spent => {
-                    if let Some(sequel) = claim.sequel().await {
-                        self.current = Some((portion, sequel));
-                        continue;
-                    }
-                }
+                Taken::Spent => {}
             }
             if !portion.range.is_empty() {
                 self.ahead.push_front(self.start(portion));
@@ -120,6 +126,30 @@ impl Flow {
         let bytes = earned_bytes.max(self.server.reader.shelf.copy_bytes());
         self.server.apart(fetch(self.server.clone(), self.client, portion, bytes).map(Ok)).boxed()
     }
+}
+
+/// Yields some bytes as the link has time for them.
+fn paced(
+    outbound: &Arc<LinkQueue>,
+    pieces: Vec<Bytes>,
+    began: Moment,
+) -> impl Stream<Item = Bytes> + use<> {
+    let bytes = pieces.iter().map(|piece| piece.len() as u64).sum();
+    if outbound.bytes_per_s().is_none() || bytes < SMALL_BYTES {
+        outbound.charge(bytes);
+        return stream::iter(pieces).left_stream();
+    }
+    let transfer = outbound.transfer(Rank { class: Class::Live, began, bytes }, bytes);
+    let next = async |(mut pieces, mut transfer): (VecDeque<Bytes>, Transfer)| {
+        let first = pieces.front_mut()?;
+        let piece = match first.len() > Transfer::PIECE_BYTES {
+            true => first.split_to(Transfer::PIECE_BYTES),
+            false => pieces.pop_front()?,
+        };
+        transfer.take(piece.len() as u64).await;
+        Some((piece, (pieces, transfer)))
+    };
+    stream::unfold((pieces.into(), transfer), next).right_stream()
 }
 
 /// Fetches the start of a portion. The response has begun, so there is nothing to do but keep

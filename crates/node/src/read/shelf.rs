@@ -13,7 +13,6 @@ use std::sync::Arc;
 use bytes::{Buf, Bytes};
 use parking_lot::Mutex;
 use shardwright_api::{Client, Result};
-use tokio::sync::oneshot;
 
 use crate::admission::{Budget, Reservation};
 use crate::context::Context;
@@ -47,8 +46,6 @@ struct Stock {
 /// A download's hold on the bytes of one fetch. Dropping it frees them.
 pub(crate) struct Claim {
     state: State,
-    /// The claim on the bytes that follow these, if they are on their way already.
-    sequel: Option<oneshot::Receiver<Claim>>,
 }
 
 enum State {
@@ -100,11 +97,11 @@ impl Shelf {
     pub(super) fn put(self: &Arc<Self>, pieces: Vec<Bytes>, memory: Reservation) -> Claim {
         let mut stock = Stock { pieces: pieces.into(), memory };
         if stock.pieces.iter().map(Bytes::len).sum::<usize>() <= self.copy_bytes {
-            return Claim { state: State::Copied(stock.copy(self.copy_bytes)), sequel: None };
+            return Claim { state: State::Copied(stock.copy(self.copy_bytes)) };
         }
         let number = self.stocks.lock().add(stock);
         self.make_room(0);
-        Claim { state: State::Shelved(self.clone(), number), sequel: None }
+        Claim { state: State::Shelved(self.clone(), number) }
     }
 
     /// Reclaims until a third of the memory is free, besides `bytes`. But a quarter may stay, or in
@@ -123,18 +120,6 @@ impl Shelf {
 }
 
 impl Claim {
-    /// Announces that more bytes are on their way, and returns the means to pass on their claim.
-    pub(super) fn promise_sequel(&mut self) -> oneshot::Sender<Claim> {
-        let (sender, sequel) = oneshot::channel();
-        self.sequel = Some(sequel);
-        sender
-    }
-
-    /// Waits for the bytes that follow these. `None` if nobody is fetching them.
-    pub(super) async fn sequel(&mut self) -> Option<Claim> {
-        self.sequel.take()?.await.ok()
-    }
-
     /// The next bytes: all that are left if the client `may_pin` them and there is room, and
     /// otherwise a copy of the first few.
     pub(crate) fn take(&mut self, may_pin: bool) -> Taken {

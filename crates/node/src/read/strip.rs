@@ -10,7 +10,7 @@ use futures::{FutureExt, StreamExt};
 use shardwright_code::Code;
 use shardwright_core::ids::ServerId;
 use shardwright_core::rows::Extent;
-use shardwright_host::Lane;
+use shardwright_host::{Lane, Rank};
 
 use super::Reader;
 use super::fetch::transfer_time;
@@ -58,6 +58,7 @@ pub(super) struct Strip<'a> {
     reader: &'a Reader,
     extent: &'a Extent,
     lane: Lane,
+    rank: Rank,
     columns: Range<usize>,
     wanted: Vec<(Piece, Option<Bytes>)>,
     /// The rows whose whole `columns` have come.
@@ -75,6 +76,10 @@ impl<'a> Strip<'a> {
             reader,
             extent,
             lane,
+            rank: reader
+                .context
+                .peers
+                .rank(lane, cut.pieces.iter().map(|it| it.1.len() as u64).sum()),
             columns: cut.columns.clone(),
             wanted: cut.pieces.iter().map(|piece| (piece.clone(), None)).collect(),
             rows: Vec::new(),
@@ -86,9 +91,8 @@ impl<'a> Strip<'a> {
 
     pub(super) async fn read(mut self) -> Result<Vec<Bytes>, TooFew> {
         let (reader, host) = (self.reader, &self.reader.context.host);
-        let (started, mut degraded) = (host.now(), false);
+        let mut degraded = false;
         let (lane, transfer) = (self.lane, transfer_time(self.columns.len()));
-        let observe = || reader.observe(lane, host.since(started).saturating_sub(transfer));
         // Going round a strained server is cheap only if most of the K rows are wanted anyway.
         let sparing = self.wanted.len() * 2 > self.threshold();
         for piece in self.wanted.iter().map(|(piece, _)| piece.clone()).collect::<Vec<_>>() {
@@ -98,6 +102,9 @@ impl<'a> Strip<'a> {
                 degraded = true;
             }
         }
+        reader.context.peers.link.inbound.passed(self.rank).await;
+        let started = host.now();
+        let observe = || reader.observe(lane, host.since(started).saturating_sub(transfer));
         let mut timer = host.sleep(reader.hedge_after(lane) + transfer);
         let mut last_wait = false;
         while !self.is_complete() {
@@ -114,6 +121,11 @@ impl<'a> Strip<'a> {
             } else if last_wait {
                 observe();
                 return Err(TooFew);
+            } else if let wait =
+                reader.further_wait(lane, self.cost_of_hedging(), host.since(started))
+                && !wait.is_zero()
+            {
+                timer = host.sleep(wait);
             } else {
                 reader.context.counters.hedges.inc();
                 (degraded, self.expected) = (true, 0);
@@ -128,6 +140,10 @@ impl<'a> Strip<'a> {
         }
         observe();
         self.finish()
+    }
+
+    fn cost_of_hedging(&self) -> u64 {
+        (self.threshold().saturating_sub(self.rows.len()) * self.columns.len()) as u64
     }
 
     fn is_complete(&self) -> bool {
@@ -158,7 +174,8 @@ impl<'a> Strip<'a> {
             start: range.start as u32,
             end: range.end as u32,
         };
-        let reply = self.reader.context.peers.call(self.server(*row), self.lane, request);
+        let (server, rank) = (self.server(*row), Some(self.rank));
+        let reply = self.reader.context.peers.call_ranked(server, self.lane, rank, request);
         self.replies.push(reply.map(|reply| (piece, reply)).boxed());
     }
 

@@ -50,8 +50,15 @@ impl Loans {
 }
 
 impl Gateway {
-    /// Lends a pack out, if that is worth two more round trips and every server takes its run. At
-    /// lower levels it is not: a server would have to borrow at least three times what it keeps.
+    /// Whether lending is worth two more round trips. At lower levels it is not: a server would have to
+    /// borrow at least three times what it keeps.
+    pub(super) fn is_worth_lending(&self, pack_bytes: u64, level: Level) -> bool {
+        let faults = self.context.seat.shape.faults();
+        let spared_bytes = pack_bytes * u64::from(faults.saturating_sub(1));
+        level + 1 >= faults && spared_bytes >= self.context.settings.lending_bytes
+    }
+
+    /// Lends a pack out, if that is worthwhile and every server takes its run.
     pub(super) async fn lend(
         &self,
         pack: PackId,
@@ -59,9 +66,8 @@ impl Gateway {
         dispersal: &Dispersal,
     ) -> Option<Loans> {
         let (context, shape) = (&self.context, self.context.seat.shape);
-        let spared_bytes = bytes.len() as u64 * u64::from(shape.faults().saturating_sub(1));
         let level = dispersal.level();
-        if level + 1 < shape.faults() || spared_bytes < context.settings.lending_bytes {
+        if !self.is_worth_lending(bytes.len() as u64, level) {
             return None;
         }
         let lenders = dispersal.present().map(|at| context.seat.set().server(shape, at)).collect();

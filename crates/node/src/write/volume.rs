@@ -143,7 +143,8 @@ impl Gateway {
             } else if bytes.len() > MAX_PACK_BYTES as usize {
                 return Err(abandoned("its set has begun to be drained"));
             } else {
-                let Ok(pack) = self.cover(set, id, &bytes, Purpose::Upkeep).await? else {
+                let rank = self.rank_of_pack(Lane::Background, &bytes);
+                let Ok(pack) = self.cover(set, id, &bytes, Purpose::Upkeep, rank).await? else {
                     continue;
                 };
                 pack

@@ -1,0 +1,86 @@
+use std::time::Duration;
+
+use super::schedule::{QUANTUM_BYTES, Schedule};
+use super::{Class, Rank};
+
+/// One quantum takes a millisecond.
+const RATE: u64 = QUANTUM_BYTES * 1000;
+
+fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+fn live(began_ms: u64, quanta: u64) -> Rank {
+    Rank { class: Class::Live, began: ms(began_ms), bytes: quanta * QUANTUM_BYTES }
+}
+
+/// Runs a schedule from 100 ms on until it is empty. Returns each job, and the millisecond in which it went.
+fn drain(schedule: &mut Schedule<char>) -> Vec<(char, u64)> {
+    let (mut now, mut gone) = (ms(100), Vec::new());
+    while let Some(wait) = schedule.release(now, RATE, |job| {
+        gone.push((job, now.as_millis() as u64 - 100));
+        job != 'x'
+    }) {
+        now += wait;
+    }
+    gone
+}
+
+fn order(gone: &[(char, u64)]) -> String {
+    gone.iter().map(|&(job, _)| job).collect()
+}
+
+#[test]
+fn the_oldest_request_goes_first_and_a_large_one_gets_a_head_start() {
+    let mut schedule = Schedule::default();
+    for (job, rank) in
+        [('c', live(95, 1)), ('b', live(90, 1)), ('a', live(99, 30)), ('d', live(95, 1))]
+    {
+        schedule.push(rank, RATE, QUANTUM_BYTES, job);
+    }
+    assert_eq!(order(&drain(&mut schedule)), "abcd");
+}
+
+#[test]
+fn bytes_go_at_the_links_rate_less_what_has_not_waited() {
+    let last_ms = |charged_quanta| {
+        let mut schedule = Schedule::default();
+        schedule.charge(ms(100), RATE, charged_quanta * QUANTUM_BYTES);
+        (0..100).for_each(|_| schedule.push(live(100, 1), RATE, QUANTUM_BYTES, 'a'));
+        drain(&mut schedule).last().unwrap().1
+    };
+    assert!((95..=97).contains(&last_ms(0)), "{}", last_ms(0));
+    assert!((115..=117).contains(&last_ms(20)), "{}", last_ms(20));
+    assert!(last_ms(10_000) < 150, "a wrong rate does not stop the queue");
+}
+
+#[test]
+fn bulk_work_gets_a_tenth_of_a_busy_link_and_all_of_an_idle_one() {
+    let mut schedule = Schedule::default();
+    let bulk = Rank { class: Class::Bulk, ..live(0, 1) };
+    (0..100).for_each(|_| schedule.push(bulk, RATE, QUANTUM_BYTES, 'b'));
+    (0..90).for_each(|_| schedule.push(live(100, 1), RATE, QUANTUM_BYTES, 'l'));
+    let gone = drain(&mut schedule);
+    assert_eq!(order(&gone[..100]).matches('b').count(), 10);
+    assert!(gone.last().unwrap().1 < 190);
+}
+
+#[test]
+fn a_large_frame_costs_its_time_but_does_not_hold_up_a_more_urgent_one() {
+    let mut schedule = Schedule::default();
+    schedule.push(live(100, 1), RATE, 60 * QUANTUM_BYTES, 'a');
+    schedule.push(live(100, 1), RATE, QUANTUM_BYTES, 'c');
+    schedule.release(ms(99), RATE, |_| true);
+    schedule.push(live(50, 1), RATE, QUANTUM_BYTES, 'b');
+    let gone = drain(&mut schedule);
+    assert!(matches!(gone[..], [('b', 0..3), ('c', 55..60)]), "{gone:?}");
+}
+
+#[test]
+fn a_job_that_is_no_longer_wanted_costs_nothing() {
+    let mut schedule = Schedule::default();
+    schedule.push(live(90, 1), RATE, 60 * QUANTUM_BYTES, 'x');
+    schedule.push(live(100, 1), RATE, QUANTUM_BYTES, 'a');
+    assert_eq!(drain(&mut schedule), [('x', 0), ('a', 0)]);
+    assert_eq!(schedule.waiting_bytes(Class::Live), 0);
+}
