@@ -167,7 +167,7 @@ macro_rules! harms {
     )*};
 }
 
-// Shares can be had again from the others, and so can the end of a Raft log. A server that cannot
+// Shares can be had again from the others. A server that cannot
 // load its Raft log or its index must become a new incarnation.
 harms! {
     rot_in_the_raft_log_is_found_at_the_start: Stopped, 2, rot_the_raft_log;
@@ -185,7 +185,7 @@ harms! {
         // The last commit may itself end in a few zeros.
         files::edit(&file).write_all_at(&Value::fresh(700).bytes(), end + 64).unwrap();
     };
-    a_raft_log_that_has_lost_synced_commits: Stopped, 1, |dir| {
+    a_raft_log_that_has_lost_synced_commits: Stopped, 2, |dir| {
         let (file, end) = raft_tail(dir);
         files::edit(&file).set_len(end / 2).unwrap();
     };
