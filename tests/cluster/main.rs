@@ -26,6 +26,7 @@ mod full_voters;
 mod large_sets;
 mod log;
 mod lost_disks;
+mod lost_shares;
 mod lost_values;
 mod monitoring;
 mod multipart;

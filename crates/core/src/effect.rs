@@ -7,7 +7,7 @@ use shardwright_api::Phase;
 
 use crate::head::Head;
 use crate::ids::{Incarnation, SessionId, SetId};
-use crate::record::Record;
+use crate::record::{Batch, Record};
 use crate::session::{Outcome, Session};
 
 /// What came of a record.
@@ -28,6 +28,8 @@ pub enum Effect {
         /// Whether this record was the one to admit it.
         is_ours: bool,
     },
+    /// The server's earlier acknowledgements no longer count.
+    Retracted,
 }
 
 impl Record {
@@ -37,7 +39,8 @@ impl Record {
         match self {
             Record::Batch(batch) => match session(head, batch.set, batch.id.session)? {
                 Some(open) if !open.released().contains(batch.id.sequence) => {
-                    open.outcome(batch.id.sequence).cloned().map(Effect::Decided)
+                    let uncovered = || (!head.is_covered(batch)).then_some(Outcome::Uncovered);
+                    open.outcome(batch.id.sequence).cloned().or_else(uncovered).map(Effect::Decided)
                 }
                 _ => Some(Effect::Fenced),
             },
@@ -58,8 +61,22 @@ impl Record {
                 let (incarnation, is_ours) = (member.incarnation, member.nonce == rejoin.nonce);
                 (incarnation > rejoin.replaces).then_some(Effect::Seated { incarnation, is_ours })
             }
+            Record::Retract { server, incarnation, seen } => {
+                let member = head.member(*server)?;
+                (member.since > *seen || member.incarnation > *incarnation)
+                    .then_some(Effect::Retracted)
+            }
             _ => None,
         }
+    }
+}
+
+impl Head {
+    /// Whether the covers of all of a batch's packs still stand.
+    pub(crate) fn is_covered(&self, batch: &Batch) -> bool {
+        self.sets.get(&batch.set).is_some_and(|set| {
+            batch.packs.iter().all(|pack| set.is_covered(self.shape, &pack.cover))
+        })
     }
 }
 

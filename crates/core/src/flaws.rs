@@ -22,6 +22,8 @@ pub enum Flaw {
     AnnounceBeforeSync,
     /// A cover counts an acknowledgement from a disk that has since been lost.
     CountLostDisk,
+    /// A server that may have lost some shares lets its acknowledgements of them stand.
+    SkipRetraction,
     /// A server that lost its disk is whole again with one fragment of each pack.
     RejoinWithOneFragment,
     /// It is whole again wherever the servers' marks make a cover, though it holds nothing.
@@ -124,10 +126,11 @@ pub(crate) fn spoil_table(entries: &mut Vec<Entry>) {
 
 impl Flaw {
     /// Every flaw.
-    pub const ALL: [Flaw; 27] = [
+    pub const ALL: [Flaw; 28] = [
         Flaw::CommitOnMajority,
         Flaw::AnnounceBeforeSync,
         Flaw::CountLostDisk,
+        Flaw::SkipRetraction,
         Flaw::RejoinWithOneFragment,
         Flaw::RejoinOnOthersWord,
         Flaw::SkipReadIndex,

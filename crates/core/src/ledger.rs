@@ -7,6 +7,11 @@
 //! - held below its floor (*short*): have it repaired;
 //! - held but not in the table (*unclaimed*): keep it until its batch is decided, then drop it.
 //!
+//! An unclaimed share may have been acknowledged, and its pack may commit much later. The server cannot
+//! repair such a share if it loses it, since it does not know the pack yet, and after a restart it
+//! cannot even tell what it has lost. So it *retracts* all its acknowledgements with a record. Packs
+//! that commit before that record are in the table, and it owes them. Later ones do not count on it.
+//!
 //! It may lag the log by any amount. Floors only fall and dead packs stay dead, so whatever an old
 //! state allows is allowed for ever. States reach it from other servers too, so it checks that each
 //! can follow the last before it lets go of anything on that state's word.
@@ -77,6 +82,15 @@ impl Want {
     }
 }
 
+/// Whether a server still has every share of an uncommitted pack that a cover may count.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Acknowledgements {
+    Sound,
+    /// It may have lost some, and has not begun to retract since.
+    Doubtful,
+    Retracting,
+}
+
 /// One server's account of its set's packs.
 pub struct Ledger<S> {
     shelf: S,
@@ -100,6 +114,7 @@ pub struct Ledger<S> {
     lowered: VecDeque<RangeInclusive<Serial>>,
     /// Up to here, others may have pruned on this server's word.
     owed_through: Serial,
+    acknowledgements: Acknowledgements,
 }
 
 impl<S: Shelf> Ledger<S> {
@@ -120,6 +135,7 @@ impl<S: Shelf> Ledger<S> {
             searched_to: Some(PackId::FIRST),
             lowered: VecDeque::new(),
             owed_through: 0,
+            acknowledgements: Acknowledgements::Sound,
         }
     }
 
@@ -152,13 +168,42 @@ impl<S: Shelf> Ledger<S> {
     /// Notes that a share was found damaged.
     pub fn damaged(&mut self, id: PackId) {
         self.review(id);
-        self.owed_through = self.owed_through.max(self.packs.get(id).map_or(0, |pack| pack.serial));
+        match self.packs.get(id) {
+            Some(pack) => self.owed_through = self.owed_through.max(pack.serial),
+            None if self.excerpt.is_decided(id.batch) => {}
+            None => self.doubt_acknowledgements(),
+        }
+    }
+
+    /// Notes that shares of uncommitted packs may have been lost, as they may before any start.
+    pub fn doubt_acknowledgements(&mut self) {
+        if !Flaw::SkipRetraction.is_planted() {
+            self.acknowledgements = Acknowledgements::Doubtful;
+        }
+    }
+
+    /// Says whether the server must retract its acknowledgements now.
+    pub fn begin_retraction(&mut self) -> bool {
+        let is_due = self.acknowledgements == Acknowledgements::Doubtful;
+        if is_due {
+            self.acknowledgements = Acknowledgements::Retracting;
+        }
+        is_due
+    }
+
+    /// Notes that the ledger has followed the log past the record of that retraction. If more was
+    /// lost meanwhile, another is due.
+    pub fn end_retraction(&mut self) {
+        self.owed_through = self.owed_through.max(self.excerpt.set.last_serial);
+        if self.acknowledgements == Acknowledgements::Retracting {
+            self.acknowledgements = Acknowledgements::Sound;
+        }
     }
 
     /// Notes that the ledger has caught up with the log after a start. The server cannot know what
     /// it vouched for before, so it owes everything so far.
     pub fn caught_up(&mut self) {
-        self.owed_through = self.excerpt.set.last_serial;
+        self.owed_through = self.owed_through.max(self.excerpt.set.last_serial);
     }
 
     /// Takes one step of each long task, and says whether another step should follow soon. The
@@ -277,7 +322,8 @@ impl<S: Shelf> Ledger<S> {
     /// Whether this server still counts as one of the tolerated failures.
     pub fn is_recovering(&self) -> bool {
         let mut owed = self.short.through(self.owed_through);
-        owed.any(|(serial, held)| !flaws::excuses(&self.excerpt, serial, held))
+        self.acknowledgements != Acknowledgements::Sound
+            || owed.any(|(serial, held)| !flaws::excuses(&self.excerpt, serial, held))
     }
 
     /// Whether it holds exactly the floor of every live pack, and nothing else.

@@ -13,7 +13,7 @@ use crate::marks::Marks;
 use crate::rows::{MAX_PACK_BYTES, MAX_VOLUME_BYTES};
 use crate::session::Release;
 
-const VERSION: u8 = 5;
+const VERSION: u8 = 6;
 
 /// One entry of the Raft log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,6 +56,17 @@ pub enum Record {
     Relieve(SetId),
     /// Removes a bounded part of the expiry schedule of a rule that is no longer in force.
     Unschedule(Unschedule),
+    /// Withdraws a server's acknowledgements of all packs that have not committed yet, because it
+    /// may have lost their shares.
+    Retract {
+        /// The server.
+        server: ServerId,
+        /// Its incarnation, which stays the same.
+        incarnation: Incarnation,
+        /// A Raft index that was current after the loss. If the server has retracted since then,
+        /// nothing happens.
+        seen: u64,
+    },
 }
 
 /// The writes that reached one packer together.
@@ -113,7 +124,8 @@ pub struct Cover {
     pub level: Level,
     /// The places in the set that did not acknowledge that level. Shorter than listing the rest.
     pub absent: Vec<u8>,
-    /// The acknowledgements came from the incarnations of this Raft index.
+    /// A Raft index that was committed before the acknowledgements were asked for. A server that
+    /// has rejoined or retracted since then no longer counts.
     pub roster: u64,
 }
 

@@ -18,7 +18,9 @@ use crate::ids::ServerId;
 pub enum Outcome {
     /// Each write took effect or was refused.
     Applied(Arc<[Result<Position, Refusal>]>),
-    /// A pack's cover counted a disk that has since been lost. Nothing happened.
+    /// Nothing happened, because a cover counted a server that has since rejoined or retracted. That
+    /// does not decide the batch, so its shares are kept and it may be proposed with new covers.
+    /// A session remembers this outcome only for a batch that is malformed.
     Uncovered,
 }
 

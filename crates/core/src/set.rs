@@ -8,12 +8,13 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use shardwright_api::{Phase, Position};
-use shardwright_code::Shape;
+use shardwright_code::{Level, Shape};
 
 use crate::catalog::Catalog;
 use crate::flaws::Flaw;
 use crate::head::Retained;
 use crate::ids::{BatchId, COUNTER_LIMIT, Incarnation, Serial, ServerId, SessionId, SetId};
+use crate::loss::Holding;
 use crate::marks::{Covers, Marks};
 use crate::record::Cover;
 use crate::recovery::lineage::{Epoch, Lineage};
@@ -58,7 +59,8 @@ pub struct Member {
     pub incarnation: Incarnation,
     /// The nonce of the record that admitted it.
     pub nonce: u64,
-    /// The Raft index of that record.
+    /// The Raft index of that record, or of its last [`Retract`](crate::record::Record::Retract).
+    /// Only the shares that it has acknowledged since then count towards a cover.
     pub since: u64,
     /// What it last vouched for.
     pub marks: Marks,
@@ -97,15 +99,19 @@ impl Set {
         found.map(|(&id, open)| (id, &**open))
     }
 
-    /// Whether a cover still stands, without the disks that have been lost since it was counted.
+    /// Whether a cover still stands, without the servers that have rejoined or retracted since it
+    /// was counted. Once it does not, it never will again.
     pub fn is_covered(&self, shape: Shape, cover: &Cover) -> bool {
-        let counts = |(member, place): (&Member, u8)| {
-            let is_same = member.since <= cover.roster || Flaw::CountLostDisk.is_planted();
-            let counts = is_same && !cover.absent.contains(&place);
-            counts.then_some(cover.level)
-        };
-        let held: Vec<_> = self.members.iter().zip(0..).map(counts).collect();
+        let held: Vec<_> = self.still_acknowledged(cover).collect();
         cover.level <= shape.faults() && shape.cover(&held).is_some()
+    }
+
+    /// For each place, the level for which a cover can still count on that server.
+    fn still_acknowledged(&self, cover: &Cover) -> impl Iterator<Item = Option<Level>> {
+        self.members.iter().zip(0..).map(|(member, place): (&Member, u8)| {
+            let stands = member.since <= cover.roster || Flaw::CountLostDisk.is_planted();
+            (stands && !cover.absent.contains(&place)).then_some(cover.level)
+        })
     }
 }
 
@@ -138,6 +144,23 @@ impl Excerpt {
     /// The holder of one of this set's seats.
     pub fn member(&self, server: ServerId) -> &Member {
         &self.set.members[server.place(self.shape)]
+    }
+
+    /// A cover that stands in this state, from what is left of an `old` one and from what the servers
+    /// have said since this state was committed. An answer overrides an old acknowledgement.
+    pub fn renew(&self, old: &Cover, answers: &[Holding]) -> Option<Cover> {
+        let latest = |(acknowledged, answer): (Option<Level>, &Holding)| match *answer {
+            Holding::Known(level) => level,
+            Holding::Unknown => acknowledged,
+        };
+        let held: Vec<_> = self.set.still_acknowledged(old).zip(answers).map(latest).collect();
+        let level = self.shape.cover(&held)?;
+        let absent = held.iter().zip(0..).filter(|&(&held, _)| held < Some(level));
+        Some(Cover {
+            level,
+            absent: absent.map(|(_, place)| place).collect(),
+            roster: self.applied,
+        })
     }
 
     /// Whether a session of this set can add no more packs. One that is not open is closed, or

@@ -220,6 +220,8 @@ pub(crate) enum Request {
     Roll,
     /// Which level of each of these packs does the receiver have on disk?
     Levels(Vec<PackId>),
+    /// From a guest: give each of these packs a cover that stands now, in place of its old one.
+    Confirm(Vec<(PackId, Cover)>),
     /// What can the receiver vouch for at present?
     Marks,
     /// Which packs of the receiver's set cannot be rebuilt?
@@ -262,6 +264,7 @@ impl Request {
                 | Relay(_)
                 | Fitness
                 | Roll
+                | Request::Confirm(_)
                 | Request::LostPacks(_)
         )
     }
@@ -326,7 +329,8 @@ pub(crate) enum Reply {
     Relay(Relayed),
     Fitness(Fitness),
     Roll(Roll),
-    Levels(Vec<Option<Level>>),
+    Levels(Incarnation, Vec<Option<Level>>),
+    Confirm(Vec<Option<Cover>>),
     Marks(Marks),
     LostPacks(LostPacks),
 }

@@ -138,6 +138,9 @@ impl Machine {
             Record::Expire(expiry) => self.expire(expiry)?,
             Record::Lead(_) => {}
             Record::Unschedule(record) => self.unschedule(record)?,
+            Record::Retract { server, incarnation, seen } => {
+                self.retract(server, incarnation, seen)
+            }
         }
         Ok(())
     }
@@ -150,7 +153,10 @@ impl Machine {
         if session.is_decided(id.sequence) && !Flaw::ApplyTwice.is_planted() {
             return Ok(());
         }
-        let outcome = if batch.is_sound() && self.is_covered(&batch) {
+        if !self.head.is_covered(&batch) {
+            return Ok(());
+        }
+        let outcome = if batch.is_sound() {
             let writes = batch.writes.len();
             let results = self.apply_writes(batch, packer)?;
             assert_eq!(results.len(), writes, "each write of a batch gets one result");
@@ -166,9 +172,11 @@ impl Machine {
         Ok(())
     }
 
-    fn is_covered(&self, batch: &Batch) -> bool {
-        let set = &self.head.sets[&batch.set];
-        batch.packs.iter().all(|pack| set.is_covered(self.head.shape, &pack.cover))
+    fn retract(&mut self, server: ServerId, incarnation: Incarnation, seen: u64) {
+        let applied = self.head.applied;
+        if let Some(member) = self.member(server, incarnation).filter(|it| it.since <= seen) {
+            member.since = applied;
+        }
     }
 
     fn rejoin(&mut self, Rejoin { server, nonce, replaces }: Rejoin) {

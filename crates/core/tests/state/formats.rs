@@ -47,6 +47,7 @@ fn records_and_rows_are_encoded_as_they_always_were() {
         Record::Batch(
             story.batch(1, [begin("k"), begin("j"), part(1, 1), part(1, 2), complete(1, &[2])]),
         ),
+        Record::Retract { server: ServerId(2), incarnation: Incarnation(1), seen: 3 },
     ];
     let log: Vec<u8> = records.iter().flat_map(Record::encode).collect();
     records.into_iter().for_each(|record| story.apply(record));

@@ -1,7 +1,9 @@
 //! What records do, above all when they come twice or late.
 
 use shardwright_api::{Command, Condition, Etag, Likeness, Name, Refusal};
+use shardwright_core::effect::Effect;
 use shardwright_core::ids::{BatchId, Incarnation, ServerId, SessionId, SetId};
+use shardwright_core::loss::Holding;
 use shardwright_core::record::{Action, Origin, Record, Rejoin};
 use shardwright_core::session::{Outcome, Release};
 
@@ -101,6 +103,36 @@ fn a_cover_is_counted_again_without_the_disks_lost_since() {
     story.apply(rejoin(3, 1));
     assert!(matches!(story.outcome(&with_slack), Some(Outcome::Applied(_))));
     assert_eq!(story.outcome(&without), Some(Outcome::Uncovered));
+}
+
+fn retract(server: u16, seen: u64) -> Record {
+    Record::Retract { server: ServerId(server), incarnation: Incarnation::FIRST, seen }
+}
+
+#[test]
+fn a_retraction_voids_older_covers_once_and_their_batches_may_be_proposed_again() {
+    let mut story = Story::new();
+    let mut batch = story.batch(0, [put("a")]);
+    let record = retract(3, story.state.head.applied);
+    assert_eq!(record.effect(&story.state.head), None);
+    story.apply(record.clone());
+    assert_eq!(record.effect(&story.state.head), Some(Effect::Retracted));
+    assert_eq!(story.outcome(&batch), Some(Outcome::Uncovered));
+    assert!(!story.excerpt().is_decided(batch.id), "the holders must keep its shares");
+
+    let (excerpt, old) = (story.excerpt(), batch.packs[0].cover.clone());
+    let mut answers = vec![Holding::Unknown; excerpt.shape.servers()];
+    assert_eq!(excerpt.renew(&old, &answers), None);
+    answers[3] = Holding::Known(None);
+    assert_eq!(excerpt.renew(&old, &answers), None);
+    answers[3] = Holding::Known(Some(0));
+    batch.packs[0].cover = excerpt.renew(&old, &answers).unwrap();
+    story.apply(record);
+    assert!(matches!(story.outcome(&batch), Some(Outcome::Applied(_))));
+
+    // A batch that has been applied keeps its outcome, whatever becomes of its covers.
+    story.apply(retract(3, story.state.head.applied));
+    assert!(matches!(story.outcome(&batch), Some(Outcome::Applied(_))));
 }
 
 #[test]

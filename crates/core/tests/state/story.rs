@@ -7,6 +7,7 @@ use std::sync::{Arc, Mutex};
 use bytes::Bytes;
 use shardwright_api::{Attributes, Command, Condition, Etag, Key, Name, Position, Refusal, Step};
 use shardwright_code::{Level, Shape};
+use shardwright_core::effect::Effect;
 use shardwright_core::ids::{BatchId, PackId, ServerId, SessionId, SetId};
 use shardwright_core::index::{Change, Exported, Index, Result, Row, Staged, View};
 use shardwright_core::machine::{Machine, PackChanges, Payload};
@@ -177,15 +178,12 @@ impl Story {
     }
 
     pub fn outcome(&mut self, batch: &Batch) -> Option<Outcome> {
-        self.apply(Record::Batch(batch.clone()));
-        self.state
-            .head
-            .sets
-            .get(&batch.set)?
-            .sessions
-            .get(&batch.id.session)?
-            .outcome(batch.id.sequence)
-            .cloned()
+        let record = Record::Batch(batch.clone());
+        self.apply(record.clone());
+        match record.effect(&self.state.head)? {
+            Effect::Decided(outcome) => Some(outcome),
+            _ => None,
+        }
     }
 
     pub fn write(

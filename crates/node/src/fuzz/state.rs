@@ -169,7 +169,8 @@ fn any_record(random: &mut StdRng, head: &Head) -> Record {
         return Record::OpenSession { set, server, nonce, seen: head.applied };
     };
     let (incarnation, through) = (member.incarnation, head.sets[&own].last_serial);
-    match random.random_range(0..19) {
+    match random.random_range(0..20) {
+        19 => Record::Retract { server, incarnation, seen: head.applied },
         18 => Record::Expire(any_expiry(random, head)),
         0 => Record::CloseSession(set, session),
         1 => Record::Release(set, session, Release { below: head.applied, except: vec![1, 2] }),

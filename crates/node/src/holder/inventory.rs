@@ -4,23 +4,17 @@
 //! or the scrub has found the damage.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
-use futures::stream::FuturesUnordered;
-use futures::{FutureExt, Stream, StreamExt};
+use futures::StreamExt;
 use shardwright_api::Loss;
 use shardwright_code::Level;
-use shardwright_core::ids::{PackId, Serial, ServerId};
+use shardwright_core::ids::{PackId, Serial};
 use shardwright_core::loss::{self, Holding};
 use shardwright_core::marks::Marks;
-use shardwright_host::Lane;
 
 use super::Holder;
 use crate::message::{MAX_LISTED_PACKS, Reply, Request};
 use crate::order::Order;
-
-/// A server that takes longer than this to answer from memory counts as unreachable.
-const ANSWER_WAIT: Duration = Duration::from_secs(1);
 
 impl Holder {
     /// The level that this server holds of each pack.
@@ -42,9 +36,9 @@ impl Holder {
         assert!(packs.len() <= MAX_LISTED_PACKS, "a request about packs stays small");
         let shape = self.context.seat.shape;
         let mut holdings = vec![vec![Holding::Unknown; shape.servers()]; packs.len()];
-        let mut replies = self.ask_all(|| Request::Levels(packs.to_vec()));
+        let mut replies = self.context.peers.ask_own_set(|| Request::Levels(packs.to_vec()));
         while let Some((place, reply)) = replies.next().await {
-            let Reply::Levels(levels) = reply else { continue };
+            let Reply::Levels(_, levels) = reply else { continue };
             for (of_pack, level) in holdings.iter_mut().zip(levels) {
                 of_pack[place] = Holding::Known(level);
             }
@@ -71,7 +65,7 @@ impl Holder {
         let excerpt = order.current().await;
         self.await_table(excerpt.applied).await;
         let take = |(_, reply)| if let Reply::Marks(marks) = reply { Some(marks) } else { None };
-        let replies: Vec<_> = self.ask_all(|| Request::Marks).collect().await;
+        let replies: Vec<_> = self.context.peers.ask_own_set(|| Request::Marks).collect().await;
         let marks: Vec<_> = replies.into_iter().filter_map(take).collect();
         let runs = loss::doubtful_runs(excerpt.shape, &marks, excerpt.set.last_serial);
         let mut doubtful: Vec<_> = {
@@ -85,17 +79,5 @@ impl Holder {
         let next = if doubtful.len() > MAX_LISTED_PACKS { doubtful.pop() } else { None };
         let ids: Vec<_> = doubtful.into_iter().map(|(id, _)| id).collect();
         (self.find_lost(order, &ids).await, next.map(|(_, pack)| pack.serial))
-    }
-
-    /// The replies that come in time from the servers that seem alive, with their places.
-    fn ask_all(&self, request: impl Fn() -> Request) -> impl Stream<Item = (usize, Reply)> + Unpin {
-        let (seat, peers) = (self.context.seat, &self.context.peers);
-        let ask = |server: ServerId| {
-            let reply = peers.call(server, Lane::Read, request());
-            reply.map(move |reply| (server.place(seat.shape), reply))
-        };
-        let alive = seat.set().servers(seat.shape).filter(|&server| peers.is_serving(server));
-        let replies: FuturesUnordered<_> = alive.map(ask).collect();
-        replies.take_until(Box::pin(self.host().sleep(ANSWER_WAIT)))
     }
 }

@@ -16,6 +16,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use shardwright_api::{Loss, NodeState, NodeStatus};
 use shardwright_code::Level;
+use shardwright_core::flaws::Flaw;
 use shardwright_core::ids::{Incarnation, PackId, ServerId};
 use shardwright_core::ledger::{Backlog, Contradiction, Ledger, Page, Shelf};
 use shardwright_core::set::Excerpt;
@@ -86,6 +87,9 @@ impl Holder {
         let (shares, step_packs) = (Arc::new(shares), context.settings.upkeep_packs as usize);
         let mut ledger = Ledger::new(Shares(shares.clone()), context.seat.shape, step_packs);
         shares.packs_set_aside().into_iter().for_each(|pack| ledger.review(pack));
+        if context.seat.is_voter() || !Flaw::TrustOldShares.is_planted() {
+            ledger.doubt_acknowledgements();
+        }
         Arc::new(Holder {
             context: context.clone(),
             incarnation,
@@ -113,6 +117,7 @@ impl Holder {
         context.spawn_vital(upkeep::reclaim(self.clone()));
         context.spawn_vital(upkeep::scrub(self.clone()));
         context.spawn_vital(upkeep::recheck(self.clone()));
+        context.host.spawn(upkeep::retract(self.clone(), order.clone()));
         let (holder, order) = (self.clone(), order.clone());
         context.host.spawn(async move {
             // An old checkpoint lists packs that have since died and floors that have since

@@ -1,11 +1,12 @@
-//! The holder's background work: announcing marks, freeing blocks, looking for rot, and taking back
-//! shares that were set aside.
+//! The holder's background work: announcing marks, retracting acknowledgements, freeing blocks,
+//! looking for rot, and taking back shares that were set aside.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use shardwright_api::Position;
+use shardwright_core::effect::Effect;
 use shardwright_core::ids::Serial;
 use shardwright_core::ledger::Ledger;
 use shardwright_core::marks::Marks;
@@ -82,6 +83,24 @@ pub(super) async fn announce(holder: Arc<Holder>, order: Order) {
             order.suggest(Record::Marks(holder.context.seat.me, holder.incarnation, marks));
         }
         holder.host().tick(holder.context.settings.ping_interval() * PINGS_PER_ANNOUNCEMENT).await;
+    }
+}
+
+/// Retracts this server's acknowledgements whenever it may have lost the share of an uncommitted
+/// pack. That takes one record, so the server never waits for a slow upload to end.
+pub(super) async fn retract(holder: Arc<Holder>, order: Order) {
+    let (server, incarnation) = (holder.context.seat.me, holder.incarnation);
+    loop {
+        if holder.ledger.lock().begin_retraction() {
+            let record =
+                Record::Retract { server, incarnation, seen: order.current().await.applied };
+            while order.propose(record.clone()).await != Effect::Retracted {
+                holder.host().sleep(TEND_INTERVAL).await;
+            }
+            holder.await_table(order.current().await.applied).await;
+            holder.ledger.lock().end_retraction();
+        }
+        holder.host().tick(TEND_INTERVAL).await;
     }
 }
 

@@ -193,7 +193,7 @@ impl Reader {
     }
 
     /// A range of an extent, from the servers that store it.
-    pub(super) async fn fetch_from_set(&self, extent: &Extent, range: Range<usize>) -> Fetched {
+    pub(crate) async fn fetch_from_set(&self, extent: &Extent, range: Range<usize>) -> Fetched {
         if extent.set == self.context.seat.set() {
             Ok(self.fetch(extent, range, Lane::Read).await)
         } else {

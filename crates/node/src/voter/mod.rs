@@ -376,13 +376,13 @@ impl Voter {
 
     /// Puts a record in the log, if this server leads.
     pub(crate) fn order(&self, proposer: ServerId, record: Record) {
-        // The last of the room is for elections, and for the sessions that make a server healthy.
-        // A server that cannot see its session open keeps asking, which must not use that room up.
-        let opens_session = || {
-            matches!(record, Record::OpenSession { .. })
+        // The last of the room is for elections, and for the records that a server needs after a start.
+        // A server that cannot see their effect keeps asking, which must not use that room up.
+        let is_needed_to_start = || {
+            matches!(record, Record::OpenSession { .. } | Record::Retract { .. })
                 && record.effect(&self.state().head).is_none()
         };
-        if self.room() == Room::None && !opens_session() {
+        if self.room() == Room::None && !is_needed_to_start() {
             return;
         }
         // Nobody waits for marks, and they are most of an idle cluster's records.

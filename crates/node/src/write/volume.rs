@@ -21,12 +21,11 @@ use shardwright_core::merging;
 use shardwright_core::record::{Action, Cover, NewPack};
 use shardwright_core::rows::{Extent, MAX_PACK_BYTES, MAX_VOLUME_BYTES};
 use shardwright_core::seal::{Sealed, checksum, seal_layers};
-use shardwright_core::session::Outcome;
 use shardwright_core::set::Excerpt;
 use shardwright_host::Lane;
 
-use super::Gateway;
 use super::pack::{Packed, Parcel};
+use super::{Gateway, Ordered};
 use crate::message::{Purpose, Reply, Request};
 
 /// The bytes of shares that are on their way at once. More would fill the links' common queue.
@@ -137,9 +136,8 @@ impl Gateway {
                 };
                 pack
             };
-            let outcome =
-                self.order(&ticket, vec![NewPack { is_volume, ..pack }], writes.clone()).await?;
-            if let Outcome::Applied(results) = outcome {
+            let packs = &mut [NewPack { is_volume, ..pack }];
+            if let Ordered::Applied(results) = self.order(&ticket, packs, &writes).await? {
                 if results.iter().any(|moved| moved.is_err()) {
                     tracing::debug!("a value changed while it was being moved");
                 }

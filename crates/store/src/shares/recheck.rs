@@ -141,8 +141,10 @@ impl ShareStore {
 
     fn try_list(&self, directory: Directory) -> Result<Option<Listed>> {
         match names::list(&*self.files.disk, self.files.owner, directory) {
+            // The directory is missing, and so is every file that was in it.
+            Err(StoreError::Damaged(_)) => Ok(Some(Listed::default())),
             // A later round tries again, and meanwhile the scrub sets aside what is out of reach.
-            Err(StoreError::Damaged(_) | StoreError::Failed(_)) => Ok(None),
+            Err(StoreError::Failed(_)) => Ok(None),
             listed => listed.map(Some),
         }
     }

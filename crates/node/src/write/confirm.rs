@@ -1,0 +1,109 @@
+//! Renewing the covers of a batch after a server has retracted its acknowledgements.
+//!
+//! Every server retracts when it starts, and nearly always still has its shares. So the gateway asks
+//! the set what it holds, and proposes the same batch with new covers. No byte is sent again.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use shardwright_core::ids::{PackId, SetId};
+use shardwright_core::loss::Holding;
+use shardwright_core::record::{Cover, NewPack};
+use shardwright_host::Lane;
+
+use super::session::Ticket;
+use super::{Gateway, WRITE_OVERHEAD_BYTES};
+use crate::message::{MAX_LISTED_PACKS, Reply, Request};
+use crate::peers::Responder;
+
+/// A server of another set may wait a second for its peers' answers.
+const FOREIGN_HEDGE: Duration = Duration::from_millis(300);
+const FOREIGN_WAIT: Duration = Duration::from_secs(2);
+
+impl Gateway {
+    /// Gives a batch's packs covers that stand now. Returns the numbers of the packs of which too
+    /// little is left for that, or `None` if the batch's set has not answered.
+    pub(super) async fn renew_covers(
+        &self,
+        ticket: &Ticket,
+        packs: &mut [NewPack],
+    ) -> Option<Vec<u32>> {
+        let mut numbered: Vec<_> = (0..).zip(packs).collect();
+        let mut uncovered = Vec::new();
+        for chunk in numbered.chunks_mut(MAX_LISTED_PACKS) {
+            let id = |number| PackId { batch: ticket.id, number };
+            let old =
+                chunk.iter().map(|(number, pack)| (id(*number), pack.cover.clone())).collect();
+            let renewed = match ticket.set == self.context.seat.set() {
+                true => self.confirm(old).await,
+                false => self.confirm_in(ticket.set, old).await?,
+            };
+            for ((number, pack), cover) in chunk.iter_mut().zip(renewed) {
+                match cover {
+                    Some(cover) => pack.cover = cover,
+                    None => uncovered.push(*number),
+                }
+            }
+        }
+        Some(uncovered)
+    }
+
+    async fn confirm_in(
+        &self,
+        set: SetId,
+        old: Vec<(PackId, Cover)>,
+    ) -> Option<Vec<Option<Cover>>> {
+        let (peers, request) = (&self.context.peers, || Request::Confirm(old.clone()));
+        let take = |reply| match reply {
+            Reply::Confirm(covers) if covers.len() == old.len() => Some(covers),
+            _ => None,
+        };
+        let contacts = peers.contacts(set, None, self.order.leader());
+        let asked = peers.ask_any(contacts, (Lane::Write, request), FOREIGN_HEDGE, take);
+        self.context.host.timeout(FOREIGN_WAIT, asked).await?
+    }
+
+    /// Confirms covers in this server's set, for a guest.
+    pub(crate) fn confirm_for(self: &Arc<Self>, old: Vec<(PackId, Cover)>, responder: Responder) {
+        let permit = self.forwarded.try_reserve((old.len() as u64 + 1) * WRITE_OVERHEAD_BYTES);
+        let Some(permit) = permit.filter(|_| old.len() <= MAX_LISTED_PACKS) else {
+            return responder.reply(Reply::Refused);
+        };
+        let gateway = self.clone();
+        self.context.host.spawn(async move {
+            let covers = gateway.context.host.timeout(FOREIGN_WAIT, gateway.confirm(old)).await;
+            responder.reply(covers.map_or(Reply::Refused, Reply::Confirm));
+            drop(permit);
+        });
+    }
+
+    /// A new cover for each of these packs of this server's set, if it still has one.
+    async fn confirm(&self, old: Vec<(PackId, Cover)>) -> Vec<Option<Cover>> {
+        tracing::debug!("a server has retracted its acknowledgements, so covers are confirmed");
+        // The state comes first: a server that loses a share after answering then retracts later.
+        let excerpt = self.order.current().await;
+        let ids: Vec<_> = old.iter().map(|&(id, _)| id).collect();
+        let mut holdings = vec![vec![Holding::Unknown; excerpt.shape.servers()]; old.len()];
+        let mut replies = self.context.peers.ask_own_set(|| Request::Levels(ids.clone()));
+        loop {
+            let renew =
+                |((_, cover), of_pack): (&(_, Cover), &Vec<_>)| excerpt.renew(cover, of_pack);
+            let covers: Vec<_> = old.iter().zip(&holdings).map(renew).collect();
+            if covers.iter().all(Option::is_some) {
+                return covers;
+            }
+            match replies.next().await {
+                Some((place, Reply::Levels(incarnation, levels)))
+                    if incarnation == excerpt.set.members[place].incarnation =>
+                {
+                    for (of_pack, level) in holdings.iter_mut().zip(levels) {
+                        of_pack[place] = Holding::Known(level);
+                    }
+                }
+                Some(_) => {}
+                None => return covers,
+            }
+        }
+    }
+}
