@@ -36,6 +36,14 @@ pub fn owner(id: usize) -> Owner {
     Owner { cluster: 1, server: ServerId(id as u16) }
 }
 
+/// When a server lost shares for good, and kept the rest of its disk.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum ShareLoss {
+    /// Nobody can tell when a running server has found all that is missing.
+    SinceStart,
+    BeforeStart,
+}
+
 /// One machine.
 pub struct Server {
     pub disk: MemoryDisk,
@@ -49,6 +57,8 @@ pub struct Server {
     pub lost: Option<u32>,
     /// What its disk has forgotten, though it looks sound, until that has been repaired.
     pub forgotten: Option<Forgotten>,
+    /// It has lost shares, and no run that began afterwards has said that it is up.
+    pub share_loss: Option<ShareLoss>,
     /// A vital part of its directory has been moved aside, and will be brought back.
     pub is_hiding_files: bool,
     /// Its disk is sound, but an aimed schedule has taken it away for now.
@@ -91,6 +101,8 @@ impl Server {
         self.forgotten.take_if(|forgotten| {
             status.incarnation > forgotten.incarnation && status.state == NodeState::Up
         });
+        self.share_loss
+            .take_if(|loss| *loss == ShareLoss::BeforeStart && status.state == NodeState::Up);
         Some(status)
     }
 
@@ -127,6 +139,7 @@ impl Cluster {
             incarnation: 1,
             lost: None,
             forgotten: None,
+            share_loss: None,
             is_hiding_files: false,
             is_out_of_sight: false,
             may_rejoin: false,
@@ -212,10 +225,13 @@ impl Cluster {
     /// Whether a server counts among its set's F failures that the promises allow for.
     pub fn is_harmed(&self, id: usize) -> bool {
         let mut server = self.server(id);
-        if server.lost.is_some() || server.forgotten.is_some() {
+        if server.lost.is_some() || server.forgotten.is_some() || server.share_loss.is_some() {
             server.own_status(id);
         }
-        server.rotten || server.lost.is_some() || server.forgotten.is_some()
+        server.rotten
+            || server.lost.is_some()
+            || server.forgotten.is_some()
+            || server.share_loss.is_some()
     }
 
     /// A server that believes that it leads.
@@ -237,6 +253,7 @@ impl Cluster {
             return;
         }
         say(format_args!("s{id} starts"));
+        server.share_loss = server.share_loss.and(Some(ShareLoss::BeforeStart));
         let (world, pid) = (self.world.clone(), self.world.start_process(id as u16));
         let (timing, cluster) = (server.timing.clone(), Arc::downgrade(self));
         let started = world.now() + timing.lock().jumped;

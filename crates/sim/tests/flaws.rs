@@ -67,6 +67,11 @@ fn counting_a_lost_disk_is_caught() {
 }
 
 #[test]
+fn counting_the_acknowledgement_of_a_lost_share_is_caught() {
+    is_caught(Flaw::SkipRetraction, "not durable");
+}
+
+#[test]
 fn rejoining_with_one_fragment_is_caught() {
     is_caught(Flaw::RejoinWithOneFragment, "not durable");
 }

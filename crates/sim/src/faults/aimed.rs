@@ -10,6 +10,7 @@ use shardwright_api::NodeState;
 use shardwright_host::{DiskImage, Lane};
 
 use super::setbacks::{Backup, VITAL, hide, lose_tail, reveal};
+use super::shares::{OldShares, lose_shares};
 use super::silence::SHORT_SILENCE;
 use super::{Disabled, replace_disk};
 use crate::check;
@@ -34,6 +35,8 @@ pub enum Schedule {
     /// Subscribers go back in time while their peers keep running, so they must find out. A pack
     /// that they have acknowledged is committed only afterwards.
     StaleSubscribers,
+    /// Up to F servers lose their shares and are up again, while one gateway's records are held up.
+    LateRecords,
 }
 
 impl Schedule {
@@ -43,6 +46,7 @@ impl Schedule {
             (Some(Schedule::ForgetfulMajority), 8),
             (Some(Schedule::FoundDisk), 2),
             (Some(Schedule::LateVolumes), 2),
+            (Some(Schedule::LateRecords), 3),
             (Some(Schedule::StaleSubscribers), if sets > 1 { 3 } else { 0 }),
         ])
     }
@@ -56,6 +60,7 @@ impl Schedule {
             Schedule::ForgetfulMajority => stage.forgetful_majority().await,
             Schedule::FoundDisk => stage.found_disk().await,
             Schedule::LateVolumes => stage.late_volumes().await,
+            Schedule::LateRecords => stage.late_records().await,
             Schedule::StaleSubscribers => stage.stale_subscribers().await,
         }
         say(format_args!("the schedule is over"));
@@ -206,6 +211,42 @@ impl Stage<'_> {
             cluster.wires.mend(&shares);
         };
         join(self.write(gateway), roll_back).await;
+        self.all_are_up().await;
+    }
+
+    /// The run's usual clients keep working, so the packs are of every kind that the settings allow.
+    async fn late_records(&mut self) {
+        let cluster = self.cluster;
+        let Some(leader) = cluster.leader() else { return };
+        let set = self.dice.pick(&cluster.sets());
+        let mut victims = self.shuffled(set);
+        victims.retain(|&id| id != leader);
+        let Some(gateway) = victims.pop() else { return };
+        victims.truncate(1 + self.dice.below(cluster.shape.faults().max(1).into()));
+        let links = |one: &[usize], other: &[usize], lane| {
+            Vec::from_iter(both_ways(one, other).into_iter().filter(|link| link.lane == lane))
+        };
+        let members = Vec::from_iter(cluster.members(set));
+        let relays = if set == 0 { vec![leader] } else { Vec::from_iter(cluster.members(0)) };
+        let records = links(&[gateway], &relays, Lane::Order);
+        // Repairs are held up too, or they would make a false claim true before any audit.
+        let repairs = links(&members, &members, Lane::Background);
+        let harm = async {
+            cluster.sleep(Duration::from_millis(300)).await;
+            for &id in &victims {
+                cluster.stop(id, End::Kill);
+                lose_shares(cluster, id, 1.0, &OldShares::new());
+                cluster.start(id);
+            }
+            cluster.sleep(Duration::from_millis(2000)).await;
+            cluster.wires.cut(&repairs);
+            cluster.wires.mend(&records);
+            cluster.sleep(Duration::from_secs(2)).await;
+            cluster.wires.mend(&repairs);
+        };
+        let clients = self.work(1000);
+        cluster.wires.cut(&records);
+        join(clients, harm).await;
         self.all_are_up().await;
     }
 

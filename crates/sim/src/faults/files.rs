@@ -29,7 +29,7 @@ pub fn put_files_back(disk: &MemoryDisk, id: usize) {
     }
 }
 
-fn is_own_share_file(path: &str, id: usize) -> bool {
+pub(super) fn is_own_share_file(path: &str, id: usize) -> bool {
     let Owner { cluster, server } = owner(id);
     path.starts_with("shares/") && path.contains(&format!("/{cluster:016x}-{server}-"))
 }

@@ -14,6 +14,7 @@ mod index;
 mod lasting;
 mod lost_voters;
 mod setbacks;
+mod shares;
 mod silence;
 mod snapshots;
 mod stops;
@@ -33,6 +34,8 @@ pub use self::full_voters::fill_voters;
 pub use self::index::IndexFiles;
 pub use self::lasting::{Disabled, lose_too_many_disks};
 pub use self::lost_voters::lose_voters_and_recover;
+#[cfg(test)]
+pub use self::shares::{OldShares, lose_shares};
 use self::silence::Reprieve;
 use crate::cluster::{Cluster, End};
 use crate::dice::Dice;
@@ -56,6 +59,7 @@ enum Fault {
     KillInFailedSync,
     FailingReads,
     MissingShares,
+    LostShares,
     ForeignShares,
     OldIndex,
     Wipe,
@@ -92,6 +96,7 @@ impl Menace {
             (KillInFailedSync, 2),
             (FailingReads, 2),
             (MissingShares, 2),
+            (LostShares, 4),
             (ForeignShares, 1),
             (OldIndex, 1),
             (Wipe, 5),
@@ -214,6 +219,7 @@ impl Saboteur {
             }
             Fault::FailingReads => self.fail_reads(victims).await,
             Fault::MissingShares => self.hide_shares(victims).await,
+            Fault::LostShares => self.lose_shares(victims).await,
             Fault::ForeignShares => self.swap_shares(&victims).await,
             Fault::OldIndex => self.restore_index(victims[0]).await,
             Fault::Wipe => {

@@ -11,6 +11,7 @@ mod homes;
 mod index;
 mod keys;
 mod lasting;
+mod lost_shares;
 mod relays;
 mod restarts;
 mod sets;

@@ -18,21 +18,21 @@ const SEGMENT: Value = Value { seed: 1, size: 1024 };
 const SPILL_BYTES: usize = 300;
 
 /// One upload takes over half of the memory for writes.
-fn scarce() -> Settings {
+pub(super) fn scarce() -> Settings {
     let (pack_bytes, write_memory_bytes, read_memory_bytes) = (SEGMENT.size, 4000, 4096);
     Settings { pack_bytes, write_memory_bytes, read_memory_bytes, ..Settings::default() }
 }
 
-fn key() -> Key {
+pub(super) fn key() -> Key {
     Key { bucket: STEADY_BUCKET.into(), key: "segment".into() }
 }
 
-fn put() -> Command {
+pub(super) fn put() -> Command {
     Command::Put { key: key(), attributes: SEGMENT.attributes(), condition: Condition::Always }
 }
 
 /// An upload that has spilled all its bytes, and has only to be finished.
-async fn spilled(cluster: &Cluster, node: &Arc<Node>) -> Box<dyn Upload> {
+pub(super) async fn spilled(cluster: &Cluster, node: &Arc<Node>) -> Box<dyn Upload> {
     let mut upload = node.upload(Default::default(), Some(SEGMENT.size)).await.unwrap();
     for piece in SEGMENT.bytes().chunks(SPILL_BYTES) {
         upload.push(piece.to_vec().into()).await.unwrap();
