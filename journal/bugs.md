@@ -456,3 +456,14 @@ limits on other writes, on reads and on memory. Tests: `a_thousand_stalled_bulk_
 **At the limit on connections, viewers with many URLs got their key's encoders disconnected** (outside testing). Each URL counted as the equal of all the
 key's own requests. A connection in the middle of an upload could also go before idle ones. Tests:
 `viewers_with_many_urls_do_not_get_their_keys_encoders_disconnected`, `a_key_loses_its_idle_connections_before_one_that_carries_an_upload`.
+
+## Found by losing shares during an upload
+
+**A PUT got 200 although its first pack was gone.** Servers that had lost shares kept their incarnations, so their acknowledgements of an uncommitted
+pack still counted. They now [retract](retractions.md) them. Tests: `a_put_is_not_acknowledged_after_three_of_five_have_lost_its_first_pack` and its neighbours.
+
+**Nothing reported a pack that could not be rebuilt.** It is now a `PROBLEM` and an alert, and [a command lists its keys](lost-values.md).
+Test: `lost_values_are_a_problem_and_are_listed_until_they_are_deleted`.
+
+**A running server stayed `up` when its whole `shares/` directory was removed,** until the scrub or a read met the loss.
+Test: `a_running_server_notices_that_its_whole_directory_of_shares_is_gone`.

@@ -35,7 +35,8 @@ flight. And since nothing ties the bytes to the leader, any server can disperse 
 - Orphans: packs that were stored and never ordered. They may be dropped only after a record has
   made their commit impossible, which is what sessions and releases are for.
 - A cover is counted before it is ordered, so a disk can be lost in between. Each record names the
-  Raft index whose incarnations acknowledged it, and applying it counts the cover again.
+  Raft index whose incarnations acknowledged it, and applying it counts the cover again. A server that loses only some shares
+  [retracts](retractions.md).
 
 ## One departure from the classic layout
 

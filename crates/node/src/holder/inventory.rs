@@ -24,7 +24,9 @@ impl Holder {
 
     /// What this server can vouch for now. The marks in the log may date from before a loss.
     pub(crate) fn marks(&self) -> Marks {
-        self.ledger.lock().marks()
+        let mut ledger = self.ledger.lock();
+        self.note_damage(&mut ledger);
+        ledger.marks()
     }
 
     /// Those of these packs that are live and cannot be rebuilt.

@@ -43,15 +43,20 @@ impl Holder {
         (me.incarnation != self.incarnation || me.marks != marks).then_some(marks)
     }
 
-    /// Tells the ledger of damage, has it prune and drop what is dead, and notes whether the log has
-    /// grown beyond the position and serial that were last `written`. Says whether more is to be done.
-    fn tend_ledger(&self, written: &mut (Position, Serial)) -> bool {
-        let (damaged, mut ledger) = (self.shares.take_damaged(), self.ledger.lock());
-        for pack in damaged {
+    /// Tells the ledger of the damage that the store has found since the last call.
+    pub(super) fn note_damage(&self, ledger: &mut Ledger<Shares>) {
+        for pack in self.shares.take_damaged() {
             tracing::debug!(%pack, "a share is damaged, and will be repaired");
             self.damaged_shares.fetch_add(1, Ordering::Relaxed);
             ledger.damaged(pack);
         }
+    }
+
+    /// Tells the ledger of damage, has it prune and drop what is dead, and notes whether the log has
+    /// grown beyond the position and serial that were last `written`. Says whether more is to be done.
+    fn tend_ledger(&self, written: &mut (Position, Serial)) -> bool {
+        let mut ledger = self.ledger.lock();
+        self.note_damage(&mut ledger);
         if self.caught_up.load(Ordering::Relaxed) && !ledger.is_recovering() {
             self.shares.release_damaged();
         }

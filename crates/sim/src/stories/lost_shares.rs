@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use shardwright_api::{Error, Loss, Name, NodeState, Refusal, Service};
+use shardwright_api::{Error, Loss, LostValue, Name, NodeState, Refusal, Service, ValueName};
 
 use super::lasting::tell;
 use super::until;
@@ -84,6 +84,7 @@ fn a_value_whose_shares_are_gone_is_reported_and_listed() {
         (2..5).for_each(|id| lose_shares(&cluster, id, 1.0, &OldShares::new()));
         until(&cluster, || node.status().lost_packs > 0).await;
         let page = node.lost(None).await.unwrap();
-        assert_eq!(Vec::from_iter(page.values.iter().map(|value| value.state)), [Loss::Gone]);
+        let is_ours = |value: &&LostValue| matches!(&value.name, ValueName::Object { key: found, .. } if *found == key().key);
+        assert_eq!(page.values.iter().find(is_ours).map(|value| value.state), Some(Loss::Gone));
     });
 }
