@@ -42,7 +42,7 @@ async fn a_majority_loses_an_uncommitted_pack(cluster: Arc<Cluster>, while_runni
     }
     let outcome = upload.finish(put()).await;
     assert!(matches!(outcome, Err(Error::Unavailable(_))), "{outcome:?}");
-    let found = node.get(&Name::Key(key()), None).await;
+    let found = node.get(Default::default(), &Name::Key(key()), None).await;
     assert!(matches!(found, Err(Error::Refused(Refusal::NoSuchKey))));
 }
 
