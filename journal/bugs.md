@@ -482,3 +482,10 @@ Test: `a_write_outlasts_a_lender_that_only_its_gateway_reaches`.
 
 **Queued bulk writes waited for each other's memory,** until they were refused after 25 s (the same check, on a server with little memory). The bound
 on the memory of that queue prevents it. Test: `bulk_writes_that_hold_most_of_the_memory_do_not_wait_for_each_other`.
+
+**A voter that was away copied its snapshot from a follower with a slow disk,** and served nothing meanwhile (the same check). That source answered every
+request in the end, so it was never given up. One whose lag is over 250 ms and ten times another voter's is now treated as silent, until the others have had their turn.
+Test: `a_voter_that_was_away_serves_in_time_though_the_only_other_follower_has_a_slow_disk`.
+
+**A copied table that rotted before it was installed kept its voter restarting for good** (the simulator). Copies outlast a restart, and were verified only on arrival.
+A run that follows damage now drops them. Test: `a_copied_table_that_rots_before_it_is_installed_is_copied_again`.

@@ -130,7 +130,11 @@ impl Durable {
 
     /// Reads the whole index. Loading has read the Raft log already.
     pub(crate) fn verify(&self) -> Result<(), Stop> {
-        Ok(self.index.scrub(u64::MAX)?)
+        self.index.scrub(u64::MAX)?;
+        // The index is sound, so the damage may be in a table that was copied for a snapshot. Those are
+        // verified only as they arrive, and every later run would try to install it again.
+        self.index.discard_copies();
+        Ok(())
     }
 }
 

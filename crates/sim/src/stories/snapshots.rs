@@ -51,12 +51,12 @@ pub(super) fn put(cluster: &Cluster, key: String) -> Request {
 }
 
 /// Puts 600 keys that do not compress, and waits for their compaction.
-async fn fill(cluster: &Arc<Cluster>) {
+async fn fill(cluster: &Arc<Cluster>, gateway: usize) {
     let put_some = async |_| {
         for _ in 0..30 {
             let letter = |_| cluster.world.roll(|dice| char::from(b'a' + dice.below(26) as u8));
             let key: String = (0..150).map(letter).collect();
-            Client::new(cluster).insist(0, || put(cluster, key.clone())).await;
+            Client::new(cluster).insist(gateway, || put(cluster, key.clone())).await;
         }
     };
     join_all((0..20).map(put_some)).await;
@@ -87,7 +87,7 @@ async fn copy(
     most_copies: f64,
     interrupt: impl AsyncFnOnce(Halfway) -> i64,
 ) {
-    fill(cluster).await;
+    fill(cluster, 0).await;
     let receiver = follower(cluster);
     // A write that was abandoned would be missing from the history, so the last one is awaited.
     let is_over = AtomicBool::new(false);
@@ -214,5 +214,44 @@ fn a_copy_ends_though_its_source_keeps_replaced_tables_for_only_a_second() {
         copy(&cluster, 1.4, async |_| 0).await;
         assert!(counted("server: let go of a snapshot's replaced tables") > 3);
         assert_eq!(counted(SOURCES_GIVEN_UP), 0);
+    });
+}
+
+#[test]
+fn a_voter_that_was_away_serves_in_time_though_the_only_other_follower_has_a_slow_disk() {
+    let settings = Settings {
+        log_keep_ms: 0,
+        log_grace_ms: 0,
+        snapshot_bytes_per_s: 1 << 27,
+        ..slow_copies()
+    };
+    lasting::tell(3, settings, |cluster| async move {
+        check::recovers(&cluster).await;
+        let (leader, receiver) = (cluster.leader().expect("a leader"), follower(&cluster));
+        cluster.stop(receiver, End::Kill);
+        fill(&cluster, leader).await;
+        cluster.server(3 - leader - receiver).timing.lock().disk_delay = Duration::from_millis(800);
+        cluster.start(receiver);
+        check::writes_within(&cluster, &[receiver], check::MAJORITY_LIMIT).await;
+        assert!(received_bytes(&cluster, receiver) > 0, "the story does not go as told");
+    });
+}
+
+#[test]
+fn a_copied_table_that_rots_before_it_is_installed_is_copied_again() {
+    lasting::tell(3, slow_copies(), |cluster| async move {
+        fill(&cluster, 0).await;
+        let receiver = follower(&cluster);
+        wipe(&cluster, receiver);
+        let is_halfway = |copy: SnapshotProgress| copy.copied_bytes > copy.total_bytes / 2;
+        until(&cluster, || progress(&cluster, receiver).is_some_and(is_halfway)).await;
+        let disk = cluster.disk(receiver);
+        cluster.server(receiver).rotten = true;
+        for (path, len) in disk.files() {
+            if path.ends_with(".table") && len > 1000 {
+                disk.flip_bit(&path, 200, 0);
+            }
+        }
+        check::serves(&cluster, &[receiver]).await;
     });
 }

@@ -43,6 +43,9 @@ const CHECKPOINT_WAIT: Duration = Duration::from_secs(6);
 /// A source with one rotten table still gives new ones at every pass, and so never seems overdue. It
 /// is given up after this many such passes. One alone may be the fault of this server's own disk.
 const UNSOUND_PASSES: u32 = 3;
+/// A source is slow if its lag is over this, and this many times that of another voter.
+const SLOW_LAG: Duration = Duration::from_millis(250);
+const SLOW_FACTOR: u32 = 10;
 /// How long a server that has no room for a snapshot waits before it tries again.
 const ROOM_WAIT: Duration = Duration::from_secs(2);
 /// It gives up its own index for the snapshot's sake only after it has stored no table for this long.
@@ -137,7 +140,10 @@ async fn fetch(voter: &Arc<Voter>) -> Result<Option<Fetched>, Stop> {
         let from = source.get_or_insert_with(|| {
             Source::new(choose_source(voter, offer.index, &failures), offer.index, host.now())
         });
-        let (mut pass, began) = (Pass::new(voter, &staged, from.server), host.now());
+        // A slow source gets a second turn if the others do no better, and is then put up with.
+        let is_choosy = !failures.contains_key(&from.server);
+        let mut pass = Pass::new(voter, &staged, from.server, is_choosy);
+        let began = host.now();
         let earlier = whole.take();
         let outcome = pass.run(from.least, earlier.as_ref(), || room_wait = None).await;
         let bytes = pass.stored_bytes;
@@ -238,6 +244,15 @@ fn accept(mut offer: Message, head: &Head) -> Option<Message> {
     })
 }
 
+/// Whether a voter's disk or links are far slower than another's. It would answer every request in the
+/// end, so nothing else would make the copy turn to that other one.
+fn is_slow(voter: &Voter, peer: ServerId) -> bool {
+    let peers = &voter.context.peers;
+    let lag = Duration::from_micros(peers.report_of(peer).0.lag_us.into());
+    let least_us = peers.of_serving_peers(|report| report.lag_us).into_iter().min();
+    least_us.is_some_and(|us| lag > SLOW_LAG.max(Duration::from_micros(us.into()) * SLOW_FACTOR))
+}
+
 /// Prefers a follower that keeps up and has time and room to spare, and gives every voter its turn.
 /// One whose checkpoint is before `least` may be about to take another, and so gets the first turn only.
 fn choose_source(voter: &Voter, least: u64, failures: &BTreeMap<ServerId, u32>) -> ServerId {
@@ -247,6 +262,7 @@ fn choose_source(voter: &Voter, least: u64, failures: &BTreeMap<ServerId, u32>) 
         let report = peers.report_of(peer).0;
         let is_behind = !report.is_seated
             || report.checkpointed < least && !failures.is_empty()
+            || is_slow(voter, peer)
             || report.status.snapshot.is_some()
             || report.status.waits_for_room.is_some();
         let (failures, leads) = (failures.get(&peer).copied(), voter.leader() == Some(peer));

@@ -28,7 +28,7 @@ const ATTEMPTS: u32 = 4;
 /// Why a pass did not end with a whole checkpoint. The tables that it finished are kept.
 #[derive(Clone, Copy)]
 pub(super) enum Failure {
-    /// The source does not answer, or no longer has a table of the checkpoint.
+    /// The source is silent or slow, or no longer has a table of the checkpoint.
     Source,
     /// The source has sent a table that is damaged, or something senseless.
     Unsound,
@@ -57,6 +57,8 @@ pub(super) struct Pass<'a> {
     voter: &'a Voter,
     staged: &'a Arc<dyn Staged>,
     source: ServerId,
+    /// Whether to give up if the source is much slower than another voter.
+    is_choosy: bool,
     id: u64,
     /// When the next chunk may be asked for.
     next_chunk_at: Mutex<Moment>,
@@ -67,12 +69,18 @@ pub(super) struct Pass<'a> {
 }
 
 impl<'a> Pass<'a> {
-    pub(super) fn new(voter: &'a Voter, staged: &'a Arc<dyn Staged>, source: ServerId) -> Pass<'a> {
+    pub(super) fn new(
+        voter: &'a Voter,
+        staged: &'a Arc<dyn Staged>,
+        source: ServerId,
+        is_choosy: bool,
+    ) -> Pass<'a> {
         let id = voter.context.host.random();
         Pass {
             voter,
             staged,
             source,
+            is_choosy,
             id,
             next_chunk_at: Mutex::default(),
             stored_bytes: 0,
@@ -244,6 +252,9 @@ impl<'a> Pass<'a> {
     ) -> Result<T, Failure> {
         let context = &self.voter.context;
         for attempt in 1..=ATTEMPTS {
+            if self.is_choosy && super::is_slow(self.voter, self.source) {
+                break;
+            }
             match context.host.timeout(FIRST_WAIT * attempt, self.call(request)).await {
                 Some(Reply::Refused) => break,
                 Some(reply) => match accept(reply) {
