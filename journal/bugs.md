@@ -329,6 +329,9 @@ seeds). It now steps down. Test: `a_former_incarnation_that_is_elected_steps_dow
 **A forwarded write was refused as `full` and took effect all the same** (the simulator, 2 seeds in 1,000, before it was merged). Its packer was
 late, and the gateway's own copy found no room. The gateway now commits a refusal under the write's number before it says so.
 
+**The simulator's budget excused a loss to one faulty server** ([more](aimed-faults.md#counting)). It counted every peer that an old disk could not hear.
+Tests: `the_fewest_servers_that_explain_the_broken_pairs_are_counted`, `an_old_disk_that_hears_no_holder_loses_nothing`.
+
 ## Found by a stricter check of full voters
 
 **A follower whose log was full stopped serving reads once it missed an entry.** Its refusal of the next append waited for its
@@ -489,3 +492,14 @@ Test: `a_voter_that_was_away_serves_in_time_though_the_only_other_follower_has_a
 
 **A copied table that rotted before it was installed kept its voter restarting for good** (the simulator). Copies outlast a restart, and were verified only on arrival.
 A run that follows damage now drops them. Test: `a_copied_table_that_rots_before_it_is_installed_is_copied_again`.
+
+## Found by losing shares during an upload
+
+**A PUT got 200 although its first pack was gone.** Servers that had lost shares kept their incarnations, so their acknowledgements of an uncommitted
+pack still counted. They now [retract](retractions.md) them. Tests: `a_put_is_not_acknowledged_after_three_of_five_have_lost_its_first_pack` and its neighbours.
+
+**Nothing reported a pack that could not be rebuilt.** It is now a `PROBLEM` and an alert, and [a command lists its keys](lost-values.md).
+Test: `lost_values_are_a_problem_and_are_listed_until_they_are_deleted`.
+
+**A running server stayed `up` when its whole `shares/` directory was removed,** until the scrub or a read met the loss.
+Test: `a_running_server_notices_that_its_whole_directory_of_shares_is_gone`.

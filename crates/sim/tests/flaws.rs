@@ -67,6 +67,11 @@ fn counting_a_lost_disk_is_caught() {
 }
 
 #[test]
+fn counting_the_acknowledgement_of_a_lost_share_is_caught() {
+    is_caught(Flaw::SkipRetraction, "not durable");
+}
+
+#[test]
 fn rejoining_with_one_fragment_is_caught() {
     is_caught(Flaw::RejoinWithOneFragment, "not durable");
 }
@@ -134,6 +139,11 @@ fn keeping_pages_that_missed_changes_is_caught() {
 #[test]
 fn dropping_the_pack_of_a_session_not_yet_heard_of_is_caught() {
     is_caught_among(2, Flaw::DropUnheardOf, "not durable");
+}
+
+#[test]
+fn trusting_the_old_disk_of_a_subscriber_is_caught() {
+    is_caught_among(2, Flaw::TrustOldShares, "not durable");
 }
 
 #[test]

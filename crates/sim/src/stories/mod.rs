@@ -12,6 +12,7 @@ mod homes;
 mod index;
 mod keys;
 mod lasting;
+mod lost_shares;
 mod old_disks;
 mod relays;
 mod restarts;
