@@ -490,6 +490,10 @@ on the memory of that queue prevents it. Test: `bulk_writes_that_hold_most_of_th
 request in the end, so it was never given up. One whose lag is over 250 ms and ten times another voter's is now treated as silent, until the others have had their turn.
 Test: `a_voter_that_was_away_serves_in_time_though_the_only_other_follower_has_a_slow_disk`.
 
+**Two voters that both needed a snapshot chose each other as its source,** and waited 6 s for a newer checkpoint (the same check). A voter that has not applied
+the offered entry now comes after the leader. Test: `two_voters_that_need_a_snapshot_do_not_wait_for_each_other`. In another run, a voter that a majority
+needed waited 10 s for a source that had lost its disk, after an election of 10 s. The least such wait is now 5 s.
+
 **A copied table that rotted before it was installed kept its voter restarting for good** (the simulator). Copies outlast a restart, and were verified only on arrival.
 A run that follows damage now drops them. Test: `a_copied_table_that_rots_before_it_is_installed_is_copied_again`.
 

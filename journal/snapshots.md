@@ -20,7 +20,7 @@ snapshots in a row and never caught up.
 
 Only the second was built. The others were judged by argument.
 
-**A source that falls silent** is waited for as long as it would take to copy its tables again, between 10 s and 15 minutes. A restart
+**A source that falls silent** is waited for as long as it would take to copy its tables again, between 5 s and 15 minutes. A restart
 is then free, and waiting costs at most as much as starting afresh does.
 
 **The receiver checks every row,** as it did before, because a row that cannot be decoded would stop it at every later start. That is

@@ -153,7 +153,8 @@ pub fn is_worth_another_pass(
 /// twice what the better choice would have, but a machine that is away for longer than a reboot
 /// is unlikely to return soon.
 pub fn patience(held_bytes: u64, bytes_per_s: u64) -> Duration {
-    const RESTART_S: u64 = 10;
+    // A majority may need this voter, and its election may have taken half of the 20 s that it has.
+    const RESTART_S: u64 = 5;
     const REBOOT_S: u64 = 900;
     let seconds = (held_bytes / bytes_per_s).clamp(RESTART_S, REBOOT_S);
     Duration::from_secs(if held_bytes == 0 { 0 } else { seconds })

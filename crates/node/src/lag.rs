@@ -23,6 +23,13 @@ pub(crate) struct Trail {
     latest: u64,
 }
 
+impl Trail {
+    /// Whether the server had applied this entry at its ping.
+    pub(crate) fn has_reached(&self, index: u64) -> bool {
+        self.latest >= index
+    }
+}
+
 /// The Raft index that more than half of these peers had applied at their last pings. However slow
 /// a cluster is, at least half of its voters have reached this.
 pub(crate) fn usual_progress(mut peers: Vec<Trail>) -> u64 {

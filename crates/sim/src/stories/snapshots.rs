@@ -255,3 +255,24 @@ fn a_copied_table_that_rots_before_it_is_installed_is_copied_again() {
         check::serves(&cluster, &[receiver]).await;
     });
 }
+
+#[test]
+fn two_voters_that_need_a_snapshot_do_not_wait_for_each_other() {
+    let settings = Settings { log_keep_ms: 0, log_grace_ms: 0, ..slow_copies() };
+    lasting::tell(5, settings, |cluster| async move {
+        check::recovers(&cluster).await;
+        let leader = cluster.leader().expect("a leader");
+        let followers = Vec::from_iter(cluster.ids().filter(|&id| id != leader));
+        let (away, present) = followers.split_at(2);
+        away.iter().for_each(|&id| cluster.stop(id, End::Kill));
+        fill(&cluster, leader).await;
+        present.iter().for_each(|&id| cluster.stop(id, End::Kill));
+        until(&cluster, || cluster.leader().is_none()).await;
+        away.iter().for_each(|&id| cluster.start(id));
+        until(&cluster, || cluster.leader().is_some()).await;
+        let began = cluster.world.now();
+        until(&cluster, || away.iter().all(|&id| progress(&cluster, id).is_some())).await;
+        let waited = cluster.world.now() - began;
+        assert!(waited < Duration::from_secs(3), "their copies began only after {waited:?}");
+    });
+}

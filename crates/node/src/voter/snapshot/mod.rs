@@ -262,6 +262,7 @@ fn choose_source(voter: &Voter, least: u64, failures: &BTreeMap<ServerId, u32>) 
         let report = peers.report_of(peer).0;
         let is_behind = !report.is_seated
             || report.checkpointed < least && !failures.is_empty()
+            || !report.trail.has_reached(least)
             || is_slow(voter, peer)
             || report.status.snapshot.is_some()
             || report.status.waits_for_room.is_some();
