@@ -6,9 +6,9 @@ use crate::progress::Ailment;
 use crate::scenario::Scenario;
 use crate::scenarios::*;
 
-fn assert_found(flaw: Flaw, scenario: Scenario) {
-    let story =
-        Scenario { flaw: Some(flaw), ..scenario }.check().expect_err("the flaw is not found");
+fn assert_found(flaw: Flaw, mut scenario: Scenario) {
+    scenario.flaw = Some(flaw);
+    let story = scenario.check().expect_err("the flaw is not found");
     println!("{story}");
 }
 

@@ -1,6 +1,8 @@
 //! A bounded search, as a model for the `stateright` checker.
 
 use std::fmt::Write;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
 use rand::SeedableRng;
@@ -21,6 +23,7 @@ const LONGEST_SAMPLE: usize = 120;
 #[derive(Clone, Debug)]
 pub struct Bounds {
     pub servers: usize,
+    pub has_old_rule: bool,
     /// The highest term. The search begins in term 1, and both elections and inquiries use terms up.
     pub term: u64,
     /// Clients' writes. Each new leader adds an entry too.
@@ -59,11 +62,18 @@ pub struct Scenario {
     /// In every state, a write must commit although a minority has any one of these from then on.
     pub ailments: &'static [Ailment],
     pub flaw: Option<Flaw>,
+    has_failed: Arc<AtomicBool>,
 }
 
 impl Scenario {
     pub fn new(bounds: Bounds) -> Scenario {
-        Scenario { bounds, prelude: Vec::new(), ailments: &[], flaw: None }
+        Scenario {
+            bounds,
+            prelude: Vec::new(),
+            ailments: &[],
+            flaw: None,
+            has_failed: Arc::default(),
+        }
     }
 
     /// Adds steps to the prelude, with all their messages delivered.
@@ -114,7 +124,7 @@ impl Scenario {
     fn tell(&self, outcomes: &[Outcome]) -> String {
         let prelude = self.prelude.iter().map(|(step, fates)| (step, *fates));
         let searched = outcomes.iter().map(|outcome| (&outcome.step, &outcome.fates[..]));
-        let mut state = State::new(self.bounds.servers);
+        let mut state = State::new(&self.bounds);
         let mut story = String::new();
         for (step, fates) in prelude.chain(searched) {
             let (next, messages) = state.take(step, fates, &self.bounds);
@@ -150,7 +160,7 @@ impl Model for Scenario {
 
     fn init_states(&self) -> Vec<State> {
         self.plant_flaw();
-        let mut state = State::new(self.bounds.servers);
+        let mut state = State::new(&self.bounds);
         for (step, fates) in &self.prelude {
             state = state.take(step, fates, &self.bounds).0;
         }
@@ -174,13 +184,13 @@ impl Model for Scenario {
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
-        vec![
-            Property::always("safety", |_, state: &State| state.world.violation.is_none()),
-            Property::always("progress", |scenario: &Scenario, state| {
-                scenario.plant_flaw();
-                progress::find_stall(state, scenario.ailments).is_none()
-            }),
-        ]
+        // The checker keeps the last failure in each batch of states, and the first has the shortest story.
+        vec![Property::always("safety and progress", |scenario: &Scenario, state: &State| {
+            scenario.plant_flaw();
+            let holds = state.world.violation.is_none()
+                && progress::find_stall(state, scenario.ailments).is_none();
+            holds || scenario.has_failed.swap(true, Ordering::Relaxed)
+        })]
     }
 }
 

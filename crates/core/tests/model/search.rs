@@ -87,6 +87,12 @@ pub enum Step {
         sponsor: Option<usize>,
     },
     Retire(usize),
+    /// Under the old rule, a server takes these peers' pings, either now or for a whole deadline.
+    Listen {
+        server: usize,
+        heard: BTreeSet<usize>,
+        elapsed: Duration,
+    },
 }
 
 /// What becomes of a message.
@@ -132,9 +138,14 @@ struct Unfinished {
 }
 
 impl State {
-    pub fn new(servers: usize) -> State {
+    pub fn new(bounds: &Bounds) -> State {
+        let mut world = World::new(bounds.servers);
+        for me in world.servers().filter(|_| bounds.has_old_rule) {
+            world.machine_mut(me).server.old =
+                Some(crate::old_rule::OldRule::new(bounds.servers, me, true));
+        }
         State {
-            world: World::new(servers),
+            world,
             late: Vec::new(),
             inquiries: BTreeSet::new(),
             copy: None,
@@ -241,7 +252,22 @@ impl State {
 
     fn recovery_steps(&self, server: &Server, bounds: &Bounds, steps: &mut Vec<Step>) {
         let me = server.me();
-        if !server.recovery.is_recovered() {
+        if let Some(old) = &server.old {
+            let faulty = self.faulty(bounds);
+            for heard in self.peers(me).powerset().map(BTreeSet::from_iter) {
+                let hears_the_sound =
+                    self.peers(me).all(|peer| heard.contains(&peer) || faulty.contains(&peer));
+                let is_allowed =
+                    !self.world.has_old_disk() || faulty.contains(&me) || hears_the_sound;
+                let listen = |elapsed| Step::Listen { server: me, heard: heard.clone(), elapsed };
+                steps.extend((!old.is_checked()).then(|| listen(Duration::ZERO)));
+                steps.extend(
+                    (is_allowed && !old.has_waited && !server.leads()).then(|| listen(DEADLINE)),
+                );
+            }
+            return;
+        }
+        if !server.is_recovered() {
             let has_room = self.inquiries.len() < bounds.inquiries;
             for helper in self.world.servers() {
                 let Some(leads) = self.world.running(helper).map(Server::leads) else { continue };
@@ -254,13 +280,17 @@ impl State {
             steps.extend(self.peers(me).map(|peer| Step::Inquire { inquirer: me, peer }));
         }
         if self.is_inquiring(me) {
-            // Only an old disk limits how many servers may be faulty.
+            // Only an old disk limits how many servers may be faulty, and then the rest must be running.
             let faulty = if self.world.has_old_disk() {
                 self.faulty(bounds)
             } else {
                 self.world.servers().collect()
             };
-            steps.push(Step::Deadline { server: me, faulty });
+            let is_down =
+                |server| !faulty.contains(&server) && self.world.running(server).is_none();
+            if !self.world.servers().any(is_down) {
+                steps.push(Step::Deadline { server: me, faulty });
+            }
         }
         if self.retirements > 0 && server.is_superseded() {
             steps.push(Step::Retire(me));
@@ -375,6 +405,9 @@ impl Unfinished {
                 state.hidings = state.hidings.saturating_sub(1);
                 world.machine_mut(me).damage.is_hidden = true;
                 self.restart(me);
+            }
+            Step::Listen { server, ref heard, elapsed } => {
+                crate::old_rule::listen(world, server, elapsed, heard, io)
             }
             Step::Reveal(me) => world.machine_mut(me).damage.is_hidden = false,
             Step::Boot { server, sponsor } => world.boot(server, sponsor),
@@ -502,7 +535,7 @@ impl Unfinished {
             state.world.violation = Some(Violation::StaleRead);
         }
         let is_waiting =
-            |asker| state.world.running(asker).is_some_and(|asker| !asker.recovery.is_recovered());
+            |asker| state.world.running(asker).is_some_and(|asker| !asker.is_recovered());
         state.inquiries.retain(|&(_, asker)| is_waiting(asker));
         state.late.retain(|late| !is_obsolete(late, &state.world.machine(late.to).server));
         for me in state.world.servers() {
