@@ -27,7 +27,6 @@ mod disk;
 #[cfg(feature = "flaws")]
 mod flaws;
 mod moving_faults;
-mod old_rule;
 mod progress;
 mod scenario;
 mod scenarios;

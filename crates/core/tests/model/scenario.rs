@@ -23,7 +23,6 @@ const LONGEST_SAMPLE: usize = 120;
 #[derive(Clone, Debug)]
 pub struct Bounds {
     pub servers: usize,
-    pub has_old_rule: bool,
     /// The highest term. The search begins in term 1, and both elections and inquiries use terms up.
     pub term: u64,
     /// Clients' writes. Each new leader adds an entry too.
@@ -124,7 +123,7 @@ impl Scenario {
     fn tell(&self, outcomes: &[Outcome]) -> String {
         let prelude = self.prelude.iter().map(|(step, fates)| (step, *fates));
         let searched = outcomes.iter().map(|outcome| (&outcome.step, &outcome.fates[..]));
-        let mut state = State::new(&self.bounds);
+        let mut state = State::new(self.bounds.servers);
         let mut story = String::new();
         for (step, fates) in prelude.chain(searched) {
             let (next, messages) = state.take(step, fates, &self.bounds);
@@ -160,7 +159,7 @@ impl Model for Scenario {
 
     fn init_states(&self) -> Vec<State> {
         self.plant_flaw();
-        let mut state = State::new(&self.bounds);
+        let mut state = State::new(self.bounds.servers);
         for (step, fates) in &self.prelude {
             state = state.take(step, fates, &self.bounds).0;
         }

@@ -12,7 +12,6 @@ use crate::search::Step::{self, *};
 /// only one of them need be a victim.
 pub const THREE: Bounds = Bounds {
     servers: 3,
-    has_old_rule: false,
     term: 2,
     writes: 0,
     crashes: 0,

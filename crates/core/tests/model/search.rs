@@ -87,12 +87,6 @@ pub enum Step {
         sponsor: Option<usize>,
     },
     Retire(usize),
-    /// Under the old rule, a server takes these peers' pings, either now or for a whole deadline.
-    Listen {
-        server: usize,
-        heard: BTreeSet<usize>,
-        elapsed: Duration,
-    },
 }
 
 /// What becomes of a message.
@@ -138,14 +132,9 @@ struct Unfinished {
 }
 
 impl State {
-    pub fn new(bounds: &Bounds) -> State {
-        let mut world = World::new(bounds.servers);
-        for me in world.servers().filter(|_| bounds.has_old_rule) {
-            world.machine_mut(me).server.old =
-                Some(crate::old_rule::OldRule::new(bounds.servers, me, true));
-        }
+    pub fn new(servers: usize) -> State {
         State {
-            world,
+            world: World::new(servers),
             late: Vec::new(),
             inquiries: BTreeSet::new(),
             copy: None,
@@ -252,22 +241,7 @@ impl State {
 
     fn recovery_steps(&self, server: &Server, bounds: &Bounds, steps: &mut Vec<Step>) {
         let me = server.me();
-        if let Some(old) = &server.old {
-            let faulty = self.faulty(bounds);
-            for heard in self.peers(me).powerset().map(BTreeSet::from_iter) {
-                let hears_the_sound =
-                    self.peers(me).all(|peer| heard.contains(&peer) || faulty.contains(&peer));
-                let is_allowed =
-                    !self.world.has_old_disk() || faulty.contains(&me) || hears_the_sound;
-                let listen = |elapsed| Step::Listen { server: me, heard: heard.clone(), elapsed };
-                steps.extend((!old.is_checked()).then(|| listen(Duration::ZERO)));
-                steps.extend(
-                    (is_allowed && !old.has_waited && !server.leads()).then(|| listen(DEADLINE)),
-                );
-            }
-            return;
-        }
-        if !server.is_recovered() {
+        if !server.recovery.is_recovered() {
             let has_room = self.inquiries.len() < bounds.inquiries;
             for helper in self.world.servers() {
                 let Some(leads) = self.world.running(helper).map(Server::leads) else { continue };
@@ -406,9 +380,6 @@ impl Unfinished {
                 world.machine_mut(me).damage.is_hidden = true;
                 self.restart(me);
             }
-            Step::Listen { server, ref heard, elapsed } => {
-                crate::old_rule::listen(world, server, elapsed, heard, io)
-            }
             Step::Reveal(me) => world.machine_mut(me).damage.is_hidden = false,
             Step::Boot { server, sponsor } => world.boot(server, sponsor),
             Step::Retire(me) => {
@@ -535,7 +506,7 @@ impl Unfinished {
             state.world.violation = Some(Violation::StaleRead);
         }
         let is_waiting =
-            |asker| state.world.running(asker).is_some_and(|asker| !asker.is_recovered());
+            |asker| state.world.running(asker).is_some_and(|asker| !asker.recovery.is_recovered());
         state.inquiries.retain(|&(_, asker)| is_waiting(asker));
         state.late.retain(|late| !is_obsolete(late, &state.world.machine(late.to).server));
         for me in state.world.servers() {

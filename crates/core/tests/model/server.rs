@@ -15,7 +15,6 @@ use shardwright_core::recovery::tail::LogEnd;
 use shardwright_core::recovery::{Run, Stage};
 
 use crate::disk::{Disk, Entry, Payload, index_of};
-use crate::old_rule::{OldRule, Runs};
 
 /// How long an inquiry waits for a voter that cannot be heard. It is the server's default.
 pub const DEADLINE: Duration = Duration::from_secs(5);
@@ -39,11 +38,6 @@ pub enum Raft {
     PreVote,
     RequestVote(LogEnd),
     Vote(Run),
-    OldVote {
-        is_pre_vote: bool,
-        is_granted: bool,
-        runs: Option<Runs>,
-    },
     Append {
         after: LogEnd,
         entries: Vec<Entry>,
@@ -100,8 +94,6 @@ pub struct Server {
     pub disk: Disk,
     pub role: Role,
     pub recovery: Recovery,
-    /// If there is one, it is used in place of `recovery` and the tally.
-    pub old: Option<Box<OldRule>>,
     /// It has seen a message for a later incarnation of itself.
     pub has_seen_successor: bool,
     /// Its disk hangs, so as a leader it cannot count itself towards a commit.
@@ -114,16 +106,7 @@ impl Server {
         let recovery =
             Recovery::new(Shape::new(servers).unwrap(), server_of(disk.id), run, DEADLINE);
         let role = Role::Follower(None);
-        Server {
-            servers,
-            run,
-            disk,
-            role,
-            recovery,
-            old: None,
-            has_seen_successor: false,
-            is_stuck: false,
-        }
+        Server { servers, run, disk, role, recovery, has_seen_successor: false, is_stuck: false }
     }
 
     pub fn me(&self) -> usize {
@@ -136,10 +119,6 @@ impl Server {
             Role::Leader(_) => Some(self.me()),
             Role::PreCandidate(_) | Role::Candidate(_) => None,
         }
-    }
-
-    pub fn is_recovered(&self) -> bool {
-        self.old.as_ref().map_or(self.recovery.is_recovered(), |old| old.is_checked())
     }
 
     pub fn leads(&self) -> bool {
@@ -177,7 +156,9 @@ impl Server {
     }
 
     pub fn may_stand(&self) -> bool {
-        self.is_recovered() && self.recovery.tail(self.state()).is_none() && self.is_voter()
+        self.recovery.is_recovered()
+            && self.recovery.tail(self.state()).is_none()
+            && self.is_voter()
     }
 
     /// The Raft ids under which this server knows a peer. There are two while that peer rejoins.
@@ -187,7 +168,7 @@ impl Server {
         ids.filter(|&id| index_of(id) == peer && id != self.disk.id).collect()
     }
 
-    pub fn send(&self, to: RaftId, term: u64, body: Raft, io: &mut Io) {
+    fn send(&self, to: RaftId, term: u64, body: Raft, io: &mut Io) {
         let message = Message::Raft { from: self.disk.id, to, term, body };
         io.sent.push(Envelope { from: self.me(), to: index_of(to), message });
     }
@@ -197,7 +178,7 @@ impl Server {
         io.sent.push(Envelope { from: self.me(), to: to.0.into(), message });
     }
 
-    pub fn enter_term(&mut self, term: u64) {
+    fn enter_term(&mut self, term: u64) {
         if term > self.disk.term {
             self.disk.term = term;
             self.disk.vote = None;
@@ -218,7 +199,6 @@ impl Server {
     }
 
     pub fn ask_for_pre_votes(&mut self, io: &mut Io) {
-        self.old.iter_mut().for_each(|old| old.begin_round());
         self.role = Role::PreCandidate(BTreeSet::from([self.disk.id]));
         for id in (0..self.servers).flat_map(|peer| self.ids_of(peer)) {
             self.send(id, self.disk.term + 1, Raft::RequestPreVote(self.disk.end()), io);
@@ -226,7 +206,6 @@ impl Server {
     }
 
     pub fn stand(&mut self) {
-        self.old.iter_mut().for_each(|old| old.begin_round());
         self.disk.term += 1;
         self.disk.vote = Some(self.disk.id);
         self.role = Role::Candidate(Tally::new(self.disk.id, self.run, self.disk.term));
@@ -292,7 +271,7 @@ impl Server {
                 let actions = self.recovery.receive(self.state(), ServerId(sender as u16), message);
                 self.carry_out(actions, io);
             }
-            Message::Raft { .. } if !self.is_recovered() => {}
+            Message::Raft { .. } if !self.recovery.is_recovered() => {}
             Message::Raft { from, to, term, body } => {
                 self.has_seen_successor |= to > self.disk.id;
                 let asks_for_vote = matches!(body, Raft::RequestPreVote(_) | Raft::RequestVote(_));
@@ -329,12 +308,6 @@ impl Server {
     }
 
     fn receive_raft(&mut self, from: RaftId, term: u64, body: Raft, io: &mut Io) {
-        if let Raft::OldVote { is_granted, .. } = body {
-            if !is_granted && term > self.disk.term {
-                self.enter_term(term);
-            }
-            return self.count_old_vote(from, term, body, io);
-        }
         if let Raft::RequestPreVote(end) | Raft::RequestVote(end) = body {
             if let Some(objection) = self.recovery.objection(self.state(), end) {
                 return self.send_recovery(server_of(from), objection, io);
@@ -359,22 +332,11 @@ impl Server {
                 let is_free = term > self.disk.term || self.disk.vote.is_none();
                 let is_granted = is_free && end >= self.disk.end();
                 match is_granted {
-                    _ if self.old.is_some() => {
-                        let term = if is_granted { term } else { self.disk.term };
-                        self.answer_candidate(from, term, true, is_granted, io)
-                    }
                     true => self.send(from, term, Raft::PreVote, io),
                     false => self.send(from, self.disk.term, Raft::Refused(0), io),
                 }
             }
             Raft::PreVote => self.count_pre_vote(from, term, io),
-            Raft::OldVote { .. } => {}
-            Raft::RequestVote(end) if self.old.is_some() => {
-                let is_granted =
-                    self.disk.vote.is_none_or(|vote| vote == from) && end >= self.disk.end();
-                self.disk.vote = self.disk.vote.or(is_granted.then_some(from));
-                self.answer_candidate(from, term, false, is_granted, io);
-            }
             Raft::RequestVote(end) => {
                 if self.disk.vote.is_none_or(|vote| vote == from) && end >= self.disk.end() {
                     self.disk.vote = Some(from);

@@ -57,11 +57,7 @@ impl TimedRun {
     }
 
     pub fn stage(&self, server: usize) -> Stage {
-        let stage = |server: &Server| match server.old {
-            Some(_) if server.leader().is_some() => Stage::Running,
-            Some(_) if server.is_recovered() => Stage::Electing,
-            _ => server.recovery.stage(server.state()),
-        };
+        let stage = |server: &Server| server.recovery.stage(server.state());
         self.world.running(server).map_or(Stage::Diskless, stage)
     }
 
@@ -74,11 +70,6 @@ impl TimedRun {
             self.world.retire_if_due(me, TICK, is_heard);
             if self.world.running(me).is_some() {
                 self.tick_raft(me, adversary);
-                if self.world.machine(me).server.old.is_some() {
-                    let heard = self.world.servers().filter(|&peer| is_heard(peer)).collect();
-                    crate::old_rule::listen(&mut self.world, me, TICK, &heard, &mut self.io);
-                    continue;
-                }
                 let stage_of = |peer| is_heard(peer).then(|| stages[peer]);
                 self.world.act(me, &mut self.io, |server, io| server.tick(TICK, stage_of, io));
             } else {

@@ -221,10 +221,7 @@ impl World {
 
     fn reboot(&mut self, me: usize, is_superseded: bool) {
         let Machine { server, boot, .. } = self.machine_mut(me);
-        let old =
-            server.old.is_some().then(|| crate::old_rule::OldRule::new(server.servers, me, false));
         *server = Server::start(server.servers, Run(server.run.0 + 1), server.disk.clone());
-        server.old = old;
         let (startup, next) =
             Startup::new(ServerId(me as u16), PATIENCE, server.run.0, is_superseded);
         *boot = Some(Boot { startup, next, has_retired: is_superseded });
