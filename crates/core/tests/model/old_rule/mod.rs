@@ -26,6 +26,7 @@ use crate::disk::Payload;
 use crate::progress::Ailment;
 use crate::scenario::{Bounds, Scenario};
 use crate::scenarios::{THREE, restart_of_all};
+use crate::search::Step::{Crash, Replicate, Write};
 use crate::server::{DEADLINE, Io, Leader, Raft, Role, Server};
 use crate::world::World;
 
@@ -227,7 +228,20 @@ fn a_sick_minority_keeps_a_sound_majority_leaderless() {
 /// The failures above are the rule's, and not those of the way in which it is driven.
 #[test]
 fn it_passes_with_current_disks_and_a_minority_that_is_simply_down() {
-    let bounds = Bounds { term: 1, writes: 1, crashes: 2, ..OLD };
-    Scenario::new(bounds).despite(&[Ailment::Down]).check().unwrap();
-    Scenario::new(Bounds { writes: 1, crashes: 1, candidates: &[1], ..OLD }).check().unwrap();
+    let bounds = Bounds { term: 1, ..OLD };
+    Scenario::new(bounds)
+        .after([Write(0), Crash(0), Crash(1)])
+        .despite(&[Ailment::Down])
+        .check()
+        .unwrap();
+    Scenario::new(Bounds { candidates: &[1], ..OLD })
+        .after([
+            Write(0),
+            Replicate { leader: 0, follower: 1, last: 2 },
+            Crash(0),
+            Crash(1),
+            Crash(2),
+        ])
+        .check()
+        .unwrap();
 }
