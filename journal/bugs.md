@@ -329,6 +329,9 @@ seeds). It now steps down. Test: `a_former_incarnation_that_is_elected_steps_dow
 **A forwarded write was refused as `full` and took effect all the same** (the simulator, 2 seeds in 1,000, before it was merged). Its packer was
 late, and the gateway's own copy found no room. The gateway now commits a refusal under the write's number before it says so.
 
+**The simulator's budget excused a loss to one faulty server** ([more](aimed-faults.md#counting)). It counted every peer that an old disk could not hear.
+Tests: `the_fewest_servers_that_explain_the_broken_pairs_are_counted`, `an_old_disk_that_hears_no_holder_loses_nothing`.
+
 ## Found by a stricter check of full voters
 
 **A follower whose log was full stopped serving reads once it missed an entry.** Its refusal of the next append waited for its
@@ -467,3 +470,29 @@ Tests: `tests/cluster/recovery/one_faulty_server.rs` and `sick_minorities.rs`, a
 Tests: `tests/cluster/recovery/hidden_logs.rs`.
 
 **Sound servers that had no link to a faulty leader served nothing** (the simulator's check of progress). A follower now passes their messages on.
+
+**Reads failed for good while a few disks hung** (the same check). The wait before a hedge follows the usual wait, which the hedged reads themselves
+raised, until it reached the request's timeout. It is now at most an eighth of that, and a read that has taken a quarter asks every server.
+Such reads are still slow: the wait rises to that limit whenever more than about a quarter of them meet a silent server.
+Test: `reads_go_on_being_served_while_f_disks_hang`.
+
+**A full leader with broken links refused every write** (the same check), because it took the voters that it reached for the only majority. A voter
+that only its peers can reach now counts as having room. Test: `a_full_leader_that_reaches_a_bare_majority_does_not_take_all_voters_for_full`.
+
+**One broken link between two borrowers failed every lent write,** if `request_timeout_ms` was 1,000 or less (the same check). The first attempt at a
+dispersal now has at most a quarter of the request's time. Each such write still waits for that attempt to fail, which takes 1 s by default.
+Test: `a_write_outlasts_a_lender_that_only_its_gateway_reaches`.
+
+**Queued bulk writes waited for each other's memory,** until they were refused after 25 s (the same check, on a server with little memory). The bound
+on the memory of that queue prevents it. Test: `bulk_writes_that_hold_most_of_the_memory_do_not_wait_for_each_other`.
+
+## Found by losing shares during an upload
+
+**A PUT got 200 although its first pack was gone.** Servers that had lost shares kept their incarnations, so their acknowledgements of an uncommitted
+pack still counted. They now [retract](retractions.md) them. Tests: `a_put_is_not_acknowledged_after_three_of_five_have_lost_its_first_pack` and its neighbours.
+
+**Nothing reported a pack that could not be rebuilt.** It is now a `PROBLEM` and an alert, and [a command lists its keys](lost-values.md).
+Test: `lost_values_are_a_problem_and_are_listed_until_they_are_deleted`.
+
+**A running server stayed `up` when its whole `shares/` directory was removed,** until the scrub or a read met the loss.
+Test: `a_running_server_notices_that_its_whole_directory_of_shares_is_gone`.

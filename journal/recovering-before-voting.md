@@ -49,9 +49,9 @@ hundredth of an election timeout on a local network.
 
 | mechanism | why it is not needed |
 |---|---|
-| Witnesses, their file and its timer, the stamp on every message, and the counts of durable writes | Safety never rested on them. An old disk is now repaired in place, so nothing needs to recognise it. |
+| Witnesses, their file and its timer, and the stamp on every message | Safety never rested on them. An old disk is now repaired in place, so nothing needs to recognise it. |
 | The mark `raft/outdated`, accusations, and taking the mark back after a fork | The same. |
-| The start-up check by pings, with its own limit for subscribers | Recovery learns the term. A subscriber has no vote, and [retracts its acknowledgements](lost-acknowledgements.md) instead. |
+| The start-up check by pings, with its own limit for subscribers | Recovery learns the term. A subscriber has no vote, and [retracts its acknowledgements](retractions.md) instead. |
 | The vector of runs in each vote, the flag for having caught up, the lapse of a candidacy, and the last call | The second round replaces them, and needs no clock. |
 | Two kinds of patience for each peer, which restarts and refusals could reset | An inquiry has one deadline. |
 

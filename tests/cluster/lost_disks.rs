@@ -2,11 +2,10 @@
 
 use std::fs;
 
-use anyhow::ensure;
 use futures::future::join_all;
 use shardwright_client::{LogQuery, NodeState, NodeStatus, Status};
 
-use crate::harness::{BUCKET, Cluster, KIB, Load, MIB, UNCACHED, Values, eventually};
+use crate::harness::{BUCKET, Cluster, KIB, Load, MIB, UNCACHED, Values};
 
 const SIZES: [usize; 6] = [0, 1, 4 * KIB, 100_003, 500_000, 4 * MIB + 1];
 

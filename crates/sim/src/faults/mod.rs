@@ -17,6 +17,7 @@ mod index;
 mod lasting;
 mod lost_voters;
 mod setbacks;
+mod shares;
 mod snapshots;
 mod stops;
 
@@ -43,6 +44,8 @@ pub use self::lasting::{Disabled, lose_too_many_disks, outlast_sick_minorities};
 pub use self::lost_voters::lose_voters_and_recover;
 #[cfg(test)]
 pub use self::setbacks::{Backup, hide, reveal};
+#[cfg(test)]
+pub use self::shares::{OldShares, lose_shares};
 use crate::cluster::{Cluster, End};
 use crate::dice::Dice;
 use crate::network::{LANES, Link, Weather};
@@ -67,6 +70,7 @@ enum Fault {
     KillInFailedSync,
     FailingReads,
     MissingShares,
+    LostShares,
     ForeignShares,
     OldIndex,
     Wipe,
@@ -105,6 +109,7 @@ impl Menace {
             (KillInFailedSync, 2),
             (FailingReads, 2),
             (MissingShares, 2),
+            (LostShares, 4),
             (ForeignShares, 1),
             (OldIndex, 1),
             (Wipe, 5),
@@ -229,6 +234,7 @@ impl Saboteur {
             }
             Fault::FailingReads => self.fail_reads(victims).await,
             Fault::MissingShares => self.hide_shares(victims).await,
+            Fault::LostShares => self.lose_shares(victims).await,
             Fault::ForeignShares => self.swap_shares(&victims).await,
             Fault::OldIndex => self.restore_index(victims[0]).await,
             Fault::Wipe => {
