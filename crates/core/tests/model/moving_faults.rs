@@ -2,13 +2,17 @@
 //!
 //! The search keeps the faulty servers the same for as long as a disk is old. The promise is wider: it
 //! only limits how many are faulty at each moment. Whether that is safe depends on the pings and the
-//! timers, so this plays [timed runs](crate::timed) instead, over a grid of schedules.
+//! timers, so this plays [timed runs](crate::timed) instead, over a grid of
+//! schedules and over random ones.
 //!
 //! Of five servers, 0, 1 and 2 have committed a write, and 1 has come back without it and cannot reach
 //! the other two. Servers 3 and 4 are sound, but so far behind that they do not catch up during the run.
 //! The write is lost if each of them in turn can be made to tell server 1 that there is nothing to learn.
 
 use itertools::iproduct;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
 use shardwright_core::recovery::restart::Message::Recover;
 use stateright::Model;
 
@@ -70,12 +74,16 @@ impl Adversary for Faults {
     }
 }
 
+fn start() -> TimedRun {
+    let commit = Step::Replicate { leader: 0, follower: 2, last: 2 };
+    let tell = Step::Heartbeat { leader: 0, follower: 2 };
+    let start = Scenario::new(FIVE).after(forget_a_write(OLD)).after([commit, tell]);
+    TimedRun::new(start.init_states().remove(0).world, Vec::new())
+}
+
 impl Schedule {
     fn loses_the_write(self) -> bool {
-        let commit = Step::Replicate { leader: 0, follower: 2, last: 2 };
-        let tell = Step::Heartbeat { leader: 0, follower: 2 };
-        let start = Scenario::new(FIVE).after(forget_a_write(OLD)).after([commit, tell]);
-        let mut run = TimedRun::new(start.init_states().remove(0).world, Vec::new());
+        let mut run = start();
         for asked in [Some(3), Some(4), None] {
             let (laggard, end) = (asked.unwrap_or(3), run.now + EPISODE_TICKS);
             while run.now < end {
@@ -109,4 +117,26 @@ fn no_write_is_lost_while_the_second_fault_moves() {
     });
     let losses: Vec<_> = schedules.filter(|schedule| schedule.loses_the_write()).collect();
     assert!(losses.is_empty(), "{losses:?}");
+}
+
+/// Moves the second fault at random, and restarts any servers at each move.
+fn loses_the_write_at_random(seed: u64) -> bool {
+    let (mut run, mut random) = (start(), StdRng::seed_from_u64(seed));
+    for _ in 0..8 {
+        let odds = *[0.0, 0.3, 0.7].choose(&mut random).unwrap();
+        for server in run.world.servers().filter(|_| random.random_bool(odds)) {
+            run.world.restart(server);
+        }
+        let second = *[0, 2, 3, 3, 4, 4].choose(&mut random).unwrap();
+        let asked = *[None, Some(3), Some(4), Some(second)].choose(&mut random).unwrap();
+        let ticks = *[2, 4, 12, 30, 52, 55, 65, 110].choose(&mut random).unwrap();
+        (0..ticks).for_each(|_| run.tick(&Faults { second, asked }));
+    }
+    run.world.violation.is_some()
+}
+
+#[test]
+fn no_write_is_lost_while_the_second_fault_moves_at_random() {
+    let seeds = std::env::var("MODEL_SEEDS").map_or(2000, |seeds| seeds.parse().unwrap());
+    assert_eq!((0..seeds).find(|&seed| loses_the_write_at_random(seed)), None);
 }

@@ -18,6 +18,8 @@ const LIMIT_TICKS: usize = 200;
 /// What is wrong with the faulty servers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Ailment {
+    /// Nothing, from now on. Then every server must catch up, and every damaged disk must be repaired.
+    Nothing,
     Down,
     /// They answer and vote, but are too sick to hand over a tail or to stand for election.
     Feeble,
@@ -45,6 +47,7 @@ impl Ailment {
         Ailment::HalfDeaf(3),
         Ailment::HalfDeaf(45),
         Ailment::Flapping(35),
+        Ailment::Nothing,
     ];
 }
 
@@ -78,15 +81,14 @@ pub fn find_stall(state: &State, ailments: &[Ailment]) -> Option<Stall> {
 }
 
 impl SickMinority {
-    /// Runs until a sound server knows that a new entry is committed, or until the time is up.
+    /// Runs until this minority is overcome, or until the time is up.
     fn stall(mut self, state: &State) -> Option<Stall> {
         let mut run = TimedRun::new(state.world.clone(), state.late.clone());
         for &server in &self.faulty {
             run.world.machine_mut(server).server.is_stuck = self.ailment == Ailment::Stuck;
         }
         while run.now < LIMIT_TICKS && run.world.violation.is_none() {
-            let mut sound = run.world.servers().filter(|server| !self.faulty.contains(server));
-            if sound.any(|server| run.world.machine(server).server.disk.commit >= run.goal) {
+            if self.is_overcome(&run) {
                 return None;
             }
             if let Ailment::CrashLoop(period) | Ailment::HalfDeaf(period) = self.ailment
@@ -100,6 +102,15 @@ impl SickMinority {
         let term = |server| run.world.machine(server).server.disk.term;
         let servers = run.world.servers().map(|server| (run.stage(server), term(server))).collect();
         Some(Stall { minority: self, violation: run.world.violation, servers })
+    }
+
+    /// Whether a sound server knows that a new entry is committed.
+    fn is_overcome(&self, TimedRun { world, goal, .. }: &TimedRun) -> bool {
+        let knows = |server| world.machine(server).server.disk.commit >= *goal;
+        match self.ailment {
+            Ailment::Nothing => world.servers().all(knows) && world.damaged().is_empty(),
+            _ => world.servers().any(|server| !self.faulty.contains(&server) && knows(server)),
+        }
     }
 
     fn ailment_of(&self, server: usize) -> Option<Ailment> {
