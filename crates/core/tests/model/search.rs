@@ -254,13 +254,17 @@ impl State {
             steps.extend(self.peers(me).map(|peer| Step::Inquire { inquirer: me, peer }));
         }
         if self.is_inquiring(me) {
-            // Only an old disk limits how many servers may be faulty.
+            // Only an old disk limits how many servers may be faulty, and then the rest must be running.
             let faulty = if self.world.has_old_disk() {
                 self.faulty(bounds)
             } else {
                 self.world.servers().collect()
             };
-            steps.push(Step::Deadline { server: me, faulty });
+            let is_down =
+                |server| !faulty.contains(&server) && self.world.running(server).is_none();
+            if !self.world.servers().any(is_down) {
+                steps.push(Step::Deadline { server: me, faulty });
+            }
         }
         if self.retirements > 0 && server.is_superseded() {
             steps.push(Step::Retire(me));
