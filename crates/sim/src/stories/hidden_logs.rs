@@ -59,6 +59,13 @@ fn a_voter_whose_raft_log_is_out_of_sight_for_a_second_keeps_its_incarnation() {
     });
 }
 
+#[cfg(feature = "flaws")]
+#[test]
+fn rejoining_in_haste_is_caught() {
+    let story = a_voter_whose_raft_log_is_out_of_sight_for_a_second_keeps_its_incarnation;
+    super::fails_with(crate::Flaw::RejoinInHaste, "has given up an intact log", story);
+}
+
 /// The logs are back before the disk is lost, so only one server is faulty at that moment. A short
 /// log and slow snapshots stand for a large index, which a new incarnation takes long to copy.
 #[test]

@@ -2,6 +2,7 @@
 //! as the servers change; a story does not.
 
 mod admission;
+mod brief_leaders;
 mod catching_up;
 mod downloads;
 mod expiry;
@@ -53,6 +54,17 @@ fn tell<F: Future<Output = ()> + Send + 'static>(
         });
         assert_eq!(report.failure, None, "seed {seed}");
     }
+}
+
+/// Sees that a story can fail: with this flaw planted it must, and with these words.
+#[cfg(feature = "flaws")]
+fn fails_with(flaw: crate::Flaw, complaint: &str, story: fn()) {
+    shardwright_core::flaws::plant(Some(flaw));
+    let outcome = std::panic::catch_unwind(story);
+    shardwright_core::flaws::plant(None);
+    let panic = outcome.expect_err("the flaw went unnoticed");
+    let said = panic.downcast_ref::<String>().expect("a formatted message");
+    assert!(said.contains(complaint), "{flaw:?} fails in another way: {said}");
 }
 
 async fn until(cluster: &Cluster, condition: impl Fn() -> bool) {

@@ -91,6 +91,13 @@ fn a_vote_that_an_old_disk_has_forgotten_does_not_elect_a_leader() {
     });
 }
 
+#[cfg(feature = "flaws")]
+#[test]
+fn counting_a_forgotten_vote_is_caught() {
+    let story = a_vote_that_an_old_disk_has_forgotten_does_not_elect_a_leader;
+    super::fails_with(crate::Flaw::CountForgottenVote, "it was elected", story);
+}
+
 /// After a power cut, the only two voters that remember a write get their volumes two seconds late.
 /// Had they been switched off for that long instead, they would have been waited for.
 #[test]
