@@ -17,7 +17,7 @@ use crate::dice::Dice;
 use crate::faults::{Ailing, Ailment, Symptom};
 use crate::network::{both_ways, one_way};
 
-/// The leader's last link works for a moment every three seconds. Its requests for votes have queued up
+/// The leader's last link works for a moment every two seconds. Its requests for votes have queued up
 /// by then, so it is elected each time, but too briefly for any message to be passed on to it.
 #[test]
 fn a_leader_that_is_elected_for_a_moment_again_and_again_holds_up_no_restart() {
@@ -33,7 +33,7 @@ fn a_leader_that_is_elected_for_a_moment_again_and_again_holds_up_no_restart() {
                 cluster.wires.stall(&outward);
                 cluster.wires.cut(&inward);
                 cluster.start(restarted);
-                cluster.sleep(Duration::from_secs(3)).await;
+                cluster.sleep(Duration::from_secs(2)).await;
                 cluster.wires.mend(&inward);
                 cluster.wires.stall(&[]);
                 cluster.sleep(Duration::from_millis(60)).await;

@@ -123,11 +123,11 @@ fn a_disk_that_is_milliseconds_old_loses_nothing() {
 
 #[cfg(feature = "flaws")]
 #[test]
-fn trusting_the_inquiry_of_the_old_disk_alone_is_caught() {
+fn trusting_an_old_disk_is_caught() {
     let story = || {
         tell_of_sizes(&[(3, 20), (5, 20)], Settings::default(), |cluster| {
             loses_nothing(cluster, Rollback::Long)
         })
     };
-    super::fails_with(crate::Flaw::InquireAlone, "an acknowledged write is lost", story);
+    super::fails_with(crate::Flaw::SkipRecovery, "two orders", story);
 }
