@@ -13,9 +13,14 @@
 //! 2. It says how far its log goes. If that is further than the inquirer's, it hands over its tail.
 //!
 //! The inquirer reports its findings when every voter has done both, or once a majority has had no
-//! leader for a whole deadline, which no faulty minority can reset. Whoever has not done them by then is
-//! faulty. This is the one place where safety depends on time. Time is counted in ticks that the
-//! inquirer has lived through, so its own pause is not its peers' silence.
+//! leader for a whole deadline. Whoever has not done them by then is faulty. This is the one place where
+//! safety depends on time. Time is counted in ticks that the inquirer has lived through, so its own
+//! pause is not its peers' silence.
+//!
+//! A leader starts the deadline again, and a faulty one may come and go without helping the restarted
+//! voter. So an inquiry gives way only once. The next time that a majority has no leader, the inquirer
+//! stays out of Raft until that voter has recovered, or every inquiry has had its full time. No leader
+//! can do without all the sound voters.
 //!
 //! The inquirer may itself have been the faulty one, and be sound again while another is not. So it goes
 //! on asking until there is a leader, and offers the fullest tail that it finds to every voter that lacks it.
@@ -37,14 +42,30 @@ pub struct Inquiry {
     /// The term and the end of the log of each voter that has answered.
     answers: BTreeMap<ServerId, (u64, LogEnd)>,
     waited: Duration,
+    priority: Priority,
     /// Everyone has answered, or has been waited for long enough.
     pub has_findings: bool,
+}
+
+/// Whether an inquiry comes before Raft. That happens at most once, for a limited time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Priority {
+    /// Its time has never had to begin again.
+    Unearned,
+    Earned,
+    Spent,
 }
 
 impl Inquiry {
     /// An inquiry that nobody has answered yet.
     pub fn new(run: Run) -> Inquiry {
-        Inquiry { run, answers: BTreeMap::new(), waited: Duration::ZERO, has_findings: false }
+        Inquiry {
+            run,
+            answers: BTreeMap::new(),
+            waited: Duration::ZERO,
+            priority: Priority::Unearned,
+            has_findings: false,
+        }
     }
 
     /// Notes that a voter has durably entered `term`, and that its log then ended at `end`.
@@ -55,14 +76,27 @@ impl Inquiry {
 
     /// Notes that time has passed.
     pub fn tick(&mut self, elapsed: Duration) {
-        if !self.has_findings {
+        if !self.has_findings || self.priority == Priority::Earned {
             self.waited += elapsed;
         }
     }
 
     /// Forgets the time that has passed, but none of the answers.
     pub fn wait_afresh(&mut self) {
+        if self.priority == Priority::Unearned && !self.waited.is_zero() {
+            self.priority = Priority::Earned;
+        }
         self.waited = Duration::ZERO;
+    }
+
+    /// Whether its time is running, after it has already had to give way.
+    pub fn has_priority(&self) -> bool {
+        self.priority == Priority::Earned && !self.waited.is_zero()
+    }
+
+    /// Lets Raft come first again, for good.
+    pub fn end_priority(&mut self) {
+        self.priority = Priority::Spent;
     }
 
     /// How long it has waited for its findings.
@@ -75,9 +109,10 @@ impl Inquiry {
         self.answers.values().map(|&(term, _)| term).max().unwrap_or(0)
     }
 
-    /// Whether a voter has yet to answer in that term.
-    pub fn must_ask(&self, voter: ServerId) -> bool {
-        self.answers.get(&voter).is_none_or(|&(term, _)| term < self.term())
+    /// Whether a voter has yet to answer in that term, or to hand over a tail that goes further than
+    /// `held`. Its next answer offers that tail again, in case the first offer came to nothing.
+    pub fn must_ask(&self, voter: ServerId, held: LogEnd) -> bool {
+        self.answers.get(&voter).is_none_or(|&(term, end)| term < self.term() || end > held)
     }
 
     /// Whether a voter has answered with a log that does not reach `held`.
@@ -85,9 +120,9 @@ impl Inquiry {
         self.answers.get(&voter).is_some_and(|&(_, end)| end < held)
     }
 
-    /// The voters that have yet to answer, or to hand over a tail that goes further than `held`.
+    /// The voters that must still be asked.
     pub fn awaited(&self, shape: Shape, held: LogEnd) -> impl Iterator<Item = ServerId> {
         let voters = SetId::FIRST.servers(shape);
-        voters.filter(move |voter| self.must_ask(*voter) || self.answers[voter].1 > held)
+        voters.filter(move |voter| self.must_ask(*voter, held))
     }
 }

@@ -143,10 +143,10 @@ pub struct Recovery {
     /// For the latest run of each voter, the term that this one entered when it was first asked about
     /// it. Asking again changes no term, or an inquirer that hears no answers would spoil every election.
     fences: BTreeMap<ServerId, (Run, u64)>,
-    /// For the latest run of each voter that has asked for help since there was last a leader.
+    /// For the latest run of each voter that has asked for help, until it has recovered and there is a leader.
     inquiries: BTreeMap<ServerId, Inquiry>,
-    /// How long ago an inquiry first asked this voter to leave a term in which it has voted.
-    deferred_for: Option<Duration>,
+    /// A term in which this voter has voted, and how long ago an inquiry first asked it to leave that.
+    deferred: Option<(u64, Duration)>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -176,7 +176,7 @@ impl Recovery {
             offers: VecDeque::new(),
             fences: BTreeMap::new(),
             inquiries: BTreeMap::new(),
-            deferred_for: None,
+            deferred: None,
         }
     }
 
@@ -199,6 +199,11 @@ impl Recovery {
     /// one. If it has no leader, it should append the tail to its log if that is possible.
     pub fn tail(&self, raft: RaftState) -> Option<&Tail> {
         self.tail.as_ref().filter(|tail| tail.end() > raft.end)
+    }
+
+    /// Whether Raft must be given no message and must not stand, so that an interrupted inquiry can end.
+    pub fn abstains(&self) -> bool {
+        self.inquiries.values().any(Inquiry::has_priority)
     }
 
     /// What to send to a candidate whose log ends at `end`, if its request must not reach Raft.
@@ -279,10 +284,19 @@ impl Recovery {
         self.tail.take_if(|tail| tail.end() <= raft.end);
         self.offers.retain(|offer| offer.end > held);
         self.offers.iter_mut().for_each(|offer| offer.wait = offer.wait.saturating_sub(elapsed));
-        let deferred_for = self.deferred_for.map(|time| time + elapsed);
-        self.deferred_for = deferred_for.filter(|&time| time < 2 * self.deferral());
+        let deferred = self.deferred.filter(|&(term, _)| term == raft.term);
+        self.deferred = deferred.map(|(term, time)| (term, self.deferral().min(time + elapsed)));
+        let is_waiting = |asker| stage_of(asker) == Some(Stage::Restarted);
+        // The restarted voter needs the findings of others too, who may wait for twice the deadline.
+        let longest = 2 * self.deadline + self.deferral();
+        for (&asker, inquiry) in self.inquiries.iter_mut().filter(|(_, it)| it.has_priority()) {
+            if !is_waiting(asker) || inquiry.waited() >= longest {
+                inquiry.end_priority();
+            }
+        }
         if raft.leader.is_some() {
-            self.inquiries.clear();
+            self.inquiries.retain(|&asker, _| is_waiting(asker));
+            self.inquiries.values_mut().for_each(Inquiry::wait_afresh);
             self.offers.clear();
             return actions;
         }
@@ -372,11 +386,11 @@ impl Recovery {
         // Leaving a term spoils its election or deposes its leader. That is put off for a moment, or
         // voters in a crash loop could spoil every election. If it succeeds, nobody asks again.
         if term > raft.term && raft.vote.is_some() && self.is_recovered() {
-            let deferred_for = *self.deferred_for.get_or_insert_default();
+            self.deferred.take_if(|&mut (term, _)| term != raft.term);
+            let (_, deferred_for) = *self.deferred.get_or_insert((raft.term, Duration::ZERO));
             if deferred_for < self.deferral() {
                 return Vec::new();
             }
-            self.deferred_for = None;
         }
         let enter = (term > raft.term && !Flaw::InquireWithoutFence.is_planted())
             .then_some(Action::EnterTerm(term, None));
@@ -412,7 +426,7 @@ impl Recovery {
         self.report_findings(raft, is_late, actions);
         let held = self.held(raft);
         for voter in self.voters() {
-            let open = self.inquiries.iter().filter(|(_, inquiry)| inquiry.must_ask(voter));
+            let open = self.inquiries.iter().filter(|(_, inquiry)| inquiry.must_ask(voter, held));
             let (runs, terms): (Vec<_>, Vec<_>) =
                 open.map(|(&asker, inquiry)| ((asker, inquiry.run), inquiry.term())).unzip();
             let inquire = terms.into_iter().max().map(|term| Message::Inquire { runs, term });

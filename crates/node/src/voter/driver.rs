@@ -247,7 +247,8 @@ impl Driver {
 
     /// A voter that holds a fuller tail than its own log would refuse its own request for a vote.
     fn may_stand(&self) -> bool {
-        self.recovery.tail(recovery::state(&self.raft.raft)).is_none()
+        let state = recovery::state(&self.raft.raft);
+        self.recovery.tail(state).is_none() && !self.recovery.abstains()
     }
 
     fn tick_recovery(&mut self) {
@@ -353,7 +354,8 @@ impl Driver {
         let raft = &self.raft.raft;
         let sender = server_of(message.from);
         self.history.follow(&raft.raft_log);
-        if !self.history.admits(sender, &history) || !self.recovery.is_recovered() {
+        let takes_part = self.recovery.is_recovered() && !self.recovery.abstains();
+        if !self.history.admits(sender, &history) || !takes_part {
             return;
         }
         if message.to != raft.id {
