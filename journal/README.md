@@ -14,7 +14,7 @@ The baseline is commit `d21590e`. Later versions are compared with [its figures]
 - [The Raft library](raft-library.md)
 - [Lost disks and old disks](old-disks.md), then [restarting without trusting a disk](restarts.md) and [histories that diverge](divergence.md)
 - [Shares that are lost before their pack commits](retractions.md), and [finding the values that cannot be rebuilt](lost-values.md)
-- [Compaction](compaction.md) and [healing](healing.md)
+- [Compaction](compaction.md), [on full and unequal disks](unequal-disks.md), and [healing](healing.md)
 - [Many sets](sets.md), and [what ten cost beyond one](ten-sets.md)
 
 ## The main job

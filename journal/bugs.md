@@ -433,6 +433,21 @@ A round is now sized by the room that is left, and fewer servers compact when th
 **An outage had the last hour's packs merged into shares up to 13 times as large** (review). Packs whose shares would more than double now wait.
 Test: `an_outage_does_not_have_earlier_packs_merged_into_far_larger_shares`.
 
+**A set with unequal disks filled, and deletes did not free it** ([more](unequal-disks.md)). Repair took the room that moves needed on the smaller disks,
+and the compactor took those servers for present, so its moves enlarged the others' shares until they were full too.
+Tests: `a_set_with_unequal_disks_takes_about_as_much_again_as_is_deleted`, `deletes_free_a_set_in_which_twelve_of_twenty_five_disks_are_smaller`.
+
+**A volume's move was retried for ever while a minority of the disks was full,** for the same reason. And **merging enlarged old packs' shares for good** beside a full server.
+Tests: `a_volume_is_not_moved_again_and_again_while_a_minority_stays_full`, `merging_does_not_swell_the_packs_of_a_set_with_a_full_server`.
+
+**A volume whose share was larger than the free space could never be compacted.** Volumes are now sized by the smallest reserve, and a quota that was lowered later may be overdrawn by one share.
+Tests: `volumes_are_small_enough_to_be_compacted_on_the_file_systems_that_hold_them`, `a_full_cluster_recovers_though_its_sparse_packs_are_volumes`.
+
+**4,096 packs that were not worth moving hid all the others from the compactor.** Test: `packs_that_are_not_worth_moving_do_not_hide_those_that_are`.
+
+**Nearly full servers repaired scattered packs, so that no floor fell.** A repair that found no room counted as failed, and lost its place in the order.
+Test: `full_servers_that_were_away_during_the_deletes_take_part_in_compaction_again`.
+
 ## Found by a review of the order
 
 **Voters that needed a snapshot still waited for each other for a minute if their only source failed once.** Every peer gets a turn before any gets

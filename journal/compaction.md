@@ -76,7 +76,4 @@ The moves account for about 0.6 of what is written. The store's own copying cost
 - The promise is for a settled cluster. Under the heaviest overwriting the disks held 5 times the live
   bytes: packs that are still losing values wait, and each store tolerates four more segments.
 - Compaction counts bytes. Small packs that are wholly live are left to [merging](merging.md).
-- A sparse volume whose new share would exceed all the free space cannot be compacted, so a set that has only such packs stays full.
-  A share has at most 8 MiB, so this takes a very small disk, or a reserve that something else has used up.
-- A volume that is more than a round can afford must move whole. While a minority of the disks stays full its shares are larger,
-  so the move may fail and be retried for ever.
+- [Full and unequal disks](unequal-disks.md) have limits of their own.

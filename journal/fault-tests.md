@@ -538,7 +538,7 @@ Every change to an existing test since `67f1b9e` was read, and a fault was plant
 | The five-minute absence has three servers, not five | Accepted. It passes with five too, and with three the late voter is needed for a majority. |
 | The tests of a search that finds too many, of pages that must continue, and of a dropped replacement are gone | Obsolete with their code. Their successors cover a search in pages, a list in pages, and copies that are refused or discarded. |
 | Draining the first set is no longer refused | Obsolete by design. The refusal to drain the last active set is tested instead. |
-| The full cluster's volumes have shares of 3 MiB, not 7 | Justified, but narrower. The quota leaves 4 MiB free, so the old form passed only while a share could overrun it. That form now fails, which is a [limit of compaction](compaction.md#limits). The new form passed 2 runs of 2, and failed 4 of 4 when a round was not sized by the room left. It does not guard two other parts of that fix: it passed 4 of 4 when an unaffordable pack was moved in parts, and 2 of 2 when every server compacted. |
+| The full cluster's volumes have shares of 3 MiB, not 7 | Justified, but narrower. The quota leaves 4 MiB free, so the old form passed only while a share could overrun it. That form then failed, and was restored once [compaction could overdraw a quota](unequal-disks.md). The new form passed 2 runs of 2, and failed 4 of 4 when a round was not sized by the room left. It does not guard two other parts of that fix: it passed 4 of 4 when an unaffordable pack was moved in parts, and 2 of 2 when every server compacted. |
 | The story of a voter that lags slows its disk, and does not restart it (`b810d4f`) | Stricter, since the old story remains unchanged as `a_voter_that_restarts_is_recovering_until_it_has_caught_up`. With the rule on lag taken out, the new story fails and the old one passes. |
 | The voter whose leader dies halfway is paused, not killed (`b810d4f`) | Stricter about lag: it fails with that rule taken out, which the old form does not. But it **lost a case**, a real process that restarts far behind and then loses its leader. `a_killed_voter_is_recovering_until_it_has_caught_up_though_the_leader_dies_halfway` restores the old form, and fails if the holder's own report of recovery is taken out too. |
 | A power cut no longer leaves a simulated disk [more than full](full-voters.md#disks-that-were-more-than-full) (`7dcaf4c`) | Sound, and as strict. The old disk gave the same room to a restored file and to the data that had replaced it, which no file system can do. The power cut is drawn as before, and drawn again only if the result does not fit. Of 20,000 random histories on a small disk, the 18,083 that fitted ended byte for byte as before, 3,116 of them with more bytes than before the cut; the other 1,917 now fit. The second draw is gentler than it must be, since it syncs whole directories and shortened files, but it only replaces impossible results. `a_power_cut_brings_removed_bytes_back_only_if_their_room_is_still_free` fails without the change, without either half of it, and if removals are made durable although there is room. |

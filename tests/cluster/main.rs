@@ -45,5 +45,6 @@ mod slow_clients;
 #[cfg(target_os = "linux")]
 mod snapshots;
 mod space;
+mod unequal_disks;
 #[cfg(target_os = "linux")]
 mod unreadable_shares;

@@ -1,7 +1,10 @@
 //! Rewriting packs takes room before it frees any, and must never take all that a set has left.
 
+use std::time::Duration;
+
 use anyhow::ensure;
 use futures::future::join_all;
+use futures::{StreamExt, stream};
 use shardwright_client::{Client, Expiry, Status};
 
 use crate::harness::monitoring::total;
@@ -61,6 +64,17 @@ async fn merged(cluster: &Cluster, least_bytes: u64) {
     .await;
 }
 
+/// Fills about two thirds of [`DISK_BYTES`] on each of five servers, and has the values merged.
+async fn write_volumes(cluster: &mut Cluster) -> Values {
+    let (client, mut values) = (cluster.client_of(&[0]), Values::default());
+    while values.live_bytes() < 2 * DISK_BYTES as u64 {
+        write_mixed(&client, &mut values).await;
+    }
+    restart_with(cluster, MERGING).await;
+    merged(cluster, values.live_bytes() * 9 / 10).await;
+    values
+}
+
 /// A pack dies only when the values of all its lifetimes have been moved, each to a different pack.
 async fn recover_by_scattered_deletes(mut cluster: Cluster, mut values: Values) {
     let client = cluster.client_of(&[0]);
@@ -107,21 +121,110 @@ async fn merging_does_not_fill_disks_that_were_a_third_empty() {
 }
 
 /// The volumes were made before there was a quota, and before their values had lifetimes. Each is now
-/// more than a round can afford.
+/// more than a round can afford, and its share of 8 MiB is twice what the quota leaves free.
 #[tokio::test]
 async fn a_full_cluster_recovers_though_its_sparse_packs_are_volumes() {
-    // One such share fits in the 4 MiB that the quota leaves free, but takes all the room for moves.
-    let tuning = [&EAGER[..], &[("volume_share_bytes", 3 * MIB)]].concat();
-    let mut cluster = Cluster::tuned(5, &tuning).await;
-    let (client, mut values) = (cluster.client_of(&[0]), Values::default());
-    while values.live_bytes() < 2 * DISK_BYTES as u64 {
-        write_mixed(&client, &mut values).await;
-    }
-    restart_with(&mut cluster, MERGING).await;
-    merged(&cluster, values.live_bytes() * 9 / 10).await;
+    let mut cluster = Cluster::tuned(5, &EAGER).await;
+    let values = write_volumes(&mut cluster).await;
     let used_bytes = cluster.settled().await.nodes[0].disk_bytes as usize;
     restart_with(&mut cluster, ("capacity_bytes", used_bytes * 9 / 8)).await;
     recover_by_scattered_deletes(cluster, values).await;
+}
+
+/// A file system cannot be overdrawn as a quota can, so volumes must be made to fit it in the first place.
+#[tokio::test]
+async fn volumes_are_small_enough_to_be_compacted_on_the_file_systems_that_hold_them() {
+    let tuning = [&EAGER[..], &[("compaction_slack_bytes", DISK_BYTES)]].concat();
+    let (mut cluster, shim) =
+        Shim::open(Cluster::formatted(5).await, &tuning, Some(DISK_BYTES)).await;
+    let (client, mut values) = (cluster.client_of(&[0]), Values::default());
+    while values.live_bytes() < DISK_BYTES as u64 {
+        write_mixed(&client, &mut values).await;
+    }
+    // With the disks two thirds empty, compaction can afford to gather the rest into large packs.
+    values.delete_some(&client, 0.4).await;
+    cluster.kill(&cluster.all());
+    cluster.tune(&cluster.all(), &EAGER);
+    cluster.all().into_iter().for_each(|id| shim.start_server(&mut cluster, id));
+    let used_bytes = cluster.settled().await.nodes[0].disk_bytes;
+
+    // Other files then take all but two thirds of the reserve.
+    cluster.all().into_iter().for_each(|id| shim.leave_free(id, DISK_BYTES / 12));
+    values.delete_some(&client, 0.15).await;
+    let has_shrunk =
+        |status: &Status| status.settled && status.nodes[0].disk_bytes < used_bytes * 9 / 10;
+    cluster.until(0, "compaction", has_shrunk).await;
+    values.check(&client).await;
+}
+
+/// With two of five full a share is as large as its pack, so a volume is worth moving only once it
+/// is two thirds dead.
+#[tokio::test]
+async fn a_volume_is_not_moved_again_and_again_while_a_minority_stays_full() {
+    let mut cluster = Cluster::tuned(5, &EAGER).await;
+    let mut values = write_volumes(&mut cluster).await;
+    let used_bytes = cluster.settled().await.nodes[0].disk_bytes;
+    cluster.kill(&cluster.all());
+    cluster.tune(&[0, 1, 2], &[("capacity_bytes", 2 * used_bytes as usize)]);
+    cluster.tune(&[3, 4], &[("capacity_bytes", MIB)]);
+    cluster.start(&cluster.all());
+    cluster.serving().await;
+
+    let client = cluster.client_of(&[0]);
+    values.delete_some(&client, 0.15).await;
+    // The compactor has a round every second, and has to be given the chance to go wrong.
+    tokio::time::sleep(Duration::from_secs(8)).await;
+    assert_eq!(total(&cluster, &cluster.all(), "abandoned_volumes_total").await, 0);
+    let now_bytes = cluster.at(0).status().await.unwrap().nodes[0].disk_bytes;
+    assert!(now_bytes < used_bytes + MIB as u64, "{used_bytes} bytes have become {now_bytes}");
+
+    values.delete_some(&client, 0.85).await;
+    cluster.until(0, "room", |status| status.nodes[0].disk_bytes < used_bytes * 2 / 3).await;
+    values.check(&client).await;
+}
+
+/// With one of three away, a pack from before the outage is worth moving only if it is over half dead.
+/// Each compacting server has more than a round's 4,096 such packs, all emptier than the later ones.
+#[tokio::test]
+async fn packs_that_are_not_worth_moving_do_not_hide_those_that_are() {
+    const BYTES: usize = 256;
+    const LATER_BYTES: usize = 64 * KIB;
+    // Writes in one pack have consecutive positions, so this leaves one dead value in each full pack.
+    async fn write_and_thin(
+        client: &Client,
+        packs: usize,
+        per_pack: usize,
+        bytes: usize,
+    ) -> Values {
+        let put = async |_| {
+            let (key, value) = (rand::random::<u64>().to_string(), Value::fresh(bytes));
+            let position = client.put(BUCKET, &key, value.bytes()).await.unwrap().position;
+            (key, Some(value).filter(|_| position.unwrap() % per_pack as u64 > 0))
+        };
+        let written: Vec<_> =
+            stream::iter(0..packs * per_pack).map(put).buffer_unordered(256).collect().await;
+        let delete = async |(key, _): &(String, _)| _ = client.delete(BUCKET, key).await.unwrap();
+        let doomed = written.iter().filter(|(_, value)| value.is_none());
+        stream::iter(doomed).for_each_concurrent(256, delete).await;
+        let mut values = Values::default();
+        written.iter().for_each(|(key, value)| values.acknowledged(key, *value));
+        values
+    }
+    let resting = [("compaction_slack_bytes", 1024 * MIB), ("pack_bytes", 2 * BYTES)];
+    let mut cluster = Cluster::tuned(3, &[&EAGER[..], &resting].concat()).await;
+    let client = cluster.client_of(&[0]);
+    let mut values = write_and_thin(&client, 10_000, 2, BYTES).await;
+    cluster.settled().await;
+    cluster.kill(&[2]);
+    restart_with(&mut cluster, ("pack_bytes", 3 * LATER_BYTES)).await;
+    values.merge(write_and_thin(&client, 200, 3, LATER_BYTES).await);
+
+    restart_with(&mut cluster, ("compaction_slack_bytes", 0)).await;
+    let compacted = |status: &Status| status.nodes.iter().map(|node| node.compacted_bytes).sum();
+    let least_bytes = 100 * LATER_BYTES as u64;
+    cluster.until(0, "compaction", |status| least_bytes <= compacted(status)).await;
+    cluster.settled().await;
+    values.check(&client).await;
 }
 
 /// With two of five away a share is as large as its pack, and so three times what it was.

@@ -18,6 +18,8 @@ const RUN_PACKS: Serial = 1024;
 
 /// A part of a set's packs.
 pub type Partition = u8;
+/// A place in a queue: the number that the queue is sorted by, and a serial to break ties.
+pub type Rank = (u32, Serial);
 
 /// The partition in which a pack is compacted or drained.
 pub fn partition_of(serial: Serial) -> Partition {
@@ -79,9 +81,9 @@ impl Candidates {
         partitions.iter().filter_map(|partition| self.dead_bytes.get(partition)).sum()
     }
 
-    /// The sparse packs of some partitions, emptiest first.
-    pub fn emptiest(&self, partitions: &[Partition]) -> impl Iterator<Item = Serial> {
-        in_order(&self.sparse, partitions, (0, u32::MAX))
+    /// The sparse packs of some partitions, emptiest first, from a place in that order on.
+    pub fn emptiest(&self, partitions: &[Partition], from: Rank) -> impl Iterator<Item = Serial> {
+        in_order(&self.sparse, partitions, from, u32::MAX)
     }
 
     /// The packs of some partitions that have been waiting to be merged for `age_s`, oldest first.
@@ -92,15 +94,15 @@ impl Candidates {
         now_s: u32,
         age_s: u32,
     ) -> impl Iterator<Item = Serial> {
-        let past = in_order(&self.unmerged, partitions, (0, now_s.saturating_sub(age_s)));
-        let future = (now_s.saturating_add(age_s).saturating_add(1), u32::MAX);
-        past.chain(in_order(&self.unmerged, partitions, future))
+        let past = in_order(&self.unmerged, partitions, (0, 0), now_s.saturating_sub(age_s));
+        let future = (now_s.saturating_add(age_s).saturating_add(1), 0);
+        past.chain(in_order(&self.unmerged, partitions, future, u32::MAX))
     }
 
     /// Whether some partitions have packs that are not yet [`Candidates::aged`].
     pub fn has_younger(&self, partitions: &[Partition], now_s: u32, age_s: u32) -> bool {
-        let young = (now_s.saturating_sub(age_s).saturating_add(1), now_s.saturating_add(age_s));
-        in_order(&self.unmerged, partitions, young).next().is_some()
+        let young = (now_s.saturating_sub(age_s).saturating_add(1), 0);
+        in_order(&self.unmerged, partitions, young, now_s.saturating_add(age_s)).next().is_some()
     }
 
     /// Has a pack's age count from now, because it cannot be merged yet or is not worth it.
@@ -117,19 +119,25 @@ impl Candidates {
     }
 }
 
-fn by_emptiness(pack: &Pack) -> (Partition, u32, Serial) {
+/// A pack's place in the order of emptiness.
+pub fn emptiness(pack: &Pack) -> Rank {
     let live = (u64::from(pack.live_bytes) << 16) / u64::from(pack.value_bytes);
-    (partition_of(pack.serial), live as u32, pack.serial)
+    (live as u32, pack.serial)
 }
 
-/// The packs of some partitions whose ranks are from `least` to `most`, lowest first.
+fn by_emptiness(pack: &Pack) -> (Partition, u32, Serial) {
+    (partition_of(pack.serial), emptiness(pack).0, pack.serial)
+}
+
+/// The packs of some partitions in the order of a queue, from one place up to the rank `most`.
 fn in_order(
     queues: &Queues,
     partitions: &[Partition],
-    (least, most): (u32, u32),
+    (least, first): Rank,
+    most: u32,
 ) -> impl Iterator<Item = Serial> {
     let queue = |&partition: &Partition| {
-        let entries = queues.range((partition, least, 0)..=(partition, most, Serial::MAX));
+        let entries = queues.range((partition, least, first)..=(partition, most, Serial::MAX));
         entries.map(|((_, rank, serial), ())| (rank, serial))
     };
     itertools::kmerge(partitions.iter().map(queue)).map(|(_, serial)| serial)
@@ -155,11 +163,12 @@ mod tests {
     fn sparse_packs_stay_in_order_and_a_table_of_contents_is_not_dead() {
         let packs = [pack(1, 70, 0), pack(2, 40, 0), pack(200, 100, 0), pack(201, 10, 0)];
         let mut candidates = holding(&packs);
-        assert!(candidates.emptiest(&ALL).eq([201, 2, 1]));
+        assert!(candidates.emptiest(&ALL, (0, 0)).eq([201, 2, 1]));
+        assert!(candidates.emptiest(&ALL, emptiness(&packs[1])).eq([2, 1]));
         assert_eq!([candidates.dead_bytes(&ALL), candidates.dead_bytes(&[2])], [180, 60]);
         candidates.update(Some(&packs[0]), Some(&pack(1, 20, 0)));
         candidates.update(Some(&packs[3]), None);
-        assert!(candidates.emptiest(&ALL).eq([1, 2]));
+        assert!(candidates.emptiest(&ALL, (0, 0)).eq([1, 2]));
         assert_eq!(candidates.dead_bytes(&ALL), 140);
     }
 

@@ -6,7 +6,9 @@
 
 use shardwright_code::{Level, Shape};
 
+use crate::candidates::{self, Rank};
 use crate::ids::PackId;
+use crate::merging::ROUND_PACKS;
 use crate::rows::Pack;
 
 /// What shares and dead bytes may take together, in thousandths of the live bytes. The rest of the
@@ -16,9 +18,6 @@ const DISK_PER_MILLE: u64 = 2360;
 const MOST_DEAD_PER_MILLE: u64 = 150;
 /// Fewer than this would copy 50 bytes to free one.
 const LEAST_DEAD_PER_MILLE: u64 = 20;
-/// The rounds of all servers together take at most this part of the room that a disk has for copies.
-/// The rest is for the rounds that follow before that room is given back, and for the store's own copying.
-const ROOM_DIVISOR: u64 = 4;
 
 /// A live pack with dead bytes in it.
 #[derive(Clone, Copy, Debug)]
@@ -45,6 +44,20 @@ impl Sparse {
 /// Whether a pack with this floor would take over twice the room if written now, with `absent` servers away.
 pub fn would_swell(shape: Shape, floor: Level, absent: Level) -> bool {
     needed(shape, floor) > 2 * needed(shape, absent)
+}
+
+/// The highest level at which the live values of these packs take less room than the packs do now.
+pub fn highest_level_that_frees(shape: Shape, packs: &[Sparse]) -> Level {
+    let live_bytes: u64 = packs.iter().map(|sparse| u64::from(sparse.pack.live_bytes)).sum();
+    // In fractions of a byte, so that rounding cannot hide what a small pack frees.
+    let share = |bytes: u64, level| share_bytes(shape, bytes << 16, level);
+    let held: u64 = packs.iter().map(|it| share(it.pack.value_bytes.into(), it.floor)).sum();
+    (0..=shape.faults()).rfind(|&level| share(live_bytes, level) < held).unwrap_or(0)
+}
+
+/// About how much of so many bytes a share of this level holds.
+pub fn share_bytes(shape: Shape, bytes: u64, level: Level) -> u64 {
+    bytes.div_ceil(needed(shape, level).max(1))
 }
 
 /// How many shares of a level rebuild a pack. Each is that part of it.
@@ -74,20 +87,6 @@ pub fn allowance_per_mille(shape: Shape, absent: Level, is_tight: bool) -> u64 {
     room.clamp(LEAST_DEAD_PER_MILLE, MOST_DEAD_PER_MILLE)
 }
 
-/// The live bytes that one server may take on in a round, given the room for copies on each server
-/// that is up. It is never 0.
-///
-/// A round sorts its values into new packs, so an old pack may die only with the last of those. If the
-/// disks filled before that, nothing would be freed, and there would be no room to go on. A minority
-/// of full disks only counts as away, and does not hold the others back.
-pub fn affordable_bytes(shape: Shape, mut room_bytes: Vec<u64>) -> u64 {
-    room_bytes.sort_unstable_by(|a, b| b.cmp(a));
-    let Some(room) = room_bytes.get(shape.threshold() - 1) else { return 1 };
-    let workers = room_bytes.len() as u64;
-    let needed = workers - u64::from(shape.faults());
-    (room / ROOM_DIVISOR / workers * needed).max(1)
-}
-
 /// The emptiest of one server's sparse packs.
 pub struct Emptiest {
     /// Emptiest first.
@@ -97,27 +96,68 @@ pub struct Emptiest {
 }
 
 impl Emptiest {
-    /// Leaves out the packs that fail a test, and their dead bytes.
-    pub fn retain(&mut self, keeps: impl Fn(&Sparse) -> bool) {
-        let dropped = self.packs.extract_if(.., |sparse| !keeps(sparse));
-        self.dead_bytes -= dropped.map(|sparse| sparse.pack.dead_bytes()).sum::<u64>();
+    /// Takes out the packs that pass a test, and their dead bytes.
+    pub fn extract(&mut self, passes: impl Fn(&Sparse) -> bool) -> Vec<Sparse> {
+        let extracted: Vec<_> = self.packs.extract_if(.., |sparse| passes(sparse)).collect();
+        self.dead_bytes = self.dead_bytes.saturating_sub(dead_bytes(&extracted));
+        extracted
     }
 
     /// The packs to rewrite.
     ///
     /// Nothing is chosen until the dead bytes pass the allowance and `slack_bytes`. Then enough is
     /// chosen to bring them well under it, so that the survivors fill large packs.
-    pub fn victims(&self, allowed_bytes: u64, slack_bytes: u64) -> Vec<(PackId, Pack)> {
+    pub fn victims(&self, allowed_bytes: u64, slack_bytes: u64) -> Vec<Sparse> {
         let mut dead_bytes = self.dead_bytes;
         if dead_bytes <= allowed_bytes.saturating_add(slack_bytes) {
             return Vec::new();
         }
         let needed = |sparse: &&Sparse| {
             let over = dead_bytes > allowed_bytes * 3 / 4;
-            dead_bytes -= sparse.pack.dead_bytes();
+            dead_bytes = dead_bytes.saturating_sub(sparse.pack.dead_bytes());
             over
         };
-        self.packs.iter().take_while(needed).map(|sparse| (sparse.id, sparse.pack)).collect()
+        self.packs.iter().take_while(needed).copied().collect()
+    }
+}
+
+/// The dead bytes in some packs.
+pub fn dead_bytes<'a>(packs: impl IntoIterator<Item = &'a Sparse>) -> u64 {
+    packs.into_iter().map(|sparse| sparse.pack.dead_bytes()).sum()
+}
+
+/// Where in the order of emptiness a server's next round begins.
+///
+/// A round looks at one page of [`ROUND_PACKS`] packs, which is usually the first. But while servers
+/// are away or full, any number of the emptiest packs may not be worth moving, although fuller ones
+/// with higher floors are. Then the rounds go through all the pages in turn.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Scan {
+    /// The start of the next page.
+    pub from: Rank,
+    /// The dead bytes before that which were not worth freeing.
+    pub passed_bytes: u64,
+}
+
+impl Scan {
+    /// Moves on after a round that has `passed` over some packs of a page and `taken` others.
+    /// `page_end` is the page's last pack, if more may follow it.
+    pub fn advance(&mut self, page_end: Option<Sparse>, passed: &[Sparse], taken: &[Sparse]) {
+        let hides_others = page_end.is_some() && passed.len() >= ROUND_PACKS / 2;
+        let goes_on = hides_others || self.is_under_way();
+        let Some(last) = taken.last().or(page_end.as_ref()).filter(|_| goes_on) else {
+            *self = Scan::default();
+            return;
+        };
+        let (rank, serial) = candidates::emptiness(&last.pack);
+        self.from = (rank, serial + 1);
+        self.passed_bytes +=
+            dead_bytes(passed.iter().filter(|it| candidates::emptiness(&it.pack) < self.from));
+    }
+
+    /// Whether the next page is not the first.
+    pub fn is_under_way(&self) -> bool {
+        *self != Scan::default()
     }
 }
 
@@ -154,12 +194,20 @@ mod tests {
     }
 
     #[test]
-    fn the_rounds_of_all_servers_take_a_quarter_of_the_room_that_a_majority_has() {
-        let affordable = |rooms: &[u64]| affordable_bytes(Shape::new(5).unwrap(), rooms.into());
-        assert_eq!(affordable(&[2000; 5]), 300);
-        assert_eq!(affordable(&[0, 9000, 2000, 0, 9000]), 300);
-        assert_eq!(affordable(&[1200; 3]), 100, "with two away, a share is as large as its pack");
-        assert_eq!([affordable(&[0; 5]), affordable(&[2000; 2])], [1, 1]);
+    fn a_scan_leaves_the_first_page_only_if_that_is_mostly_not_worth_moving() {
+        let (half_dead, fuller) = (percent_live(50), percent_live(70));
+        let mut scan = Scan::default();
+        scan.advance(Some(half_dead), &[half_dead; 9], &[]);
+        scan.advance(None, &[half_dead; ROUND_PACKS - 1], &[]);
+        assert!(!scan.is_under_way());
+
+        scan.advance(Some(half_dead), &[half_dead; ROUND_PACKS], &[]);
+        assert_eq!(scan, Scan { from: (1 << 15, 1), passed_bytes: 50 * ROUND_PACKS as u64 });
+        scan.advance(None, &[percent_live(90)], &[fuller]);
+        assert!(scan.from > candidates::emptiness(&fuller.pack));
+        assert_eq!(scan.passed_bytes, 50 * ROUND_PACKS as u64, "the next page has the fullest");
+        scan.advance(None, &[percent_live(90)], &[]);
+        assert!(!scan.is_under_way());
     }
 
     #[test]
@@ -167,7 +215,7 @@ mod tests {
         let chosen = |allowed_bytes| {
             let packs = [10, 40, 70, 90].map(percent_live).into();
             let victims = Emptiest { packs, dead_bytes: 190 }.victims(allowed_bytes, 5);
-            victims.iter().map(|(_, pack)| pack.live_bytes).collect::<Vec<_>>()
+            victims.iter().map(|sparse| sparse.pack.live_bytes).collect::<Vec<_>>()
         };
         assert_eq!(chosen(185), [0; 0]);
         assert_eq!(chosen(180), [10]);

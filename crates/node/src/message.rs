@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use shardwright_api::{Error, Loss, NodeStatus, Tally};
+use shardwright_api::{Loss, NodeStatus, Tally};
 use shardwright_code::Level;
 use shardwright_core::effect::Effect;
 use shardwright_core::ids::{Generation, Incarnation, PackId, Serial};
@@ -16,6 +16,8 @@ use shardwright_core::record::{Cover, Record, Rejoin};
 use shardwright_core::recovery::attendance::Stage;
 use shardwright_core::recovery::lineage::Lineage;
 use shardwright_core::recovery::witness::Stamp;
+use shardwright_core::room::Headroom;
+pub(crate) use shardwright_core::room::{Purpose, Room};
 use shardwright_core::rows::{Extent, MAX_PACK_BYTES, Pack};
 use shardwright_core::seal::Sealed;
 use shardwright_core::snapshot::Summary;
@@ -88,7 +90,9 @@ pub(crate) struct Report {
     /// It is about to stop, and should be given no work that another can do.
     pub(crate) leaving: bool,
     /// Its room for shares.
-    pub(crate) room: Room,
+    pub(crate) headroom: Headroom,
+    /// Its file system has lately refused a share.
+    pub(crate) has_refused: bool,
     pub(crate) index: IndexRoom,
     /// The Raft index of a voter's last checkpoint. The others keep their logs from there on.
     pub(crate) checkpointed: u64,
@@ -116,36 +120,6 @@ pub(crate) struct IndexRoom {
     pub(crate) has_reserve: bool,
     /// It must compact its index before it has room for another checkpoint.
     pub(crate) wants_pause: bool,
-}
-
-/// How much space a server has left, from most to least.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Room {
-    #[default]
-    Plenty,
-    /// It takes everything, but dead bytes should go before it comes to refusing.
-    Tight,
-    /// It takes repairs, moves and deletes, which is how a full cluster gets room again.
-    Reserve,
-    None,
-}
-
-impl Room {
-    pub(crate) fn admits(self, purpose: Purpose) -> bool {
-        matches!(
-            (self, purpose),
-            (Room::Plenty | Room::Tight, _) | (Room::Reserve, Purpose::Upkeep)
-        )
-    }
-
-    /// Fails if voters with this much room cannot take a write.
-    pub(crate) fn check_write(self, adds_rows: bool) -> Result<(), Error> {
-        match self {
-            Room::None => Err(Error::LogFull),
-            Room::Reserve if adds_rows => Err(Error::IndexFull),
-            _ => Ok(()),
-        }
-    }
 }
 
 /// An entry that is committed.
@@ -279,15 +253,6 @@ pub(crate) enum SnapshotRequest {
     Chunk { table: u64, offset: u64, len: u32 },
     /// The pass is over.
     Release,
-}
-
-/// Why a share is being stored.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Purpose {
-    /// For a client's write.
-    Write,
-    /// For repair or compaction, which go on when the disk is too full for clients.
-    Upkeep,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -89,8 +89,8 @@ pub struct Settings {
     pub first_set_holds_values: bool,
     /// The most that this server's shares may take. 0 means the whole file system.
     pub capacity_bytes: u64,
-    /// The free space at which new values are refused. New keys may use a quarter of it, and repair
-    /// and compaction half. The rest is for deletes. It is never taken to be more than an eighth of the whole.
+    /// The free space at which new values are refused. New keys may use a quarter of it, repair three
+    /// eighths and compaction five. The rest is for deletes. It is never taken to be more than an eighth of the whole.
     pub reserve_bytes: u64,
     /// The size of a file that a voter gives up to its Raft log when something else has filled its
     /// disk. Half is for deletes, and half for the elections without which there are no reads.

@@ -77,6 +77,8 @@ pub struct Server {
     pub missed_shares: bool,
     /// The paths and bytes of the files on its disk that belong to another server.
     pub foreign_files: Vec<(String, Vec<u8>)>,
+    /// Its `capacity_bytes` from its next start, since that may differ from server to server.
+    pub quota_bytes: Option<u64>,
     /// The number of faults that keep it from starting.
     pub holds: u32,
     /// It has stopped because its set was removed, and never starts again.
@@ -148,6 +150,7 @@ impl Cluster {
             may_stop: false,
             missed_shares: false,
             foreign_files: Vec::new(),
+            quota_bytes: None,
             holds: 0,
             retired: false,
         };
@@ -266,7 +269,9 @@ impl Cluster {
             address: format!("s{id}"),
             generation: Generation(0),
         };
-        let node = Node::start(self.seat(id), self.settings.clone(), surroundings);
+        let capacity_bytes = server.quota_bytes.unwrap_or(self.settings.capacity_bytes);
+        let settings = Settings { capacity_bytes, ..self.settings.clone() };
+        let node = Node::start(self.seat(id), settings, surroundings);
         self.wires.listen(id, pid, node.clone());
         server.process = Some((pid, node.clone()));
         let cluster = self.clone();

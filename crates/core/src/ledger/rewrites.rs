@@ -3,7 +3,7 @@
 use shardwright_code::Level;
 
 use super::{Ledger, Shelf};
-use crate::candidates::{Candidates, Partition};
+use crate::candidates::{Candidates, Partition, Rank};
 use crate::compaction::Sparse;
 use crate::ids::{PackId, Serial};
 use crate::rows::Pack;
@@ -29,9 +29,9 @@ impl<S: Shelf> Ledger<S> {
         self.ids.range(first..).map(|(_, id)| (id, self.packs.get(id).expect("it is live")))
     }
 
-    /// The sparse packs of some partitions, emptiest first.
-    pub fn emptiest(&self, partitions: &[Partition]) -> impl Iterator<Item = Sparse> {
-        self.candidates.emptiest(partitions).map(|serial| {
+    /// The sparse packs of some partitions, emptiest first, from a place in that order on.
+    pub fn emptiest(&self, partitions: &[Partition], from: Rank) -> impl Iterator<Item = Sparse> {
+        self.candidates.emptiest(partitions, from).map(|serial| {
             let (id, pack) = self.row(serial);
             Sparse { id, pack, floor: self.floor(&pack) }
         })

@@ -19,10 +19,12 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use shardwright_api::{Phase, Result};
+use shardwright_core::compaction::Scan;
 use shardwright_core::contents::Survivor;
 use shardwright_core::ids::Serial;
 use shardwright_core::merging;
 use shardwright_core::question::InPlace;
+use shardwright_core::takers::Recipients;
 use shardwright_host::Moment;
 
 use self::find::Search;
@@ -37,6 +39,10 @@ const COPYING_REST: u32 = 2;
 struct Compactor {
     server: Arc<Server>,
     search: Search,
+    /// Where the next round of compaction begins.
+    scan: Scan,
+    /// The Raft index at which that scan began, and the most dead bytes that it has found worth freeing.
+    scanned: (u64, u64),
     /// Where the next round of draining begins.
     drain_from: Serial,
     /// Since when some packs have been due for merging, but too few for a full round.
@@ -46,8 +52,14 @@ struct Compactor {
 pub(crate) async fn run(server: Arc<Server>) {
     let host = server.context.host.clone();
     server.holder.await_table(server.order.current().await.applied).await;
-    let mut compactor =
-        Compactor { server, search: Search::default(), drain_from: 0, short_since: None };
+    let mut compactor = Compactor {
+        server,
+        search: Search::default(),
+        scan: Scan::default(),
+        scanned: (0, 0),
+        drain_from: 0,
+        short_since: None,
+    };
     let has_more = |outcome: Result<bool>| {
         outcome.unwrap_or_else(|error| {
             tracing::debug!(%error, "a round of compaction was cut short");
@@ -74,16 +86,11 @@ impl Compactor {
     async fn empty(&mut self, round: Round) -> Result<bool> {
         let found = self.find(&round.packs).await?;
         self.search.note(&found);
-        let (catalog, volume_bytes) = (self.server.order.excerpt().catalog, self.volume_bytes());
-        let volumes = match round.is_cramped {
-            // Volumes also shrink when a share finds no room, but moving part of a pack frees nothing.
-            true => {
-                merging::cut(found.values, self.server.gateway.volume_bytes_without(self.absent()))
-            }
-            false => merging::arrange(found.values, &catalog, volume_bytes),
-        };
+        let catalog = self.server.order.excerpt().catalog;
+        let volumes =
+            merging::arrange(found.values, &catalog, self.volume_bytes(&round.recipients));
         let count = |bytes| self.server.holder.count_compacted(bytes);
-        let has_moved = self.rewrite(volumes, round.is_urgent, count).await?;
+        let has_moved = self.rewrite(volumes, &round.recipients, round.is_urgent, count).await?;
         Ok(has_moved && (round.is_full || found.packs.len() < round.packs.len()))
     }
 
@@ -93,12 +100,13 @@ impl Compactor {
         let found = self.find(&round.packs).await?;
         let (context, catalog) = (&self.server.context, self.server.order.excerpt().catalog);
         let soon_ms = context.host.wall_ms().saturating_add(context.settings.merge_after_ms);
-        let volumes = merging::merge(found.values, &catalog, soon_ms, self.volume_bytes());
+        let volumes =
+            merging::merge(found.values, &catalog, soon_ms, self.volume_bytes(&round.recipients));
         let count = |bytes| {
             tracing::debug!(bytes, "merged old values into a new pack");
             context.counters.merged_bytes.inc_by(bytes);
         };
-        let has_moved = self.rewrite(volumes, round.is_urgent, count).await?;
+        let has_moved = self.rewrite(volumes, &round.recipients, round.is_urgent, count).await?;
         // Those that are still live would otherwise stay at the head of the queue.
         self.server.holder.postpone_merging(&round.packs[..found.packs.len()], self.now_s());
         Ok(has_moved && (round.is_full || found.packs.len() < round.packs.len()))
@@ -109,13 +117,16 @@ impl Compactor {
     async fn move_unlisted(&mut self) -> Result<bool> {
         let values = self.search_on().await?;
         let count = |bytes| self.server.holder.count_compacted(bytes);
-        self.rewrite(merging::cut(values, self.volume_bytes()), false, count).await
+        let recipients = self.server.context.peers.takers().recipients();
+        let volumes = merging::cut(values, self.volume_bytes(&recipients));
+        self.rewrite(volumes, &recipients, false, count).await
     }
 
     /// Writes each group of values as one pack, and counts its bytes. Says whether it wrote any.
     async fn rewrite(
         &self,
         volumes: Vec<Vec<Survivor>>,
+        recipients: &Recipients,
         is_urgent: bool,
         count: impl Fn(u64),
     ) -> Result<bool> {
@@ -123,7 +134,7 @@ impl Compactor {
         let mut has_moved = false;
         for values in volumes {
             let (started, position) = (host.now(), order.excerpt().position);
-            if let bytes @ 1.. = self.copy(values).await? {
+            if let bytes @ 1.. = self.copy(values, recipients).await? {
                 count(bytes);
                 has_moved = true;
             }
@@ -135,7 +146,7 @@ impl Compactor {
     }
 
     /// Moves these values into one new pack. One that cannot be read has probably just died.
-    async fn copy(&self, values: Vec<Survivor>) -> Result<u64> {
+    async fn copy(&self, values: Vec<Survivor>, recipients: &Recipients) -> Result<u64> {
         let Server { order, reader, gateway, .. } = &*self.server;
         // They were looked up some volumes ago, and a dead value's copy would be a hole in the new pack.
         let in_place = order.ask(InPlace(values.clone())).await?;
@@ -147,13 +158,13 @@ impl Compactor {
         let values: Vec<_> = reads.filter_map(std::future::ready).collect().await;
         let bytes = values.iter().map(|(_, extent, _)| u64::from(extent.len)).sum();
         if !values.is_empty() {
-            gateway.relocate(values).await?;
+            gateway.relocate(values, recipients).await?;
         }
         Ok(bytes)
     }
 
-    fn volume_bytes(&self) -> u64 {
-        self.server.gateway.volume_bytes()
+    fn volume_bytes(&self, recipients: &Recipients) -> u64 {
+        self.server.gateway.volume_bytes(recipients)
     }
 
     fn now_s(&self) -> u32 {

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use shardwright_code::Level;
+use shardwright_core::room::{Headroom, Limit};
 use shardwright_core::rows::MAX_PACK_BYTES;
 use shardwright_core::seal::{Label, Sealed};
 use shardwright_host::{Moment, Space};
@@ -18,7 +19,7 @@ use tokio::sync::Notify;
 use super::Holder;
 use crate::admission::{Budget, Reservation};
 use crate::context::{Context, Stop};
-use crate::message::{Purpose, Reply, Room};
+use crate::message::{Purpose, Reply};
 
 /// A disk that is this far behind is treated as absent.
 const QUEUE_BYTES: u64 = 96 << 20;
@@ -32,15 +33,18 @@ const VOLUME_DIVISOR: u64 = 8;
 const SHARE_OVERHEAD_BYTES: u64 = 512;
 /// How often an idle server looks at its free space.
 const SPACE_INTERVAL: Duration = Duration::from_millis(500);
+/// For how long compaction does without a server whose file system has refused a share.
+pub(super) const REFUSAL_MEMORY: Duration = Duration::from_secs(15);
 
 pub(super) struct Intake {
     ordinary: Queue,
     volumes: Queue,
     /// Held while the store's progress is read and published, so that a lower count never follows.
     publishing: Mutex<()>,
-    room: Mutex<Room>,
-    /// The file system or the quota, whichever has less left.
-    space: Mutex<Space>,
+    /// The file system, as it was last measured.
+    disk: Mutex<Limit>,
+    /// When the file system last refused shares, unless it has taken some since.
+    refused_at: Mutex<Option<Moment>>,
     /// When the write that is under way began.
     writing_since: Mutex<Option<Moment>>,
     /// A moving average of the time that a write takes.
@@ -79,19 +83,11 @@ impl Intake {
             ordinary: Queue::new(context, QUEUE_BYTES),
             volumes: Queue::new(context, VOLUME_QUEUE_BYTES),
             publishing: Mutex::default(),
-            room: Mutex::default(),
-            space: Mutex::default(),
+            disk: Mutex::default(),
+            refused_at: Mutex::default(),
             writing_since: Mutex::default(),
             usual_write: Mutex::default(),
         }
-    }
-
-    pub(super) fn room(&self) -> Room {
-        *self.room.lock()
-    }
-
-    pub(super) fn space(&self) -> Space {
-        *self.space.lock()
     }
 }
 
@@ -110,13 +106,13 @@ impl Holder {
         reply: impl FnOnce(Reply) + Send + 'static,
     ) {
         let bytes: usize = delivery.layers.iter().map(|layer| layer.bytes.len()).sum();
-        if !self.intake.room().admits(purpose) || self.would_exceed_quota(bytes as u64) {
+        if !self.has_room_after(0, purpose, bytes as u64) {
             return reply(Reply::Full);
         }
         let is_large = bytes as u64 >= self.context.settings.volume_share_bytes / VOLUME_DIVISOR;
-        let queue = match purpose {
-            Purpose::Upkeep if is_large => &self.intake.volumes,
-            _ => &self.intake.ordinary,
+        let queue = match is_large && purpose != Purpose::Write {
+            true => &self.intake.volumes,
+            false => &self.intake.ordinary,
         };
         let memory = queue.memory.try_reserve(bytes as u64 + SHARE_OVERHEAD_BYTES);
         let Some(memory) = memory.filter(|_| self.is_intact(&delivery)) else {
@@ -126,10 +122,34 @@ impl Holder {
         queue.arrived.notify_one();
     }
 
-    /// A file system refuses a share that is larger than all its free space, and so must a quota.
-    pub(super) fn would_exceed_quota(&self, bytes: u64) -> bool {
-        let quota_bytes = self.context.settings.capacity_bytes;
-        quota_bytes > 0 && self.shares.usage().disk_bytes + bytes > quota_bytes
+    /// This server's room for shares.
+    pub(super) fn headroom(&self) -> Headroom {
+        let (settings, mut disk) = (&self.context.settings, *self.intake.disk.lock());
+        // Then it is full, whatever it says of its free space.
+        if self.has_refused_within(SPACE_INTERVAL) {
+            disk.used_bytes = disk.total_bytes;
+        }
+        let quota = match settings.capacity_bytes {
+            0 => Limit::default(),
+            total_bytes => Limit {
+                total_bytes,
+                used_bytes: self.shares.usage().disk_bytes,
+                reserve_bytes: settings.reserve(total_bytes),
+            },
+        };
+        Headroom { disk, quota }
+    }
+
+    pub(super) fn has_refused_within(&self, time: Duration) -> bool {
+        self.intake.refused_at.lock().is_some_and(|at| self.host().since(at) < time)
+    }
+
+    /// Whether there is room for a share, after `coming_bytes` of others. Those that are waiting to be
+    /// written count too, or a burst of them could take the room that is kept for compaction.
+    pub(super) fn has_room_after(&self, coming_bytes: u64, purpose: Purpose, bytes: u64) -> bool {
+        let Intake { ordinary, volumes, .. } = &self.intake;
+        let waiting_bytes = ordinary.memory.used_bytes() + volumes.memory.used_bytes();
+        self.headroom().after(waiting_bytes + coming_bytes).takes(purpose, bytes)
     }
 
     fn is_intact(&self, Delivery { pack, first_layer, layers }: &Delivery) -> bool {
@@ -163,27 +183,14 @@ impl Holder {
         let mut ledger = self.ledger.lock();
         deliveries.iter().for_each(|delivery| ledger.review(delivery.pack));
         drop(ledger);
-        *self.intake.room.lock() = if stored { self.measure_room()? } else { Room::None };
+        if !deliveries.is_empty() {
+            *self.intake.refused_at.lock() = (!stored).then(|| self.host().now());
+        }
+        let Space { total_bytes, free_bytes } = self.context.disk.space()?;
+        let used_bytes = total_bytes.saturating_sub(free_bytes);
+        let reserve_bytes = self.context.settings.reserve(total_bytes);
+        *self.intake.disk.lock() = Limit { total_bytes, used_bytes, reserve_bytes };
         Ok(())
-    }
-
-    fn measure_room(&self) -> Result<Room, Stop> {
-        let (settings, space) = (&self.context.settings, self.context.disk.space()?);
-        let room = |Space { total_bytes, free_bytes }| match settings.reserve(total_bytes) {
-            reserve if free_bytes > reserve * 2 => Room::Plenty,
-            reserve if free_bytes > reserve => Room::Tight,
-            reserve if free_bytes > reserve / 2 => Room::Reserve,
-            _ => Room::None,
-        };
-        let quota = match settings.capacity_bytes {
-            0 => space,
-            total_bytes => {
-                let free_bytes = total_bytes.saturating_sub(self.shares.usage().disk_bytes);
-                Space { total_bytes, free_bytes }
-            }
-        };
-        *self.intake.space.lock() = if quota.free_bytes < space.free_bytes { quota } else { space };
-        Ok(room(quota).max(room(space)))
     }
 }
 

@@ -17,14 +17,16 @@ use parking_lot::Mutex;
 use shardwright_api::{Loss, NodeState, NodeStatus};
 use shardwright_code::Level;
 use shardwright_core::flaws::Flaw;
-use shardwright_core::ids::{Incarnation, PackId, ServerId};
+use shardwright_core::ids::{Incarnation, PackId};
 use shardwright_core::ledger::{Backlog, Contradiction, Ledger, Page, Shelf};
+use shardwright_core::room::Limit;
 use shardwright_core::set::Excerpt;
 use shardwright_host::{Host, Moment};
 use shardwright_store::ShareStore;
 use tokio::sync::Semaphore;
 
 use self::intake::Intake;
+pub(crate) use self::sparse::Census;
 use crate::context::Context;
 use crate::message::{Purpose, Reply, Report};
 use crate::order::{Changes, Follower, Order};
@@ -182,8 +184,12 @@ impl Holder {
     }
 
     pub(crate) fn report(&self) -> Report {
-        let (usage, absent, room) = (self.shares.usage(), self.absent(), self.intake.room());
-        let (compaction, space) = (self.compaction.lock().progress, self.intake.space());
+        let (usage, repair_level, headroom) =
+            (self.shares.usage(), self.repair_level(), self.headroom());
+        let compaction = self.compaction.lock().progress;
+        let limits =
+            [headroom.disk, headroom.quota].into_iter().filter(|&it| it != Limit::default());
+        let tightest = limits.min_by_key(|limit| limit.free_bytes());
         // Every server holds 1/K of what is due here, and N/K is about 2.
         let due_on_disk = 2 * compaction.due_bytes;
         let ledger = self.ledger.lock();
@@ -192,9 +198,9 @@ impl Holder {
             state: if recovering { NodeState::Recovering } else { NodeState::Up },
             incarnation: self.incarnation.0,
             disk_bytes: usage.disk_bytes,
-            capacity_bytes: space.total_bytes,
-            free_bytes: space.free_bytes,
-            full: !room.admits(Purpose::Write),
+            capacity_bytes: tightest.map_or(0, |limit| limit.total_bytes),
+            free_bytes: tightest.map_or(0, Limit::free_bytes),
+            full: !headroom.admits(Purpose::Write),
             repaired_bytes: self.repaired_bytes.load(Ordering::Relaxed),
             reclaim_bytes: usage.reclaim_bytes + due_on_disk,
             compacted_bytes: compaction.compacted_bytes,
@@ -205,7 +211,7 @@ impl Holder {
             unreachable_packs: ledger.count_postponed(Loss::Unreachable),
             ..NodeStatus::default()
         };
-        for Backlog { held, level, packs, pack_bytes } in ledger.backlog(absent) {
+        for Backlog { held, level, packs, pack_bytes } in ledger.backlog(repair_level) {
             let mean_len = (pack_bytes / packs) as u32;
             status.repair_packs += packs;
             status.repair_bytes +=
@@ -222,17 +228,13 @@ impl Holder {
             && ledger.is_balanced()
             && self.unannounced(&ledger).is_none();
         let settled_at = settled.then(|| ledger.excerpt().applied);
-        Report { status, serving: true, room, settled_at, ..Report::default() }
+        let has_refused = self.has_refused_within(intake::REFUSAL_MEMORY);
+        Report { status, serving: true, headroom, has_refused, settled_at, ..Report::default() }
     }
 
-    /// How many of the set's servers seem unable to hold anything. A voter that has no room for a
-    /// snapshot may take shares, but it cannot follow the pack table, and so vouches for none.
-    fn absent(&self) -> Level {
-        let peers = &self.context.peers;
-        let is_absent = |&peer: &ServerId| {
-            !peers.takes_shares(peer, Purpose::Upkeep) || peers.waits_for_snapshot_room(peer)
-        };
-        self.context.seat.peers().filter(is_absent).count() as Level
+    fn repair_level(&self) -> Level {
+        let seat = self.context.seat;
+        self.context.peers.takers().repair_level(seat.me.place(seat.shape))
     }
 
     /// Whether background work can take what it needs without anyone noticing.

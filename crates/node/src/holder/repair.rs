@@ -96,7 +96,7 @@ impl Holder {
     }
 
     fn most_urgent(&self, known: Serial) -> Vec<Want> {
-        if !self.intake.room().admits(Purpose::Upkeep) || self.is_resting() {
+        if !self.headroom().admits(Purpose::Upkeep) || self.is_resting() {
             return Vec::new();
         }
         let seat = self.context.seat;
@@ -105,8 +105,8 @@ impl Holder {
             .servers(seat.shape)
             .map(|server| self.context.peers.is_serving(server))
             .collect();
-        let absent = self.absent();
-        self.ledger.lock().most_urgent(absent, &serving, known, ROUND_PACKS)
+        let level = self.repair_level();
+        self.ledger.lock().most_urgent(level, &serving, known, ROUND_PACKS)
     }
 
     /// Postpones the packs that have failed before and still cannot be rebuilt, and returns them.
@@ -130,26 +130,36 @@ impl Holder {
         postponed
     }
 
-    /// Repairs as many of these packs as a round has time for.
+    /// Repairs as many of these packs as a round has time and room for.
+    ///
+    /// Floors fall by runs of packs, and only where all the servers that lack them have caught up. So a
+    /// server that runs out of room stops, and later goes on from the same pack. If it counted the rest
+    /// as failed, it would spend its room on scattered packs, and nobody could prune.
     async fn repair_all(&self, wants: &[Want]) {
         let (host, window) = (self.host(), self.context.settings.repair_window_bytes);
         // A helper reads a volume a few MiB at a time, so that is all that it has in flight.
         let weight =
             |want: &Want| u64::from(want.pack.len.min(MAX_PACK_BYTES)) + PACK_OVERHEAD_BYTES;
-        let (started, mut wants) = (host.now(), wants.iter());
+        let bytes =
+            |want: &Want| bytes_wanted(&self.context.code, want.pack.len, want.held, want.level);
+        let (started, mut wants) = (host.now(), wants.iter().peekable());
+        let mut coming_bytes = 0;
         let (mut repairs, mut in_flight) = (FuturesUnordered::new(), 0);
         loop {
             let window = if self.is_quiet() { window } else { window.div_ceil(BUSY_DIVISOR) };
             while in_flight < window
                 && host.since(started) < ROUND_TIME
-                && let Some(want) = wants.next()
+                && let Some(want) = wants
+                    .next_if(|want| self.has_room_after(coming_bytes, Purpose::Upkeep, bytes(want)))
             {
+                coming_bytes += bytes(want);
                 in_flight += weight(want);
                 repairs.push(self.repair(*want).map(move |done| (want, done)));
             }
             let Some((want, done)) = repairs.next().await else { return };
             in_flight -= weight(want);
-            if done.is_none() {
+            coming_bytes -= bytes(want);
+            if done.is_none() && self.has_room_after(0, Purpose::Upkeep, bytes(want)) {
                 self.ledger.lock().postpone(want, None);
             }
         }
@@ -162,9 +172,6 @@ impl Holder {
             return Some(());
         }
         let bytes = bytes_wanted(&context.code, pack.len, held, level);
-        if self.would_exceed_quota(bytes) {
-            return None;
-        }
         let helper = context.peers.any(Peers::is_fit)?;
         let first_layer = held.map_or(0, |held| held + 1);
         let reply = context.peers.call(

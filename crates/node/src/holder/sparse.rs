@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use shardwright_code::Level;
 use shardwright_core::candidates::Partition;
-use shardwright_core::compaction::Emptiest;
+use shardwright_core::compaction::{Emptiest, Scan};
 use shardwright_core::ids::{PackId, Serial};
 use shardwright_core::rows::Pack;
 use shardwright_host::Moment;
@@ -37,18 +37,21 @@ pub(super) struct Progress {
 }
 
 impl Holder {
-    /// Up to `limit` sparse packs; or none, if their dead bytes are no more than is tolerated.
+    /// The next `limit` sparse packs of a scan; or none, if the dead bytes that it has not passed over
+    /// are no more than is tolerated.
     pub(crate) fn census(
         &self,
         partitions: &[Partition],
+        scan: Scan,
         tolerated_bytes: u64,
         limit: usize,
     ) -> Census {
         let ledger = self.ledger.lock();
-        let (applied, dead_bytes) =
-            (ledger.excerpt().applied, ledger.candidates().dead_bytes(partitions));
+        let applied = ledger.excerpt().applied;
+        let dead_bytes =
+            ledger.candidates().dead_bytes(partitions).saturating_sub(scan.passed_bytes);
         let limit = if dead_bytes > tolerated_bytes { limit } else { 0 };
-        let packs: Vec<_> = ledger.emptiest(partitions).take(limit).collect();
+        let packs: Vec<_> = ledger.emptiest(partitions, scan.from).take(limit).collect();
         drop(ledger);
 
         let calm_after = Duration::from_millis(self.context.settings.compaction_calm_ms);

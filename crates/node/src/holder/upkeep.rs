@@ -122,7 +122,8 @@ pub(super) async fn reclaim(holder: Arc<Holder>) -> Result<(), Stop> {
             last_steady = host.now();
         }
         // It is worth copying shares to free the last few blocks only at leisure, or in need.
-        let thorough = is_steady_due || holder.is_quiet() || holder.intake.room() != Room::Plenty;
+        let thorough =
+            is_steady_due || holder.is_quiet() || holder.headroom().room() != Room::Plenty;
         let shares = holder.shares.clone();
         match host.blocking(move || Ok(shares.write_hints()? | shares.reclaim(thorough)?)).await {
             Ok(true) => {}

@@ -16,10 +16,11 @@ use shardwright_core::recovery::attendance::Stage;
 use shardwright_core::recovery::election::Runs;
 use shardwright_core::recovery::startup::Ping;
 use shardwright_core::recovery::witness::Stamp;
+use shardwright_core::takers::{Ability, Takers};
 use shardwright_host::{Lane, Moment};
 
 use super::Peers;
-use crate::message::{Body, Clock, Purpose, Report, Room};
+use crate::message::{Body, Clock, Report};
 use crate::{Seat, Settings};
 
 /// A server is taken to be down when its ping is overdue by this many intervals.
@@ -39,8 +40,8 @@ fn intervals_between_pings(seat: Seat) -> u32 {
 impl Report {
     /// What peers must learn at once if it changes. The rest is figures, which may be a second old.
     fn news(&self) -> impl PartialEq + use<> {
-        let Report { status, serving, leaving, room, settled_at, .. } = self;
-        (status.state, status.strained, *serving, *leaving, *room, *settled_at)
+        let Report { status, serving, leaving, headroom, settled_at, .. } = self;
+        (status.state, status.strained, *serving, *leaving, headroom.room(), *settled_at)
     }
 }
 
@@ -121,21 +122,38 @@ impl Peers {
         self.look(server, |report, alive| (report.clone(), alive)).unwrap_or_default()
     }
 
+    /// What a server of this set can be asked to do.
+    pub(crate) fn ability(&self, server: ServerId) -> Ability {
+        let ability = |report: &Report, alive: bool| Ability {
+            is_serving: alive && report.serving,
+            is_spared: report.status.strained || report.leaving,
+            is_lagging: report.is_lagging,
+            is_stranded: report.status.waits_for_room == Some(RoomFor::Snapshot),
+            has_refused: report.has_refused,
+            headroom: report.headroom,
+        };
+        self.look(server, ability).unwrap_or_default()
+    }
+
+    /// The same for all of them. Each is looked at once, so that no decision mixes two of its reports.
+    pub(crate) fn takers(&self) -> Takers {
+        let servers = self.seat.set().servers(self.seat.shape);
+        Takers::new(self.seat.shape, servers.map(|server| self.ability(server)).collect())
+    }
+
     /// Whether a server is likely to answer a request.
     pub(crate) fn is_serving(&self, server: ServerId) -> bool {
-        self.look(server, |report, alive| alive && report.serving) == Some(true)
+        self.ability(server).is_serving
     }
 
     /// Whether a server is likely to answer a request, and has not asked to be spared.
     pub(crate) fn is_fit(&self, server: ServerId) -> bool {
-        let is_spared = |report: &Report| report.status.strained || report.leaving;
-        self.look(server, |report, alive| alive && report.serving && !is_spared(report))
-            == Some(true)
+        self.ability(server).is_fit()
     }
 
     /// Whether a server is seconds behind in applying the order, and so slow to learn any outcome.
     pub(crate) fn is_lagging(&self, server: ServerId) -> bool {
-        self.look(server, |report, _| report.is_lagging) == Some(true)
+        self.ability(server).is_lagging
     }
 
     /// The small values that the whole set's clients are writing.
@@ -171,32 +189,6 @@ impl Peers {
         times.get(times.len() / 2).copied().unwrap_or_default()
     }
 
-    /// Whether a voter has fallen behind the log, and has no room for the snapshot that it needs.
-    pub(crate) fn waits_for_snapshot_room(&self, server: ServerId) -> bool {
-        let wait = self.look(server, |report, _| report.status.waits_for_room);
-        wait.flatten() == Some(RoomFor::Snapshot)
-    }
-
-    /// Whether a server is likely to store a share.
-    pub(crate) fn takes_shares(&self, server: ServerId, purpose: Purpose) -> bool {
-        let takes = |report: &Report, alive| alive && report.serving && report.room.admits(purpose);
-        self.look(server, takes) == Some(true)
-    }
-
-    /// How many of the set are likely to store a client's share, and how many of those have plenty of room.
-    pub(crate) fn takers(&self) -> (usize, usize) {
-        let rooms = self.rooms();
-        let count = |passes: fn(&&Room) -> bool| rooms.iter().filter(passes).count();
-        (count(|room| room.admits(Purpose::Write)), count(|&&room| room == Room::Plenty))
-    }
-
-    /// Whether enough servers are alive for a cover, but too few of them have room.
-    pub(crate) fn lack_room(&self, purpose: Purpose) -> bool {
-        let (rooms, threshold) = (self.rooms(), self.seat.shape.threshold());
-        rooms.len() >= threshold
-            && rooms.iter().filter(|room| room.admits(purpose)).count() < threshold
-    }
-
     /// Whether a voter asks the leader to order nothing more for the moment.
     pub(crate) fn wants_pause(&self, server: ServerId) -> bool {
         self.look(server, |report, alive| alive && report.index.wants_pause) == Some(true)
@@ -214,17 +206,6 @@ impl Peers {
     pub(crate) fn of_serving_peers<T>(&self, pick: impl Fn(&Report) -> T) -> Vec<T> {
         let pick = |report: &Report, alive: bool| (alive && report.serving).then(|| pick(report));
         self.seat.peers().filter_map(|peer| self.look(peer, pick)?).collect()
-    }
-
-    /// The room of each server that is serving. Each is looked at once: servers that came back
-    /// between two looks would seem to have been full.
-    fn rooms(&self) -> Vec<Room> {
-        let room = |report: &Report, alive: bool| (alive && report.serving).then_some(report.room);
-        self.seat
-            .set()
-            .servers(self.seat.shape)
-            .filter_map(|server| self.look(server, room)?)
-            .collect()
     }
 
     pub(crate) fn set_stage(&self, stage: Stage) {

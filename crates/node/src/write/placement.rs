@@ -50,9 +50,8 @@ impl Gateway {
     /// That of this server's own set.
     pub(crate) fn fitness(&self) -> Fitness {
         let (seat, catalog) = (self.context.seat, self.order.excerpt().catalog);
-        let (taking, roomy) = self.context.peers.takers();
         let phase = catalog.phases.get(&seat.set()).copied().unwrap_or(Phase::Removed);
-        Fitness::of(seat.shape, phase, taking, roomy)
+        self.context.peers.takers().fitness(phase)
     }
 
     /// The set for the next pack.

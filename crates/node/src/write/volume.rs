@@ -3,7 +3,8 @@
 //! **A volume may be large, but its shares may not.** A share of level L is 1/(K−L) of its pack, so the
 //! volume shrinks as servers go away. If they fail while it is being written and its shares would outgrow
 //! the limit, it is abandoned, and the next is smaller. A pack's floor never rises, so frames,
-//! queues and repairs meet no share that is much larger than that of a client's pack.
+//! queues and repairs meet no share that is much larger than that of a client's pack. Small disks get
+//! smaller shares still, since a share must fit in the reserve for its volume ever to be compacted.
 //!
 //! Nobody waits for a volume. So it has no slack for stragglers, is coded on a blocking thread, and is sent
 //! a few shares at a time on the background lane. It takes none of the memory or admission of clients' writes.
@@ -22,6 +23,7 @@ use shardwright_core::record::{Action, Cover, NewPack};
 use shardwright_core::rows::{Extent, MAX_PACK_BYTES, MAX_VOLUME_BYTES};
 use shardwright_core::seal::{Sealed, checksum, seal_layers};
 use shardwright_core::set::Excerpt;
+use shardwright_core::takers::Recipients;
 use shardwright_host::Lane;
 
 use super::pack::{Packed, Parcel};
@@ -52,47 +54,52 @@ struct Shipment {
 impl Gateway {
     /// How many bytes of values [`Gateway::relocate`] can put in one pack, with the servers that
     /// are away just now. A single value may be larger.
-    pub(crate) fn volume_bytes(&self) -> u64 {
+    pub(crate) fn volume_bytes(&self, recipients: &Recipients) -> u64 {
         let (seat, settings) = (self.context.seat, &self.context.settings);
         if self.order.excerpt().catalog.is(seat.set(), Phase::Draining) {
             // A pack travels to another set in one frame. That set will merge it in its turn.
             return settings.volume_bytes.min(settings.joined_bytes());
         }
-        self.volume_bytes_without(self.plan_volume().level().max(self.feared_level()))
+        let level = self.plan_volume(recipients).level().max(self.feared_level());
+        let share_bytes = self.context.peers.takers().largest_share_bytes(recipients).max(1);
+        let fitting_bytes = self.parts(level) * share_bytes.min(settings.volume_share_bytes);
+        settings.volume_bytes.min(fitting_bytes)
     }
 
-    /// The same, with no server away.
+    /// The same, with no server away and no disk too small.
     pub(crate) fn full_volume_bytes(&self) -> u64 {
-        self.volume_bytes_without(0)
-    }
-
-    /// The same, with this many away.
-    pub(crate) fn volume_bytes_without(&self, absent: Level) -> u64 {
-        let level = absent.min(self.context.seat.shape.faults());
-        self.context.settings.volume_bytes.min(self.bytes_fitting_shares(level))
+        self.context.settings.volume_bytes.min(self.bytes_fitting_shares(0))
     }
 
     /// Writes extents again, in one pack, and points their values at the copies. The bytes must have
     /// been verified. If this fails because servers have failed, [`Gateway::volume_bytes`] has shrunk.
-    pub(crate) async fn relocate(&self, extents: Vec<(Name, Extent, Bytes)>) -> Result<()> {
+    pub(crate) async fn relocate(
+        &self,
+        extents: Vec<(Name, Extent, Bytes)>,
+        recipients: &Recipients,
+    ) -> Result<()> {
         self.order.room().check_write(false)?;
         let (host, _turn) = (&self.context.host, self.volumes.turn.lock().await);
-        let top_level = self.top_level(&extents);
+        let top_level = self.top_level(&extents).min(Some(recipients.top_level));
         let as_move = |(name, extent, value): (Name, Extent, Bytes)| {
             assert_eq!(value.len(), extent.len as usize, "a move copies the whole of its extent");
             let action = Action::Move { name, pack: extent.pack, offset: extent.offset };
             Parcel { action, value, checksum: extent.checksum, origin: None }
         };
         let packed = host.blocking(move || Packed::new(extents.into_iter().map(as_move).collect()));
-        let commit = self.commit_volume(packed.await, top_level);
+        let commit = self.commit_volume(packed.await, recipients, top_level);
         let limit = self.context.settings.request_timeout() * TIMEOUTS;
         host.timeout(limit, commit).await.unwrap_or_else(|| Err(abandoned("it took too long")))
     }
 
     /// The length of a pack whose shares of this level are as large as they should be.
     fn bytes_fitting_shares(&self, level: Level) -> u64 {
-        let parts = self.context.seat.shape.threshold() as u64 - u64::from(level);
-        self.context.settings.volume_share_bytes * parts
+        self.context.settings.volume_share_bytes * self.parts(level)
+    }
+
+    /// How many shares of this level rebuild a pack.
+    fn parts(&self, level: Level) -> u64 {
+        self.context.seat.shape.threshold() as u64 - u64::from(level)
     }
 
     /// The highest level at which these values may be covered in one pack. Shares may run a quarter
@@ -110,11 +117,16 @@ impl Gateway {
     }
 
     /// After a failure the strained servers may be needed, so they are not spared.
-    fn plan_volume(&self) -> Dispersal {
-        self.plan(Purpose::Upkeep, self.feared_level() == 0)
+    fn plan_volume(&self, recipients: &Recipients) -> Dispersal {
+        self.context.peers.takers().dispersal_of_move(recipients, self.feared_level() == 0)
     }
 
-    async fn commit_volume(&self, packed: Packed, top_level: Option<Level>) -> Result<()> {
+    async fn commit_volume(
+        &self,
+        packed: Packed,
+        recipients: &Recipients,
+        top_level: Option<Level>,
+    ) -> Result<()> {
         let Packed { bytes, writes } = packed;
         let lens = writes.iter().flat_map(|write| &write.slices).map(|slice| u64::from(slice.len));
         let is_volume = merging::is_volume(writes.len(), lens.sum(), self.full_volume_bytes());
@@ -127,7 +139,7 @@ impl Gateway {
             let Some(ticket) = self.ticket(set).await else { continue };
             let id = PackId { batch: ticket.id, number: 0 };
             let pack = if set == self.context.seat.set() {
-                self.disperse_volume(id, &bytes, top_level).await?
+                self.disperse_volume(id, &bytes, recipients, top_level).await?
             } else if bytes.len() > MAX_PACK_BYTES as usize {
                 return Err(abandoned("its set has begun to be drained"));
             } else {
@@ -152,10 +164,11 @@ impl Gateway {
         &self,
         pack: PackId,
         bytes: &Bytes,
+        recipients: &Recipients,
         top_level: Option<Level>,
     ) -> Result<NewPack> {
         let (context, excerpt) = (&self.context, self.order.excerpt());
-        let mut dispersal = self.plan_volume();
+        let mut dispersal = self.plan_volume(recipients);
         tracing::debug!(bytes = bytes.len(), level = dispersal.level(), "dispersing a volume");
         let is_viable = |dispersal: &Dispersal| {
             !dispersal.is_hopeless() && Some(dispersal.level()) <= top_level
@@ -164,7 +177,7 @@ impl Gateway {
             let level = dispersal.level();
             let shipments = self.code_volume(pack, bytes, level, dispersal.sends()).await;
             let at_once = SENDING_BYTES.div_ceil(context.code.share_len(bytes.len(), level));
-            let ship = |shipment| self.ship(pack, shipment, &excerpt);
+            let ship = |shipment| self.ship(pack, shipment, recipients, &excerpt);
             let mut replies = stream::iter(shipments).map(ship).buffer_unordered(at_once);
             while is_viable(&dispersal)
                 && let Some((place, held)) = replies.next().await
@@ -191,7 +204,7 @@ impl Gateway {
         }
         context.counters.abandoned_volumes.inc();
         self.volumes.feared_level.store(dispersal.level(), Ordering::Relaxed);
-        Err(abandoned("too many servers are away"))
+        Err(abandoned("too many servers are away or full"))
     }
 
     async fn code_volume(
@@ -219,12 +232,14 @@ impl Gateway {
         &self,
         pack: PackId,
         Shipment { place, first_layer, layers }: Shipment,
+        recipients: &Recipients,
         excerpt: &Excerpt,
     ) -> (usize, Option<Level>) {
         let (context, seat) = (&self.context, self.context.seat);
         let server = seat.set().server(seat.shape, place);
         let to = excerpt.member(server).incarnation;
-        let request = Request::Store { to, purpose: Purpose::Upkeep, pack, first_layer, layers };
+        let purpose = recipients.purpose(place);
+        let request = Request::Store { to, purpose, pack, first_layer, layers };
         let reply = context.peers.call(server, Lane::Background, request);
         match context.host.timeout(context.settings.request_timeout() / 2, reply).await {
             Some(Reply::Store(held)) => (place, held),

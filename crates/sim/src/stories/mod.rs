@@ -17,6 +17,7 @@ mod restarts;
 mod sets;
 mod snapshots;
 mod strain;
+mod unequal_disks;
 mod uploads;
 mod volumes;
 
