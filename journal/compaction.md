@@ -14,7 +14,7 @@ two servers at one pack only waste work, and no lock or recovery step exists. Th
 divide the packs by serial number. `core/src/compaction.rs` chooses, and `node/src/compactor` copies.
 
 - **How much is left.** Dead bytes may be 15% of the live ones; 12.8%, 7.2% and 2% with two, three and
-  four servers down; and 2% when a disk is nearly full. The emptiest packs go first.
+  four servers down; 2% when a disk is nearly full; and 0.5% while the set refuses writes. The emptiest packs go first.
 - **Not while it is dying.** A pack must have lost no value for 5 s. A stream's old segments die
   together, and copying them just before would be pure loss.
 - **Throttle.** Each server copies one pack at a time, and while clients write it rests twice as long as

@@ -60,6 +60,9 @@ shares of packs whose floor had not fallen. A repair that found no room had coun
 different, scattered packs, while marks can vouch only for runs. A server now stops when it has no room and goes on from the same pack, and it takes no shares of
 other packs from the compactor meanwhile. In the next run that we looked at, under 1 MiB was wasted in this way.
 
+In one simulated run, deleting 3.4% of the values still made no room. The set tolerated 2% of dead bytes, and its last write had run past the reserve. While a set
+refuses writes it now tolerates 0.5%.
+
 ## Limits
 
 - A server whose margin something else has taken counts as away. Packs that it holds are then moved only once they are empty enough to shrink without it.

@@ -18,6 +18,8 @@ const DISK_PER_MILLE: u64 = 2360;
 const MOST_DEAD_PER_MILLE: u64 = 150;
 /// Fewer than this would copy 50 bytes to free one.
 const LEAST_DEAD_PER_MILLE: u64 = 20;
+/// A set that is refusing writes copies even more than that, but only until it takes them again.
+pub const REFUSING_DEAD_PER_MILLE: u64 = 5;
 
 /// A live pack with dead bytes in it.
 #[derive(Clone, Copy, Debug)]
@@ -72,7 +74,7 @@ pub fn breaks_promise(shape: Shape, absent: Level) -> bool {
 }
 
 /// The dead bytes to tolerate, in thousandths of the live ones, while `absent` servers are away.
-/// When space `is_tight`, any copying is better than refusing writes.
+/// When space `is_tight`, they should go before writes have to be refused.
 pub fn allowance_per_mille(shape: Shape, absent: Level, is_tight: bool) -> u64 {
     let holders = (shape.servers() as u64).saturating_sub(absent.into());
     let needed = holders.saturating_sub(shape.faults().into());

@@ -44,8 +44,12 @@ impl Compactor {
         let workers = takers.compactors(server.gateway.full_volume_bytes());
         let partitions = self.partitions(&workers);
         let (absent, room) = (takers.absent(Purpose::Upkeep), takers.least_room());
-        let per_mille =
-            compaction::allowance_per_mille(context.seat.shape, absent, room != Room::Plenty);
+        let per_mille = match takers.lack_room(Purpose::Write) {
+            true => compaction::REFUSING_DEAD_PER_MILLE,
+            false => {
+                compaction::allowance_per_mille(context.seat.shape, absent, room != Room::Plenty)
+            }
+        };
         let live_bytes =
             set.size.live_bytes.saturating_mul(partitions.len() as u64) / u64::from(PARTITIONS);
         let allowed_bytes = live_bytes.saturating_mul(per_mille) / 1000;
