@@ -66,7 +66,7 @@ pub enum Flaw {
     SkipRecovery,
     /// A restarted voter relies on its own inquiry, and so on those that it can hear itself.
     InquireAlone,
-    /// A restarted voter takes part in Raft without the tail of the fuller log that it was told of.
+    /// Voters never fetch the tail of a fuller log, and a restarted one takes part in Raft without it.
     IgnoreFullerLog,
     /// A voter answers an inquiry without leaving its term.
     InquireWithoutFence,

@@ -462,7 +462,7 @@ impl Recovery {
         end: LogEnd,
         actions: &mut Vec<Action>,
     ) {
-        if end <= self.held(raft) || raft.leader.is_some() {
+        if end <= self.held(raft) || raft.leader.is_some() || Flaw::IgnoreFullerLog.is_planted() {
             return;
         }
         match self.offers.iter_mut().find(|offer| offer.peer == peer) {
