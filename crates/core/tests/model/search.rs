@@ -13,8 +13,10 @@
 //!   at the end of every step. Pings always say what lets an inquiry go ahead. All of this allows more
 //!   than the real server does, so safety is shown not to depend on those rules.
 //! - A server that has no open inquiry forgets its finished ones and its peers' offers, as it would on
-//!   hearing a leader. To repeat old findings is the same as for the first copy to be late.
+//!   hearing a leader. To repeat old findings is the same as for the first copy to be late. Some
+//!   scenarios do without this, by `keeps_findings`.
 //! - A server's messages to itself arrive at once.
+//! - An inquiry is dropped once its asker has recovered or has restarted again.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -29,6 +31,8 @@ use crate::scenario::Bounds;
 use crate::server::{DEADLINE, Envelope, Io, Message, Raft, Role, Server};
 use crate::world::{Violation, World};
 
+/// This lets a server ask to rejoin twice between two looks at its directory.
+const REJOIN_REQUEST_TIME: Duration = Duration::from_millis(250);
 /// A voter that is asked once a second has answered after this many times.
 const ASKS_PER_ANSWER: usize = 2;
 
@@ -381,7 +385,7 @@ impl Unfinished {
                 self.restart(me);
             }
             Step::Reveal(me) => world.machine_mut(me).damage.is_hidden = false,
-            Step::Boot { server, sponsor } => world.boot(server, sponsor),
+            Step::Boot { server, sponsor } => world.boot(server, sponsor, REJOIN_REQUEST_TIME),
             Step::Retire(me) => {
                 world.retire_if_due(me, Duration::MAX, |_| true);
                 if world.running(me).is_none() {

@@ -75,7 +75,7 @@ impl TimedRun {
             } else {
                 let leads = |peer| self.world.running(peer).is_some_and(Server::leads);
                 let sponsor = self.world.servers().find(|&peer| is_heard(peer) && leads(peer));
-                self.world.boot(me, sponsor);
+                self.world.boot(me, sponsor, TICK);
             }
         }
         (0..HOPS_PER_TICK).for_each(|_| self.deliver_all(adversary));

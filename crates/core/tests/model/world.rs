@@ -18,8 +18,6 @@ use crate::server::{Envelope, Io, Leader, Role, Server};
 
 /// How long a directory may be out of sight without being given up. It is two looks.
 const PATIENCE: Duration = Duration::from_secs(1);
-/// How long one request to rejoin takes.
-const REQUEST_TIME: Duration = Duration::from_millis(250);
 
 /// A broken promise.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -226,12 +224,13 @@ impl World {
             Startup::new(ServerId(me as u16), PATIENCE, server.run.0, is_superseded);
         *boot = Some(Boot { startup, next, has_retired: is_superseded });
         if next == startup::Action::Load {
-            self.boot(me, None);
+            self.boot(me, None, Duration::ZERO);
         }
     }
 
-    /// Carries out the next action of a server that is starting. A request to rejoin reaches `sponsor`.
-    pub fn boot(&mut self, me: usize, sponsor: Option<usize>) {
+    /// Carries out the next action of a server that is starting. If that is a request to rejoin, it
+    /// reaches `sponsor` and takes `request_time`.
+    pub fn boot(&mut self, me: usize, sponsor: Option<usize>, request_time: Duration) {
         let Some(mut boot) = self.machine_mut(me).boot.take() else { return };
         let mut elapsed = Duration::ZERO;
         let event = match boot.next {
@@ -242,7 +241,7 @@ impl World {
                 Event::Waited
             }
             startup::Action::AskToRejoin(rejoin) => {
-                elapsed = REQUEST_TIME;
+                elapsed = request_time;
                 let sponsor = sponsor.filter(|&sponsor| sponsor != me);
                 Event::Sponsored(sponsor.and_then(|sponsor| self.sponsor(sponsor, rejoin)))
             }
