@@ -436,6 +436,21 @@ A round is now sized by the room that is left, and fewer servers compact when th
 **An outage had the last hour's packs merged into shares up to 13 times as large** (review). Packs whose shares would more than double now wait.
 Test: `an_outage_does_not_have_earlier_packs_merged_into_far_larger_shares`.
 
+**A set with unequal disks filled, and deletes did not free it** ([more](unequal-disks.md)). Repair took the room that moves needed on the smaller disks,
+and the compactor took those servers for present, so its moves enlarged the others' shares until they were full too.
+Tests: `a_set_with_unequal_disks_takes_about_as_much_again_as_is_deleted`, `deletes_free_a_set_in_which_twelve_of_twenty_five_disks_are_smaller`.
+
+**A volume's move was retried for ever while a minority of the disks was full,** for the same reason. And **merging enlarged old packs' shares for good** beside a full server.
+Tests: `a_volume_is_not_moved_again_and_again_while_a_minority_stays_full`, `merging_does_not_swell_the_packs_of_a_set_with_a_full_server`.
+
+**A volume whose share was larger than the free space could never be compacted.** Volumes are now sized by the smallest reserve, and a quota that was lowered later may be overdrawn by one share.
+Tests: `volumes_are_small_enough_to_be_compacted_on_the_file_systems_that_hold_them`, `a_full_cluster_recovers_though_its_sparse_packs_are_volumes`.
+
+**4,096 packs that were not worth moving hid all the others from the compactor.** Test: `packs_that_are_not_worth_moving_do_not_hide_those_that_are`.
+
+**Nearly full servers repaired scattered packs, so that no floor fell.** A repair that found no room counted as failed, and lost its place in the order.
+Test: `full_servers_that_were_away_during_the_deletes_take_part_in_compaction_again`.
+
 ## Found by a review of the order
 
 **Voters that needed a snapshot still waited for each other for a minute if their only source failed once.** Every peer gets a turn before any gets
@@ -485,6 +500,17 @@ Test: `a_write_outlasts_a_lender_that_only_its_gateway_reaches`.
 
 **Queued bulk writes waited for each other's memory,** until they were refused after 25 s (the same check, on a server with little memory). The bound
 on the memory of that queue prevents it. Test: `bulk_writes_that_hold_most_of_the_memory_do_not_wait_for_each_other`.
+
+**A voter that was away copied its snapshot from a follower with a slow disk,** and served nothing meanwhile (the same check). That source answered every
+request in the end, so it was never given up. One whose lag is over 250 ms and ten times another voter's is now treated as silent, until the others have had their turn.
+Test: `a_voter_that_was_away_serves_in_time_though_the_only_other_follower_has_a_slow_disk`.
+
+**Two voters that both needed a snapshot chose each other as its source,** and waited 6 s for a newer checkpoint (the same check). A voter that has not applied
+the offered entry now comes after the leader. Test: `two_voters_that_need_a_snapshot_do_not_wait_for_each_other`. In another run, a voter that a majority
+needed waited 10 s for a source that had lost its disk, after an election of 10 s. The least such wait is now 5 s.
+
+**A copied table that rotted before it was installed kept its voter restarting for good** (the simulator). Copies outlast a restart, and were verified only on arrival.
+A run that follows damage now drops them. Test: `a_copied_table_that_rots_before_it_is_installed_is_copied_again`.
 
 ## Found by losing shares during an upload
 
