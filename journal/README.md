@@ -71,6 +71,7 @@ The baseline is commit `d21590e`. Later versions are compared with [its figures]
 ## Testing
 
 - [The simulator](simulator.md), and [its fault budget and aimed schedules](aimed-faults.md)
+- [Model checking restarts and elections](model-checking.md)
 - [The load generator](load-generator.md)
 - [Failing real servers under load](fault-tests.md), and [their disks](failing-disks-in-tests.md)
 - [One test command](test-command.md)

@@ -13,9 +13,9 @@
 //! some disk is old, at most F servers are faulty, and a sound server's deadline passes only after it
 //! has exchanged messages with the other sound ones.
 //!
-//! Read the modules in this order: [`disk`], [`server`], [`world`], [`search`], [`progress`],
-//! [`scenario`], and then the tests in [`scenarios`] and `flaws`. `journal/model-checking.md` has the
-//! results, and says what the model leaves out.
+//! Read the modules in this order: [`disk`], [`server`], [`world`], [`search`], [`timed`],
+//! [`progress`], [`scenario`], and then the tests in [`scenarios`], [`moving_faults`] and `flaws`.
+//! `journal/model-checking.md` has the results, and says what the model leaves out.
 //!
 //! ```text
 //! cargo test -p shardwright-core --test model -- --nocapture

@@ -100,11 +100,6 @@ mod safety_on_three {
     }
 
     #[test]
-    fn crashes_and_deadlines_that_pass_too_soon() {
-        holds(Scenario::new(Bounds { writes: 1, crashes: 1, spreads_logs: true, ..THREE }));
-    }
-
-    #[test]
     fn a_leader_loses_its_disk_and_may_find_it() {
         let bounds =
             Bounds { hidings: 1, retirements: 1, victims: &[0], candidates: &[1], ..THREE };
@@ -118,12 +113,13 @@ mod safety_on_three {
     }
 }
 
+/// These check safety too.
 mod progress_on_three {
     use super::*;
 
     #[test]
     fn after_a_crash() {
-        let bounds = Bounds { crashes: 1, keeps_findings: true, ..THREE };
+        let bounds = Bounds { crashes: 1, ..THREE };
         holds(Scenario::new(bounds).despite(Ailment::ALL));
     }
 
@@ -138,6 +134,22 @@ mod progress_on_three {
         let scenario =
             Scenario::new(Bounds { term: 1, writes: 2, crashes: 3, spreads_logs: true, ..THREE });
         holds(scenario.despite(Ailment::ALL));
+    }
+
+    /// Server 2 fetches a tail that it cannot append, and may lose it after it has told server 1 of it.
+    #[test]
+    fn after_a_crash_that_loses_a_fetched_tail() {
+        let writes = [Write(0), Replicate { leader: 0, follower: 1, last: 2 }, Write(0)];
+        let inquiry = [Crash(1), Recover { asker: 1, helper: 2 }, Inquire { inquirer: 2, peer: 0 }];
+        let scenario = Scenario::new(Bounds { crashes: 1, inquiries: 0, candidates: &[], ..THREE });
+        holds(scenario.after(writes).after(inquiry).despite(&[Ailment::Down]));
+    }
+
+    /// With no old disk, deadlines pass too soon here as well.
+    #[test]
+    fn with_logs_that_differ() {
+        let bounds = Bounds { writes: 1, crashes: 1, spreads_logs: true, ..THREE };
+        holds(Scenario::new(bounds).despite(&[Ailment::Down]));
     }
 
     #[test]
@@ -157,5 +169,104 @@ mod five {
     #[test]
     fn a_paused_leader_does_not_commit_by_a_forgotten_acknowledgement() {
         holds(forgotten_acknowledgement(3));
+    }
+}
+
+/// Each of these takes up to a minute of ten cores, and several GB.
+mod large {
+    use super::*;
+
+    #[test]
+    #[ignore = "large"]
+    fn two_roll_backs() {
+        holds(Scenario::new(Bounds { writes: 1, roll_backs: 2, ..THREE }));
+    }
+
+    #[test]
+    #[ignore = "large"]
+    fn an_old_disk_with_a_write_and_a_late_message() {
+        holds(Scenario::new(Bounds { writes: 1, roll_backs: 1, late: 1, victims: &[1], ..THREE }));
+    }
+
+    #[test]
+    #[ignore = "large"]
+    fn an_old_disk_with_a_write_and_two_more_terms() {
+        let bounds = Bounds { term: 3, writes: 1, roll_backs: 1, victims: &[1], ..THREE };
+        holds(Scenario::new(Bounds { candidates: &[2], ..bounds }));
+    }
+
+    #[test]
+    #[ignore = "large"]
+    fn an_old_disk_with_deferred_answers_and_lasting_inquiries() {
+        let bounds = Bounds { defers: true, keeps_findings: true, candidates: &[2], ..THREE };
+        holds(Scenario::new(bounds).after(forget_a_write(1)));
+    }
+
+    #[test]
+    #[ignore = "large"]
+    fn an_old_disk_with_two_inquiries_at_once() {
+        let bounds = Bounds { term: 3, inquiries: 2, candidates: &[2], ..THREE };
+        holds(Scenario::new(bounds).after(forget_a_write(1)));
+    }
+
+    #[test]
+    #[ignore = "large"]
+    fn progress_after_a_crash_with_lasting_inquiries() {
+        holds(
+            Scenario::new(Bounds { crashes: 1, keeps_findings: true, ..THREE })
+                .despite(Ailment::ALL),
+        );
+    }
+
+    #[test]
+    #[ignore = "large"]
+    fn progress_with_two_hidden_directories() {
+        let bounds = Bounds { hidings: 2, victims: &[1, 2], ..hidden_directory().bounds };
+        holds(Scenario::new(bounds).despite(&[Ailment::Down]));
+    }
+
+    #[test]
+    #[ignore = "large"]
+    fn five_with_an_old_disk_and_a_leader() {
+        let bounds = Bounds { writes: 1, roll_backs: 1, inquiries: 0, victims: &[1], ..FIVE };
+        holds(Scenario::new(Bounds { candidates: &[2], ..bounds }));
+    }
+
+    #[test]
+    #[ignore = "large"]
+    fn progress_on_five_after_any_crashes() {
+        let bounds = Bounds { term: 1, crashes: 5, inquiries: 0, ..FIVE };
+        holds(Scenario::new(bounds).despite(Ailment::ALL));
+    }
+
+    /// Every kind of fault at once, and none of the optional reductions.
+    fn sample(bounds: Bounds, steps: usize) {
+        let bounds = Bounds {
+            term: 7,
+            writes: 3,
+            crashes: 4,
+            roll_backs: 3,
+            hidings: 1,
+            retirements: 1,
+            late: 3,
+            inquiries: 3,
+            defers: true,
+            spreads_logs: true,
+            keeps_findings: true,
+            ..bounds
+        };
+        Scenario::new(bounds).sample(steps).unwrap_or_else(|story| panic!("\n{story}"));
+    }
+
+    #[test]
+    #[ignore = "large"]
+    fn random_runs_on_three() {
+        sample(Bounds { victims: &[0, 1, 2], ..THREE }, 6_000_000);
+    }
+
+    #[test]
+    #[ignore = "large"]
+    fn random_runs_on_five() {
+        sample(Bounds { victims: &[0, 1, 2, 3, 4], ..FIVE }, 2_000_000);
     }
 }

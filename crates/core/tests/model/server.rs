@@ -155,10 +155,12 @@ impl Server {
         !self.is_superseded() && self.membership().is_settled_voter(self.disk.id)
     }
 
+    fn takes_part(&self) -> bool {
+        self.recovery.is_recovered() && !self.recovery.abstains()
+    }
+
     pub fn may_stand(&self) -> bool {
-        self.recovery.is_recovered()
-            && self.recovery.tail(self.state()).is_none()
-            && self.is_voter()
+        self.takes_part() && self.recovery.tail(self.state()).is_none() && self.is_voter()
     }
 
     /// The Raft ids under which this server knows a peer. There are two while that peer rejoins.
@@ -271,7 +273,7 @@ impl Server {
                 let actions = self.recovery.receive(self.state(), ServerId(sender as u16), message);
                 self.carry_out(actions, io);
             }
-            Message::Raft { .. } if !self.recovery.is_recovered() => {}
+            Message::Raft { .. } if !self.takes_part() => {}
             Message::Raft { from, to, term, body } => {
                 self.has_seen_successor |= to > self.disk.id;
                 let asks_for_vote = matches!(body, Raft::RequestPreVote(_) | Raft::RequestVote(_));
