@@ -6,15 +6,22 @@ use crate::progress::Ailment;
 use crate::scenario::Scenario;
 use crate::scenarios::*;
 
-fn assert_found(flaw: Flaw, mut scenario: Scenario) {
+fn assert_found(flaw: Flaw, mut scenario: Scenario) -> String {
     scenario.flaw = Some(flaw);
     let story = scenario.check().expect_err("the flaw is not found");
     println!("{story}");
+    story
 }
 
 #[test]
 fn skip_recovery() {
     assert_found(Flaw::SkipRecovery, one_old_disk());
+}
+
+#[test]
+fn skip_recovery_makes_a_read_stale() {
+    let story = assert_found(Flaw::SkipRecovery, deposed_leader());
+    assert!(story.ends_with("StaleRead"));
 }
 
 #[test]

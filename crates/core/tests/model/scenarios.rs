@@ -52,6 +52,13 @@ pub fn restart_of_all(victim: usize, bounds: Bounds) -> Scenario {
     Scenario::new(bounds).after(forget_a_write(victim)).after([Crash(1 - victim), Crash(2)])
 }
 
+/// Server 2 has taken over and committed with server 1, which then forgets it. Server 0 knows nothing.
+pub fn deposed_leader() -> Scenario {
+    let election = [Copy(1), Stand(2), RequestVote { candidate: 2, voter: 1 }];
+    let commit = [Replicate { leader: 2, follower: 1, last: 2 }, RollBack(1)];
+    Scenario::new(Bounds { term: 3, candidates: &[], ..THREE }).after(election).after(commit)
+}
+
 pub fn hidden_directory() -> Scenario {
     Scenario::new(Bounds { term: 1, hidings: 1, retirements: 1, victims: &[1], ..THREE })
 }
@@ -87,6 +94,11 @@ mod safety_on_three {
     #[test]
     fn an_old_disk_and_a_late_message() {
         holds(Scenario::new(Bounds { roll_backs: 1, late: 1, ..THREE }));
+    }
+
+    #[test]
+    fn a_deposed_leader_and_an_old_disk() {
+        holds(deposed_leader());
     }
 
     #[test]
@@ -128,7 +140,7 @@ mod progress_on_three {
         holds(Scenario::new(Bounds { roll_backs: 1, ..THREE }).despite(Ailment::ALL));
     }
 
-    /// Server 0 has the fullest log. Term 1 leaves no room for an inquiry before the timed runs begin.
+    /// Term 1 leaves no room for an inquiry before the timed runs begin.
     #[test]
     fn after_a_restart_of_all() {
         let scenario =
