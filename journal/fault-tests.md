@@ -580,3 +580,30 @@ last fix, and had time for eight faults of the deck, so it did not exercise `sto
   four servers stopped in that spell and gave that reason, as the runbook says they do.
 - **Not covered:** partitions, power cuts, I/O errors and full disks. The load was light and the index small, so full volumes and copies
   of large tables were not put to the test. Nothing outside a server says which values have been merged, so the checks read old values and rely on the metrics.
+
+## Tests that changed with recovering before voting, by a second reader
+
+Every change since `80c4248` to the tests below was read by someone who wrote none of it. The tests with real processes were read, and not run.
+No check of a promise was loosened. Three gaps are marked in bold.
+
+| change | verdict |
+|---|---|
+| The story of the forgotten vote lets the old disk follow the old leader before the write | As strict, and it asserts more of its own steps. **Nothing showed that it could fail.** `counting_a_forgotten_vote_is_caught` now plants `CountForgottenVote`, and the story then fails with "it was elected". |
+| The stories of old disks and of hidden logs are new | They fail with `SkipRecovery` and `RejoinInHaste` planted, which is now tested. The first **passes with `InquireAlone`** (40 runs of 40), probably because the voters that were away fetch the tail in their own inquiries. Only the model checker guards that rule. |
+| Old disks no longer have to come back as new incarnations (`lost_disks`, `sets/disks`) | Obsolete by design, and as strict about the promises. The tests still make the cluster depend on those disks, and read every value. |
+| One voter that remembers is enough, with no wait for its witness file | Stricter, since the crash may now follow the last write at once. |
+| The cases of the witness file are gone (`damage`, `failing_disks`, `versions`, `forks`) | Obsolete with the file. **Its successor on subscribers, `followed`, has no test** of rot, of a failed sync or of a newer version. It only helps to report a fork. |
+| A Raft log that is cut in half keeps its incarnation | The expectation was wrong, and the old one is back. |
+| The versions that must be refused are one higher | As strict. They are still the neighbours of the current version. |
+| The wait for a leader before three disks are wiped (`lasting`) | As strict. It establishes what the story's name assumes. |
+| The garbler spares no numbers at the start of a frame | Stricter. The stamp is gone, and a wrong generation only drops that frame. |
+| The fuzzer sends mutated recovery messages in the name of another set | Accepted. They reach the parser and no further, like mutated Raft messages, since a made-up history rightly halts a voter. Only the garbler exercises their handlers. |
+| `Forgotten` can report a log's last entry and term | Additions only. |
+| The flaws of start-up have new names | As strict: the same kind of failure within the same 500 seeds. The test of `TrustOldShares` was removed for a while, and is back. |
+| The transcripts are new | They describe the new rules, and check no promise. None shows a deferred answer or an interrupted inquiry. |
+| The budget counts the fewest servers that explain the faults | Stricter where it matters. One server without links is one fault, and any number may be silent for 3 s, not 1 s. It now also counts failing and full disks, and links between two sound disks, as the fault bound does. |
+| The check of progress makes one request at a time | As strict about time, and stricter about a request that hangs. The workload is lighter, and was changed after a failure: overlapping requests overloaded a server with 5 KB of memory. This check says nothing of progress under overload. |
+| The check of progress excuses a set that has been removed | Sound. Such a set serves nothing, and the voters are never removed. |
+| A fenced voter's old index need not be byte for byte the same | Justified, since it may compact until it hears of the recovery. The index must be there, pass a full scrub, belong to the old generation and history, and have applied no less. |
+
+The reader also found [a leader that comes and goes](recovering-before-voting.md#wrong-guesses), which kept a sound majority from serving for 20 s in 12 runs of 20.

@@ -72,6 +72,10 @@ the history, which [is loud](divergence.md).
 - **That the inquirer could decide when to leave an election in peace.** The inquirer may be the faulty one. The model showed a half-deaf voter in a crash loop spoiling every election, so the voter that is asked now protects itself.
 - **That the same servers are faulty throughout a recovery,** as XPaxos assumes of a view change. Our bound counts only those that are faulty at one moment. The model cut off two voters in turn, each for a whole deadline, and
   both reported that there was nothing to learn. An inquiry therefore stays open after its deadline, and offers whatever it finds to all the voters.
+- **That no faulty minority can reset the deadline.** F faulty servers and one sound voter make a leader, which may vanish before it has helped the restarted voter. A link that worked for 60 ms in every
+  2 s kept two sound servers of three from serving for 20 s, in 12 runs of 20. So an inquiry gives way to a leader only once. Its holder then stays out of Raft until the restarted voter has recovered, for 11 s at most.
+  Refusing only votes did not help, because the leader's late heartbeats revived it. Nor did waiting only for one's own findings, because the restarted voter's deadline was reset too. The price is that
+  a voter which can talk but never recovers may make one failover take those 11 s.
 
 ## Files that are out of sight
 
