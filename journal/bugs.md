@@ -407,8 +407,12 @@ Tests: `the_log_that_follows_a_slow_snapshot_is_still_there`, `a_voter_that_lags
 Tests: `a_follower_that_can_write_nothing_serves_reads_however_short_its_tail`, `a_follower_keeps_the_last_of_its_ballast_for_an_election`,
 `with_no_room_for_an_archive_a_longer_tail_saves_a_stuck_voter_from_a_snapshot`, and the simulator's `--fill`.
 
-**A voter gave up its index for a snapshot that had come to fit** ([more](full-voters.md#an-index-that-was-given-up-for-nothing)). It decided by a size that was two seconds old.
-Test: `a_voter_keeps_its_index_if_deletes_make_the_snapshot_fit_at_the_last_moment`.
+**A voter gave up an intact index to make room for a snapshot,** and so counted as a lost disk by its own choice ([more](full-voters.md#a-voter-keeps-its-index)). It now waits, and says how much room it lacks.
+Test: `a_voter_with_no_room_for_a_snapshot_keeps_its_index_and_says_how_much_it_needs`.
+
+**A full voter whose values were deleted while it was away waited for ever,** holding only dead shares ([more](full-voters.md#dead-shares-on-a-voter-that-cannot-catch-up)). It also took new shares, which used up any room that it gained.
+Tests: `a_full_voter_drops_the_shares_of_values_that_were_deleted_while_it_was_away`, `so_does_one_that_has_no_room_for_the_log_that_would_tell_it_of_the_deletes`,
+`a_voter_that_waits_for_room_for_a_snapshot_takes_no_new_shares`.
 
 **A voter with a whole snapshot copied half of it again,** because its source had compacted meanwhile. A further pass is now left out if it would fetch more than half as much
 as the last, and the log still reaches the checkpoint in hand. The effect at full size has not been measured. Test: `a_receiver_whose_disk_fills_waits_and_says_why`.

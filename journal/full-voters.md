@@ -1,5 +1,8 @@
 # Voters that fill
 
+**What holds now.** Voters refuse new keys while they still have room for deletes, and a ballast file pays for elections on a disk that is full. A voter
+that has no room to catch up keeps its index, frees its dead shares by another voter's pack table, and says how much room it still lacks.
+
 ## The problem
 
 Only shares respected the reserve. Keys did not, and every voter stores every key. Empty objects on a full set, or ordinary
@@ -83,14 +86,45 @@ Our first version also left a follower with a stuck log believing in its dead le
 Snapshots by files added one more failure, in 10 of 300 seeds. The receipts at the ends of the copied tables made the copy 4% larger than its source, since the simulator's
 tables are tiny, and so left no room for repair. They are now cut off. With all but the change to probing, 1,500 seeds passed, before the index and the share store were reworked.
 
-## An index that was given up for nothing
+## A voter keeps its index
 
-In `--fill` seed 512, at `bc16393`, a voter gave up its index with 316,792 bytes free, when the others' indexes had under 8,000. It had asked a source for the
-size of a snapshot, rested for two seconds, and only then decided. In those two seconds the clients had deleted nearly every key. A size from the start of a pass that later
-ran out of room was older still. And its ten seconds of patience counted from its first shortage, even if it had copied tables since.
+From `a5da2a6` on, a voter that had waited ten seconds for room for a snapshot gave up its own index and rejoined, if that made the snapshot fit. Voters did so one at a
+time, and only while all the others were seated. The mechanism needed three repairs. In `--fill` seed 512, at `bc16393`, a voter gave up its index with 316,792 bytes free, when the
+others' indexes had under 8,000, because it decided by a size that was two seconds old.
 
-It now decides straight after a source has listed its tables, and the ten seconds begin again whenever it stores one. No acknowledged write was at stake, since the others
-commit the rejoin record first. The cost was a needless spell as one of the F failures.
+We have removed it. A voter that is merely behind still has its vote and its log, so it helps to elect a leader as soon as one more server fails. A voter that has
+rejoined has neither until its snapshot is installed. The server thus spent one of the F tolerated losses to save the operator some work, and could not know what
+else was about to fail. What is left are the ways to get room that cost nothing:
+
+| way | why it is safe |
+|---|---|
+| It drops the tables that it has copied, and its archive of the log. | Both are copies that nobody relies on. |
+| It drops dead shares, and prunes the others. | See the next section. |
+| It takes no new shares. | It could not vouch for them, so the other servers already keep enough without it. |
+| It asks each source in turn. | Indexes differ by their garbage, so another voter's may fit. |
+| If it has rejoined, it removes the index of its former incarnation early. | It can no longer use that index, and it waits until the other voters are a majority without it. |
+
+If none of these is enough, its `status`, `health` and log say by how many bytes the file system must grow. The simulator's ending with full voters used to expect
+every voter to recover by deletes alone. It now grows a voter's disk, but only if that voter was left behind before the deletes, if the disks show ten seconds after them that the snapshot
+still does not fit, and if the voter says so.
+
+## Dead shares on a voter that cannot catch up
+
+A voter learned of dead packs only from its own index. So one that was full when it left, and whose values were then deleted, came back to a deadlock: it needed room for the
+new index, and needed the new index to free room. The same happened with no snapshot, if the deletes lay further on in the log than a full voter can follow in memory.
+
+| option | why not, or what it costs |
+|---|---|
+| Copy the tables with the pack table first | Tables of every level overlap that range of keys, and there may be no room even for those. |
+| Have the ledger follow a relay, as a subscriber's does | The ledger would have two sources, and the snapshot may be older than what the relay has said. A ledger rightly refuses to go back. |
+| Ask a peer about each share | It costs the peer one lookup for each pack, where a scan reads thousands of rows together. |
+| **Read a peer's pack table in pages, and prune by each page** | The ledger does not hear of it, and goes on vouching for dead packs until it catches up. That harms nothing. |
+
+Each page comes with the set's sessions and floors from the same committed state, and the peer first checks that its history continues the asker's. A share is dropped only if its pack is
+not in the page and its batch is decided, which is the ledger's usual rule. Nothing is kept between pages, so any peer can send the next one. A pass over 20 million packs is
+about 600 pages (projected), with a pause after each. It runs only while the voter both lags and waits for room.
+
+The share store frees a segment that is partly dead by copying what is left of it. So a disk with no free byte at all gains room only from segments that are wholly dead, until it has room for one copy.
 
 ## Disks that were more than full
 
@@ -109,6 +143,3 @@ that fell behind (one). Those seeds also pass at `bc16393`. For the first we sus
 only without them would fail near its end, again and again. That matters only if tables are as tiny as the simulator's.
 
 A voter that can write nothing is still left behind once the others have logged three tails beyond its checkpoint, if it then restarts.
-
-While the voters are full a record can take over 10 s to commit. A voter that gives up its index may then take it back after 5 s, be superseded, and ask
-again, several times over. That costs time and incarnations, and nothing else.

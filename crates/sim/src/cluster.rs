@@ -7,7 +7,7 @@ use parking_lot::{Mutex, MutexGuard};
 use shardwright_api::{NodeState, NodeStatus, Service};
 use shardwright_code::Shape;
 use shardwright_core::ids::{Generation, Owner, ServerId};
-use shardwright_host::{Disk, Host, MemoryDisk};
+use shardwright_host::{Host, MemoryDisk};
 use shardwright_node::{IndexDir, LsmDir, Node, Seat, Settings, Stop, Surroundings};
 use shardwright_store::IndexSizes;
 
@@ -65,8 +65,6 @@ pub struct Server {
     pub is_out_of_sight: bool,
     /// Its files have been out of sight, so it may ask for a new incarnation.
     pub may_rejoin: bool,
-    /// It has asked to rejoin in order to make room for a snapshot.
-    gave_up_index: bool,
     /// Some of its files have been damaged. Nobody can tell when the last of it has been found, so
     /// this lasts.
     pub rotten: bool,
@@ -145,7 +143,6 @@ impl Cluster {
             is_hiding_files: false,
             is_out_of_sight: false,
             may_rejoin: false,
-            gave_up_index: false,
             rotten: false,
             may_stop: false,
             missed_shares: false,
@@ -321,19 +318,6 @@ impl Cluster {
         let seems_old = self.set_of(id) > 0 && self.server(id).missed_shares;
         let may_rejoin = seems_old || self.server(id).may_rejoin;
         let (justified, what, max_delay_ms) = match stop {
-            Stop::Restart(ref why) if why.contains("no room for a snapshot") => {
-                let index_bytes = self.members(0).map(|voter| self.table_bytes(voter)).max();
-                let free_bytes = self.disk(id).space().map_or(0, |space| space.free_bytes);
-                let is_cramped = Some(free_bytes) < index_bytes;
-                self.server(id).gave_up_index = true;
-                (is_cramped, "stop: to make room for a snapshot", 20)
-            }
-            // Full voters commit slowly, so its requests may commit after it has taken its files back.
-            Stop::Restart(ref why)
-                if why.contains("a later incarnation") && self.server(id).gave_up_index =>
-            {
-                (true, "stop: to rejoin", 20)
-            }
             Stop::Restart(_) => (self.is_harmed(id) || may_rejoin, "stop: to rejoin", 20),
             Stop::Fatal(_) | Stop::Full => (self.server(id).may_stop, "stop: fatal", 1000),
             Stop::Removed => return self.retire(id),
@@ -343,12 +327,6 @@ impl Cluster {
         assert!(justified, "stopped: nothing was done to server {id} to cause {stop:?}");
         count(what);
         self.restart(id, End::Kill, max_delay_ms);
-    }
-
-    /// The size of a server's index.
-    pub fn table_bytes(&self, id: usize) -> u64 {
-        let files = self.disk(id).files().into_iter();
-        files.filter(|(path, _)| path.ends_with(".table")).map(|(_, bytes)| bytes).sum()
     }
 
     /// A server has left with its set, and its machine is put to other uses.

@@ -82,6 +82,36 @@ impl<S: Shelf> Ledger<S> {
         Ok(end)
     }
 
+    /// Drops and prunes the shares in one page's range as a later state allows, from the id `from` on
+    /// and as far as one step goes. Returns the id at which to go on.
+    ///
+    /// This is for a voter that needs room before it can reach that state. The ledger does not move on,
+    /// since it must still follow the voter's own index. It may go on vouching for what it lets go
+    /// of here, which does no harm: dead packs stay dead, and floors only fall.
+    pub fn prune_ahead(
+        &self,
+        later: &Excerpt,
+        page: &Page,
+        from: PackId,
+    ) -> Result<PackId, Contradiction> {
+        ensure(later.applied >= self.excerpt.applied, "it is older than the last one")?;
+        ensure(page.ids.contains(&from), "it is not the page that was asked for")?;
+        let mut held = self.shelf.packs_from(from, self.step_packs + 1);
+        held.retain(|id| page.ids.contains(id));
+        let next = if held.len() > self.step_packs { held.pop() } else { None };
+        for id in held {
+            match page.rows.binary_search_by_key(&id, |&(id, _)| id).map(|at| page.rows[at].1) {
+                Ok(pack) => {
+                    check_row(later, &pack)?;
+                    self.shelf.keep(id, Some(later.set.covers.floor(pack.serial, pack.level)));
+                }
+                Err(_) if later.is_decided(id.batch) => self.shelf.keep(id, None),
+                Err(_) => {}
+            }
+        }
+        Ok(next.unwrap_or(page.ids.end))
+    }
+
     fn check(
         &self,
         later: &Excerpt,

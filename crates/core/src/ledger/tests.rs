@@ -311,3 +311,37 @@ fn no_call_does_more_work_with_thirty_times_as_many_packs() {
         assert!(many <= few * 3 / 2 + 100 && many < 10_000, "{what}: {few} and then {many}");
     }
 }
+
+#[test]
+fn pruning_ahead_drops_only_what_is_dead_or_above_its_floor_and_leaves_the_ledger_where_it_was() {
+    let mut world = World::loaded(250, Some(2));
+    let dead: Vec<_> = world.table.keys().copied().step_by(2).collect();
+    dead.iter().for_each(|id| _ = world.table.remove(id));
+    (0..SERVERS).for_each(|place| world.vouch(place, Marks::around(250, &[])));
+    // Its session opens after the later state, so its batch may yet commit.
+    let undecided = PackId { batch: BatchId { session: SessionId(99), sequence: 1 }, number: 0 };
+    world.shares.set(undecided, Some(2));
+    let later = Excerpt { applied: 20, ..world.excerpt.clone() };
+
+    let page = |ids: std::ops::Range<PackId>| {
+        let rows = world.table.range(ids.clone()).map(|(&id, &pack)| (id, pack)).collect();
+        Page { ids, rows }
+    };
+    let prune = |page: Page| {
+        let mut from = page.ids.start;
+        while from < page.ids.end {
+            from = world.ledger.prune_ahead(&later, &page, from).unwrap();
+        }
+    };
+    let middle = dead[dead.len() / 2];
+    prune(page(PackId::FIRST..middle));
+    assert!(world.shares.0.borrow().range(middle..).all(|(_, &level)| level == 2));
+    prune(page(middle..PackId::END));
+
+    let wanted = world.table.keys().map(|&id| (id, 0)).chain([(undecided, 2)]);
+    assert_eq!(*world.shares.0.borrow(), wanted.collect());
+    assert_eq!(world.ledger.excerpt().applied, 10);
+    let earlier = Excerpt { applied: 9, ..later.clone() };
+    let whole = page(PackId::FIRST..PackId::END);
+    assert!(world.ledger.prune_ahead(&earlier, &whole, PackId::FIRST).is_err());
+}

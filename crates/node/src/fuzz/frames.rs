@@ -151,6 +151,10 @@ impl Meddler {
                     ..
                 }) if follow.followed != Lineage::default() => continue,
                 Some(Envelope {
+                    body: Body::Request(_, Request::Relay(Errand::PackTable { followed, .. })),
+                    ..
+                }) if *followed != Lineage::default() => continue,
+                Some(Envelope {
                     body: Body::Halted(_) | Body::Notice(Notice::History { .. }),
                     ..
                 }) => OUTSIDER,
@@ -199,6 +203,7 @@ fn rare_requests(body: &Body) -> impl Iterator<Item = Body> + use<> {
                 .into(),
                 SearchFor { packs: [*id].into(), from: vec![b'm'] }.into(),
             ])),
+            Request::Relay(Errand::PackTable { from: *id, followed: Lineage::default() }),
             Request::Relay(Errand::Follow(Follow {
                 since: 1,
                 followed: Lineage::default(),

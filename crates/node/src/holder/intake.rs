@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use shardwright_api::RoomFor;
 use shardwright_code::Level;
 use shardwright_core::room::{Headroom, Limit};
 use shardwright_core::rows::MAX_PACK_BYTES;
@@ -125,8 +126,10 @@ impl Holder {
     /// This server's room for shares.
     pub(super) fn headroom(&self) -> Headroom {
         let (settings, mut disk) = (&self.context.settings, *self.intake.disk.lock());
-        // Then it is full, whatever it says of its free space.
-        if self.has_refused_within(SPACE_INTERVAL) {
+        // A disk that has refused a write is full, whatever it says of its free space. And new shares
+        // would use up whatever room a voter gains while it waits for a snapshot.
+        let is_saving_room = self.context.room_waits.gravest() == Some(RoomFor::Snapshot);
+        if self.has_refused_within(SPACE_INTERVAL) || is_saving_room {
             disk.used_bytes = disk.total_bytes;
         }
         let quota = match settings.capacity_bytes {

@@ -6,6 +6,7 @@ mod inventory;
 mod miscoded;
 mod repair;
 mod sparse;
+mod stranded;
 mod upkeep;
 
 use std::ops::Range;
@@ -113,7 +114,7 @@ impl Holder {
     pub(crate) fn start(self: &Arc<Self>, order: &Order) {
         let context = &self.context;
         context.spawn_vital(intake::run(self.clone()));
-        context.host.spawn(upkeep::tend(self.clone()));
+        context.host.spawn(upkeep::tend(self.clone(), order.clone()));
         context.spawn_vital(intake::run_volumes(self.clone()));
         context.spawn_vital(miscoded::run(self.clone()));
         context.spawn_vital(upkeep::reclaim(self.clone()));

@@ -13,7 +13,7 @@ use shardwright_core::marks::Marks;
 use shardwright_core::record::Record;
 use shardwright_store::{ScrubPace, StoreError};
 
-use super::{Holder, Shares};
+use super::{Holder, Shares, stranded};
 use crate::context::Stop;
 use crate::message::Room;
 use crate::order::Order;
@@ -68,7 +68,17 @@ impl Holder {
     }
 }
 
-pub(super) async fn tend(holder: Arc<Holder>) {
+/// Drops and prunes shares: by the ledger, or by a peer's pack table while a voter cannot catch up.
+pub(super) async fn tend(holder: Arc<Holder>, order: Order) {
+    let ahead = async {
+        if order.voter().is_some() {
+            stranded::run(&holder, &order).await;
+        }
+    };
+    futures::future::join(follow_ledger(&holder), ahead).await;
+}
+
+async fn follow_ledger(holder: &Holder) {
     let (host, mut written) = (holder.host(), (0, 0));
     loop {
         while holder.tend_ledger(&mut written) {

@@ -30,6 +30,9 @@ pub(crate) enum Errand {
     Follow(Follow),
     /// Has the asker's set been removed? Even a server that cannot start may ask.
     IsRemoved,
+    /// Send a page of the asker's pack table, from a state that continues the history `followed`. A
+    /// voter asks this when it has no room to catch up.
+    PackTable { from: PackId, followed: Lineage },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -70,6 +73,8 @@ pub(crate) enum Relayed {
     Ask(Vec<Bytes>),
     Follow(Standing, News),
     IsRemoved(bool),
+    /// Both are from the same state.
+    PackTable(Box<Excerpt>, Page),
 }
 
 /// How a voter is placed to relay.

@@ -17,7 +17,7 @@ use shardwright_core::ids::{PackId, ServerId, SetId};
 use shardwright_core::index;
 use shardwright_core::query::State;
 use shardwright_core::question::{AnyQuestion, Reach};
-use shardwright_core::recovery::lineage::Relation;
+use shardwright_core::recovery::lineage::{Lineage, Relation};
 use tokio::sync::Semaphore;
 
 pub(crate) use self::backlist::Backlist;
@@ -96,7 +96,23 @@ impl Relay {
             Errand::IsRemoved => {
                 Relayed::IsRemoved(self.voter.state().head.catalog.is(set, Phase::Removed))
             }
+            Errand::PackTable { from, followed } => {
+                let state = self.state_after(asker, &followed).await?;
+                let excerpt = state.head.excerpt(set).filter(|_| from < PackId::END)?;
+                let rows = self.context.settings.feed_rows as usize;
+                let page = self.voter.read(move || state.pack_page(set, from..PackId::END, rows));
+                Relayed::PackTable(Box::new(excerpt), page.await.ok()?)
+            }
         })
+    }
+
+    /// This voter's state, if that continues the history which the asker has followed. Following
+    /// another history, the asker would take its shares for orphans, and drop them.
+    async fn state_after(&self, asker: ServerId, followed: &Lineage) -> Option<State> {
+        self.catch_up(followed.last_index()).await?;
+        let state = self.voter.state();
+        let relation = divergence::compare(&self.context, &state.head.lineage, asker, followed);
+        (relation == Relation::Consistent).then_some(state)
     }
 
     async fn standing(&self, stale: Option<Stale>) -> Standing {
@@ -153,14 +169,8 @@ impl Relay {
         if follow.is_urgent {
             voter.current().await;
         }
-        self.catch_up(follow.since.max(follow.followed.last_index())).await?;
-        let state = voter.state();
-        // Following another history, the asker would take its shares for orphans, and drop them.
-        let relation =
-            divergence::compare(&self.context, &state.head.lineage, asker, &follow.followed);
-        if relation != Relation::Consistent {
-            return None;
-        }
+        self.catch_up(follow.since).await?;
+        let state = self.state_after(asker, &follow.followed).await?;
         assert!(state.head.applied >= follow.since, "a subscriber is never sent an older state");
         let Some(excerpt) = state.head.excerpt(set) else {
             let is_removed = state.head.catalog.is(set, Phase::Removed);

@@ -1,7 +1,7 @@
 //! Voters that fill: with keys, with other programs' files, and in the middle of a snapshot.
 //!
 //! Throughout, reads must go on. Deletes must go on too until the disks have no room at all, and in
-//! the end they alone must make room again.
+//! the end they alone must make room again, on every voter that was not left behind.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -74,6 +74,9 @@ pub async fn fill_voters(cluster: &Arc<Cluster>) {
     // History goes a row at a time, so it may end up a little shorter than it was.
     let is_held = history_bytes(cluster) + (CLIENTS * KEY_BYTES) as u64 >= full_history_bytes / 2;
     assert!(is_held, "forgotten: history was cut from {full_history_bytes} bytes");
+    for &id in &stranded {
+        grow_disk_if_needed(cluster, id).await;
+    }
     check::recovers(cluster).await;
     // Deletes alone have made room for puts. The rest of the disk is free once history goes too.
     let before = cluster.oracle.lock().order.len() as u64;
@@ -82,6 +85,18 @@ pub async fn fill_voters(cluster: &Arc<Cluster>) {
     until(cluster, "deletes to make room", || cluster.members(0).all(has_room)).await;
     count("check: full voters recovered by deletes");
     cluster.members(0).for_each(|id| cluster.disk(id).set_capacity(None));
+}
+
+/// A voter that was left behind cannot apply the deletes, so its own index stays large. If the disks
+/// show that the others' smaller index does not fit beside it either, it must say so, and the operator
+/// must give it room.
+async fn grow_disk_if_needed(cluster: &Cluster, id: usize) {
+    cluster.sleep(PATIENCE).await;
+    if is_stranded(cluster, id) {
+        count("check: a voter's disk had to grow, for a snapshot to fit");
+        until(cluster, "a reason", || says_it_waits_for_a_snapshot(cluster, id)).await;
+        cluster.disk(id).set_capacity(None);
+    }
 }
 
 /// Puts long keys through any server, until they are refused even when the cluster has had a rest.
@@ -225,7 +240,7 @@ fn is_stranded(cluster: &Cluster, id: usize) -> bool {
 
 fn says_it_waits_for_a_snapshot(cluster: &Cluster, id: usize) -> bool {
     let problem = status(cluster, id).and_then(|status| status.problem);
-    problem.is_some_and(|problem| problem.ends_with(&RoomFor::Snapshot.to_string()))
+    problem.is_some_and(|problem| problem.contains(&RoomFor::Snapshot.to_string()))
 }
 
 fn history_bytes(cluster: &Cluster) -> u64 {

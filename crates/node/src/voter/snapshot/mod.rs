@@ -9,7 +9,8 @@
 //! with another source, whose files differ, so a source that falls silent is waited for at first.
 //!
 //! The voter keeps its old index until the new one is whole. If there is no room for both, it
-//! drops what it has copied, says that it is waiting, and begins again with a newer checkpoint.
+//! drops what it has copied, says how much room it lacks, and begins again with a newer checkpoint.
+//! It never gives up its own index to make room, since it would then count as a lost disk.
 
 mod pass;
 pub(super) mod source;
@@ -24,7 +25,6 @@ use shardwright_core::head::Head;
 use shardwright_core::ids::ServerId;
 use shardwright_core::index::Staged;
 use shardwright_core::recovery::lineage::Lineage;
-use shardwright_core::recovery::startup::should_retire;
 use shardwright_core::snapshot::{self, Offer};
 use shardwright_host::Moment;
 use shardwright_store::Base;
@@ -34,7 +34,6 @@ use self::pass::{Failure, Pass, Whole};
 use super::event::Event;
 use super::{Voter, wire};
 use crate::context::Stop;
-use crate::message::Room;
 
 /// The rest before a pass, if the one before it was of no use.
 const RETRY_WAIT: Duration = Duration::from_millis(100);
@@ -45,8 +44,6 @@ const CHECKPOINT_WAIT: Duration = Duration::from_secs(6);
 const UNSOUND_PASSES: u32 = 3;
 /// How long a server that has no room for a snapshot waits before it tries again.
 const ROOM_WAIT: Duration = Duration::from_secs(2);
-/// It gives up its own index for the snapshot's sake only after it has stored no table for this long.
-const ROOM_PATIENCE: Duration = Duration::from_secs(10);
 
 /// A snapshot that has arrived, and the message with which to show it to Raft.
 pub(super) struct Fetched {
@@ -178,19 +175,18 @@ async fn fetch(voter: &Arc<Voter>) -> Result<Option<Fetched>, Stop> {
                 Duration::ZERO
             }
             Err(Failure::Disk | Failure::Needless) => Duration::MAX,
-            Err(Failure::NoRoom { needed_bytes, is_fresh }) => {
-                let (_, since) = room_wait.get_or_insert_with(|| {
-                    tracing::warn!(needed_bytes, "there is no room for a snapshot");
-                    (voter.context.room_waits.begin(RoomFor::Snapshot), host.now())
-                });
+            Err(Failure::NoRoom { needed_bytes }) => {
+                let wait = room_wait
+                    .get_or_insert_with(|| voter.context.room_waits.begin(RoomFor::Snapshot));
                 voter.copying.set(None);
                 drop(staged);
-                discard_copies(voter).await;
-                // Deletes can shrink an index quickly, so only its present size may condemn the old one.
-                if is_fresh && host.since(*since) >= ROOM_PATIENCE && is_still_offered(voter) {
-                    let cramped = voter.clone();
-                    host.blocking(move || make_room(&cramped, needed_bytes)).await?;
-                }
+                let shared = voter.clone();
+                let free_bytes = host.blocking(move || free_room(&shared, needed_bytes)).await?;
+                // The index may grow before the copy ends, and the Raft log needs room too.
+                let wanted_bytes = needed_bytes.saturating_add(needed_bytes / 8);
+                wait.set_shortfall(wanted_bytes.saturating_sub(free_bytes));
+                // Indexes differ by their garbage, so another voter's may fit.
+                *failures.entry(from.server).or_default() += 1;
                 host.sleep(ROOM_WAIT).await;
                 (staged, source) = (stage(voter).await, None);
                 continue;
@@ -210,11 +206,6 @@ async fn fetch(voter: &Arc<Voter>) -> Result<Option<Fetched>, Stop> {
         host.sleep(RETRY_WAIT).await;
     }
     Ok(None)
-}
-
-/// Whether the snapshot is needed on the word of the present leader. A later one may have more log.
-fn is_still_offered(voter: &Voter) -> bool {
-    voter.unmet_offer().is_some_and(|offer| offer.term >= voter.term())
 }
 
 /// The checkpoint that has been copied, if it meets the latest offer.
@@ -257,28 +248,17 @@ fn choose_source(voter: &Voter, least: u64, failures: &BTreeMap<ServerId, u32>) 
     voter.context.seat.peers().min_by_key(rank).expect("an offer comes from a peer")
 }
 
-/// A voter that has been left behind cannot apply the deletes that would shrink its index. If only that
-/// index is in the way of a snapshot, the voter rejoins, and then removes it. Nothing is lost by that:
-/// the other voters commit the rejoin record without this one, and so hold all that came before it.
+/// Removes what this voter no longer needs of other indexes, and returns how many bytes are free.
 ///
-/// Until it is seated again it counts as one of the F failures, by its own choice. So voters do this
-/// one at a time, the lowest id first, and only while every other voter is running and seated.
-fn make_room(voter: &Voter, needed_bytes: u64) -> Result<(), Stop> {
-    let (context, seat) = (&voter.context, voter.context.seat);
-    let seated_peers = context.peers.seated_peers();
-    if context.disk.space()?.free_bytes < needed_bytes && should_retire(seat.shape, seated_peers) {
+/// A voter that has rejoined still has the files of its former incarnation's index, which it cannot
+/// use. If the snapshot does not fit beside them, they go early, but only while the other voters are a
+/// majority by themselves. Those committed the rejoin record, so they hold all that the files held.
+fn free_room(voter: &Voter, needed_bytes: u64) -> Result<u64, Stop> {
+    let context = &voter.context;
+    voter.index.discard_copies();
+    let is_held_elsewhere = context.peers.seated_peers() >= context.seat.shape.threshold();
+    if context.disk.space()?.free_bytes < needed_bytes && is_held_elsewhere {
         voter.index.remove_replaced()?;
     }
-    let is_stranded =
-        |peer| context.peers.report_of(peer).0.status.waits_for_room == Some(RoomFor::Snapshot);
-    let is_our_turn = seated_peers == seat.shape.servers() - 1
-        && !seat.peers().any(|peer| peer < seat.me && is_stranded(peer));
-    let free_bytes = context.disk.space()?.free_bytes;
-    let would_fit = (free_bytes + 1..=free_bytes + voter.disk_bytes()).contains(&needed_bytes);
-    // Voters with no room at all would not commit the rejoin record.
-    let can_rejoin = voter.room() != Room::None;
-    if is_our_turn && would_fit && can_rejoin && voter.state().head.applied > 0 {
-        return Err(Stop::Restart("its outdated index leaves no room for a snapshot".into()));
-    }
-    Ok(())
+    Ok(context.disk.space()?.free_bytes)
 }

@@ -36,8 +36,8 @@ pub(super) enum Failure {
     Behind,
     /// The leader's log has let go of what follows the checkpoint. It has only what follows `least`.
     Outdated { least: u64 },
-    /// The whole checkpoint would need this much. That is fresh if the source has only just said so.
-    NoRoom { needed_bytes: u64, is_fresh: bool },
+    /// The whole checkpoint would need this much.
+    NoRoom { needed_bytes: u64 },
     /// This server's own disk has failed.
     Disk,
     /// The log has reached this server after all.
@@ -119,7 +119,7 @@ impl<'a> Pass<'a> {
         let missing_bytes: u64 = missing.iter().map(|&at| tables[at].bytes).sum();
         // Filling the disk to find out would load the source, and leave this server's log no room.
         if space.is_ok_and(|space| space.free_bytes < missing_bytes) {
-            return Err(Failure::NoRoom { needed_bytes: total_bytes, is_fresh: true });
+            return Err(Failure::NoRoom { needed_bytes: total_bytes });
         }
         let held_bytes = total_bytes - missing_bytes;
         if held_bytes > 0 {
@@ -264,7 +264,7 @@ impl<'a> Pass<'a> {
 
     fn judge(&self, error: IndexError, needed_bytes: u64) -> Failure {
         match error {
-            IndexError::Full => Failure::NoRoom { needed_bytes, is_fresh: false },
+            IndexError::Full => Failure::NoRoom { needed_bytes },
             // Every chunk arrived as it was read, so the source's own file is probably rotten.
             IndexError::Damaged(_) => {
                 tracing::warn!(source = %self.source, "a table of a snapshot is damaged: {error}");

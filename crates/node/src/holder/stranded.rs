@@ -1,0 +1,81 @@
+//! Freeing room on a voter that has fallen behind, and is too full to catch up.
+//!
+//! A voter learns from its own index which of its shares are dead. If it has no room for a snapshot or
+//! for the Raft log, that index stands still, and dead shares may be just what takes the room. So it
+//! reads the pack table from another voter, a page at a time, and drops what that table allows.
+//!
+//! This is as safe as it is for a subscriber, which never has an index: the other voter answers from
+//! committed entries, and only if they continue this voter's own history.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use shardwright_core::ids::{PackId, ServerId};
+use shardwright_core::ledger::Page;
+use shardwright_core::set::Excerpt;
+use shardwright_host::Lane;
+
+use super::Holder;
+use crate::message::{Reply, Request};
+use crate::order::Order;
+use crate::peers::Peers;
+use crate::relay::{Errand, Relayed};
+
+/// The pause between two passes over the table, and after a request that has failed.
+const INTERVAL: Duration = Duration::from_secs(1);
+/// Each page is followed by a pause this many times as long as it took, to spare the other voters.
+const PAUSE_FACTOR: u32 = 3;
+
+pub(super) async fn run(holder: &Arc<Holder>, order: &Order) {
+    let (context, host) = (&holder.context, holder.host());
+    loop {
+        context.room_waits.any().await;
+        host.sleep(INTERVAL).await;
+        let mut from = PackId::FIRST;
+        while from < PackId::END
+            && context.room_waits.gravest().is_some()
+            && context.peers.is_lagging(context.seat.me)
+        {
+            let began = host.now();
+            match prune_page(holder, order, from).await {
+                Some(next) => {
+                    from = next;
+                    host.sleep(host.since(began) * PAUSE_FACTOR).await;
+                }
+                None => host.sleep(INTERVAL).await,
+            }
+        }
+    }
+}
+
+/// Returns the id at which the next page begins.
+async fn prune_page(holder: &Arc<Holder>, order: &Order, from: PackId) -> Option<PackId> {
+    let Some(mut from) = holder.shares.packs_from(from, 1).pop() else {
+        return Some(PackId::END);
+    };
+    let (later, page) = fetch_page(holder, order, from).await?;
+    let shared = holder.clone();
+    let prune = move || {
+        loop {
+            from = shared.ledger.lock().prune_ahead(&later, &page, from).ok()?;
+            if from == page.ids.end {
+                return Some(from);
+            }
+        }
+    };
+    holder.host().blocking(prune).await
+}
+
+async fn fetch_page(holder: &Holder, order: &Order, from: PackId) -> Option<(Box<Excerpt>, Page)> {
+    let (context, shape) = (&holder.context, holder.context.seat.shape);
+    let keeps_up =
+        |peers: &Peers, peer: ServerId| peers.is_serving(peer) && !peers.is_lagging(peer);
+    let peer = context.peers.any(keeps_up)?;
+    let followed = order.excerpt().lineage();
+    let request = Request::Relay(Errand::PackTable { from, followed });
+    let reply = context.peers.call(peer, Lane::Background, request);
+    let reply = context.host.timeout(context.settings.request_timeout(), reply).await?;
+    let Reply::Relay(Relayed::PackTable(later, page)) = reply else { return None };
+    let is_sound = later.shape == shape && later.set.is_sound(shape, later.applied);
+    (is_sound && page.is_sound()).then_some((later, page))
+}
