@@ -305,6 +305,7 @@ class Cluster:
         return {
             "rss_mib": int(numbers["VmRSS"]) >> 10,
             "peak_rss_mib": int(numbers["VmHWM"]) >> 10,
+            "threads": int(numbers["Threads"]),
             "open_files": len(os.listdir(process / "fd")),
             "cpu_s": (int(times[11]) + int(times[12])) / os.sysconf("SC_CLK_TCK"),
             "disk_read_bytes": int(numbers["read_bytes"]),

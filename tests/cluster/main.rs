@@ -25,6 +25,8 @@ mod foreign_shares;
 mod full_voters;
 mod large_sets;
 mod log;
+#[cfg(target_os = "linux")]
+mod lookahead;
 mod lost_disks;
 mod lost_shares;
 mod lost_values;

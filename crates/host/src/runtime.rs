@@ -4,7 +4,7 @@
 //! surroundings: no unbiased `select!`, no `tokio::sync::watch` (it wakes in a random order), no
 //! iteration over a randomly seeded hash map.
 
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
@@ -13,6 +13,9 @@ use tokio::sync::oneshot;
 /// The time since the process started. It never goes back, but it may jump, so neither the order
 /// of writes nor their durability depends on it.
 pub type Moment = Duration;
+
+/// Work that may wait for the disk.
+pub type Work = Box<dyn FnOnce() + Send>;
 
 /// What runs a server.
 pub trait Runtime: Send + Sync + 'static {
@@ -30,7 +33,12 @@ pub trait Runtime: Send + Sync + 'static {
         self.spawn(task);
     }
     /// Runs work that waits for the disk, where it holds up no task.
-    fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>);
+    fn spawn_blocking(&self, work: Work);
+    /// Starts this many threads, which do the work that is sent to them until the sender is dropped.
+    /// A runtime without threads returns `None`. See [`Pool`](crate::Pool).
+    fn start_threads(&self, _name: &str, _count: usize) -> Option<mpsc::Sender<Work>> {
+        None
+    }
     /// 64 random bits.
     fn random(&self) -> u64;
 }

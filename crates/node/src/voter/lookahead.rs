@@ -1,12 +1,12 @@
 //! Looking keys up as soon as their entries are in the log, so that the applier finds them cached.
 //!
 //! One thread applies, and in a large index most of its lookups would be disk reads, one after
-//! another. Here many threads make them at once, while the entries wait to be committed or for their
+//! another. Here a fixed pool of threads makes them at once, while the entries wait for their
 //! turn. The applier never waits for this and takes nothing from it, so it changes only time.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -14,7 +14,8 @@ use shardwright_core::index::IndexError;
 use shardwright_core::lookahead::Lookup;
 use shardwright_core::query::State;
 use shardwright_core::record::Record;
-use tokio::sync::{Notify, Semaphore};
+use shardwright_host::Pool;
+use tokio::sync::Notify;
 
 use super::Voter;
 use super::applier::ROUND_BYTES;
@@ -87,7 +88,9 @@ impl Lookahead {
 
 pub(super) async fn run(voter: Arc<Voter>) {
     let (host, lookahead) = (&voter.context.host, &voter.lookahead);
-    let threads = Arc::new(Semaphore::new(voter.context.settings.lookahead_threads as usize));
+    let threads = voter.context.settings.lookahead_threads as usize;
+    // A voter whose index stays in memory never needs the threads.
+    let pool = LazyLock::new(|| Pool::start(host, "lookahead", threads));
     // The last index and the cost of each round that has been looked at, and perhaps not applied.
     let mut window = VecDeque::new();
     voter.review_lookahead();
@@ -107,15 +110,11 @@ pub(super) async fn run(voter: Arc<Voter>) {
         window.push_back((last, bytes));
         let mut missing = host.blocking(move || uncached(&state, entries)).await.into_iter();
         while missing.len() > 0 {
-            let thread = threads.clone().acquire_owned().await.expect("it is never closed");
             let (state, job) = (voter.state(), Vec::from_iter(missing.by_ref().take(JOB_LOOKUPS)));
             tracing::debug!("looking uncached keys up ahead of applying");
             voter.context.counters.early_lookups.inc_by(job.len() as u64);
-            host.spawn_blocking(Box::new(move || {
-                // A failure is left for the applier to meet.
-                let _ = job.iter().try_for_each(|lookup| state.touch(lookup));
-                drop(thread);
-            }));
+            // A failure is left for the applier to meet.
+            pool.spawn(move || _ = job.iter().try_for_each(|lookup| state.touch(lookup))).await;
         }
     }
 }
