@@ -88,7 +88,11 @@ impl Overview<'_> {
             0 => format!("{disk}, and no live data"),
             live_bytes => {
                 let ratio = disk_bytes as f64 / live_bytes as f64;
-                format!("{disk} for {live} live: {ratio:.2}x (full copies would be {copies}x)")
+                let index_ratio = self.status.index_bytes as f64 / live_bytes as f64;
+                format!(
+                    "{disk} for {live} live: {ratio:.2}x, of which the index is {index_ratio:.2}x \
+                     (full copies would be {copies}x)"
+                )
             }
         }
     }
@@ -298,6 +302,7 @@ mod tests {
             shardwright_client::Status { leader, live_bytes, nodes, ..Default::default() };
         (status.spare_failures, status.traffic.seconds) = (-1, 10);
         let (bytes, free_bytes, seconds_left) = (3_000_000, 8_000_000_000, Some(40 * 86_400));
+        status.index_bytes = 3 * bytes;
         status.index = Some(IndexSpace { server: 1, bytes, free_bytes, seconds_left });
         let (p50_us, p99_us) = (Some(12_340), Some(80_000));
         status.traffic.writes =
@@ -312,7 +317,7 @@ servers   1 of 3 up, 1 recovering, 1 down
 safety    too many servers have failed
 leader    server 0
 position  0
-disk      1.5 GB for 1.0 GB live: 1.50x (full copies would be 3x)
+disk      1.5 GB for 1.0 GB live: 1.50x, of which the index is 0.01x (full copies would be 3x)
 index     3.0 MB, with room for 8.0 GB more on server 1: full in 40 days at the recent rate
 upkeep    settling: 2.0 MB to repair (about 4 s), 0 B to prune
 writes    5.0 MB/s, 2.5 a second, p50 12.3 ms, p99 80.0 ms, 3 failed in 10 s
@@ -365,7 +370,7 @@ servers   49 of 50 up, 1 down
 safety    the data survives 11 more failures in set 2
 leader    server 3
 position  0
-disk      50.0 MB for 12.0 MB live: 4.17x (full copies would be 25x)
+disk      50.0 MB for 12.0 MB live: 4.17x, of which the index is 0.00x (full copies would be 25x)
 upkeep    settled: nothing to repair or prune
 writes    none
 reads     none

@@ -3,7 +3,11 @@
 use std::iter::repeat_n;
 use std::time::Duration;
 
-use crate::harness::{BUCKET, Cluster, KIB, MIB, Value, Values, files};
+use anyhow::ensure;
+
+use crate::harness::{
+    BUCKET, Cluster, KIB, MIB, Request, Value, Values, eventually, files, long_key,
+};
 
 /// From 64 KiB to over a pack, in lengths that divide by nothing in particular: about 240 MiB.
 fn mixed_sizes() -> impl Iterator<Item = usize> {
@@ -60,6 +64,32 @@ async fn disk_stays_under_the_promise_with_three_servers_away() {
 #[tokio::test]
 async fn disk_stays_under_the_promise_with_four_servers_away() {
     write_while_away(4).await;
+}
+
+/// Every voter stores each object's key and headers, so large headers are not covered by the promise.
+#[tokio::test]
+async fn status_shows_how_much_of_the_disk_is_the_index() {
+    const OBJECTS: u64 = 500;
+    const HEADER_BYTES: u64 = 2000;
+    let mut cluster = Cluster::new(5).await;
+    for number in 0..OBJECTS {
+        let url = format!("http://{}/{BUCKET}/{number}", cluster.endpoint(0));
+        let header = format!("x-amz-meta-note: {}", long_key(HEADER_BYTES as usize));
+        let put = Request::new("PUT", &url).header(&header);
+        let (status, body) = put.chunked("value").signed(&cluster.credentials()).send().await;
+        assert_eq!(status, 200, "{body}");
+    }
+    eventually("the index's part to match its files", async || {
+        let status = cluster.at(0).status().await?;
+        let of_voter = |id| files::allocated_bytes(&cluster.data_dir(id).join("index"));
+        let on_disk: u64 = cluster.all().into_iter().map(of_voter).sum();
+        ensure!(status.index_bytes > 5 * OBJECTS * HEADER_BYTES / 2, "{}", status.index_bytes);
+        ensure!(status.index_bytes.abs_diff(on_disk) < on_disk / 10, "{on_disk} are on disk");
+        Ok(())
+    })
+    .await;
+    let status = cluster.settled().await;
+    assert!(status.index_bytes < status.nodes.iter().map(|node| node.disk_bytes).sum());
 }
 
 /// An empty server has all its quota free, and so does not yet say that it is full.

@@ -15,6 +15,9 @@ pub struct Status {
     pub position: Position,
     /// The bytes of all objects and appended values.
     pub live_bytes: u64,
+    /// The size of all voters' indexes together. It is part of their [`NodeStatus::disk_bytes`].
+    #[serde(default)]
+    pub index_bytes: u64,
     /// The servers that are up have nothing left to repair, prune or reclaim.
     pub settled: bool,
     /// Why this server cannot serve, if it knows that it cannot.

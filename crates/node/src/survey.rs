@@ -67,6 +67,7 @@ pub(crate) async fn survey(server: &Server) -> Status {
     }
     status.lost_packs = status.sets.iter().map(|set| set.lost_packs).fold(0, u64::saturating_add);
     status.index = status::scarcest_index(&status.nodes);
+    status.index_bytes = status::index_bytes(&status.nodes);
     Status { traffic: tally.traffic(WINDOW), ..status }
 }
 

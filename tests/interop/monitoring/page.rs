@@ -76,7 +76,8 @@ async fn forty_sets_fit_and_a_page_that_cannot_refresh_says_so() {
     let (sets, nodes) = ((0..40).map(set).collect(), (0..1000).map(node).collect());
     let problem = Some("<b>not markup</b>".into());
     let index = Some(IndexSpace { seconds_left: Some(20 * 86_400), ..IndexSpace::default() });
-    let status = Status { spare_failures: 9, index, problem, sets, nodes, ..Status::default() };
+    let mut status = Status { spare_failures: 9, index, problem, sets, nodes, ..Status::default() };
+    (status.live_bytes, status.index_bytes) = (280_000_000_000, 70_000_000_000);
 
     let cluster = Cluster::new(1).await;
     let page = watch(&cluster, 0, "").await;
@@ -89,6 +90,7 @@ async fn forty_sets_fit_and_a_page_that_cannot_refresh_says_so() {
     for part in wanted.into_iter().chain([
         "holds no values",
         "full in 20 days",
+        "70.0 GB (0.25×)",
         "&lt;b&gt;not markup",
         "has not answered since",
     ]) {

@@ -117,16 +117,17 @@ const percent = fraction => `${Math.round(100 * fraction)}%`;
 
 function indexRoom({ bytes: size, free_bytes: free, seconds_left: left }) {
   const outlook = left === null ? "not growing" : el("span", left < SOON_S ? "warn" : "", `full in ${duration(left)}`);
-  return [pair("index", `${bytes(size)}, ${bytes(free)} free`), pair("at the recent rate", outlook)];
+  return [pair("one voter's index", `${bytes(size)}, ${bytes(free)} free`), pair("at the recent rate", outlook)];
 }
 
-function drawDisk({ nodes, live_bytes: live, index }, sets) {
+function drawDisk({ nodes, live_bytes: live, index_bytes: indexes, index }, sets) {
   const disk = sum(nodes, "disk_bytes"), fullest = Math.max(0, ...running(nodes).map(fill));
   const copies = nodes.length / Math.max(sets.length, 1);
   $("disk").replaceChildren(
     el("h2", "", "disk"),
     live ? figure(`${(disk / live).toFixed(disk < 100 * live ? 2 : 0)}×`, `full copies: ${copies}×`) : figure("Empty"),
     pair("live values", bytes(live)), pair("on disk", bytes(disk)),
+    pair("of which the index", bytes(indexes) + (live ? ` (${(indexes / live).toFixed(2)}×)` : "")),
     pair("fullest disk", percent(fullest)), bar(fullest, fullest > TIGHT ? "warn" : ""),
     ...index ? indexRoom(index) : []);
 }
