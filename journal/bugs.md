@@ -414,6 +414,9 @@ Test: `a_voter_with_no_room_for_a_snapshot_keeps_its_index_and_says_how_much_it_
 Tests: `a_full_voter_drops_the_shares_of_values_that_were_deleted_while_it_was_away`, `so_does_one_that_has_no_room_for_the_log_that_would_tell_it_of_the_deletes`,
 `a_voter_that_waits_for_room_for_a_snapshot_takes_no_new_shares`.
 
+**A snapshot that fitted only without its tables' receipts was copied again every two seconds** ([more](full-voters.md#two-failures-that-had-gone-unexplained)).
+Test: `a_voter_does_not_begin_a_snapshot_that_would_fit_only_without_its_receipts`.
+
 **A voter with a whole snapshot copied half of it again,** because its source had compacted meanwhile. A further pass is now left out if it would fetch more than half as much
 as the last, and the log still reaches the checkpoint in hand. The effect at full size has not been measured. Test: `a_receiver_whose_disk_fills_waits_and_says_why`.
 

@@ -133,13 +133,26 @@ come back, although other programs had taken their room: a disk of 577,818 bytes
 uses the blocks again. So the simulated disk now does the same, but only where a power cut would otherwise leave it more than full. We rejected a sync after every removal,
 which would cost real servers time to guard against something that cannot happen to them.
 
-## Open failures
+## Two failures that had gone unexplained
 
-With these two changes no `--fill` seed failed, of 1,920. Nor did 4,000 shortened runs, with 2 s of faults and one part of the ending forced: 3,000 with other programs' files,
-and 1,000 with a disk that fills during a snapshot, half of those with the smallest tables.
+After the change above no `--fill` seed failed, of 1,920. Nor did 4,000 shortened runs, with 2 s of faults and one part of the ending forced. But an earlier sweep had
+shown two other kinds of failure: a wiped voter that never recovered (four seeds), and a full follower that fell behind (one). Those seeds passed at `bc16393`, and
+we had recorded neither their numbers nor the build. So we searched for the same failures in the commits before that one. At `a117883`, about 500 seeds showed neither. At
+`f50d222` both appear. We infer that the earlier sweep ran on a build of that age, but cannot prove that its five seeds had these causes and no other.
 
-Two kinds of failure from an earlier sweep did not recur, and so are neither explained nor known to be fixed: a wiped voter that never recovered (four seeds), and a full follower
-that fell behind (one). Those seeds also pass at `bc16393`. For the first we suspect that the check for room leaves out each table's header and receipt, 96 bytes. A copy that fits
-only without them would fail near its end, again and again. That matters only if tables are as tiny as the simulator's.
+| failure at `f50d222` | what the replay shows | the cause | since |
+|---|---|---|---|
+| A wiped voter never recovers: seeds 12, 82 and 149 of 150 shortened runs on three servers, each with a disk that fills during a snapshot. | The snapshot is installed, and the voter waits for no room. Its index is no larger than the others', but it has 27 to 30 kB free where they have 48 to 54. Repair needs half the reserve, 33 kB, so its last few packs are never repaired. | The receipts of the copied tables stayed on disk, and the simulator's tables are tiny. | `0747dfd` cuts them off. With that change alone, all three seeds pass. |
+| A full follower falls behind: `--fill` seed 187, of 200. | After the power cut, server 2 has entry 119, and drops entry 120 each of the 628 times that entries are sent. Its log holds 6,752 bytes, and it has no room for a checkpoint. | A follower held at most four tails of log in memory, here 4,000 bytes, which is less than the others can log from their ballast. | Since `fade2e4` a full follower holds at least 4 MiB. |
+
+Both causes had thus been removed before anybody asked what they were. Neither is [the deadlock on dead shares](#dead-shares-on-a-voter-that-cannot-catch-up): a wiped voter has no shares,
+and the follower's shares were too few to matter.
+
+Our earlier guess for the first was wrong, but it described a real defect. The check for room left out each table's header and receipt, so a copy that fitted only without
+them failed near its end, and was made again every two seconds. The check now counts them.
+
+## What is still open
 
 A voter that can write nothing is still left behind once the others have logged three tails beyond its checkpoint, if it then restarts.
+
+The check for room does not know the file system's block size. A snapshot that fits to within a block for each table is therefore still copied in vain, until the operator adds the room that the voter asks for.

@@ -14,7 +14,7 @@ mod raft_log;
 mod shares;
 
 pub use error::{Result, StoreError};
-pub use index::{ImportedLevel, IndexSizes, IndexStats, LsmIndex, Stretch};
+pub use index::{COPY_OVERHEAD_BYTES, ImportedLevel, IndexSizes, IndexStats, LsmIndex, Stretch};
 pub use os_disk::OsDisk;
 pub use raft_log::{Ballot, Base, Entry, LogWrite, RaftLog, Recovered};
 pub use shares::{Delivery, Rechecked, ScrubPace, ShareOptions, ShareStore, Usage, WouldBlock};

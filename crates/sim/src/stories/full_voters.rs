@@ -176,3 +176,19 @@ fn a_voter_that_waits_for_room_for_a_snapshot_takes_no_new_shares() {
         assert!(share_bytes(&cluster, late) <= before);
     });
 }
+
+/// Each copied table has a header and a receipt too. A copy that left no room for those would fail near
+/// its end, and be made again every few seconds.
+#[test]
+fn a_voter_does_not_begin_a_snapshot_that_would_fit_only_without_its_receipts() {
+    lasting::tell(3, short_log(), |cluster| async move {
+        let (late, _) = strand(&cluster).await;
+        cluster.sleep(Duration::from_secs(7)).await;
+        let others = cluster.ids().filter(|&id| id != late);
+        let least_bytes = others.map(|id| index_bytes(&cluster, id)).min().expect("there are two");
+        let disk = cluster.disk(late);
+        disk.set_capacity(Some(disk.used_bytes() + least_bytes));
+        cluster.sleep(Duration::from_secs(20)).await;
+        assert_eq!(cluster.counter(late, "snapshot_received_bytes_total"), 0);
+    });
+}

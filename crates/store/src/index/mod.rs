@@ -53,6 +53,7 @@ use self::run::{PAGE_BYTES, Totals};
 use self::scrub::Scrubber;
 use self::shared::Shared;
 use self::shelf::Shelf;
+pub use self::transfer::COPY_OVERHEAD_BYTES;
 use self::transfer::{Copies, Export, Replacement};
 use self::tree::Tree;
 use crate::{Result, StoreError};

@@ -38,6 +38,8 @@ const HEADER_BYTES: u64 = frame::HEADER_BYTES as u64;
 const RECEIPT_KIND: u8 = b'C';
 /// A receipt's body is padded to this length, so that it can be found from the end of its file.
 const RECEIPT_BODY_BYTES: usize = 48;
+/// What the copy of a table takes beyond its listed size until it is installed: a header and a receipt.
+pub const COPY_OVERHEAD_BYTES: u64 = 2 * HEADER_BYTES + RECEIPT_BODY_BYTES as u64;
 
 /// A checkpoint whose tables stay readable, whatever compaction does meanwhile.
 pub struct Export {

@@ -14,6 +14,7 @@ use shardwright_core::index::{IndexError, Listed, Staged};
 use shardwright_core::rows;
 use shardwright_core::snapshot::{self, Listing};
 use shardwright_host::{Lane, Moment};
+use shardwright_store::COPY_OVERHEAD_BYTES;
 
 use crate::message::{Reply, Request, SnapshotRequest};
 use crate::voter::Voter;
@@ -118,8 +119,12 @@ impl<'a> Pass<'a> {
         let (missing, tables, space) = context.host.blocking(plan).await;
         let missing_bytes: u64 = missing.iter().map(|&at| tables[at].bytes).sum();
         // Filling the disk to find out would load the source, and leave this server's log no room.
-        if space.is_ok_and(|space| space.free_bytes < missing_bytes) {
-            return Err(Failure::NoRoom { needed_bytes: total_bytes });
+        let overhead_bytes = |tables: usize| tables as u64 * COPY_OVERHEAD_BYTES;
+        if space.is_ok_and(|space| space.free_bytes < missing_bytes + overhead_bytes(missing.len()))
+        {
+            return Err(Failure::NoRoom {
+                needed_bytes: total_bytes + overhead_bytes(tables.len()),
+            });
         }
         let held_bytes = total_bytes - missing_bytes;
         if held_bytes > 0 {
