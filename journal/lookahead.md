@@ -1,6 +1,6 @@
 # Lookups ahead of applying
 
-**What holds now.** Once the index has 1 GiB, a voter looks up the keys of each Raft entry as soon as it is appended, on up to
+**What holds now.** Once the index has 1 GiB, a voter looks up the keys of each Raft entry as soon as it is appended, on a fixed pool of
 16 threads (`node/src/voter/lookahead.rs`). That fills the index's caches, and the applier then makes its own lookups as before.
 Raft has a thread to itself, and the threads that serve the network read only rows that are cached.
 
@@ -41,6 +41,24 @@ Random keys are the worst case: every lookup needs its own block. These rates ar
 measured how much of that is the crowded machine. The threshold of 1 GiB is a judgement, not a measured crossing point.
 
 What an entry scans is not read ahead: trimmed history, a sweep's parts, and expiry's schedule. Each is a bounded run of adjacent rows.
+
+## A fixed pool
+
+The lookups first ran on Tokio's shared pool for blocking work, 16 at a time. But that pool starts a thread whenever it finds none idle, and a thread that has just
+ended a job is not idle yet. It grew to about 100 threads, each of which keeps memory of its own in the allocator. The lookups now have 16 threads to
+themselves (`host/src/pool.rs`), which start when they are first needed. We rejected a cap on the shared pool, because syncs and Raft's writes would then queue behind lookups.
+
+These runs are of the same benchmark, with 3 x 10^7 keys and 400,000 deletes, in alternation. The load average was 60 to 140, so the rates show only that the pool is no slower.
+
+| the leader | shared pool (`80c4248`) | fixed pool |
+|---|---|---|
+| threads at the end of the deletes | 75 / 71 / 86 | **37 / 36 / 36** |
+| peak memory, MiB | 527 / 504 / 582 | **382 / 388 / 364** |
+| CPU for a delete, µs | 73 / 75 / 72 | 74 / 66 / 62 |
+| deletes a second | 9,761 / 10,127 / 8,859 | 9,643 / 14,781 / 17,422 |
+
+Two large runs in [Scaling](../docs/scaling.md#a-voter-that-falls-behind) each show about a million failed requests. They were not a fault of lookahead or of catching up: the
+cluster was overloaded, and the load generator counts a request as failed once it is 10 s overdue.
 
 ## No lookup beside Raft
 
