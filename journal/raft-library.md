@@ -44,3 +44,18 @@ What we did about its faults:
   heartbeat answers go at once: they promise nothing about the disk, and reads wait for them.
 - It panics if a heartbeat commits beyond the end of the log. We check first, and treat it as a lost
   disk.
+
+## A late refusal can move a probe backwards
+
+Upstream's change 557, which no release has, keeps a follower's `next_idx` above its `matched`. Without it, a refusal that arrives after a later acknowledgement, while the leader
+is probing at the very index that was refused, sets `next_idx` back to the refusal's old hint. Our network may reorder frames, so this can happen to us. We read the library's code
+for what would follow, and found only a delay:
+
+- `matched` never falls, so the commit index and every promise are unaffected.
+- If the leader still has those entries, it sends them again. The follower acknowledges them, or answers with its commit index, and each answer moves `next_idx` forward. The cost
+  is one heartbeat for each repeated append.
+- If it no longer has them, it offers a snapshot that the follower does not need. The library would then wait for ever, since only an acknowledgement beyond `matched` ends that state.
+  But our leader declares every offer failed five times a second, because offers may be lost (`voter/leading.rs`), and that resets `next_idx` to `matched + 1`.
+
+We also counted it in the simulator, with a temporary probe: it did not happen once in 250 seeds of one set. So we carry no patch. Whoever removes the repeated
+failure of offers must add upstream's bound.
