@@ -417,6 +417,9 @@ Tests: `a_full_voter_drops_the_shares_of_values_that_were_deleted_while_it_was_a
 **A snapshot that fitted only without its tables' receipts was copied again every two seconds** ([more](full-voters.md#two-failures-that-had-gone-unexplained)).
 Test: `a_voter_does_not_begin_a_snapshot_that_would_fit_only_without_its_receipts`.
 
+**On a very small disk, keys could outrun the measurement of room,** and leave no room for their checkpoint ([more](full-voters.md#keys-that-outran-the-measurement-of-room)).
+Test: the simulator's `--fill`; it has no story of its own.
+
 **A voter with a whole snapshot copied half of it again,** because its source had compacted meanwhile. A further pass is now left out if it would fetch more than half as much
 as the last, and the log still reaches the checkpoint in hand. The effect at full size has not been measured. Test: `a_receiver_whose_disk_fills_waits_and_says_why`.
 

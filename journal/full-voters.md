@@ -151,6 +151,12 @@ and the follower's shares were too few to matter.
 Our earlier guess for the first was wrong, but it described a real defect. The check for room left out each table's header and receipt, so a copy that fitted only without
 them failed near its end, and was made again every two seconds. The check now counts them.
 
+## Keys that outran the measurement of room
+
+In `--fill` seed 405, on a lone voter, one slow flush let clients put some 500 keys while the last measurement still said that room was plenty. A leader paced its log only once room was
+scarce, so those entries took so much of the disk that their checkpoint no longer fitted, and deletes were refused. A leader with plenty of room now keeps its log within half a reserve of its
+checkpoint. With that change alone the seed runs as before until the bound is reached, and then passes. On a disk of 8 GiB or more the bound is 512 MiB, so only small disks should ever meet it.
+
 ## What is still open
 
 A voter that can write nothing is still left behind once the others have logged three tails beyond its checkpoint, if it then restarts.

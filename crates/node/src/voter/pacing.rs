@@ -78,6 +78,10 @@ impl Pacing {
         let inheritable =
             || limits.uncommitted_bytes().saturating_sub(log.bytes_after(raft.raft_log.committed));
         match voter.room() {
+            // The last measurement may be half a second old, and counts nothing that awaits a checkpoint.
+            Room::Plenty if voter.own_room() == Room::Plenty => {
+                limits.most_backlog_bytes().saturating_sub(log.bytes_after(checkpointed))
+            }
             Room::Plenty => u64::MAX,
             Room::Tight => paced(),
             Room::Reserve => paced().min(inheritable()),

@@ -30,6 +30,7 @@ use shardwright_host::Space;
 use shardwright_store::ballast;
 
 use super::Voter;
+use super::retention::TAIL_OVERDRAFT;
 use crate::Settings;
 use crate::context::Context;
 use crate::message::{IndexRoom, Report, Room};
@@ -100,6 +101,12 @@ impl Limits {
     /// disk with no room for a checkpoint, that still leaves deletes their part of the ballast.
     pub(super) fn backlog_bytes(&self) -> u64 {
         self.checkpoint_log_bytes + self.checkpoint_log_bytes.max(self.ballast_bytes)
+    }
+
+    /// How far a leader's log may run ahead of its checkpoint while room seems plenty. Its next
+    /// checkpoint must still fit, and may take twice as much as those entries do.
+    pub(super) fn most_backlog_bytes(&self) -> u64 {
+        (self.reserve_bytes / 2).max(self.log_bytes * TAIL_OVERDRAFT)
     }
 
     /// What only an election may take of the ballast.
