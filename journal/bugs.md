@@ -345,7 +345,7 @@ while a peer can be heard. Test: `a_peer_that_keeps_giving_up_its_disk_is_not_wa
 
 **Repeated proposals piled up while the leader waited for full followers,** and all the copies entered the log when it gave up waiting.
 Six deletes then left three of seven voters behind, with no room for a snapshot. A leader whose log may not grow now keeps one copy of each.
-Test: the simulator's ending with full voters. Voters can [still be left behind](full-voters.md#open-failures) by records that differ.
+Test: the simulator's ending with full voters. Voters can [still be left behind](full-voters.md#what-is-still-open) by records that differ.
 
 **The leader stopped waiting for followers as soon as a snapshot would fit on the majority's disks.** One with more garbage was
 then left behind with no room for it. There is now a margin of half the index. Test: the same.
