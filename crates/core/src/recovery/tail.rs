@@ -53,6 +53,11 @@ impl Tail {
         LogEnd { term, index: self.committed.index + self.entries.len() as u64 }
     }
 
+    /// The size of its entries.
+    pub fn bytes(&self) -> usize {
+        self.entries.iter().map(|entry| entry.data.len()).sum()
+    }
+
     /// Whether a log could have ended like this. Check a tail from the network before using it.
     pub fn is_well_formed(&self) -> bool {
         let terms = || self.entries.iter().map(|entry| entry.term);
