@@ -1,6 +1,8 @@
 //! A bounded search, as a model for the `stateright` checker.
 
 use std::fmt::Write;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
 use rand::SeedableRng;
@@ -59,11 +61,18 @@ pub struct Scenario {
     /// In every state, a write must commit although a minority has any one of these from then on.
     pub ailments: &'static [Ailment],
     pub flaw: Option<Flaw>,
+    has_failed: Arc<AtomicBool>,
 }
 
 impl Scenario {
     pub fn new(bounds: Bounds) -> Scenario {
-        Scenario { bounds, prelude: Vec::new(), ailments: &[], flaw: None }
+        Scenario {
+            bounds,
+            prelude: Vec::new(),
+            ailments: &[],
+            flaw: None,
+            has_failed: Arc::default(),
+        }
     }
 
     /// Adds steps to the prelude, with all their messages delivered.
@@ -174,13 +183,13 @@ impl Model for Scenario {
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
-        vec![
-            Property::always("safety", |_, state: &State| state.world.violation.is_none()),
-            Property::always("progress", |scenario: &Scenario, state| {
-                scenario.plant_flaw();
-                progress::find_stall(state, scenario.ailments).is_none()
-            }),
-        ]
+        // The checker keeps the last failure in each batch of states, and the first has the shortest story.
+        vec![Property::always("safety and progress", |scenario: &Scenario, state: &State| {
+            scenario.plant_flaw();
+            let holds = state.world.violation.is_none()
+                && progress::find_stall(state, scenario.ailments).is_none();
+            holds || scenario.has_failed.swap(true, Ordering::Relaxed)
+        })]
     }
 }
 
