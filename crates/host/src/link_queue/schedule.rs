@@ -84,7 +84,7 @@ impl<J> Schedule<J> {
     }
 
     pub(super) fn push(&mut self, rank: Rank, bytes_per_s: u64, bytes: u64, job: J) {
-        let head_start = time_for(rank.bytes, bytes_per_s).min(super::OLDEST);
+        let head_start = time_for(rank.bytes * crate::knob!("LAX", 100) as u64 / 100, bytes_per_s).min(super::OLDEST);
         let place = rank.began.as_nanos() as i64 - head_start.as_nanos() as i64;
         self.arrivals += 1;
         let line = if rank.class == Class::Live { &mut self.live } else { &mut self.bulk };
@@ -101,7 +101,7 @@ impl<J> Schedule<J> {
         mut run: impl FnMut(J) -> bool,
     ) -> Option<Duration> {
         while !self.is_empty() {
-            if let Some(excess) = self.busy_until.checked_sub(now + HORIZON) {
+            if let Some(excess) = self.busy_until.checked_sub(now + HORIZON * crate::knob!("HORIZON", 3) as u32 / 3) {
                 return Some(excess.max(TICK));
             }
             let do_both_wait = !self.live.entries.is_empty() && !self.bulk.entries.is_empty();
