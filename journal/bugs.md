@@ -512,6 +512,14 @@ needed waited 10 s for a source that had lost its disk, after an election of 10 
 **A copied table that rotted before it was installed kept its voter restarting for good** (the simulator). Copies outlast a restart, and were verified only on arrival.
 A run that follows damage now drops them. Test: `a_copied_table_that_rots_before_it_is_installed_is_copied_again`.
 
+## Found by the model checker
+
+**A found disk retired again and again while one peer's disk hung,** and so kept a sound majority from writing. It took peers that had their seats for a majority
+without it. It now [runs for a minute](model-checking.md#what-it-found-in-the-new-design) after it has retired in vain. Test: `with_a_hidden_directory`.
+
+**A voter that was cut off added up the moments of many failovers to an inquiry's deadline,** and an old disk then lost a write. This was in the new design, before
+it ran anywhere. The deadline now begins again. Test: `no_write_is_lost_while_the_second_fault_moves`.
+
 ## Found by losing shares during an upload
 
 **A PUT got 200 although its first pack was gone.** Servers that had lost shares kept their incarnations, so their acknowledgements of an uncommitted
