@@ -348,7 +348,7 @@ while a peer can be heard. Test: `a_peer_that_keeps_giving_up_its_disk_is_not_wa
 
 **Repeated proposals piled up while the leader waited for full followers,** and all the copies entered the log when it gave up waiting.
 Six deletes then left three of seven voters behind, with no room for a snapshot. A leader whose log may not grow now keeps one copy of each.
-Test: the simulator's ending with full voters. Voters can [still be left behind](full-voters.md#open-failures) by records that differ.
+Test: the simulator's ending with full voters. Voters can [still be left behind](full-voters.md#what-is-still-open) by records that differ.
 
 **The leader stopped waiting for followers as soon as a snapshot would fit on the majority's disks.** One with more garbage was
 then left behind with no room for it. There is now a margin of half the index. Test: the same.
@@ -410,8 +410,18 @@ Tests: `the_log_that_follows_a_slow_snapshot_is_still_there`, `a_voter_that_lags
 Tests: `a_follower_that_can_write_nothing_serves_reads_however_short_its_tail`, `a_follower_keeps_the_last_of_its_ballast_for_an_election`,
 `with_no_room_for_an_archive_a_longer_tail_saves_a_stuck_voter_from_a_snapshot`, and the simulator's `--fill`.
 
-**A voter gave up its index for a snapshot that had come to fit** ([more](full-voters.md#an-index-that-was-given-up-for-nothing)). It decided by a size that was two seconds old.
-Test: `a_voter_keeps_its_index_if_deletes_make_the_snapshot_fit_at_the_last_moment`.
+**A voter gave up an intact index to make room for a snapshot,** and so counted as a lost disk by its own choice ([more](full-voters.md#a-voter-keeps-its-index)). It now waits, and says how much room it lacks.
+Test: `a_voter_with_no_room_for_a_snapshot_keeps_its_index_and_says_how_much_it_needs`.
+
+**A full voter whose values were deleted while it was away waited for ever,** holding only dead shares ([more](full-voters.md#dead-shares-on-a-voter-that-cannot-catch-up)). It also took new shares, which used up any room that it gained.
+Tests: `a_full_voter_drops_the_shares_of_values_that_were_deleted_while_it_was_away`, `so_does_one_that_has_no_room_for_the_log_that_would_tell_it_of_the_deletes`,
+`a_voter_that_waits_for_room_for_a_snapshot_takes_no_new_shares`.
+
+**A snapshot that fitted only without its tables' receipts was copied again every two seconds** ([more](full-voters.md#two-failures-that-had-gone-unexplained)).
+Test: `a_voter_does_not_begin_a_snapshot_that_would_fit_only_without_its_receipts`.
+
+**On a very small disk, keys could outrun the measurement of room,** and leave no room for their checkpoint ([more](full-voters.md#keys-that-outran-the-measurement-of-room)).
+Test: the simulator's `--fill`; it has no story of its own.
 
 **A voter with a whole snapshot copied half of it again,** because its source had compacted meanwhile. A further pass is now left out if it would fetch more than half as much
 as the last, and the log still reaches the checkpoint in hand. The effect at full size has not been measured. Test: `a_receiver_whose_disk_fills_waits_and_says_why`.

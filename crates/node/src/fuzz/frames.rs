@@ -140,6 +140,11 @@ impl Meddler {
                 {
                     continue;
                 }
+                Some(Body::Request(_, Request::Relay(Errand::PackTable { followed, .. })))
+                    if *followed != Lineage::default() =>
+                {
+                    continue;
+                }
                 Some(
                     Body::Halted(_) | Body::Notice(Notice::History { .. } | Notice::Recovery(..)),
                 ) => OUTSIDER,
@@ -187,6 +192,7 @@ fn rare_requests(body: &Body) -> impl Iterator<Item = Body> + use<> {
                 .into(),
                 SearchFor { packs: [*id].into(), from: vec![b'm'] }.into(),
             ])),
+            Request::Relay(Errand::PackTable { from: *id, followed: Lineage::default() }),
             Request::Relay(Errand::Follow(Follow {
                 since: 1,
                 followed: Lineage::default(),

@@ -168,6 +168,8 @@ pub(crate) struct Voter {
     is_superseded: AtomicBool,
     /// It knows of no leader that has committed an entry of its own.
     is_electing: AtomicBool,
+    /// A tick waits among the driver's events.
+    is_tick_pending: AtomicBool,
     gauge: Gauge,
 }
 
@@ -201,6 +203,7 @@ impl Voter {
             archive_bytes: AtomicU64::new(archived.iter().map(|file| file.bytes).sum()),
             is_superseded: AtomicBool::new(false),
             is_electing: AtomicBool::new(true),
+            is_tick_pending: AtomicBool::new(false),
             gauge: Gauge::new(limits),
         });
         let writes = writer::start(&voter, log, owed);
