@@ -344,7 +344,7 @@ each repeat was logged. A leader with no room now drops the repeats. Test: the s
 
 **Three superseded voters kept 25 from electing a leader.** With no leader to admit them, each gave up its disk for 5 s, took it back, and began again.
 Each turn counted as a return from being down, so candidates waited for it afresh, and never reached the limit of 30 s. The wait now goes on from where it was
-while a peer can be heard. Test: `a_peer_that_keeps_giving_up_its_disk_is_not_waited_for_afresh_but_one_that_was_down_is`.
+while a peer can be heard. That rule has since [been replaced](recovering-before-voting.md).
 
 **Repeated proposals piled up while the leader waited for full followers,** and all the copies entered the log when it gave up waiting.
 Six deletes then left three of seven voters behind, with no room for a snapshot. A leader whose log may not grow now keeps one copy of each.
@@ -370,7 +370,7 @@ with small segments). Later looks at the segment skipped the extents already fou
 next one. Test: `a_layer_that_is_found_late_is_not_mistaken_for_the_empty_one_before_it`.
 
 **A garbled ping could make a starting voter panic** (1 of 3,000 seeds with `--garble`). The start-up check adopted its peers' highest term
-without a bound, and the next election overflowed it. Such a ping is now no answer. Test: `an_impossible_term_is_no_answer`.
+without a bound, and the next election overflowed it. Pings no longer carry a term.
 
 **A learner reported no problem although more than F disks were lost** (1 of 300 seeds). It had just installed a snapshot, and took its
 deposed sender for the leader. Lost disks are now reported whoever seems to lead. Test: `too_many_lost_disks_are_reported_though_a_leader_is_still_believed_in`.
@@ -469,7 +469,7 @@ a second, and each turn took 6 s. Only the first source is now waited for. Test:
 **After 30 s without a leader, candidates stopped waiting even for voters that had answered all along.** If such a voter had the only
 reachable copy of an entry, and then restarted, took back a late disk, or refused 100 ms too late, an old disk could elect a leader without that entry.
 The time that a peer has spent voting is now forgotten when it starts again or refuses a pre-vote. Only the time in which it could not vote adds up.
-Tests: `a_peer_that_restarts_is_waited_for_however_long_it_ran_without_a_leader`, `a_peer_that_has_just_refused_is_waited_for`.
+That rule has since [been replaced](recovering-before-voting.md).
 
 ## Found by holders of presigned URLs
 

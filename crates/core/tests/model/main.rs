@@ -20,7 +20,7 @@
 //! ```text
 //! cargo test -p shardwright-core --test model -- --nocapture
 //! cargo test -p shardwright-core --test model --features flaws flaws::
-//! MODEL_THREADS=8 cargo test -p shardwright-core --test model -- --ignored --test-threads 1 --nocapture
+//! MODEL_THREADS=8 cargo test -p shardwright-core --features large-models --test model -- large --test-threads 1 --nocapture
 //! ```
 
 mod disk;

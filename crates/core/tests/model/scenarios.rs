@@ -184,45 +184,64 @@ mod five {
     }
 }
 
+/// Every kind of fault at once, and none of the optional reductions.
+fn sample(bounds: Bounds, steps: usize) {
+    let bounds = Bounds {
+        term: 7,
+        writes: 3,
+        crashes: 4,
+        roll_backs: 3,
+        hidings: 1,
+        retirements: 1,
+        late: 3,
+        inquiries: 3,
+        defers: true,
+        spreads_logs: true,
+        keeps_findings: true,
+        ..bounds
+    };
+    Scenario::new(bounds).sample(steps).unwrap_or_else(|story| panic!("\n{story}"));
+}
+
+#[test]
+fn a_few_random_runs_with_every_kind_of_fault() {
+    sample(Bounds { victims: &[0, 1, 2], ..THREE }, 100_000);
+}
+
 /// Each of these takes up to a minute of ten cores, and several GB.
+#[cfg(feature = "large-models")]
 mod large {
     use super::*;
 
     #[test]
-    #[ignore = "large"]
     fn two_roll_backs() {
         holds(Scenario::new(Bounds { writes: 1, roll_backs: 2, ..THREE }));
     }
 
     #[test]
-    #[ignore = "large"]
     fn an_old_disk_with_a_write_and_a_late_message() {
         holds(Scenario::new(Bounds { writes: 1, roll_backs: 1, late: 1, victims: &[1], ..THREE }));
     }
 
     #[test]
-    #[ignore = "large"]
     fn an_old_disk_with_a_write_and_two_more_terms() {
         let bounds = Bounds { term: 3, writes: 1, roll_backs: 1, victims: &[1], ..THREE };
         holds(Scenario::new(Bounds { candidates: &[2], ..bounds }));
     }
 
     #[test]
-    #[ignore = "large"]
     fn an_old_disk_with_deferred_answers_and_lasting_inquiries() {
         let bounds = Bounds { defers: true, keeps_findings: true, candidates: &[2], ..THREE };
         holds(Scenario::new(bounds).after(forget_a_write(1)));
     }
 
     #[test]
-    #[ignore = "large"]
     fn an_old_disk_with_two_inquiries_at_once() {
         let bounds = Bounds { term: 3, inquiries: 2, candidates: &[2], ..THREE };
         holds(Scenario::new(bounds).after(forget_a_write(1)));
     }
 
     #[test]
-    #[ignore = "large"]
     fn progress_after_a_crash_with_lasting_inquiries() {
         holds(
             Scenario::new(Bounds { crashes: 1, keeps_findings: true, ..THREE })
@@ -231,53 +250,29 @@ mod large {
     }
 
     #[test]
-    #[ignore = "large"]
     fn progress_with_two_hidden_directories() {
         let bounds = Bounds { hidings: 2, victims: &[1, 2], ..hidden_directory().bounds };
         holds(Scenario::new(bounds).despite(&[Ailment::Down]));
     }
 
     #[test]
-    #[ignore = "large"]
     fn five_with_an_old_disk_and_a_leader() {
         let bounds = Bounds { writes: 1, roll_backs: 1, inquiries: 0, victims: &[1], ..FIVE };
         holds(Scenario::new(Bounds { candidates: &[2], ..bounds }));
     }
 
     #[test]
-    #[ignore = "large"]
     fn progress_on_five_after_any_crashes() {
         let bounds = Bounds { term: 1, crashes: 5, inquiries: 0, ..FIVE };
         holds(Scenario::new(bounds).despite(Ailment::ALL));
     }
 
-    /// Every kind of fault at once, and none of the optional reductions.
-    fn sample(bounds: Bounds, steps: usize) {
-        let bounds = Bounds {
-            term: 7,
-            writes: 3,
-            crashes: 4,
-            roll_backs: 3,
-            hidings: 1,
-            retirements: 1,
-            late: 3,
-            inquiries: 3,
-            defers: true,
-            spreads_logs: true,
-            keeps_findings: true,
-            ..bounds
-        };
-        Scenario::new(bounds).sample(steps).unwrap_or_else(|story| panic!("\n{story}"));
-    }
-
     #[test]
-    #[ignore = "large"]
     fn random_runs_on_three() {
         sample(Bounds { victims: &[0, 1, 2], ..THREE }, 6_000_000);
     }
 
     #[test]
-    #[ignore = "large"]
     fn random_runs_on_five() {
         sample(Bounds { victims: &[0, 1, 2, 3, 4], ..FIVE }, 2_000_000);
     }
