@@ -113,29 +113,24 @@ class Aimed:
         diverged = any("diverged" in (status.get("problem") or "") for status in statuses)
         note(self.directory, "aftermath", unrepaired=sorted(self.unrepaired), diverged=diverged)
 
-    def strike_the_packers(self):
-        """Servers die or pause while the others forward small writes to them."""
+    def strike_during_small_writes(self):
+        """Servers die or pause while the others take many small writes, which share packs."""
         for stop, go_on in [("kill", "restart"), ("pause", "resume")] * 2:
             victims = self.pick(self.random.randint((self.tolerated + 1) // 2, self.tolerated))
             spared = [s for s in self.everyone if s not in victims]
             with self.small_writes(spared):
                 time.sleep(1.5)
-                repacked = self.counts("repacked_writes_total", spared)
                 self.do(stop, victims)
-                forwarded = self.counts("forwarded_writes_total", spared)
                 time.sleep(4)
-                forwarded = self.rise("forwarded_writes_total", forwarded)
-                # The packers that wake still hold writes which their gateways have packed again.
                 self.do(go_on, victims)
                 time.sleep(1)
-            repacked = self.rise("repacked_writes_total", repacked)
-            note(self.directory, "forwarded", fault=stop, forwarded=forwarded, repacked=repacked)
+            note(self.directory, "struck", fault=stop)
             self.await_recovery(victims)
 
     @contextlib.contextmanager
     def small_writes(self, servers):
         endpoints, stop = list(map(self.endpoint, servers)), threading.Event()
-        reader = readback.Reader(self.target, self.directory, "forwarding", endpoints, 0)
+        reader = readback.Reader(self.target, self.directory, "small_writes", endpoints, 0)
 
         def write():
             with reader.open() as recorder:

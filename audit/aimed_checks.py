@@ -38,13 +38,12 @@ def at_the_bound(history, finding):
             finding.evidence["files of hints spoiled"] += note["files"]
 
 
-def forwarding(history, finding):
-    finding.needs("forwarded after a kill", "forwarded after a pause", "packed again", "acknowledged")
-    for note in (note for note in history.notes if note["note"] == "forwarded"):
-        finding.evidence[f"forwarded after a {note['fault']}"] += note["forwarded"]
-        finding.evidence["packed again"] += note["repacked"]
+def small_writes(history, finding):
+    finding.needs("during a kill", "during a pause", "acknowledged")
+    for note in (note for note in history.notes if note["note"] == "struck"):
+        finding.evidence[f"during a {note['fault']}"] += 1
     copies = collections.Counter(history.digests.values())
-    for write in (w for w in history.writes if w["phase"] == "forwarding"):
+    for write in (w for w in history.writes if w["phase"] == "small_writes"):
         count = copies[write["digest"]]
         if succeeded(write):
             finding.expect("acknowledged", count == 1 and _is_logged(history, write), f"logged {count} times", write)
@@ -59,4 +58,4 @@ def monitoring(history, finding):
         finding.expect(kind, note["status"] in statuses, f"expected one of {statuses}", note)
 
 
-CHECKS = [at_the_bound, forwarding, monitoring]
+CHECKS = [at_the_bound, small_writes, monitoring]

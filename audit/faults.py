@@ -342,6 +342,6 @@ class Faults(Operations, Aimed, Upkeep):
 NAMES = [
     "kill_leader", "pause_leader", "kill_half_then_the_other", "lose_majority", "kill_all", "wipe", "roll_back",
     "corrupt", "leave_one_holder", "wipe_then_rely_on_them", "kill_all_and_damage", "lose_a_set",
-    "revoke_behind_their_backs", "rolling_restart", "replace_machines", "add_and_drain_a_set", "strike_the_packers",
+    "revoke_behind_their_backs", "rolling_restart", "replace_machines", "add_and_drain_a_set", "strike_during_small_writes",
     *OPENING,
 ]  # fmt: skip

@@ -13,12 +13,12 @@ class AimedStory(Story):
             self.note(f"{window}-begin")
             self.write(window, "put", key=window)
             self.note(f"{window}-end")
-        self.write("forwarded", "put", key="burst/1", phase="forwarding")
-        self.write("unanswered", "put", key="burst/2", phase="forwarding", status=None)
+        self.write("small", "put", key="burst/1", phase="small_writes")
+        self.write("unanswered", "put", key="burst/2", phase="small_writes", status=None)
         self.note("forbidden", failed_reads=1, stopped=0)
         self.note("spoiled", files=1)
         for fault in ("kill", "pause"):
-            self.note("forwarded", fault=fault, forwarded=1, repacked=1)
+            self.note("struck", fault=fault)
         self.note("monitoring", allowed=True, status=200)
         self.note("monitoring", allowed=False, status=401)
         self.note("exit", rotten=False, unreadable=True)
@@ -35,9 +35,9 @@ DOCTORINGS = {
     "endless_outage_after_bad_hints": ("at_the_bound", lambda s: (s.note("bad-hints-begin"), s.note("bad-hints-end"))),
     "diverged": ("at_the_bound", lambda s: s.note("aftermath", unrepaired=[], diverged=True)),
     "never_repaired": ("at_the_bound", lambda s: s.note("aftermath", unrepaired=[3], diverged=False)),
-    "forwarded_write_lost": ("forwarding", lambda s: s.replace_entry("forwarded")),
-    "forwarded_write_twice": ("forwarding", lambda s: s.log_again("forwarded")),
-    "unanswered_write_twice": ("forwarding", lambda s: s.log_again("unanswered")),
+    "small_write_lost": ("small_writes", lambda s: s.replace_entry("small")),
+    "small_write_twice": ("small_writes", lambda s: s.log_again("small")),
+    "unanswered_write_twice": ("small_writes", lambda s: s.log_again("unanswered")),
     "open_metrics": ("monitoring", lambda s: s.note("monitoring", allowed=False, status=200)),
     "token_refused": ("monitoring", lambda s: s.note("monitoring", allowed=True, status=401)),
     "stop_for_another_reason": ("recovers", lambda s: s.note("exit", rotten=False, unreadable=False)),
@@ -47,7 +47,7 @@ DOCTORINGS = {
 class AimedChecks(unittest.TestCase):
     def test_a_good_record_passes(self):
         verdicts = AimedStory().verdicts()
-        for promise in ("at_the_bound", "forwarding", "monitoring", "recovers"):
+        for promise in ("at_the_bound", "small_writes", "monitoring", "recovers"):
             self.assertEqual(verdicts[promise], PASSED, promise)
 
     def test_each_doctoring_is_caught(self):
@@ -56,6 +56,7 @@ class AimedChecks(unittest.TestCase):
     def test_faults_that_the_servers_never_felt_prove_nothing(self):
         story = AimedStory()
         for note in story.notes:
-            note.update(forwarded=0, failed_reads=0)
-        for promise in ("at_the_bound", "forwarding"):
+            note.update(failed_reads=0)
+        story.notes[:] = [note for note in story.notes if note["note"] != "struck"]
+        for promise in ("at_the_bound", "small_writes"):
             self.assertEqual(story.verdicts()[promise], NOT_EXERCISED, promise)

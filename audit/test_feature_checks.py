@@ -151,7 +151,7 @@ DOCTORINGS = {
 class FeatureChecks(unittest.TestCase):
     def test_a_good_record_passes(self):
         verdicts = LongerStory().verdicts()
-        for promise in ("disk", "slow_downloads", "slow_uploads", "lending", "at_the_bound", "forwarding", "monitoring"):
+        for promise in ("disk", "slow_downloads", "slow_uploads", "lending", "at_the_bound", "small_writes", "monitoring"):
             del verdicts[promise]
         for promise in ("merging", "snapshots", "archive", "lagging"):
             del verdicts[promise]

@@ -173,9 +173,20 @@ impl Config {
     }
 
     pub fn settings(&self) -> Result<Settings> {
-        let settings: Settings = self.tuning.clone().try_into().context("tuning")?;
+        let mut tuning = self.tuning.clone();
+        tuning.retain(|key, _| !Settings::RETIRED_KEYS.contains(&key));
+        let settings: Settings = tuning.try_into().context("tuning")?;
         settings.check().map_err(anyhow::Error::msg).context("tuning")?;
         Ok(settings)
+    }
+
+    /// The keys in `[tuning]` that [`Config::settings`] ignores, because they no longer exist.
+    pub fn retired_keys(&self) -> Vec<&str> {
+        Settings::RETIRED_KEYS
+            .iter()
+            .copied()
+            .filter(|&key| self.tuning.contains_key(key))
+            .collect()
     }
 
     /// Reads the TLS files, so the configuration must have come from [`Config::load`].
@@ -258,6 +269,16 @@ pub(super) mod tests {
         secret_key = "secret"
         tls = { ca = "/etc/ca.pem", cert = "tls/me.pem", key = "tls/me.key" }
     "#;
+
+    #[test]
+    fn retired_settings_are_ignored_and_unknown_ones_refused() {
+        let with = |key| -> Config {
+            toml::from_str(&format!("{SHORTEST}\ntuning = {{ {key} = 0 }}")).unwrap()
+        };
+        assert_eq!(with("forward_bytes").settings().unwrap(), Settings::default());
+        assert_eq!(with("forward_bytes").retired_keys(), ["forward_bytes"]);
+        assert!(with("forward_bites").settings().is_err());
+    }
 
     #[test]
     fn paths_are_relative_to_the_file() {

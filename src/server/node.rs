@@ -55,6 +55,12 @@ pub fn run(args: Args) -> Result<()> {
         warn!("{}: its files are now its successor's", Stop::Replaced);
         return Ok(());
     }
+    if let keys @ [_, ..] = &config.retired_keys()[..] {
+        warn!(
+            "ignoring settings that no longer exist; remove them from [tuning]: {}",
+            keys.join(", ")
+        );
+    }
     process::prepare();
 
     let mut runtime = tokio::runtime::Builder::new_multi_thread();

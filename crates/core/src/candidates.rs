@@ -87,7 +87,7 @@ impl Candidates {
     }
 
     /// The packs of some partitions that have been waiting to be merged for `age_s`, oldest first.
-    /// One that was born as far in the future counts too, since its packer's clock was wrong.
+    /// One that was born as far in the future counts too, since its gateway's clock was wrong.
     pub fn aged(
         &self,
         partitions: &[Partition],

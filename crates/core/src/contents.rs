@@ -4,7 +4,7 @@
 //! Every name is looked up, and the index alone says which extents are live. So a table that is
 //! wrong can hide values, which the pack's count of live bytes gives away, but can do no other harm.
 //!
-//! A packer cannot list an append, whose name is its position. A pack with one value has no table
+//! A gateway cannot list an append, whose name is its position. A pack with one value has no table
 //! either: a large value's packs leave before its command is known, and a small one would have to be
 //! copied just to add it. The pack's row says where those values are: see [`Unlisted`].
 

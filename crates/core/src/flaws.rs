@@ -38,8 +38,6 @@ pub enum Flaw {
     VoteAsFormerSelf,
     /// A batch that is proposed twice is applied twice.
     ApplyTwice,
-    /// A write that is forwarded to two packers is applied twice.
-    ApplyForwardedTwice,
     /// A move takes effect wherever its key points by then.
     MoveBlindly,
     /// A set that is being drained is removed, whatever it still holds.
@@ -134,7 +132,7 @@ pub(crate) fn spoil_table(entries: &mut Vec<Entry>) {
 
 impl Flaw {
     /// Every flaw.
-    pub const ALL: [Flaw; 32] = [
+    pub const ALL: [Flaw; 31] = [
         Flaw::CommitOnMajority,
         Flaw::AnnounceBeforeSync,
         Flaw::CountLostDisk,
@@ -146,7 +144,6 @@ impl Flaw {
         Flaw::DropUnfenced,
         Flaw::VoteAsFormerSelf,
         Flaw::ApplyTwice,
-        Flaw::ApplyForwardedTwice,
         Flaw::MoveBlindly,
         Flaw::RemoveUnemptied,
         Flaw::RelayStale,

@@ -7,7 +7,6 @@
 //!   [`index`]; [`query`] reads the result, and [`effect`] finds in it what came of a record;
 //! - [`set`], [`catalog`], [`question`]: what a server without an index follows, and asks;
 //! - [`snapshot`]: whether the tables that a peer sends can be a whole state;
-//! - [`packers`]: which servers join a set's small values into packs, and when;
 //! - [`room`], [`takers`]: which shares a server has room for, and so who takes part in a write or a move;
 //! - [`placement`]: when a gateway writes to another set than its own;
 //! - [`session`]: exactly-once application, and the fences that make an orphan safe to drop;
@@ -43,7 +42,6 @@ pub mod machine;
 pub mod marks;
 pub mod membership;
 pub mod merging;
-pub mod packers;
 mod parts;
 pub mod placement;
 pub mod query;

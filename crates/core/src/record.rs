@@ -69,7 +69,7 @@ pub enum Record {
     },
 }
 
-/// The writes that reached one packer together.
+/// The writes that reached one gateway together.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Batch {
     /// Its name.
@@ -136,30 +136,6 @@ pub struct Write {
     pub action: Action,
     /// Its value, end to end. An empty value has no slices.
     pub slices: Vec<Slice>,
-    /// Where it came from, if that is not the server whose batch it is in.
-    pub origin: Option<Origin>,
-}
-
-/// The name under which a gateway has forwarded a write. It may have sent the write to several
-/// packers. The first copy in the log takes effect, and each later one gets the same result.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Origin {
-    /// The set that the gateway's session is in.
-    pub set: SetId,
-    /// One of that session's numbers, which the write has to itself.
-    pub id: BatchId,
-    /// The gateway is done with every number that is lower by more than this.
-    pub oldest_open: u32,
-}
-
-impl Origin {
-    /// The numbers that the gateway is done with.
-    pub fn release(&self) -> Release {
-        Release {
-            below: self.id.sequence.saturating_sub(self.oldest_open.into()),
-            except: Vec::new(),
-        }
-    }
 }
 
 /// What a write does with its value.

@@ -92,7 +92,7 @@ pub struct Pack {
     pub live_bytes: u32,
     /// How many ever did. The rest, at its end, are its table of contents.
     pub value_bytes: u32,
-    /// When it was proposed, by its packer's clock, in seconds since 1970.
+    /// When it was proposed, by its gateway's clock, in seconds since 1970.
     pub born_s: u32,
     /// Whether it is large enough never to be merged.
     pub is_volume: bool,

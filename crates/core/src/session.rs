@@ -102,9 +102,7 @@ impl Session {
 
     /// A release whose exceptions do not ascend is ignored.
     pub(crate) fn release(&mut self, release: &Release) {
-        // Many forwarded writes release nothing new, and need no pass over the outcomes.
-        let first_open = self.released.except.first().unwrap_or(&self.released.below);
-        if !release.is_sound() || release.below <= self.released.below.min(*first_open) {
+        if !release.is_sound() {
             return;
         }
         self.released = self.released.union(release);

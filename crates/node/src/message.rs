@@ -10,7 +10,6 @@ use shardwright_core::effect::Effect;
 use shardwright_core::ids::{Generation, Incarnation, PackId, Serial, ServerId};
 use shardwright_core::index::Listed;
 use shardwright_core::marks::Marks;
-use shardwright_core::packers::Demand;
 use shardwright_core::placement::Fitness;
 use shardwright_core::record::{Cover, Record, Rejoin};
 use shardwright_core::recovery::lineage::Lineage;
@@ -26,7 +25,7 @@ use crate::lag::Trail;
 use crate::relay::{Errand, Relayed};
 use crate::status::Roll;
 use crate::voter::RaftMessage;
-use crate::write::{Loans, Parcel, Receipt};
+use crate::write::Loans;
 
 // A pack travels in one frame, and so does a share, which with its checksums can be a little larger.
 const _: () = assert!(2 * MAX_PACK_BYTES as usize <= MAX_FRAME_BYTES);
@@ -109,8 +108,6 @@ pub(crate) struct Report {
     pub(crate) lag_us: u32,
     /// The Raft index at which it has nothing to repair, prune or reclaim, if there is one.
     pub(crate) settled_at: Option<u64>,
-    /// The small values that its clients are writing.
-    pub(crate) demand: Demand,
     /// The latency of its slowest foreground write since its last report, if any was small.
     pub(crate) write_latency_us: Option<u32>,
     /// What it has answered lately. Boxed, since every message is as large as the largest.
@@ -157,8 +154,6 @@ pub(crate) enum Notice {
 /// A message that gets the [`Reply`] of the same name, or [`Reply::Refused`].
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Request {
-    /// To a packer: perform this write, with whatever others are waiting.
-    Pack(Box<Parcel>),
     /// Code this pack, and get it covered.
     Disperse { pack: PackId, bytes: Bytes },
     /// Put these layers on disk.
@@ -267,8 +262,6 @@ pub(crate) enum Reply {
     Refused,
     /// There is no room on disk.
     Full,
-    /// With its checksum.
-    Pack(Receipt, u32),
     Disperse(Cover),
     /// The level that is now on disk.
     Store(Option<Level>),
@@ -329,7 +322,6 @@ impl Envelope {
     fn bulk(&mut self) -> Vec<&mut Bytes> {
         match &mut self.body {
             Body::PassOn { frame, .. } | Body::PassedOn { frame, .. } => vec![frame],
-            Body::Request(_, Request::Pack(parcel)) => vec![&mut parcel.value],
             Body::Request(_, Request::Disperse { bytes, .. } | Request::Lend { bytes, .. })
             | Body::Reply(_, Reply::Extent { bytes, .. } | Reply::Chunk { bytes, .. })
             | Body::Reply(_, Reply::Fragment(Sealed { bytes, .. }) | Reply::Recent(bytes))

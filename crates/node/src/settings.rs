@@ -46,12 +46,6 @@ pub struct Settings {
     pub pack_bytes: u64,
     /// The longest that values wait for the previous pack to be committed, sharing the next meanwhile.
     pub pack_wait_ms: u64,
-    /// Under load, values up to this size are forwarded to a few packers of the set. 0 turns that off.
-    pub forward_bytes: u64,
-    /// They are forwarded while the set has at least this many such writes under way.
-    pub forward_from_writes: u64,
-    /// The bytes of shares that one packer is given to send each second. More load gets more packers.
-    pub packer_bytes_per_s: u64,
     /// The bytes of shares that a gateway has on their way at once.
     pub dispersal_bytes: u64,
     /// With F or F−1 servers away, the others pass a pack among themselves if F−1 copies of it come
@@ -181,9 +175,6 @@ impl Default for Settings {
             link_mbit: 0,
             pack_bytes: 4 * MIB,
             pack_wait_ms: 20,
-            forward_bytes: 640 << 10,
-            forward_from_writes: 2,
-            packer_bytes_per_s: 128 * MIB,
             dispersal_bytes: 80 * MIB,
             lending_bytes: 4 * MIB,
             slack: 2,
@@ -237,6 +228,11 @@ impl Default for Settings {
 }
 
 impl Settings {
+    /// The keys of settings that no longer exist. A server ignores them with a warning, so that an
+    /// older configuration still starts it.
+    pub const RETIRED_KEYS: &[&str] =
+        &["forward_bytes", "forward_from_writes", "packer_bytes_per_s"];
+
     /// Says what is wrong with these settings, if anything.
     pub fn check(&self) -> Result<(), String> {
         let limits = [

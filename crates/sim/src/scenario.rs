@@ -185,8 +185,6 @@ fn settings(dice: &mut Dice) -> Settings {
     Settings {
         request_timeout_ms: dice.pick(&[1000, 3000, 8000]),
         election_timeout_ms: dice.pick(&[200, 600, 600]),
-        forward_from_writes: dice.pick(&[0, 0, 0, 1, 4]),
-        packer_bytes_per_s: dice.pick(&[4096, 1 << 28, 1 << 28]),
         pack_bytes,
         first_set_holds_values: dice.chance(0.85),
         pack_wait_ms: dice.pick(&[0, 15, 500]),

@@ -186,8 +186,3 @@ fn deposing_a_disk_that_has_been_found_is_caught() {
 fn ignoring_a_fork_is_caught() {
     is_caught_soon(Flaw::IgnoreDivergence, "unreported fork");
 }
-
-#[test]
-fn applying_both_copies_of_a_forwarded_write_is_caught() {
-    is_caught(Flaw::ApplyForwardedTwice, "not linearizable");
-}

@@ -11,7 +11,6 @@ mod churn;
 mod failover;
 mod gateways;
 mod merging;
-mod packers;
 pub mod proxy;
 mod pruning;
 mod raft_log;

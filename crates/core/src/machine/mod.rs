@@ -148,7 +148,7 @@ impl Machine {
     fn apply_batch(&mut self, batch: Batch) -> Result<()> {
         let (id, set) = (batch.id, batch.set);
         let Some(session) = self.session(set, id.session) else { return Ok(()) };
-        let packer = session.server;
+        let gateway = session.server;
         session.release(&batch.release);
         if session.is_decided(id.sequence) && !Flaw::ApplyTwice.is_planted() {
             return Ok(());
@@ -158,17 +158,14 @@ impl Machine {
         }
         let outcome = if batch.is_sound() {
             let writes = batch.writes.len();
-            let results = self.apply_writes(batch, packer)?;
+            let results = self.apply_writes(batch, gateway)?;
             assert_eq!(results.len(), writes, "each write of a batch gets one result");
             Outcome::Applied(results.into())
         } else {
             Outcome::Uncovered
         };
         let session = self.session(set, id.session).expect("it was open above");
-        // A write's origin may name this very batch, if its sender is broken.
-        if !session.is_decided(id.sequence) || Flaw::ApplyTwice.is_planted() {
-            session.decide(id.sequence, outcome);
-        }
+        session.decide(id.sequence, outcome);
         Ok(())
     }
 

@@ -5,50 +5,12 @@
 
 use std::sync::Arc;
 
-use shardwright_api::{Position, Refusal};
-
 use super::Machine;
 use crate::flaws::Flaw;
 use crate::ids::{ServerId, SessionId, SetId};
-use crate::record::Origin;
-use crate::session::{Outcome, Session};
-
-/// What is known of a forwarded write when a copy of it is about to be applied.
-pub(super) enum Forwarded {
-    /// This is the first copy, from this gateway.
-    New(ServerId),
-    /// This copy does nothing, and has this result.
-    Repeated(Result<Position, Refusal>),
-}
+use crate::session::Session;
 
 impl Machine {
-    /// A copy that comes after its gateway has given up on it, or has been fenced, is refused as
-    /// [`Refusal::Gone`]. Whether an earlier copy took effect is then not known any more.
-    pub(super) fn recall_forwarded(&mut self, origin: Origin) -> Forwarded {
-        let Some(session) = self.session(origin.set, origin.id.session) else {
-            return Forwarded::Repeated(Err(Refusal::Gone));
-        };
-        session.release(&origin.release());
-        if !session.is_decided(origin.id.sequence) || Flaw::ApplyForwardedTwice.is_planted() {
-            return Forwarded::New(session.server);
-        }
-        Forwarded::Repeated(match session.outcome(origin.id.sequence) {
-            Some(Outcome::Applied(results)) if let [result] = &results[..] => *result,
-            _ => Err(Refusal::Gone),
-        })
-    }
-
-    pub(super) fn remember_forwarded(
-        &mut self,
-        origin: Origin,
-        result: &Result<Position, Refusal>,
-    ) {
-        let session = self.session(origin.set, origin.id.session);
-        if let Some(session) = session.filter(|session| !session.is_decided(origin.id.sequence)) {
-            session.decide(origin.id.sequence, Outcome::Applied(Arc::new([*result])));
-        }
-    }
-
     pub(super) fn open_session(&mut self, set: SetId, server: ServerId, nonce: u64, seen: u64) {
         let (sets, own) = (&self.head.sets, server.set(self.head.shape));
         let is_resident = || sets.get(&own).is_some_and(|own| own.session_of(server).is_some());

@@ -5,7 +5,6 @@ use shardwright_api::{
 };
 
 use super::Machine;
-use super::sessions::Forwarded;
 use crate::contents::Unlisted;
 use crate::flaws::Flaw;
 use crate::ids::{PackId, ServerId, SetId};
@@ -36,7 +35,7 @@ impl Machine {
     pub(super) fn apply_writes(
         &mut self,
         batch: Batch,
-        packer: ServerId,
+        gateway: ServerId,
     ) -> Result<Vec<std::result::Result<Position, Refusal>>> {
         // Each pack enters the table as if all its values were live. The refused ones then leave
         // it as a deleted value would.
@@ -51,22 +50,8 @@ impl Machine {
         let (mut results, mut ops) = (Vec::with_capacity(batch.writes.len()), Vec::new());
         for write in batch.writes {
             let extents = write.slices.iter().map(extent).collect();
-            let mut incoming = Incoming { extents, time_ms: batch.time_ms, gateway: packer };
-            let result = match write.origin.map(|origin| self.recall_forwarded(origin)) {
-                Some(Forwarded::Repeated(result)) => result,
-                first => {
-                    if let Some(Forwarded::New(gateway)) = first {
-                        incoming.gateway = gateway;
-                    }
-                    let result = self.apply_action(write.action, &mut incoming, &mut ops)?;
-                    write
-                        .origin
-                        .into_iter()
-                        .for_each(|origin| self.remember_forwarded(origin, &result));
-                    result
-                }
-            };
-            results.push(result);
+            let mut incoming = Incoming { extents, time_ms: batch.time_ms, gateway };
+            results.push(self.apply_action(write.action, &mut incoming, &mut ops)?);
             self.free(&incoming.extents)?;
         }
         let taken = self.head.position - first_position;

@@ -11,7 +11,7 @@ fn named(name: &str) -> Name {
     Name::Key(key(name))
 }
 
-/// Writes one pack, as a packer would, and returns its table.
+/// Writes one pack, as a gateway would, and returns its table.
 fn pack(story: &mut Story, commands: impl IntoIterator<Item = Command>) -> (PackId, Vec<Entry>) {
     let mut batch = story.batch(1, commands);
     let table = contents::encode(&batch.writes);

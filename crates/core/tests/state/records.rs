@@ -4,7 +4,7 @@ use shardwright_api::{Command, Condition, Etag, Likeness, Name, Refusal};
 use shardwright_core::effect::Effect;
 use shardwright_core::ids::{BatchId, Incarnation, ServerId, SessionId, SetId};
 use shardwright_core::loss::Holding;
-use shardwright_core::record::{Action, Origin, Record, Rejoin};
+use shardwright_core::record::{Action, Record, Rejoin};
 use shardwright_core::session::{Outcome, Release};
 
 use crate::story::{Story, VALUE_BYTES, append, delete, key, put, put_if};
@@ -209,31 +209,4 @@ fn sessions_and_their_outcomes_do_not_pile_up() {
     }
     assert_eq!(story.excerpt().set.sessions.len(), 2);
     assert!(head_bytes(&story) < before + 40);
-}
-
-#[test]
-fn a_forwarded_write_takes_effect_once_whichever_packers_carry_it() {
-    let mut story = Story::new();
-    let (set, gateway) = (SetId::FIRST, ServerId(3));
-    story.apply(Record::OpenSession { set, server: gateway, nonce: 1, seen: 0 });
-    let session = SessionId(story.state.head.applied);
-    let carry = |story: &mut Story, sequence, oldest_open, command| {
-        let mut batch = story.batch(1, [command]);
-        batch.writes[0].origin =
-            Some(Origin { set, id: BatchId { session, sequence }, oldest_open });
-        let Some(Outcome::Applied(results)) = story.outcome(&batch) else { panic!("not applied") };
-        results[0]
-    };
-    let create = || put_if("k", 1, Condition::Absent);
-    assert_eq!(carry(&mut story, 10, 0, create()), Ok(2));
-    assert_eq!(carry(&mut story, 11, 1, append(1, None)), Ok(3));
-    assert_eq!(carry(&mut story, 10, 0, create()), Ok(2), "the second copy gets the first result");
-    assert_eq!(story.live_packs().len(), 2, "and its bytes are dead");
-    assert_eq!(story.state.value(&Name::Key(key("k"))).unwrap().unwrap().gateway, gateway);
-
-    assert_eq!(carry(&mut story, 13, 0, append(2, None)), Ok(4));
-    assert_eq!(carry(&mut story, 12, 0, put("late")), Err(Refusal::Gone), "its gateway gave up");
-    story.apply(Record::CloseSession(set, session));
-    assert_eq!(carry(&mut story, 14, 0, put("late")), Err(Refusal::Gone), "its gateway is fenced");
-    assert_eq!((story.state.head.position, story.live_packs().len()), (4, 3));
 }

@@ -150,7 +150,6 @@ impl Story {
             Write {
                 action: Action::Client(command),
                 slices: has_value.then_some(slice).into_iter().collect(),
-                origin: None,
             }
         };
         let writes = commands.into_iter().map(&mut write).collect();

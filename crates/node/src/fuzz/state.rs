@@ -128,7 +128,7 @@ fn any_batch(random: &mut StdRng, head: &Head, set: SetId, session: SessionId) -
         } else {
             Action::Client(any_command(random, head))
         };
-        Write { action, slices: vec![slice], origin: None }
+        Write { action, slices: vec![slice] }
     };
     let cover = Cover { level: 1, absent: vec![2], roster: head.applied };
     Batch {

@@ -17,8 +17,6 @@ pub(crate) struct Counters {
     /// By level.
     pub(crate) covers: Vec<IntCounter>,
     pub(crate) late_covers: IntCounter,
-    pub(crate) forwarded_writes: IntCounter,
-    pub(crate) repacked_writes: IntCounter,
     pub(crate) lent_packs: IntCounter,
     pub(crate) guest_packs: IntCounter,
     pub(crate) abandoned_volumes: IntCounter,
@@ -88,12 +86,6 @@ impl Counters {
             late_covers: all.counter(
                 "late_covers_total",
                 "Covers that took further layers, because more servers straggled than the slack.",
-            ),
-            forwarded_writes: all
-                .counter("forwarded_writes_total", "Writes that this gateway sent to a packer."),
-            repacked_writes: all.counter(
-                "repacked_writes_total",
-                "Those that it then packed itself, since the packer refused or was late.",
             ),
             lent_packs: all.counter(
                 "lent_packs_total",

@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use shardwright_api::{NodeState, RoomFor};
 use shardwright_core::ids::ServerId;
-use shardwright_core::packers::Demand;
 use shardwright_core::recovery::{Run, Stage};
 use shardwright_core::takers::{Ability, Takers};
 use shardwright_host::{Lane, Moment};
@@ -147,16 +146,6 @@ impl Peers {
     /// Whether a server is seconds behind in applying the order, and so slow to learn any outcome.
     pub(crate) fn is_lagging(&self, server: ServerId) -> bool {
         self.ability(server).is_lagging
-    }
-
-    /// The small values that the whole set's clients are writing.
-    pub(crate) fn demand(&self) -> Demand {
-        let demand = |report: &Report, alive: bool| alive.then_some(report.demand);
-        self.seat
-            .set()
-            .servers(self.seat.shape)
-            .filter_map(|server| self.look(server, demand)?)
-            .sum()
     }
 
     /// What the set's live servers have reported as the latencies of their foreground writes.

@@ -87,7 +87,7 @@ impl CutThrough {
         context.counters.cover_time.observe(context.host.since(started).as_secs_f64());
         let (len, checksum) = (len as u32, checksum(value));
         let slices = vec![Slice { number: 0, offset: 0, len, checksum }];
-        let write = Write { action: Action::Client(command.clone()), slices, origin: None };
+        let write = Write { action: Action::Client(command.clone()), slices };
         let pack = NewPack { len, checksum, cover, is_volume: false };
         let Ordered::Applied(results) = gateway.order(&ticket, &mut [pack], &[write]).await? else {
             return Ok(None);

@@ -10,7 +10,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use shardwright_core::effect::Effect;
 use shardwright_core::ids::{BatchId, SessionId, SetId};
-use shardwright_core::record::{Origin, Record};
+use shardwright_core::record::Record;
 use shardwright_core::session::Release;
 
 use crate::context::Context;
@@ -126,8 +126,6 @@ impl Sessions {
                 return;
             }
             let replicated = excerpt.set.sessions.get(&resident.id);
-            // A forwarded write releases only what is older than every open ticket, and a slow upload
-            // may keep one open for minutes.
             if replicated.is_some_and(|open| !open.released().includes(&before)) {
                 self.order.suggest(Record::Release(resident.set, resident.id, release.clone()));
             }
@@ -193,15 +191,6 @@ impl Session {
 impl Ticket {
     pub(super) fn release(&self) -> Release {
         self.session.release()
-    }
-
-    /// The name under which a write that has this ticket to itself is forwarded.
-    pub(super) fn origin(&self) -> Origin {
-        let oldest = self.session.batches.lock().open.first().copied();
-        let distance = self.id.sequence - oldest.expect("this ticket is open");
-        // Far more numbers than this cannot be given out while one request lasts.
-        let oldest_open = distance.try_into().expect("a ticket is not open for 2^32 others");
-        Origin { set: self.set, id: self.id, oldest_open }
     }
 
     /// Its batch has found the session closed, so later ones need not.

@@ -84,7 +84,7 @@ impl Gateway {
         let as_move = |(name, extent, value): (Name, Extent, Bytes)| {
             assert_eq!(value.len(), extent.len as usize, "a move copies the whole of its extent");
             let action = Action::Move { name, pack: extent.pack, offset: extent.offset };
-            Parcel { action, value, checksum: extent.checksum, origin: None }
+            Parcel { action, value, checksum: extent.checksum }
         };
         let packed = host.blocking(move || Packed::new(extents.into_iter().map(as_move).collect()));
         let commit = self.commit_volume(packed.await, recipients, top_level);

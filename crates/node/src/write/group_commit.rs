@@ -1,0 +1,154 @@
+//! Joining the writes of one gateway's clients into one pack and one record.
+//!
+//! A pack costs two messages and a sync for every server of the set, whatever it holds. So the writes
+//! that arrive while a pack is being stored and ordered share the next one. That leaves when the first
+//! is done, when it is full, or after `pack_wait_ms` at the latest. A lone write never waits.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use shardwright_api::{Position, Refusal, Result};
+use shardwright_core::ids::PackId;
+use shardwright_core::merging;
+use tokio::sync::{Notify, oneshot};
+
+use super::Gateway;
+use super::pack::{MAX_WRITES, Packed, Parcel};
+use crate::admission::Reservation;
+use crate::status;
+
+/// What came of a write, and where its value was put.
+pub(super) struct Committed {
+    pub(super) result: Result<Position, Refusal>,
+    pub(super) pack: PackId,
+    pub(super) offset: u32,
+}
+
+#[derive(Default)]
+pub(super) struct GroupCommit {
+    waiting: Mutex<Queue>,
+    arrived: Notify,
+}
+
+#[derive(Default)]
+struct Queue {
+    writes: VecDeque<Waiting>,
+    /// The total size of their values.
+    bytes: usize,
+}
+
+struct Waiting {
+    parcel: Parcel,
+    client: oneshot::Sender<Result<Committed>>,
+    memory: Reservation,
+}
+
+impl Queue {
+    fn push(&mut self, write: Waiting) {
+        self.bytes += write.parcel.value.len();
+        self.writes.push_back(write);
+    }
+
+    fn take(&mut self, count: usize) -> Vec<Waiting> {
+        let taken = self.writes.drain(..count);
+        taken.inspect(|write| self.bytes -= write.parcel.value.len()).collect()
+    }
+
+    /// Drops the writes whose clients have gone.
+    fn drop_abandoned(&mut self) {
+        self.writes.retain(|write| {
+            let is_abandoned = write.client.is_closed();
+            if is_abandoned {
+                self.bytes -= write.parcel.value.len();
+            }
+            !is_abandoned
+        });
+    }
+
+    /// Whether more writes wait than fit in a pack.
+    fn is_filled(&self, pack_bytes: usize) -> bool {
+        let count = self.writes.len();
+        count > MAX_WRITES || count > 1 && self.bytes > pack_bytes
+    }
+}
+
+impl GroupCommit {
+    /// Performs a write, in one batch with whichever others are waiting.
+    pub(super) async fn write(&self, parcel: Parcel, memory: Reservation) -> Result<Committed> {
+        let (client, committed) = oneshot::channel();
+        self.waiting.lock().push(Waiting { parcel, client, memory });
+        self.arrived.notify_one();
+        committed.await.unwrap_or_else(|_| Err(status::stopping()))
+    }
+
+    /// How many of the waiting writes fit in a pack, and their values' bytes.
+    fn next_size(&self, gateway: &Gateway) -> (usize, usize) {
+        let mut waiting = self.waiting.lock();
+        waiting.drop_abandoned();
+        let lens = waiting.writes.iter().map(|write| write.parcel.value.len());
+        let sizes = lens.clone().take(MAX_WRITES).map(|len| len as u64);
+        let count = merging::fitting(sizes, gateway.context.settings.joined_bytes());
+        (count, lens.take(count).sum())
+    }
+
+    /// Returns once more writes wait than fit in a pack.
+    async fn filled(&self, gateway: &Gateway) {
+        let pack_bytes = gateway.context.settings.pack_bytes as usize;
+        let is_filled = || self.waiting.lock().is_filled(pack_bytes);
+        loop {
+            while !is_filled() {
+                self.arrived.notified().await;
+            }
+            self.waiting.lock().drop_abandoned();
+            if is_filled() {
+                return;
+            }
+        }
+    }
+}
+
+pub(super) async fn run(gateway: Arc<Gateway>, which: fn(&Gateway) -> &GroupCommit) {
+    let (group, host) = (which(&gateway), &gateway.context.host);
+    let longest_wait = Duration::from_millis(gateway.context.settings.pack_wait_ms);
+    loop {
+        let (count @ 1.., bytes) = group.next_size(&gateway) else {
+            group.arrived.notified().await;
+            continue;
+        };
+        let window = if bytes > 0 { Some(gateway.enter_window(bytes).await) } else { None };
+        let writes = group.waiting.lock().take(count);
+        let (done, is_done) = oneshot::channel::<()>();
+        let committing = gateway.clone();
+        host.spawn(async move {
+            commit(&committing, writes, window).await;
+            drop(done);
+        });
+        let next_is_due = async {
+            tokio::select! {
+                biased;
+                _ = is_done => {}
+                () = group.filled(&gateway) => {}
+            }
+        };
+        host.timeout(longest_wait, next_is_due).await;
+    }
+}
+
+/// Commits writes as one batch, and answers each.
+async fn commit(gateway: &Gateway, writes: Vec<Waiting>, window: Option<Reservation>) {
+    let split = |write: Waiting| {
+        let len = write.parcel.value.len() as u32;
+        (write.parcel, (write.client, len, write.memory))
+    };
+    let (parcels, clients): (Vec<_>, Vec<_>) = writes.into_iter().map(split).unzip();
+    let batch = gateway.commit(Packed::new(parcels), window).await;
+    let mut offset = 0;
+    for (at, (client, len, _memory)) in clients.into_iter().enumerate() {
+        let committed =
+            batch.clone().map(|(pack, results)| Committed { result: results[at], pack, offset });
+        drop(client.send(committed));
+        offset += len;
+    }
+}
