@@ -33,6 +33,9 @@ pub trait Runtime: Send + Sync + 'static {
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>);
     /// 64 random bits.
     fn random(&self) -> u64;
+    /// The total time for which some task on this machine has been waiting for a processor, if the
+    /// system keeps count.
+    fn cpu_wait(&self) -> Option<Duration>;
 }
 
 /// A handle on the [`Runtime`], with the conveniences that a trait object cannot have.

@@ -119,13 +119,11 @@ pub struct Settings {
     /// away, and in small sets.
     pub volume_share_bytes: u64,
 
-    /// Under load, the least time between two rounds of Raft among 25 voters. Fewer voters shorten it.
+    /// Under load, the least time between two rounds of Raft among 25 voters, while processors are
+    /// scarce. It is down to a quarter while they are not, and fewer voters shorten it too.
     pub beat_ms: u64,
     /// A round with this many writes, or with reads from this many servers, counts as load.
     pub beat_from_requests: u64,
-    /// This many writes make a round cheap for each, so they do not wait for the beat. Otherwise it
-    /// would cap the rate of clients that wait for each answer.
-    pub full_round_writes: u64,
     /// How many voters beyond a majority the leader asks to confirm a round of reads.
     pub read_spares: u64,
     /// How much of the Raft log is applied between checkpoints of the index, at most.
@@ -206,7 +204,6 @@ impl Default for Settings {
             volume_share_bytes: 8 * MIB,
             beat_ms: 20,
             beat_from_requests: 8,
-            full_round_writes: 200,
             read_spares: 2,
             checkpoint_bytes: 8 * MIB,
             log_keep_ms: 6 * 3_600_000,
@@ -231,7 +228,7 @@ impl Settings {
     /// The keys of settings that no longer exist. A server ignores them with a warning, so that an
     /// older configuration still starts it.
     pub const RETIRED_KEYS: &[&str] =
-        &["forward_bytes", "forward_from_writes", "packer_bytes_per_s"];
+        &["forward_bytes", "forward_from_writes", "full_round_writes", "packer_bytes_per_s"];
 
     /// Says what is wrong with these settings, if anything.
     pub fn check(&self) -> Result<(), String> {

@@ -104,4 +104,10 @@ impl Runtime for ServerRuntime {
     fn random(&self) -> u64 {
         self.world.roll(Dice::bits)
     }
+
+    /// The machines differ, so that a run meets short beats and long ones.
+    fn cpu_wait(&self) -> Option<Duration> {
+        let percent = [None, Some(0), Some(25), Some(100)][self.server % 4];
+        percent.map(|percent| self.now() * percent / 100)
+    }
 }

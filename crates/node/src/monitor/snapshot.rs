@@ -79,6 +79,10 @@ impl Snapshot {
             "Whether it is seconds behind in applying the order.",
             report.is_lagging,
         );
+        if let Some(pressure) = context.cpu_pressure.get() {
+            let help = "The part of the last seconds in which a task waited for a processor.";
+            self.gauges("cpu_pressure", help, [], [([], pressure)]);
+        }
         self.flag("strained", "Whether it is far slower than its peers.", me.strained);
         self.flag("disk_full", "Whether it refuses new shares for lack of space.", me.full);
         self.flag("index_full", "Whether it is a voter with no room for more keys.", me.index_full);

@@ -4,7 +4,6 @@
 //! carries. So under load the rounds keep to a [`Beat`], and whatever arrives shares the next one.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::time::Duration;
 
 use bytes::Bytes;
 use raft::eraftpb::{
@@ -17,7 +16,7 @@ use shardwright_core::membership::{RaftId, Step, server_of};
 use shardwright_core::record::Record;
 use shardwright_host::Moment;
 
-use super::beat::Beat;
+use super::beat::{self, Beat};
 use super::confirmation::Confirmation;
 use super::log::{Log, cost};
 use super::{Voter, wire};
@@ -28,6 +27,9 @@ use crate::message::{Commit, Notice, Reply, Room};
 const ROUNDS_IN_FLIGHT: usize = 2;
 /// A round of reads alone writes nothing and asks fewer voters, so its beat is this many times shorter.
 const READ_BEAT_DIVISOR: u32 = 10;
+/// This many writes make a round cheap for each, so they do not wait for the beat. Otherwise it would
+/// cap the rate of clients that wait for each answer.
+const FULL_ROUND_WRITES: usize = 200;
 /// A proposal is dropped while this much is uncommitted, or waiting to enter the log. Its proposer
 /// sends it again, as if the network had lost it.
 const MAX_UNCOMMITTED_BYTES: u64 = 16 << 20;
@@ -49,7 +51,6 @@ pub(super) struct Leading {
     proposals: VecDeque<Proposal>,
     proposal_bytes: u64,
     proposal_writes: usize,
-    full_round_writes: usize,
     /// While the log may not grow for lack of room, the proposals that have come since. Their proposers
     /// keep sending them, and every copy would take room in the end.
     held_back: Option<BTreeSet<Bytes>>,
@@ -74,21 +75,16 @@ pub(super) struct Leading {
 
 impl Leading {
     pub(super) fn new(context: &Context) -> Leading {
-        let period = Duration::from_millis(context.settings.beat_ms);
-        let beat = |period| {
-            Beat::new(period, context.settings.beat_from_requests, context.seat.shape.servers())
-        };
         Leading {
             term: 0,
             led_in: 0,
             proposals: VecDeque::new(),
             proposal_bytes: 0,
             proposal_writes: 0,
-            full_round_writes: context.settings.full_round_writes as usize,
             held_back: None,
             rounds: VecDeque::new(),
-            write_beat: beat(period),
-            read_beat: beat(period / READ_BEAT_DIVISOR),
+            write_beat: Beat::new(context.settings.beat_from_requests),
+            read_beat: Beat::new(context.settings.beat_from_requests),
             announced: 0,
             is_busy: false,
             fed: BTreeSet::new(),
@@ -111,7 +107,9 @@ impl Leading {
         self.proposal_bytes += cost(&proposal.data);
         self.proposal_writes += proposal.writes;
         self.proposals.push_back(proposal);
-        if self.proposal_writes >= self.full_round_writes {
+        if self.proposal_writes
+            >= shardwright_host::knob!("ROUND", FULL_ROUND_WRITES as i64) as usize
+        {
             self.write_beat.skip();
         }
     }
@@ -188,7 +186,7 @@ impl Leading {
         if (may_read || is_appending)
             && let Some(reads) = confirmation.begin(&mut node.raft, is_appending)
         {
-            self.read_beat.begin(now, reads);
+            self.read_beat.begin(now, reads, beat::period(context) / READ_BEAT_DIVISOR);
         }
         // A lone voter confirms a round as soon as it begins.
         answer_reads(confirmation, &node.raft, commit, &mut owed);
@@ -233,7 +231,7 @@ impl Leading {
             node.step(Message { msg_type, from, entries: entries.into(), ..Message::default() });
         self.rounds.push_back((node.raft.raft_log.last_index(), waiters));
         self.proposal_writes -= writes;
-        self.write_beat.begin(now, writes);
+        self.write_beat.begin(now, writes, beat::period(&voter.context));
     }
 
     /// Raft follows every heartbeat that finds entries in flight with an empty append, in case they

@@ -132,7 +132,12 @@ pub(super) async fn run(gateway: Arc<Gateway>, which: fn(&Gateway) -> &GroupComm
                 () = group.filled(&gateway) => {}
             }
         };
-        host.timeout(longest_wait, next_is_due).await;
+        let wait = if shardwright_host::knob!("PACK", 0) > 0 {
+            gateway.context.batching_time(longest_wait)
+        } else {
+            longest_wait
+        };
+        host.timeout(wait, next_is_due).await;
     }
 }
 
