@@ -52,6 +52,13 @@ pub fn restart_of_all(victim: usize, bounds: Bounds) -> Scenario {
     Scenario::new(bounds).after(forget_a_write(victim)).after([Crash(1 - victim), Crash(2)])
 }
 
+/// Server 2 has taken over and committed with server 1, which then forgets it. Server 0 knows nothing.
+pub fn deposed_leader() -> Scenario {
+    let election = [Copy(1), Stand(2), RequestVote { candidate: 2, voter: 1 }];
+    let commit = [Replicate { leader: 2, follower: 1, last: 2 }, RollBack(1)];
+    Scenario::new(Bounds { term: 3, candidates: &[], ..THREE }).after(election).after(commit)
+}
+
 pub fn hidden_directory() -> Scenario {
     Scenario::new(Bounds { term: 1, hidings: 1, retirements: 1, victims: &[1], ..THREE })
 }
@@ -90,6 +97,11 @@ mod safety_on_three {
     }
 
     #[test]
+    fn a_deposed_leader_and_an_old_disk() {
+        holds(deposed_leader());
+    }
+
+    #[test]
     fn a_restart_of_all_with_an_old_follower() {
         holds(restart_of_all(1, Bounds { term: 3, ..THREE }));
     }
@@ -97,11 +109,6 @@ mod safety_on_three {
     #[test]
     fn a_restart_of_all_with_an_old_leader() {
         holds(restart_of_all(0, Bounds { term: 3, ..THREE }));
-    }
-
-    #[test]
-    fn crashes_and_deadlines_that_pass_too_soon() {
-        holds(Scenario::new(Bounds { writes: 1, crashes: 1, spreads_logs: true, ..THREE }));
     }
 
     #[test]
@@ -118,12 +125,13 @@ mod safety_on_three {
     }
 }
 
+/// These check safety too.
 mod progress_on_three {
     use super::*;
 
     #[test]
     fn after_a_crash() {
-        let bounds = Bounds { crashes: 1, keeps_findings: true, ..THREE };
+        let bounds = Bounds { crashes: 1, ..THREE };
         holds(Scenario::new(bounds).despite(Ailment::ALL));
     }
 
@@ -132,12 +140,28 @@ mod progress_on_three {
         holds(Scenario::new(Bounds { roll_backs: 1, ..THREE }).despite(Ailment::ALL));
     }
 
-    /// Server 0 has the fullest log. Term 1 leaves no room for an inquiry before the timed runs begin.
+    /// Term 1 leaves no room for an inquiry before the timed runs begin.
     #[test]
     fn after_a_restart_of_all() {
         let scenario =
             Scenario::new(Bounds { term: 1, writes: 2, crashes: 3, spreads_logs: true, ..THREE });
         holds(scenario.despite(Ailment::ALL));
+    }
+
+    /// Server 2 fetches a tail that it cannot append, and may lose it after it has told server 1 of it.
+    #[test]
+    fn after_a_crash_that_loses_a_fetched_tail() {
+        let writes = [Write(0), Replicate { leader: 0, follower: 1, last: 2 }, Write(0)];
+        let inquiry = [Crash(1), Recover { asker: 1, helper: 2 }, Inquire { inquirer: 2, peer: 0 }];
+        let scenario = Scenario::new(Bounds { crashes: 1, inquiries: 0, candidates: &[], ..THREE });
+        holds(scenario.after(writes).after(inquiry).despite(&[Ailment::Down]));
+    }
+
+    /// With no old disk, deadlines pass too soon here as well.
+    #[test]
+    fn with_logs_that_differ() {
+        let bounds = Bounds { writes: 1, crashes: 1, spreads_logs: true, ..THREE };
+        holds(Scenario::new(bounds).despite(&[Ailment::Down]));
     }
 
     #[test]
@@ -157,5 +181,104 @@ mod five {
     #[test]
     fn a_paused_leader_does_not_commit_by_a_forgotten_acknowledgement() {
         holds(forgotten_acknowledgement(3));
+    }
+}
+
+/// Each of these takes up to a minute of ten cores, and several GB.
+mod large {
+    use super::*;
+
+    #[test]
+    #[ignore = "large"]
+    fn two_roll_backs() {
+        holds(Scenario::new(Bounds { writes: 1, roll_backs: 2, ..THREE }));
+    }
+
+    #[test]
+    #[ignore = "large"]
+    fn an_old_disk_with_a_write_and_a_late_message() {
+        holds(Scenario::new(Bounds { writes: 1, roll_backs: 1, late: 1, victims: &[1], ..THREE }));
+    }
+
+    #[test]
+    #[ignore = "large"]
+    fn an_old_disk_with_a_write_and_two_more_terms() {
+        let bounds = Bounds { term: 3, writes: 1, roll_backs: 1, victims: &[1], ..THREE };
+        holds(Scenario::new(Bounds { candidates: &[2], ..bounds }));
+    }
+
+    #[test]
+    #[ignore = "large"]
+    fn an_old_disk_with_deferred_answers_and_lasting_inquiries() {
+        let bounds = Bounds { defers: true, keeps_findings: true, candidates: &[2], ..THREE };
+        holds(Scenario::new(bounds).after(forget_a_write(1)));
+    }
+
+    #[test]
+    #[ignore = "large"]
+    fn an_old_disk_with_two_inquiries_at_once() {
+        let bounds = Bounds { term: 3, inquiries: 2, candidates: &[2], ..THREE };
+        holds(Scenario::new(bounds).after(forget_a_write(1)));
+    }
+
+    #[test]
+    #[ignore = "large"]
+    fn progress_after_a_crash_with_lasting_inquiries() {
+        holds(
+            Scenario::new(Bounds { crashes: 1, keeps_findings: true, ..THREE })
+                .despite(Ailment::ALL),
+        );
+    }
+
+    #[test]
+    #[ignore = "large"]
+    fn progress_with_two_hidden_directories() {
+        let bounds = Bounds { hidings: 2, victims: &[1, 2], ..hidden_directory().bounds };
+        holds(Scenario::new(bounds).despite(&[Ailment::Down]));
+    }
+
+    #[test]
+    #[ignore = "large"]
+    fn five_with_an_old_disk_and_a_leader() {
+        let bounds = Bounds { writes: 1, roll_backs: 1, inquiries: 0, victims: &[1], ..FIVE };
+        holds(Scenario::new(Bounds { candidates: &[2], ..bounds }));
+    }
+
+    #[test]
+    #[ignore = "large"]
+    fn progress_on_five_after_any_crashes() {
+        let bounds = Bounds { term: 1, crashes: 5, inquiries: 0, ..FIVE };
+        holds(Scenario::new(bounds).despite(Ailment::ALL));
+    }
+
+    /// Every kind of fault at once, and none of the optional reductions.
+    fn sample(bounds: Bounds, steps: usize) {
+        let bounds = Bounds {
+            term: 7,
+            writes: 3,
+            crashes: 4,
+            roll_backs: 3,
+            hidings: 1,
+            retirements: 1,
+            late: 3,
+            inquiries: 3,
+            defers: true,
+            spreads_logs: true,
+            keeps_findings: true,
+            ..bounds
+        };
+        Scenario::new(bounds).sample(steps).unwrap_or_else(|story| panic!("\n{story}"));
+    }
+
+    #[test]
+    #[ignore = "large"]
+    fn random_runs_on_three() {
+        sample(Bounds { victims: &[0, 1, 2], ..THREE }, 6_000_000);
+    }
+
+    #[test]
+    #[ignore = "large"]
+    fn random_runs_on_five() {
+        sample(Bounds { victims: &[0, 1, 2, 3, 4], ..FIVE }, 2_000_000);
     }
 }

@@ -12,6 +12,7 @@ use shardwright_core::recovery::Stage;
 use shardwright_core::recovery::restart::{self, Action, Recovery};
 use shardwright_core::recovery::startup::should_retire;
 use shardwright_core::recovery::tail::LogEnd;
+use shardwright_host::Lane;
 use shardwright_store::archive::ArchiveFile;
 use shardwright_store::{Base, Recovered};
 use tokio::sync::mpsc;
@@ -46,6 +47,9 @@ const EVENTS_PER_ROUND: usize = 1024;
 const HOUSEKEEPING_TICKS: u64 = 10;
 /// Unanswered messages about a restart are repeated every this many ticks.
 const RECOVERY_TICKS: u64 = 5;
+/// A larger tail does not take the lane for ordering, where it would hold up or crowd out the pings
+/// and answers by which its sender is judged to be sound.
+const LARGE_TAIL_BYTES: usize = 256 << 10;
 
 pub(super) struct Driver {
     voter: Arc<Voter>,
@@ -118,7 +122,10 @@ impl Driver {
         self.voter.context.host.spawn(async move {
             loop {
                 ticker.context.host.sleep(TICK).await;
-                ticker.tell(Event::Tick).await;
+                // If ticks piled up behind a stalled thread, its peers would seem to have been silent.
+                if !ticker.is_tick_pending.swap(true, Ordering::Relaxed) {
+                    ticker.tell(Event::Tick).await;
+                }
             }
         });
         let (host, mut events) = (self.voter.context.host.clone(), Vec::new());
@@ -213,6 +220,7 @@ impl Driver {
     }
 
     fn tick(&mut self) -> Result<(), Stop> {
+        self.voter.is_tick_pending.store(false, Ordering::Relaxed);
         self.ticks += 1;
         if self.recovery.is_recovered() {
             let may_stand = self.may_stand();
@@ -247,7 +255,8 @@ impl Driver {
 
     /// A voter that holds a fuller tail than its own log would refuse its own request for a vote.
     fn may_stand(&self) -> bool {
-        self.recovery.tail(recovery::state(&self.raft.raft)).is_none()
+        let state = recovery::state(&self.raft.raft);
+        self.recovery.tail(state).is_none() && !self.recovery.abstains()
     }
 
     fn tick_recovery(&mut self) {
@@ -337,8 +346,12 @@ impl Driver {
 
     fn send_recovery(&mut self, to: ServerId, message: restart::Message) {
         self.history.follow(&self.raft.raft.raft_log);
+        let lane = match &message {
+            restart::Message::Tail(tail) if tail.bytes() > LARGE_TAIL_BYTES => Lane::Read,
+            _ => Lane::Order,
+        };
         let notice = Notice::Recovery(message, self.history.summary_to(to));
-        self.voter.context.peers.notify(to, notice);
+        self.voter.context.peers.notify_on(lane, to, notice);
     }
 
     fn judge_room(&mut self) {
@@ -353,7 +366,8 @@ impl Driver {
         let raft = &self.raft.raft;
         let sender = server_of(message.from);
         self.history.follow(&raft.raft_log);
-        if !self.history.admits(sender, &history) || !self.recovery.is_recovered() {
+        let takes_part = self.recovery.is_recovered() && !self.recovery.abstains();
+        if !self.history.admits(sender, &history) || !takes_part {
             return;
         }
         if message.to != raft.id {

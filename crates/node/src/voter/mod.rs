@@ -130,7 +130,11 @@ impl Durable {
 
     /// Reads the whole index. Loading has read the Raft log already.
     pub(crate) fn verify(&self) -> Result<(), Stop> {
-        Ok(self.index.scrub(u64::MAX)?)
+        self.index.scrub(u64::MAX)?;
+        // The index is sound, so the damage may be in a table that was copied for a snapshot. Those are
+        // verified only as they arrive, and every later run would try to install it again.
+        self.index.discard_copies();
+        Ok(())
     }
 }
 
@@ -164,6 +168,8 @@ pub(crate) struct Voter {
     is_superseded: AtomicBool,
     /// It knows of no leader that has committed an entry of its own.
     is_electing: AtomicBool,
+    /// A tick waits among the driver's events.
+    is_tick_pending: AtomicBool,
     gauge: Gauge,
 }
 
@@ -197,6 +203,7 @@ impl Voter {
             archive_bytes: AtomicU64::new(archived.iter().map(|file| file.bytes).sum()),
             is_superseded: AtomicBool::new(false),
             is_electing: AtomicBool::new(true),
+            is_tick_pending: AtomicBool::new(false),
             gauge: Gauge::new(limits),
         });
         let writes = writer::start(&voter, log, owed);
