@@ -70,7 +70,9 @@ impl Queue {
     /// Whether more writes wait than fit in a pack.
     fn is_filled(&self, pack_bytes: usize) -> bool {
         let count = self.writes.len();
-        count > MAX_WRITES || count > 1 && self.bytes > pack_bytes
+        self.bytes >= shardwright_host::knob!("AMPLE", 1 << 20) as usize * 1024
+            || count > MAX_WRITES
+            || count > 1 && self.bytes > pack_bytes
     }
 }
 
