@@ -5,7 +5,9 @@ use std::io::{self, Write};
 
 use anyhow::Result;
 use clap::{Args, Subcommand, ValueEnum};
-use shardwright_client::{CredentialKind, Grant, ListedCredential, NewCredential, Right};
+use shardwright_client::{
+    CredentialKind, Grant, ListedCredential, NewCredential, Right, WriteClass,
+};
 
 use super::connect::{Connect, Connected};
 use super::write_failed;
@@ -40,6 +42,10 @@ pub struct NewKey {
     /// values [default: all buckets]
     #[arg(long)]
     bucket: Vec<String>,
+    /// The class of all its writes [default: parts, large copies and values over 16 MiB are bulk,
+    /// and the rest are live]
+    #[arg(long)]
+    class: Option<ClassName>,
     /// What it is for.
     #[arg(long, default_value = "", hide_default_value = true)]
     label: String,
@@ -56,6 +62,10 @@ pub struct NewToken {
     /// Only on keys that start with this, such as live/.
     #[arg(long, requires = "bucket")]
     prefix: Option<String>,
+    /// The class of all its writes [default: parts, large copies and values over 16 MiB are bulk,
+    /// and the rest are live]
+    #[arg(long)]
+    class: Option<ClassName>,
     /// What it is for.
     #[arg(long, default_value = "", hide_default_value = true)]
     label: String,
@@ -84,11 +94,28 @@ impl From<RightName> for Right {
     }
 }
 
+#[derive(Clone, Copy, ValueEnum)]
+enum ClassName {
+    /// Somebody waits for each write, as for an encoder's. They go first.
+    Live,
+    /// Only throughput matters, as for an import. They yield to live writes.
+    Bulk,
+}
+
+impl From<ClassName> for WriteClass {
+    fn from(name: ClassName) -> WriteClass {
+        match name {
+            ClassName::Live => WriteClass::Live,
+            ClassName::Bulk => WriteClass::Bulk,
+        }
+    }
+}
+
 impl Key {
     pub async fn run(self) -> Result<()> {
-        let describe = |NewKey { right, bucket, label }| {
+        let describe = |NewKey { right, bucket, class, label }| {
             let buckets = (!bucket.is_empty()).then(|| bucket.into_iter().collect());
-            (label, Grant { right: right.into(), buckets, prefix: None })
+            (label, Grant { right: right.into(), buckets, prefix: None }, class)
         };
         self.action.run(&self.connect, CredentialKind::Key, describe).await
     }
@@ -96,8 +123,9 @@ impl Key {
 
 impl Token {
     pub async fn run(self) -> Result<()> {
-        let describe = |NewToken { right, bucket, prefix, label }| {
-            (label, Grant { right: right.into(), buckets: bucket.map(|one| [one].into()), prefix })
+        let describe = |NewToken { right, bucket, prefix, class, label }| {
+            let buckets = bucket.map(|one| [one].into());
+            (label, Grant { right: right.into(), buckets, prefix }, class)
         };
         self.action.run(&self.connect, CredentialKind::Token, describe).await
     }
@@ -109,13 +137,13 @@ impl<New: Args> Action<New> {
         self,
         connect: &Connect,
         kind: CredentialKind,
-        describe: impl FnOnce(New) -> (String, Grant),
+        describe: impl FnOnce(New) -> (String, Grant, Option<ClassName>),
     ) -> Result<()> {
         let (client, mut out) = (connect.client()?, io::stdout());
         match self {
             Action::Create(new) => {
-                let (label, grant) = describe(new);
-                let wanted = NewCredential { kind, label, grant };
+                let (label, grant, class) = describe(new);
+                let wanted = NewCredential { kind, label, grant, class: class.map(Into::into) };
                 let made = client.create_credential(&wanted).await.map_err(write_failed)?;
                 let (id, secret) = (made.id, made.secret.0);
                 match kind {
@@ -147,7 +175,7 @@ impl<New: Args> Action<New> {
     }
 }
 
-fn line(ListedCredential { id, label, issuer, grant, .. }: &ListedCredential) -> String {
+fn line(ListedCredential { id, label, issuer, grant, class, .. }: &ListedCredential) -> String {
     let right = format!("{:?}", grant.right).to_lowercase();
     let place = |bucket: &String| match &grant.prefix {
         Some(prefix) => format!("{bucket}/{prefix}*"),
@@ -156,5 +184,6 @@ fn line(ListedCredential { id, label, issuer, grant, .. }: &ListedCredential) ->
     let places = grant.buckets.as_ref().map(|all| Vec::from_iter(all.iter().map(place)).join(","));
     let places = places.as_deref().unwrap_or("*");
     let issuer = issuer.as_ref().map(|issuer| format!("issued by {issuer}")).unwrap_or_default();
-    format!("{id}  {right:<5}  {places:<24}  {issuer:<30}  {label}").trim_end().into()
+    let class = class.map_or("", WriteClass::name);
+    format!("{id}  {right:<5}  {places:<24}  {class:<4}  {issuer:<30}  {label}").trim_end().into()
 }

@@ -61,6 +61,31 @@ impl Grant {
     }
 }
 
+/// Which writes give way when they compete.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum WriteClass {
+    /// Somebody is waiting for each write, as for a segment of live video. It goes first, and under
+    /// overload it is refused rather than kept waiting.
+    Live,
+    /// Only the throughput of many writes matters, as in an import. They yield to live writes, and
+    /// wait rather than being refused.
+    Bulk,
+}
+
+impl WriteClass {
+    /// The largest value that is live without being declared so. It holds 6 s of video at 22 Mbit/s.
+    pub const MOST_LIVE_BYTES: u64 = 16 << 20;
+
+    /// Its name, in listings and metrics.
+    pub fn name(self) -> &'static str {
+        match self {
+            WriteClass::Live => "live",
+            WriteClass::Bulk => "bulk",
+        }
+    }
+}
+
 /// Text that must not be shown. It has no `Display`, and its `Debug` says nothing.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(transparent)]
@@ -94,6 +119,8 @@ pub struct Credential {
     pub issuer: Option<String>,
     /// What it allows.
     pub grant: Grant,
+    /// The class of all its writes. Without one, each request's kind and size decide.
+    pub class: Option<WriteClass>,
     /// How its holder is recognised.
     pub proof: Proof,
 }
@@ -200,6 +227,8 @@ pub struct NewCredential {
     #[serde(default)]
     pub label: String,
     pub grant: Grant,
+    #[serde(default)]
+    pub class: Option<WriteClass>,
 }
 
 /// A credential that has just been made. Its secret is never shown again.
@@ -222,4 +251,5 @@ pub struct ListedCredential {
     pub created_ms: Option<u64>,
     pub issuer: Option<String>,
     pub grant: Grant,
+    pub class: Option<WriteClass>,
 }

@@ -21,7 +21,7 @@ use bytes::Bytes;
 
 pub use access::{
     Author, Credential, CredentialKind, Grant, HeldKeyring, IssuedCredential, Keyring,
-    ListedCredential, MOST_CREDENTIALS, NewCredential, Proof, Right, Secret,
+    ListedCredential, MOST_CREDENTIALS, NewCredential, Proof, Right, Secret, WriteClass,
 };
 pub use command::{Attributes, Change, Command, Condition, Etag, Key, Likeness, Position};
 pub use config::{BucketConfig, BucketSetting, CorsRule, LifecycleRule, Lifetime, Policy};
@@ -44,13 +44,18 @@ pub trait Service: Send + Sync + 'static {
     /// Begins a write that carries a value. Call it before reading the body, so that an overloaded
     /// server refuses early. `size` is the value's length, if the client declared one. The
     /// memory and the queues that it needs are shared [fairly](fair) among clients.
-    async fn upload(&self, client: Client, size: Option<u64>) -> Result<Box<dyn Upload>>;
-
-    /// The same for one of many writes whose latency matters to nobody. It yields to other writes, and
-    /// waits instead of being shed. Values larger than a pack do so in any case.
-    async fn upload_bulk(&self, client: Client, size: Option<u64>) -> Result<Box<dyn Upload>> {
-        self.upload(client, size).await
+    async fn upload(&self, client: Client, size: Option<u64>) -> Result<Box<dyn Upload>> {
+        self.upload_as(client, size, None).await
     }
+
+    /// The same, for a write whose class may be known. Without one, the value's size decides: it is
+    /// live up to [`WriteClass::MOST_LIVE_BYTES`], and bulk beyond that.
+    async fn upload_as(
+        &self,
+        client: Client,
+        size: Option<u64>,
+        class: Option<WriteClass>,
+    ) -> Result<Box<dyn Upload>>;
 
     /// Performs a write that carries no value.
     async fn execute(&self, command: Command) -> Result<Position>;

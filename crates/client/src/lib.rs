@@ -45,7 +45,7 @@ mod trust;
 pub use shardwright_api::{
     CredentialKind, Flow, Grant, IndexSpace, IssuedCredential, ListedCredential, Loss, LostPage,
     LostValue, NewCredential, NodeState, NodeStatus, Phase, Position, Right, RoomFor, SetStatus,
-    SnapshotProgress, Span, Status, Traffic, ValueName,
+    SnapshotProgress, Span, Status, Traffic, ValueName, WriteClass,
 };
 
 pub use buckets::Expiry;

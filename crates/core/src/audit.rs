@@ -42,7 +42,7 @@ pub(crate) fn describe_change(change: &Change) -> String {
     }
 }
 
-fn describe_issue(Credential { id, grant, proof, .. }: &Credential) -> String {
+fn describe_issue(Credential { id, grant, class, proof, .. }: &Credential) -> String {
     let Grant { right, buckets, prefix } = grant;
     let kind = match proof {
         Proof::Key(_) => "key",
@@ -53,7 +53,8 @@ fn describe_issue(Credential { id, grant, proof, .. }: &Credential) -> String {
         None => "all buckets".into(),
     };
     let prefix = prefix.as_ref().map(|prefix| format!(", under {prefix:?}")).unwrap_or_default();
-    format!("issue the {kind} {id} with the right {right:?} over {buckets}{prefix}")
+    let class = class.map(|class| format!(", for {} writes", class.name())).unwrap_or_default();
+    format!("issue the {kind} {id} with the right {right:?} over {buckets}{prefix}{class}")
 }
 
 fn describe_setting(bucket: &str, setting: &BucketSetting) -> String {

@@ -22,6 +22,7 @@ use shardwright_core::seal::Sealed;
 use shardwright_core::snapshot::Summary;
 use shardwright_host::{Frame, MAX_FRAME_BYTES};
 
+use crate::admission::Writing;
 use crate::lag::Trail;
 use crate::relay::{Errand, Relayed};
 use crate::status::Roll;
@@ -111,8 +112,8 @@ pub(crate) struct Report {
     pub(crate) settled_at: Option<u64>,
     /// The small values that its clients are writing.
     pub(crate) demand: Demand,
-    /// The latency of its slowest foreground write since its last report, if any was small.
-    pub(crate) write_latency_us: Option<u32>,
+    /// The classes of write that its clients have made lately.
+    pub(crate) writing: Writing,
     /// What it has answered lately. Boxed, since every message is as large as the largest.
     pub(crate) tally: Box<Tally>,
 }

@@ -9,11 +9,10 @@ use shardwright_api::{
     Author, Bucket, BucketConfig, Change, Client, Command, Download, Error, HeldKeyring, Info,
     Keyring, Line, ListRequest, Listing, LogRequest, LostPage, Meter, Name, ObjectParts,
     ObjectPartsRequest, PartListing, PartsRequest, Position, Refusal, Result, Service, Span,
-    Status, Upload, UploadListing, UploadsRequest,
+    Status, Upload, UploadListing, UploadsRequest, WriteClass,
 };
 use shardwright_core::record::Action;
 
-use crate::admission::Priority;
 use crate::server::Server;
 use crate::{Node, status, survey};
 
@@ -52,13 +51,13 @@ impl Node {
 
 #[async_trait]
 impl Service for Node {
-    async fn upload(&self, client: Client, size: Option<u64>) -> Result<Box<dyn Upload>> {
-        self.serve(async |server| server.gateway.upload(client, size, Priority::Foreground).await)
-            .await
-    }
-
-    async fn upload_bulk(&self, client: Client, size: Option<u64>) -> Result<Box<dyn Upload>> {
-        self.serve(async |server| server.gateway.upload(client, size, Priority::Bulk).await).await
+    async fn upload_as(
+        &self,
+        client: Client,
+        size: Option<u64>,
+        class: Option<WriteClass>,
+    ) -> Result<Box<dyn Upload>> {
+        self.serve(async |server| server.gateway.upload(client, size, class).await).await
     }
 
     async fn execute(&self, command: Command) -> Result<Position> {

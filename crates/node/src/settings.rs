@@ -77,8 +77,6 @@ pub struct Settings {
     /// While the requests under way would take longer than this to clear, new ones wait for as
     /// long again at most, and then get `SlowDown`.
     pub backlog_ms: u64,
-    /// Bulk writes are slowed while the set's other writes take longer than this.
-    pub bulk_yield_ms: u64,
 
     /// How many servers of other sets are read from directly. Values on any others take one more trip.
     pub foreign_contacts: u64,
@@ -194,7 +192,6 @@ impl Default for Settings {
             cache_bytes: 192 * MIB,
             recent_bytes: 96 * MIB,
             backlog_ms: 250,
-            bulk_yield_ms: 125,
             foreign_contacts: 1024,
             foreign_idle_ms: 600_000,
             feed_rows: 32_768,
@@ -256,7 +253,6 @@ impl Settings {
             ("read_memory_bytes", self.read_memory_bytes, self.pack_bytes, u32::MAX.into()),
             ("ballast_bytes", self.ballast_bytes, 0, 128 * MIB),
             ("backlog_ms", self.backlog_ms, 1, 3_600_000),
-            ("bulk_yield_ms", self.bulk_yield_ms, 1, 3_600_000),
             ("segment_bytes", self.segment_bytes, 1024, 1024 * MIB),
             ("directory_segments", self.directory_segments, 1, 16_384),
             ("scrub_round_days", self.scrub_round_days, 1, 3650),

@@ -17,7 +17,6 @@ mod auth;
 mod body;
 mod bucket;
 mod budget;
-mod bulk;
 mod connections;
 mod dispatch;
 mod encoder;

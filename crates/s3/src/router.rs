@@ -21,7 +21,6 @@ use crate::body::payload::Payload;
 use crate::body::wire::Wire;
 use crate::bucket::config;
 use crate::budget::documents::{self, STATUS_BYTES};
-use crate::bulk::Streak;
 use crate::connections::Connection;
 use crate::dispatch::Dispatcher;
 use crate::encoder::Encoders;
@@ -31,7 +30,7 @@ use crate::reply::error;
 use crate::reply::{self, Reply};
 use crate::request::{self, Request};
 use crate::supported::Operation;
-use crate::{Limits, Options, bulk, hosts, query};
+use crate::{Limits, Options, hosts, query};
 
 pub struct Router {
     service: Arc<dyn Service>,
@@ -95,11 +94,6 @@ impl Router {
         // A browser that guessed the type could run an upload as a script or a style sheet.
         reply.headers_mut().insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
         counted.answered(&reply, wire.sent_bytes());
-        if wire.sent_bytes() >= bulk::LEAST_BYTES {
-            connection.streak.lock().answered(Instant::now());
-        } else if head.method == Method::GET {
-            *connection.streak.lock() = Streak::default();
-        }
         if !wire.drain().await || self.is_closing.load(Ordering::Relaxed) {
             reply.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
@@ -131,6 +125,7 @@ impl Router {
         acl::check_canned(service, request).await?;
         wire.expect_from(&self.service, &caller);
         let mut payload = Payload::new(&head.headers, wire, claim, self.limits.value_bytes)?;
+        payload.class = caller.class();
         self.dispatcher.perform(operation, request, caller, &mut payload).await
     }
 

@@ -68,7 +68,8 @@ fn uploads(cluster: &Cluster, count: usize, body_bytes: usize) -> Vec<String> {
 
 async fn another_key(cluster: &Cluster) -> Config {
     let grant = Grant::everywhere(Right::Write);
-    let wanted = NewCredential { kind: CredentialKind::Key, label: String::new(), grant };
+    let wanted =
+        NewCredential { kind: CredentialKind::Key, label: String::new(), grant, class: None };
     let made = cluster.at(0).create_credential(&wanted).await.unwrap();
     Config { access_key: made.id, secret_key: made.secret.0, ..cluster.credentials() }
 }
@@ -177,7 +178,8 @@ async fn a_token_and_a_key_that_stall_together_get_no_other_key_refused() {
         prefix: Some("stalled".into()),
         ..Grant::everywhere(Right::Write)
     };
-    let wanted = NewCredential { kind: CredentialKind::Token, label: String::new(), grant };
+    let wanted =
+        NewCredential { kind: CredentialKind::Token, label: String::new(), grant, class: None };
     let token = server.create_credential(&wanted).await.unwrap().secret.0;
     let heads = [
         request(&cluster, &line).header(&format!("authorization: Bearer {token}")),

@@ -17,7 +17,7 @@ use crate::harness::{BUCKET, Request, eventually, fails, refusal, succeeds};
 const REVOCATION_BOUND: Duration = Duration::from_secs(5);
 
 pub fn key_for(grant: Grant) -> NewCredential {
-    NewCredential { kind: CredentialKind::Key, label: String::new(), grant }
+    NewCredential { kind: CredentialKind::Key, label: String::new(), grant, class: None }
 }
 
 fn presign(up: &Up, id: usize, key: &Config, seconds: u64) -> String {

@@ -20,6 +20,7 @@ fn issue(id: &str, grant: Grant) -> Change {
         created_ms: 1,
         issuer: Some("f".into()),
         grant,
+        class: None,
         proof,
     }))
 }

@@ -3,6 +3,7 @@
 //! No fixed limit would do, since a moment's work for one cluster is many seconds' for another. When a
 //! request takes longer than the target, the limit becomes what was delivered in the target's time
 //! (Little's law). Requests that are quicker raise it again, so it binds only under overload.
+//! The target is in addition to the network's round trips, which no limit could shorten.
 //!
 //! A request may queue for the target's time, which absorbs a burst. Once one has been shed, the queue
 //! only adds delay, so others wait a tenth as long until the shedding stops (as in CoDel).
@@ -16,17 +17,22 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use shardwright_api::fair::{self, Semaphore, Sharing};
 use shardwright_api::{Client, Error, Result};
-use shardwright_host::{Host, Moment};
+use shardwright_host::Moment;
+
+use crate::context::Context;
 
 /// What a request weighs beyond its bytes.
 const REQUEST_BYTES: u64 = 16 << 10;
 /// The limit is never lower, since this much keeps the disks and links busy.
-const LEAST_BYTES: u64 = 4 << 20;
+pub(super) const LEAST_BYTES: u64 = 4 << 20;
+/// A write takes this many round trips: to be covered, to be proposed, to be replicated, and to be
+/// applied. A read takes fewer.
+const ROUND_TRIPS: u32 = 4;
 /// A party waits while it has this many times what is free of the capacity.
 const THRESHOLD: f64 = 2.0;
 
 pub(crate) struct Limiter {
-    host: Host,
+    context: Arc<Context>,
     in_flight: Arc<Semaphore>,
     state: Mutex<State>,
 }
@@ -37,8 +43,6 @@ struct State {
     most_bytes: u64,
     /// The bytes of all the requests that have ever been started and have ended.
     delivered_bytes: u64,
-    /// Of the requests that have ended lately, the longest latency and the least bytes.
-    extremes: Option<(Duration, u64)>,
     /// When a request was last shed.
     shed_at: Option<Moment>,
 }
@@ -52,10 +56,10 @@ pub(crate) struct Permit {
 }
 
 impl Limiter {
-    pub(crate) fn new(host: &Host, target: Duration, most_bytes: u64) -> Arc<Limiter> {
-        let state = State::new(target, most_bytes);
+    pub(crate) fn new(context: &Arc<Context>, most_bytes: u64) -> Arc<Limiter> {
+        let state = State::new(context.settings.backlog(), most_bytes);
         let in_flight = Semaphore::new(state.capacity_bytes(), Sharing::SoftThreshold(THRESHOLD));
-        Arc::new(Limiter { host: host.clone(), in_flight, state: Mutex::new(state) })
+        Arc::new(Limiter { context: context.clone(), in_flight, state: Mutex::new(state) })
     }
 
     /// Admits a request, or sheds it once it has queued for too long.
@@ -64,9 +68,9 @@ impl Limiter {
         if permit.place.try_grow(weight(bytes)) {
             return Ok(permit);
         }
-        let timeout = self.state.lock().queue_timeout(self.host.now());
-        if self.host.timeout(timeout, permit.place.grow(weight(bytes))).await.is_none() {
-            self.state.lock().shed_at = Some(self.host.now());
+        let timeout = self.state.lock().queue_timeout(self.context.host.now());
+        if self.context.host.timeout(timeout, permit.place.grow(weight(bytes))).await.is_none() {
+            self.state.lock().shed_at = Some(self.context.host.now());
             return Err(Error::Overloaded);
         }
         Ok(permit)
@@ -91,9 +95,14 @@ impl Limiter {
         permit
     }
 
-    /// The longest latency and the least bytes of the requests that have ended since the last call.
-    pub(super) fn take_extremes(&self) -> Option<(Duration, u64)> {
-        self.state.lock().extremes.take()
+    /// Changes the state, and then lets in the requests that its limit has room for.
+    fn update(&self, change: impl FnOnce(&mut State)) {
+        let mut state = self.state.lock();
+        let old_limit_bytes = state.limit_bytes;
+        change(&mut state);
+        if state.limit_bytes != old_limit_bytes {
+            self.in_flight.set_capacity(state.capacity_bytes());
+        }
     }
 
     fn empty(self: &Arc<Self>, client: Client) -> Permit {
@@ -101,7 +110,7 @@ impl Limiter {
     }
 }
 
-fn weight(bytes: usize) -> u64 {
+pub(super) fn weight(bytes: usize) -> u64 {
     bytes as u64 + REQUEST_BYTES
 }
 
@@ -109,35 +118,37 @@ impl Permit {
     /// Starts the clock. Call it once the request no longer waits for its client, whose speed says
     /// nothing about the cluster's.
     pub(crate) fn start(mut self) -> Permit {
-        self.start = Some((self.limiter.host.now(), self.limiter.state.lock().delivered_bytes));
+        self.start =
+            Some((self.limiter.context.host.now(), self.limiter.state.lock().delivered_bytes));
         self
+    }
+
+    /// Ends the request, and lowers the limit to its least. The place stays taken until this is dropped.
+    pub(super) fn back_off(&mut self) {
+        self.start = None;
+        self.limiter.update(|state| {
+            state.delivered_bytes += self.place.bytes();
+            state.limit_bytes = LEAST_BYTES;
+        });
     }
 }
 
 impl Drop for Permit {
     fn drop(&mut self) {
         let Some((started_at, delivered_before)) = self.start else { return };
-        let latency = self.limiter.host.since(started_at);
-        let mut state = self.limiter.state.lock();
-        let old_limit_bytes = state.limit_bytes;
-        state.adjust(self.place.bytes(), latency, delivered_before);
-        if state.limit_bytes != old_limit_bytes {
-            self.limiter.in_flight.set_capacity(state.capacity_bytes());
-        }
+        let context = &self.limiter.context;
+        let latency = context.host.since(started_at);
+        let round_trip = context.peers.least_round_trip();
+        self.limiter.update(|state| {
+            state.adjust(self.place.bytes(), latency, round_trip, delivered_before)
+        });
     }
 }
 
 impl State {
     fn new(target: Duration, most_bytes: u64) -> State {
         let most_bytes = most_bytes.max(LEAST_BYTES);
-        State {
-            target,
-            limit_bytes: most_bytes,
-            most_bytes,
-            delivered_bytes: 0,
-            extremes: None,
-            shed_at: None,
-        }
+        State { target, limit_bytes: most_bytes, most_bytes, delivered_bytes: 0, shed_at: None }
     }
 
     /// The capacity at which a party that is alone reaches its threshold exactly at the limit.
@@ -151,11 +162,15 @@ impl State {
     }
 
     /// Learns from a request that has ended.
-    fn adjust(&mut self, bytes: u64, latency: Duration, delivered_before: u64) {
+    fn adjust(
+        &mut self,
+        bytes: u64,
+        latency: Duration,
+        round_trip: Duration,
+        delivered_before: u64,
+    ) {
         self.delivered_bytes += bytes;
-        let (slowest, smallest) = self.extremes.unwrap_or((latency, bytes));
-        self.extremes = Some((slowest.max(latency), smallest.min(bytes)));
-        let lateness = latency.div_duration_f64(self.target);
+        let lateness = latency.div_duration_f64(self.target + ROUND_TRIPS * round_trip);
         let limit_bytes = if lateness > 1.0 {
             (self.delivered_bytes - delivered_before) as f64 / lateness
         } else {
@@ -201,7 +216,7 @@ mod tests {
                 if let Some((arrived_at, started_at, delivered_before, place)) =
                     in_flight.pop_front()
                 {
-                    state.adjust(BYTES, now - started_at, delivered_before);
+                    state.adjust(BYTES, now - started_at, Duration::ZERO, delivered_before);
                     semaphore.set_capacity(state.capacity_bytes());
                     drop(place);
                     outcome.completed += 1;
@@ -246,6 +261,17 @@ mod tests {
             assert_eq!(outcome.completed, 2000);
             assert!(outcome.slowest <= TARGET * 3 / 2, "{outcome:?}");
         }
+    }
+
+    #[test]
+    fn a_long_network_is_not_taken_for_overload() {
+        let limit_after = |round_trip_ms| {
+            let mut state = State::new(TARGET, 48 << 20);
+            state.adjust(BYTES, 2 * TARGET, Duration::from_millis(round_trip_ms), 0);
+            state.limit_bytes
+        };
+        assert_eq!(limit_after(100), 48 << 20);
+        assert_eq!(limit_after(1), LEAST_BYTES);
     }
 
     #[test]

@@ -5,32 +5,36 @@
 //!   The rest queue. Reads and writes are shed if they have queued for that long again.
 //! - Bulk writes, such as an import's, have a limiter of their own. They queue for as long as it
 //!   takes, with their bodies unread, so that their clients see backpressure and no errors.
-//! - Every gateway's bulk writes go to the same disks and links. So a [`Pacer`] also slows them
-//!   whenever other writes are being delayed anywhere in the set.
+//! - Bulk writes go last in the link queues. Where they fill other queues, such as a disk's, while
+//!   the set has live writes, they [back off](backoff).
 //! - A [`Buffer`] applies all this to one value as it arrives.
 //!
 //! An upload has memory and a place in a limiter while it waits for its client, who may be hostile. So
 //! both are shared [fairly](shardwright_api::fair), and a party that takes all it can leaves room.
 
+mod backoff;
 mod budget;
 mod buffer;
 mod hedges;
 mod limiter;
-mod pacer;
 
+use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use futures::FutureExt;
+use parking_lot::Mutex;
 use shardwright_api::fair::{self, Semaphore, Sharing};
-use shardwright_api::{Client, Error, Result};
-use shardwright_host::Host;
+use shardwright_api::{Client, Error, Result, WriteClass};
+use shardwright_host::Moment;
 
+pub(crate) use self::backoff::Writing;
 pub(crate) use self::budget::{Budget, Reservation};
 pub(crate) use self::buffer::{Buffer, WRITE_OVERHEAD_BYTES};
 pub(crate) use self::hedges::HedgeBudget;
 pub(crate) use self::limiter::{Limiter, Permit};
-use self::pacer::Pacer;
-use crate::Settings;
+use crate::context::Context;
 
 /// While more than this much of the memory for writes is in use, slow uploads give theirs back.
 const SCARCE_PERCENT: u64 = 50;
@@ -42,45 +46,53 @@ const BULK_PERCENT: u64 = 58;
 const LOW_PERCENT: u64 = 67;
 /// Beyond this, its uploads cannot grow.
 const MOST_PERCENT: u64 = 85;
-/// A write under this size is never taken for part of an import.
-const SMALL_BYTES: u64 = 768 << 10;
-/// How long a bulk write may queue. The pacer lets it through in half of this, so it is reached only
-/// if the cluster has stalled. Most S3 clients wait longer.
+/// How long a bulk write may queue. Pauses let it through in half of this, so it is reached only if
+/// the cluster has stalled. Most S3 clients wait longer.
 const BULK_TIMEOUT: Duration = Duration::from_secs(25);
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Priority {
-    /// Somebody is waiting for this write, as for a live segment.
-    Foreground,
-    /// Only the throughput of many such writes matters.
-    Bulk,
-}
+/// A gateway has writes of a class for this long after the last one, which spans the gap between two
+/// segments of a stream.
+const LATELY: Duration = Duration::from_secs(10);
 
 /// Admission control for one gateway's values.
 pub(crate) struct WriteAdmission {
-    host: Host,
-    pack_bytes: u64,
-    backlog: Duration,
+    context: Arc<Context>,
     memory: Budget,
-    foreground: Arc<Limiter>,
-    bulk: Arc<Limiter>,
+    live: Queue,
+    bulk: Queue,
     /// Counts the memory of the bulk writes that are queued, which cannot be evicted as slow ones can.
-    bulk_queue: Arc<Semaphore>,
-    pacer: Pacer,
+    bulk_queue_memory: Arc<Semaphore>,
+}
+
+/// The writes of one class.
+struct Queue {
+    limiter: Arc<Limiter>,
+    /// The weight of those that are waiting to be admitted.
+    waiting_bytes: AtomicU64,
+    last_started_at: Mutex<Option<Moment>>,
+}
+
+/// Counts a write as waiting, until this is dropped.
+struct Waiting<'a> {
+    admission: &'a WriteAdmission,
+    class: WriteClass,
+    bytes: usize,
+    since: Moment,
 }
 
 impl WriteAdmission {
-    pub(crate) fn new(host: &Host, settings: &Settings) -> Arc<WriteAdmission> {
-        let memory_bytes = settings.write_memory_bytes;
+    pub(crate) fn new(context: &Arc<Context>) -> Arc<WriteAdmission> {
+        let memory_bytes = context.settings.write_memory_bytes;
+        let queue = |most_bytes| Queue {
+            limiter: Limiter::new(context, most_bytes),
+            waiting_bytes: AtomicU64::new(0),
+            last_started_at: Mutex::new(None),
+        };
         Arc::new(WriteAdmission {
-            host: host.clone(),
-            pack_bytes: settings.pack_bytes,
-            backlog: settings.backlog(),
-            memory: Budget::with_threshold(host.clone(), memory_bytes, MOST_PERCENT),
-            foreground: Limiter::new(host, settings.backlog(), memory_bytes / 2),
-            bulk: Limiter::new(host, settings.backlog(), memory_bytes / 3),
-            bulk_queue: Semaphore::new(memory_bytes / 3, Sharing::SoftThreshold(2.0)),
-            pacer: Pacer::new(host, Duration::from_millis(settings.bulk_yield_ms)),
+            context: context.clone(),
+            memory: Budget::with_threshold(context.host.clone(), memory_bytes, MOST_PERCENT),
+            live: queue(memory_bytes / 2),
+            bulk: queue(memory_bytes / 3),
+            bulk_queue_memory: Semaphore::new(memory_bytes / 3, Sharing::SoftThreshold(2.0)),
         })
     }
 
@@ -88,57 +100,116 @@ impl WriteAdmission {
         self.memory.used_bytes()
     }
 
-    /// Waits until a foreground write may begin, or sheds it before any of its body has been read.
+    /// The classes of write that this gateway has had lately.
+    pub(crate) fn writing(&self) -> Writing {
+        let has_writes = |queue: &Queue| {
+            queue.last_started_at.lock().is_some_and(|at| self.context.host.since(at) < LATELY)
+        };
+        Writing { live: has_writes(&self.live), bulk: has_writes(&self.bulk) }
+    }
+
+    /// Gives back the permit of a bulk pack that took `cover_time` from leaving this server to being
+    /// covered. If it is time to [back off](backoff), the permit keeps the next pack out for a while.
+    pub(crate) fn end_bulk(&self, mut permit: Permit, cover_time: Duration) {
+        let Context { host, peers, counters, .. } = &*self.context;
+        let delay = backoff::queueing_delay(cover_time, peers.least_round_trip());
+        let waiting_bytes = self.bulk.waiting_bytes.load(Ordering::Relaxed);
+        let pause = backoff::pause(delay, &peers.writing(), waiting_bytes);
+        if pause.is_zero() {
+            return;
+        }
+        tracing::debug!("bulk writes paused, since they queued beside live ones");
+        counters.bulk_pause_seconds.inc_by(pause.as_secs_f64());
+        permit.back_off();
+        let sleeper = host.clone();
+        host.spawn(async move {
+            sleeper.sleep(pause).await;
+            drop(permit);
+        });
+    }
+
+    /// Waits until a live write may begin, or sheds it before any of its body has been read.
     /// It keeps no place, since its client may never send anything.
     async fn shed_if_overloaded(&self, client: Client) -> Result<()> {
-        if !self.memory.is_within(client, LOW_PERCENT) {
-            let relieved = self.memory.until_within(client, LOW_PERCENT);
-            self.host.timeout(self.backlog, relieved).await.ok_or(Error::Overloaded)?;
-        }
-        self.foreground.admit(client, 0).await.map(drop)
+        let Context { host, settings, .. } = &*self.context;
+        let begin = async {
+            if !self.memory.is_within(client, LOW_PERCENT) {
+                let relieved = self.memory.until_within(client, LOW_PERCENT);
+                host.timeout(settings.backlog(), relieved).await.ok_or(Error::Overloaded)?;
+            }
+            self.live.limiter.admit(client, 0).await.map(drop)
+        };
+        self.count_wait(WriteClass::Live, 0, begin).await
     }
 
     /// Refuses a bulk write if its party's queued ones have their share of the memory already.
     fn join_bulk_queue(&self, client: Client, memory_bytes: u64) -> Result<fair::Permit> {
-        let mut place = self.bulk_queue.permit(client);
+        let mut place = self.bulk_queue_memory.permit(client);
         place.try_grow(memory_bytes).then_some(place).ok_or(Error::Overloaded)
     }
 
     /// Waits until `bytes` of a value that has begun to arrive may be taken in.
-    async fn admit(&self, client: Client, priority: Priority, bytes: usize) -> Result<Permit> {
-        if priority == Priority::Foreground {
-            // This outlasts the permits of clients that have stalled.
-            let admit =
-                self.host.timeout(2 * self.backlog, self.foreground.wait_for(client, bytes));
-            return admit.await.ok_or(Error::Overloaded);
-        }
+    async fn admit(&self, client: Client, class: WriteClass, bytes: usize) -> Result<Permit> {
         let admit = async {
-            // The limiter comes first, since it serves clients in turn and the pacer does not.
-            let waiting = self.pacer.enqueue();
-            let permit = self.bulk.wait_for(client, bytes).await;
-            self.pacer.pass(waiting, bytes).await;
-            self.memory.until_within(client, BULK_PERCENT).await;
+            let permit = self.queue(class).limiter.wait_for(client, bytes).await;
+            if class == WriteClass::Bulk {
+                self.memory.until_within(client, BULK_PERCENT).await;
+            }
             permit
         };
-        self.host.timeout(BULK_TIMEOUT, admit).await.ok_or(Error::Overloaded)
+        let timeout = match class {
+            // This outlasts the permits of clients that have stalled.
+            WriteClass::Live => 2 * self.context.settings.backlog(),
+            WriteClass::Bulk => BULK_TIMEOUT,
+        };
+        let admit = self.context.host.timeout(timeout, self.count_wait(class, bytes, admit));
+        admit.await.ok_or(Error::Overloaded)
     }
 
-    fn limiter(&self, priority: Priority) -> &Arc<Limiter> {
-        match priority {
-            Priority::Foreground => &self.foreground,
-            Priority::Bulk => &self.bulk,
+    /// Starts the clock for `bytes` that have been admitted, whose permit may have been given back since.
+    fn start(
+        &self,
+        client: Client,
+        class: WriteClass,
+        bytes: usize,
+        permit: Option<Permit>,
+    ) -> Permit {
+        let queue = self.queue(class);
+        *queue.last_started_at.lock() = Some(self.context.host.now());
+        self.context.counters.admitted_bytes.of(class).inc_by(bytes as u64);
+        permit.unwrap_or_else(|| queue.limiter.force(client, bytes)).start()
+    }
+
+    /// Awaits a step of admission, and counts the write as held back unless that is ready at once.
+    async fn count_wait<T>(
+        &self,
+        class: WriteClass,
+        bytes: usize,
+        step: impl Future<Output = T>,
+    ) -> T {
+        let mut step = pin!(step);
+        if let Some(outcome) = step.as_mut().now_or_never() {
+            return outcome;
+        }
+        self.context.counters.held_back_bytes.of(class).inc_by(bytes as u64);
+        self.queue(class).waiting_bytes.fetch_add(limiter::weight(bytes), Ordering::Relaxed);
+        let _waiting = Waiting { admission: self, class, bytes, since: self.context.host.now() };
+        step.await
+    }
+
+    fn queue(&self, class: WriteClass) -> &Queue {
+        match class {
+            WriteClass::Live => &self.live,
+            WriteClass::Bulk => &self.bulk,
         }
     }
+}
 
-    /// The latency of the slowest foreground write since the last call, if any was small. Large ones
-    /// alone may belong to an import that has not been recognised yet, and it must not yield to itself.
-    pub(crate) fn take_foreground_latency(&self) -> Option<Duration> {
-        let (slowest, smallest_bytes) = self.foreground.take_extremes()?;
-        (smallest_bytes < SMALL_BYTES).then_some(slowest)
-    }
-
-    /// Adjusts the pace of bulk writes to what each of the set's gateways last reported as that latency.
-    pub(crate) fn pace(&self, latencies: Vec<Duration>) {
-        self.pacer.adjust(latencies);
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        let Waiting { admission, class, bytes, since } = *self;
+        admission.queue(class).waiting_bytes.fetch_sub(limiter::weight(bytes), Ordering::Relaxed);
+        let waited = admission.context.host.since(since);
+        admission.context.counters.held_back_seconds.of(class).inc_by(waited.as_secs_f64());
     }
 }

@@ -95,6 +95,7 @@ fn any_key_change(random: &mut StdRng) -> Change {
         created_ms: 0,
         issuer: None,
         grant,
+        class: None,
         proof,
     }))
 }

@@ -2,7 +2,10 @@
 
 use prometheus::core::Collector;
 use prometheus::proto::MetricFamily;
-use prometheus::{Histogram, HistogramOpts, HistogramVec, IntCounter, IntCounterVec, Opts};
+use prometheus::{
+    Counter, CounterVec, Histogram, HistogramOpts, HistogramVec, IntCounter, IntCounterVec, Opts,
+};
+use shardwright_api::WriteClass;
 use shardwright_code::Shape;
 use shardwright_host::Lane;
 
@@ -17,6 +20,10 @@ pub(crate) struct Counters {
     /// By level.
     pub(crate) covers: Vec<IntCounter>,
     pub(crate) late_covers: IntCounter,
+    pub(crate) admitted_bytes: ByClass<IntCounter>,
+    pub(crate) held_back_bytes: ByClass<IntCounter>,
+    pub(crate) held_back_seconds: ByClass<Counter>,
+    pub(crate) bulk_pause_seconds: Counter,
     pub(crate) forwarded_writes: IntCounter,
     pub(crate) repacked_writes: IntCounter,
     pub(crate) lent_packs: IntCounter,
@@ -53,6 +60,23 @@ impl ByCause {
     }
 }
 
+/// A count that is kept apart for live writes and bulk ones.
+pub(crate) struct ByClass<C> {
+    live: C,
+    bulk: C,
+}
+
+impl<C> ByClass<C> {
+    fn new(labelled: impl Fn(&[&str]) -> C) -> ByClass<C> {
+        let [live, bulk] = [WriteClass::Live, WriteClass::Bulk].map(|it| labelled(&[it.name()]));
+        ByClass { live, bulk }
+    }
+
+    pub(crate) fn of(&self, class: WriteClass) -> &C {
+        if class == WriteClass::Live { &self.live } else { &self.bulk }
+    }
+}
+
 impl Counters {
     pub(crate) fn new(shape: Shape) -> Counters {
         let mut all = Maker::default();
@@ -78,7 +102,22 @@ impl Counters {
             "How long the shares that arrived together took to be written and synced.",
             &[],
         );
+        let held_back_seconds = all.keep(CounterVec::new(
+            named("held_back_seconds_total", "How long writes waited to be admitted, summed."),
+            &["class"],
+        ));
         Counters {
+            admitted_bytes: all
+                .by_class("admitted_bytes_total", "Bytes of values that this gateway took in."),
+            held_back_bytes: all.by_class(
+                "held_back_bytes_total",
+                "Bytes of values that had to wait for other writes before they were admitted.",
+            ),
+            held_back_seconds: ByClass::new(|class| held_back_seconds.with_label_values(class)),
+            bulk_pause_seconds: all.keep(Counter::with_opts(named(
+                "bulk_pause_seconds_total",
+                "The pauses that bulk writes made because they queued beside live ones, summed.",
+            ))),
             cover_time: stages.with_label_values(&["cover"]),
             order_time: stages.with_label_values(&["order"]),
             sync_time: syncs.with_label_values::<&str>(&[]),
@@ -170,6 +209,11 @@ impl Maker {
         let counters = self.counters(name, help, &["for"]);
         let [clients, upkeep] = ["clients", "upkeep"].map(|it| counters.with_label_values(&[it]));
         ByCause { clients, upkeep }
+    }
+
+    fn by_class(&mut self, name: &str, help: &str) -> ByClass<IntCounter> {
+        let counters = self.counters(name, help, &["class"]);
+        ByClass::new(|class| counters.with_label_values(class))
     }
 
     fn histograms(&mut self, name: &str, help: &str, labels: &[&str]) -> HistogramVec {

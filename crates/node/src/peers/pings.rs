@@ -14,6 +14,7 @@ use shardwright_core::takers::{Ability, Takers};
 use shardwright_host::{Lane, Moment};
 
 use super::Peers;
+use crate::admission::Writing;
 use crate::message::{Body, Clock, Report};
 use crate::{Seat, Settings};
 
@@ -79,6 +80,10 @@ impl Peers {
     /// Tells those peers whose turn it is. Call this once in every interval, and count them.
     pub(crate) fn ping_in_turn(&self, report: Report, interval: usize) {
         let has_news = self.set_report(report);
+        let round_trip = self.round_trip();
+        if !round_trip.is_zero() {
+            self.distance.lock().note(self.host.now(), round_trip);
+        }
         let turns = intervals_between_pings(self.seat) as usize;
         for peer in self.seat.peers() {
             let is_due = peer.place(self.seat.shape) % turns == interval % turns;
@@ -159,12 +164,11 @@ impl Peers {
             .sum()
     }
 
-    /// What the set's live servers have reported as the latencies of their foreground writes.
-    pub(crate) fn write_latencies(&self) -> Vec<Duration> {
-        let latency = |report: &Report, alive: bool| report.write_latency_us.filter(|_| alive);
+    /// What each of the set's servers that is alive has been writing, this one included.
+    pub(crate) fn writing(&self) -> Vec<Writing> {
+        let writing = |report: &Report, alive: bool| alive.then_some(report.writing);
         let servers = self.seat.set().servers(self.seat.shape);
-        let latencies_us = servers.filter_map(|server| self.look(server, latency)?);
-        latencies_us.map(|us| Duration::from_micros(us.into())).collect()
+        servers.filter_map(|server| self.look(server, writing)?).collect()
     }
 
     /// One of the peers that pass a test, such as [`Peers::is_fit`], at random.
@@ -180,6 +184,11 @@ impl Peers {
             all.values().filter_map(|heard| heard.at.and(heard.round_trip)).collect();
         times.sort_unstable();
         times.get(times.len() / 2).copied().unwrap_or_default()
+    }
+
+    /// The same when nothing queues on the way.
+    pub(crate) fn least_round_trip(&self) -> Duration {
+        self.distance.lock().round_trip()
     }
 
     /// Whether a voter asks the leader to order nothing more for the moment.

@@ -73,11 +73,7 @@ impl Reader {
         Reader {
             cache: Cache::new(context.settings.cache_bytes),
             homes: HitRate::default(),
-            limiter: Limiter::new(
-                &context.host,
-                context.settings.backlog(),
-                context.settings.read_memory_bytes,
-            ),
+            limiter: Limiter::new(&context, context.settings.read_memory_bytes),
             shelf: Shelf::new(&context),
             rebuilds: Budget::new(context.host.clone(), REBUILD_BYTES),
             decodes: Budget::new(context.host.clone(), DECODE_BYTES),

@@ -6,7 +6,7 @@ use std::time::Duration;
 use s3s::{S3Error, S3Request, S3Result, s3_error};
 use sha2::{Digest, Sha256};
 use shardwright_api::{
-    Author, Credential, Grant, HeldKeyring, Keyring, Proof, Right, Secret, Service,
+    Author, Credential, Grant, HeldKeyring, Keyring, Proof, Right, Secret, Service, WriteClass,
 };
 use subtle::ConstantTimeEq;
 
@@ -57,6 +57,14 @@ impl Caller {
         match self {
             Caller::Anyone => None,
             Caller::Founder(credential) | Caller::Holder(credential) => Some(&credential.id),
+        }
+    }
+
+    /// The class that was declared for its key or token.
+    pub fn class(&self) -> Option<WriteClass> {
+        match self {
+            Caller::Anyone => None,
+            Caller::Founder(credential) | Caller::Holder(credential) => credential.class,
         }
     }
 
@@ -112,6 +120,7 @@ impl Identifier {
             created_ms: 0,
             issuer: None,
             grant: Grant::everywhere(Right::Admin),
+            class: None,
             proof: Proof::Key(Secret(options.secret_key.clone())),
         });
         Identifier { founder, verifier: Verifier::default() }

@@ -52,7 +52,7 @@ async fn create(service: &dyn Service, author: Author, document: &[u8]) -> S3Res
     let asked = serde_json::from_slice(document);
     let asked: NewCredential = asked.map_err(|error| s3_error!(InvalidArgument, "{error}"))?;
     check(&asked).map_err(|why| s3_error!(InvalidArgument, "{why}"))?;
-    let NewCredential { kind, label, grant } = asked;
+    let NewCredential { kind, label, grant, class } = asked;
 
     let random = |length| Alphanumeric.sample_string(&mut rand::rng(), length);
     let (id, secret) = (random(ID_CHARACTERS).to_uppercase(), random(SECRET_CHARACTERS));
@@ -65,7 +65,7 @@ async fn create(service: &dyn Service, author: Author, document: &[u8]) -> S3Res
     };
     let created_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
     let issuer = Some(author.id().to_owned());
-    let credential = Credential { id: id.clone(), label, created_ms, issuer, grant, proof };
+    let credential = Credential { id: id.clone(), label, created_ms, issuer, grant, class, proof };
     service.change(author, Change::Issue(Arc::new(credential))).await.map_err(from_service)?;
 
     let mut reply = reply::json(&IssuedCredential { id, secret: Secret(secret) });
@@ -73,7 +73,7 @@ async fn create(service: &dyn Service, author: Author, document: &[u8]) -> S3Res
     Ok(reply)
 }
 
-fn check(NewCredential { kind, label, grant }: &NewCredential) -> Result<(), String> {
+fn check(NewCredential { kind, label, grant, class }: &NewCredential) -> Result<(), String> {
     let Grant { right, buckets, prefix } = grant;
     if label.len() > MAX_LABEL_BYTES || label.contains(char::is_control) {
         return Err(format!("a label is one line of at most {MAX_LABEL_BYTES} bytes"));
@@ -83,6 +83,9 @@ fn check(NewCredential { kind, label, grant }: &NewCredential) -> Result<(), Str
     }
     if let Some(name) = buckets.iter().flatten().find(|name| !check_bucket_name(name)) {
         return Err(format!("{name:?} is not a bucket's name"));
+    }
+    if class.is_some() && *right < Right::Write {
+        return Err("a class is for writes, which this right does not allow".into());
     }
     let buckets = buckets.as_ref().map(|buckets| buckets.len());
     match (kind, right, buckets, prefix) {
@@ -112,6 +115,7 @@ async fn list(service: &dyn Service, founder: &Credential, author: &Author) -> S
         created_ms,
         issuer: credential.issuer.clone(),
         grant: credential.grant.clone(),
+        class: credential.class,
     };
     let issued = keyring.credentials.values().map(|one| describe(one, Some(one.created_ms)));
     let founder = (!keyring.retired.contains(&founder.id)).then(|| describe(founder, None));

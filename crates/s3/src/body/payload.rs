@@ -11,7 +11,7 @@ use bytes::Bytes;
 use hyper::{HeaderMap, StatusCode};
 use s3s::{S3Result, s3_error};
 use sha2::{Digest, Sha256};
-use shardwright_api::{Service, Upload};
+use shardwright_api::{Service, Upload, WriteClass};
 use tokio::time::{Instant, sleep};
 
 use crate::auth::sigv4::Claim;
@@ -20,7 +20,6 @@ use crate::body::chunked::Decoder;
 use crate::body::wire::Wire;
 use crate::budget::pool::{Reservation, UNCOUNTED_BYTES};
 use crate::budget::slow_uploads::Arriving;
-use crate::bulk;
 use crate::connections::Connection;
 use crate::reply::error::{custom, from_service};
 use crate::request::header;
@@ -36,6 +35,8 @@ pub struct Payload<'a> {
     undecoded: Bytes,
     signed_hash: Option<(Sha256, [u8; 32])>,
     pub checksums: Checksums,
+    /// The class of the write that stores it. Without one, its size decides.
+    pub class: Option<WriteClass>,
     declared_bytes: Option<u64>,
     received_bytes: u64,
     limit_bytes: u64,
@@ -66,6 +67,7 @@ impl<'a> Payload<'a> {
             undecoded: Bytes::new(),
             signed_hash,
             checksums: Checksums::expected_by(headers)?,
+            class: None,
             declared_bytes,
             received_bytes: 0,
             limit_bytes,
@@ -81,14 +83,8 @@ impl<'a> Payload<'a> {
         self.check_size()?;
         let connection = self.connection().clone();
         let mut arriving = Arriving::new(&connection);
-        let client = connection.client();
-        let began = Instant::now();
-        let mut upload = match bulk::begin(&connection, self.declared_bytes) {
-            true => service.upload_bulk(client, self.declared_bytes).await,
-            false => service.upload(client, self.declared_bytes).await,
-        }
-        .map_err(from_service)?;
-        let mut waited = began.elapsed();
+        let upload = service.upload_as(connection.client(), self.declared_bytes, self.class);
+        let mut upload = upload.await.map_err(from_service)?;
         let mut timer = pin!(sleep(FIRST_DAWDLE));
         loop {
             let mut next = pin!(self.next());
@@ -101,12 +97,7 @@ impl<'a> Payload<'a> {
                 timer.as_mut().reset(Instant::now() + DAWDLE);
             };
             let Some(bytes) = bytes else { break };
-            let pushed_at = Instant::now();
-            let pushed = upload.push(bytes).await;
-            let now = Instant::now();
-            waited += now - pushed_at;
-            connection.streak.lock().received(now, waited);
-            pushed.map_err(from_service)?;
+            upload.push(bytes).await.map_err(from_service)?;
         }
         Ok((upload, self.verify()?))
     }

@@ -15,7 +15,6 @@ use std::sync::Arc;
 
 use self::pool::Pool;
 use crate::Limits;
-use crate::bulk::Importers;
 
 const DOCUMENT_BYTES: usize = 128 << 20;
 const MONITORING_BYTES: usize = 32 << 20;
@@ -31,7 +30,6 @@ pub struct Budgets {
     pub held_bodies: Arc<Pool>,
     /// For counting what slow uploads keep of the service's memory. Nobody waits for this one.
     pub slow_uploads: Arc<Pool>,
-    pub importers: Importers,
 }
 
 impl Budgets {
@@ -41,7 +39,6 @@ impl Budgets {
             monitoring: Pool::new(MONITORING_BYTES),
             held_bodies: Pool::new(4 * limits.held_body_bytes),
             slow_uploads: Pool::new(limits.write_memory_bytes),
-            importers: Importers::default(),
         }
     }
 }

@@ -13,7 +13,8 @@ use hyper::{HeaderMap, StatusCode};
 use s3s::{S3Result, s3_error};
 use serde::{Deserialize, Serialize};
 use shardwright_api::{
-    Command, Key, PartsRequest, Pending, Position, Refusal, Service, Step, UploadId, upload_id_text,
+    Command, Key, PartsRequest, Pending, Position, Refusal, Service, Step, UploadId, WriteClass,
+    upload_id_text,
 };
 
 pub use self::list::uploads as list_uploads;
@@ -143,6 +144,8 @@ pub async fn put_part(
 ) -> S3Result<Reply> {
     let slot = Slot::find(service, key, query).await?;
     payload.checksums.also_compute(slot.algorithm);
+    // A part is a piece of something larger, so its own size says nothing.
+    payload.class.get_or_insert(WriteClass::Bulk);
     let (upload, verified) = payload.upload(service).await?;
     upload.finish(slot.fill(&verified)).await.map_err(from_service)?;
 

@@ -15,13 +15,13 @@ use s3s::xml::{Serialize, Serializer};
 use s3s::{S3Error, S3Result, s3_error};
 use shardwright_api::{
     Client, Command, Condition, Download, Error, Info, Key, Name, Position, Refusal, Service, Span,
+    WriteClass,
 };
 use tokio::time::timeout;
 
 use crate::Limits;
 use crate::auth::caller::Caller;
 use crate::body::checksum::{Algorithm, Checksums, Verified};
-use crate::bulk;
 use crate::multipart::Slot;
 use crate::object::conditions::{self, Read};
 use crate::object::stored;
@@ -32,6 +32,8 @@ use crate::reply::{self, Reply};
 use crate::request::header;
 use crate::supported::check_version;
 
+/// A copy of this size is a bulk write. Copying costs a client nothing, so it can ask for any amount.
+const BULK_COPY_BYTES: u64 = 1 << 20;
 const SOURCE: &str = "x-amz-copy-source";
 const CONDITIONS: [&str; 4] =
     ["if-match", "if-none-match", "if-modified-since", "if-unmodified-since"];
@@ -194,11 +196,9 @@ async fn transfer(
         Target::Object { algorithm, .. } => *algorithm,
         Target::Part(slot) => slot.algorithm,
     });
-    let mut upload = match range.end - range.start {
-        size @ bulk::LEAST_BYTES.. => service.upload_bulk(client, Some(size)).await,
-        size => service.upload(client, Some(size)).await,
-    }
-    .map_err(from_service)?;
+    let size = range.end - range.start;
+    let class = caller.class().or((size >= BULK_COPY_BYTES).then_some(WriteClass::Bulk));
+    let mut upload = service.upload_as(client, Some(size), class).await.map_err(from_service)?;
     while let Some(bytes) = body.try_next().await.map_err(source_failed)? {
         checksums.update(&bytes);
         upload.push(bytes).await.map_err(from_service)?;

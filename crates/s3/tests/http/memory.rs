@@ -158,7 +158,12 @@ impl State {
 
 #[async_trait]
 impl Service for Memory {
-    async fn upload(&self, _: Client, _size: Option<u64>) -> Result<Box<dyn Upload>> {
+    async fn upload_as(
+        &self,
+        _: Client,
+        _size: Option<u64>,
+        _: Option<WriteClass>,
+    ) -> Result<Box<dyn Upload>> {
         self.with(|state| {
             state.uploads_begun += 1;
             Ok(Box::new(Pending(self.clone(), Vec::new())) as _)

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
-use shardwright_api::{Command, Error, Info, Position, Result, Service};
+use shardwright_api::{Command, Error, Info, Position, Result, Service, WriteClass};
 
 use crate::dice::Dice;
 use crate::history::{Answer, Request, Value, Version};
@@ -74,13 +74,8 @@ pub(super) async fn upload(
 ) -> Result<Position> {
     let mut dice = world.roll(Dice::fork);
     let size = dice.chance(0.7).then_some(rest.len() as u64);
-    let is_bulk = rest.len() % 10 == 1;
-    let mut upload = if is_bulk {
-        service.upload_bulk(Default::default(), size)
-    } else {
-        service.upload(Default::default(), size)
-    }
-    .await?;
+    let class = (rest.len() % 3 == 1).then_some(WriteClass::Bulk);
+    let mut upload = service.upload_as(Default::default(), size, class).await?;
     while !rest.is_empty() {
         let len = if dice.chance(0.5) { rest.len() } else { 1 + dice.below(rest.len()) };
         upload.push(rest.split_to(len)).await?;

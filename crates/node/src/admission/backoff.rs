@@ -1,0 +1,85 @@
+//! When bulk writes back off, so that live writes do not queue behind them.
+//!
+//! The link queues put live bytes first, but nothing does that for disks, for processors, or for a link
+//! of unknown rate. A bulk pack passes through the same queues as a live one, so its own time to be
+//! covered shows how long they are, as in TCP Vegas. The network's round trips are subtracted first,
+//! since distance is not congestion.
+//!
+//! If a pack has queued while the set has live writes, its gateway goes down to one bulk pack in flight,
+//! and pauses. Each pack that does not queue makes room for about one more. Nothing here knows a rate.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::limiter::LEAST_BYTES;
+
+/// A pack takes up to this long to be sent and synced when nothing is ahead of it.
+const SERVICE_TIME: Duration = Duration::from_millis(30);
+/// It also takes a round trip, or two on connections whose windows have closed.
+const ROUND_TRIPS: u32 = 2;
+/// No pause is longer, so an import is slowed but never stopped.
+const LONGEST_PAUSE: Duration = Duration::from_secs(2);
+/// Pauses are also so short that the whole queue is served in this time, and no client times out.
+const LONGEST_WAIT: Duration = Duration::from_secs(12);
+
+/// The classes of write that a gateway has had lately. It is sent in pings.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Writing {
+    pub(crate) live: bool,
+    pub(crate) bulk: bool,
+}
+
+/// How much of a pack's time to be covered was spent in queues.
+pub(super) fn queueing_delay(cover_time: Duration, round_trip: Duration) -> Duration {
+    let service = Duration::from_millis(shardwright_host::knob!(
+        "BULK_MS",
+        SERVICE_TIME.as_millis() as i64
+    ) as u64);
+    cover_time.saturating_sub(service + ROUND_TRIPS * round_trip)
+}
+
+/// How long to pause after a bulk pack has queued for `delay`, while `queued_bytes` wait behind it.
+///
+/// All the gateways that import fill the same queues. So each pauses for the delay times their number,
+/// and the set as a whole then has a few packs in flight, however many of its gateways take part.
+pub(super) fn pause(delay: Duration, gateways: &[Writing], queued_bytes: u64) -> Duration {
+    if !gateways.iter().any(|gateway| gateway.live) {
+        return Duration::ZERO;
+    }
+    let importing = gateways.iter().filter(|gateway| gateway.bulk).count().max(1) as u32;
+    let turns = (queued_bytes / LEAST_BYTES + 1) as u32;
+    let delay = delay * shardwright_host::knob!("BULK_GAIN", 100) as u32 / 100;
+    (delay * importing).min(LONGEST_PAUSE).min(LONGEST_WAIT / turns)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LIVE: Writing = Writing { live: true, bulk: false };
+    const BULK: Writing = Writing { live: false, bulk: true };
+
+    fn ms(ms: u64) -> Duration {
+        Duration::from_millis(ms)
+    }
+
+    #[test]
+    fn distance_is_not_queueing() {
+        assert_eq!(queueing_delay(ms(220), ms(100)), ms(0));
+        assert_eq!(queueing_delay(ms(220), ms(0)), ms(190));
+    }
+
+    #[test]
+    fn an_import_pauses_only_if_it_queues_beside_live_writes() {
+        assert_eq!(pause(ms(500), &[BULK, BULK], 0), ms(0));
+        assert_eq!(pause(ms(0), &[LIVE, BULK], 0), ms(0));
+        assert_eq!(pause(ms(20), &[LIVE, BULK, BULK, BULK], 0), ms(60));
+    }
+
+    #[test]
+    fn an_import_is_never_stopped_and_a_long_queue_still_moves() {
+        assert_eq!(pause(ms(9000), &[LIVE, BULK], 0), LONGEST_PAUSE);
+        assert_eq!(pause(ms(9000), &[LIVE, BULK], 119 * LEAST_BYTES), ms(100));
+    }
+}
