@@ -28,7 +28,8 @@ use crate::record::Rejoin;
 /// How often a directory that cannot be used is loaded again.
 const RELOAD_INTERVAL: Duration = Duration::from_millis(500);
 /// How long a voter runs before it retires again, if the others could not admit it without its vote.
-const RETIREMENT_RETRY: Duration = Duration::from_secs(60);
+/// That is longer than a sound majority may take to elect a leader.
+const RETIREMENT_RETRY: Duration = Duration::from_secs(25);
 
 /// What the server must do next. Each action but the last two is answered by one [`Event`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

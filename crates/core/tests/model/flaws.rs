@@ -6,15 +6,22 @@ use crate::progress::Ailment;
 use crate::scenario::Scenario;
 use crate::scenarios::*;
 
-fn assert_found(flaw: Flaw, scenario: Scenario) {
-    let story =
-        Scenario { flaw: Some(flaw), ..scenario }.check().expect_err("the flaw is not found");
+fn assert_found(flaw: Flaw, mut scenario: Scenario) -> String {
+    scenario.flaw = Some(flaw);
+    let story = scenario.check().expect_err("the flaw is not found");
     println!("{story}");
+    story
 }
 
 #[test]
 fn skip_recovery() {
     assert_found(Flaw::SkipRecovery, one_old_disk());
+}
+
+#[test]
+fn skip_recovery_makes_a_read_stale() {
+    let story = assert_found(Flaw::SkipRecovery, deposed_leader());
+    assert!(story.ends_with("StaleRead"));
 }
 
 #[test]
@@ -27,7 +34,7 @@ fn ignore_fuller_log() {
     assert_found(Flaw::IgnoreFullerLog, one_old_disk());
 }
 
-/// On three servers this needs more than one faulty server, and so does the next.
+/// This and the next need a paused server as well as an old disk, and so five servers.
 #[test]
 fn inquire_without_fence() {
     assert_found(Flaw::InquireWithoutFence, forgotten_acknowledgement(3));

@@ -14,6 +14,7 @@ use shardwright_core::index::{IndexError, Listed, Staged};
 use shardwright_core::rows;
 use shardwright_core::snapshot::{self, Listing};
 use shardwright_host::{Lane, Moment};
+use shardwright_store::COPY_OVERHEAD_BYTES;
 
 use crate::message::{Reply, Request, SnapshotRequest};
 use crate::voter::Voter;
@@ -28,7 +29,7 @@ const ATTEMPTS: u32 = 4;
 /// Why a pass did not end with a whole checkpoint. The tables that it finished are kept.
 #[derive(Clone, Copy)]
 pub(super) enum Failure {
-    /// The source does not answer, or no longer has a table of the checkpoint.
+    /// The source is silent or slow, or no longer has a table of the checkpoint.
     Source,
     /// The source has sent a table that is damaged, or something senseless.
     Unsound,
@@ -36,8 +37,8 @@ pub(super) enum Failure {
     Behind,
     /// The leader's log has let go of what follows the checkpoint. It has only what follows `least`.
     Outdated { least: u64 },
-    /// The whole checkpoint would need this much. That is fresh if the source has only just said so.
-    NoRoom { needed_bytes: u64, is_fresh: bool },
+    /// The whole checkpoint would need this much.
+    NoRoom { needed_bytes: u64 },
     /// This server's own disk has failed.
     Disk,
     /// The log has reached this server after all.
@@ -57,6 +58,8 @@ pub(super) struct Pass<'a> {
     voter: &'a Voter,
     staged: &'a Arc<dyn Staged>,
     source: ServerId,
+    /// Whether to give up if the source is much slower than another voter.
+    is_choosy: bool,
     id: u64,
     /// When the next chunk may be asked for.
     next_chunk_at: Mutex<Moment>,
@@ -67,12 +70,18 @@ pub(super) struct Pass<'a> {
 }
 
 impl<'a> Pass<'a> {
-    pub(super) fn new(voter: &'a Voter, staged: &'a Arc<dyn Staged>, source: ServerId) -> Pass<'a> {
+    pub(super) fn new(
+        voter: &'a Voter,
+        staged: &'a Arc<dyn Staged>,
+        source: ServerId,
+        is_choosy: bool,
+    ) -> Pass<'a> {
         let id = voter.context.host.random();
         Pass {
             voter,
             staged,
             source,
+            is_choosy,
             id,
             next_chunk_at: Mutex::default(),
             stored_bytes: 0,
@@ -118,8 +127,12 @@ impl<'a> Pass<'a> {
         let (missing, tables, space) = context.host.blocking(plan).await;
         let missing_bytes: u64 = missing.iter().map(|&at| tables[at].bytes).sum();
         // Filling the disk to find out would load the source, and leave this server's log no room.
-        if space.is_ok_and(|space| space.free_bytes < missing_bytes) {
-            return Err(Failure::NoRoom { needed_bytes: total_bytes, is_fresh: true });
+        let overhead_bytes = |tables: usize| tables as u64 * COPY_OVERHEAD_BYTES;
+        if space.is_ok_and(|space| space.free_bytes < missing_bytes + overhead_bytes(missing.len()))
+        {
+            return Err(Failure::NoRoom {
+                needed_bytes: total_bytes + overhead_bytes(tables.len()),
+            });
         }
         let held_bytes = total_bytes - missing_bytes;
         if held_bytes > 0 {
@@ -244,6 +257,9 @@ impl<'a> Pass<'a> {
     ) -> Result<T, Failure> {
         let context = &self.voter.context;
         for attempt in 1..=ATTEMPTS {
+            if self.is_choosy && super::is_slow(self.voter, self.source) {
+                break;
+            }
             match context.host.timeout(FIRST_WAIT * attempt, self.call(request)).await {
                 Some(Reply::Refused) => break,
                 Some(reply) => match accept(reply) {
@@ -264,7 +280,7 @@ impl<'a> Pass<'a> {
 
     fn judge(&self, error: IndexError, needed_bytes: u64) -> Failure {
         match error {
-            IndexError::Full => Failure::NoRoom { needed_bytes, is_fresh: false },
+            IndexError::Full => Failure::NoRoom { needed_bytes },
             // Every chunk arrived as it was read, so the source's own file is probably rotten.
             IndexError::Damaged(_) => {
                 tracing::warn!(source = %self.source, "a table of a snapshot is damaged: {error}");
