@@ -50,3 +50,4 @@ mod space;
 mod unequal_disks;
 #[cfg(target_os = "linux")]
 mod unreadable_shares;
+mod write_classes;

@@ -16,6 +16,8 @@ use crate::harness::{BUCKET, Cluster, KIB, MIB, Value};
 /// A connection that is renewed this often is never found to be slow.
 const BRIEFLY: Duration = Duration::from_millis(900);
 const LONG: Duration = Duration::from_secs(25);
+/// The sizes of an attacker's uploads and of honest ones, as large live writes and as bulk writes.
+const LARGE_SIZES: [(usize, usize); 2] = [(8 * MIB, 6_000_000), (32 * MIB, 17_000_000)];
 
 /// Keeps `count` connections open, each of which sends one of the `heads` and some of its body, and
 /// then neither sends nor reads. Each is renewed after `lifetime`.
@@ -101,14 +103,17 @@ async fn stalled_uploads_to_two_urls_get_neither_their_key_nor_its_other_urls_re
 
 #[tokio::test]
 async fn a_thousand_stalled_bulk_uploads_to_one_url_do_not_hold_up_other_bulk_writes() {
-    let cluster = target().await;
-    let other = SingleClient::single(cluster.endpoint(0), &another_key(&cluster).await).unwrap();
-    let heads = uploads(&cluster, 1, 8 * MIB);
-    during(stall(&cluster, &heads, 1000, 20 * KIB, LONG), async || {
-        put(&other, 6_000_000).await;
-        put_by_url(&cluster, 6_000_000).await;
-    })
-    .await;
+    for (stalled_bytes, honest_bytes) in LARGE_SIZES {
+        let cluster = target().await;
+        let other =
+            SingleClient::single(cluster.endpoint(0), &another_key(&cluster).await).unwrap();
+        let heads = uploads(&cluster, 1, stalled_bytes);
+        during(stall(&cluster, &heads, 1000, 20 * KIB, LONG), async || {
+            put(&other, honest_bytes).await;
+            put_by_url(&cluster, honest_bytes).await;
+        })
+        .await;
+    }
 }
 
 #[tokio::test]
@@ -131,25 +136,27 @@ async fn stalled_parts_to_a_thousand_urls_do_not_hold_up_their_keys_writes_and_c
 /// An upload that is queued cannot be evicted as slow, since it is the server that keeps it waiting.
 #[tokio::test]
 async fn queued_bulk_uploads_of_two_keys_leave_memory_for_a_third() {
-    allow_many_sockets();
-    let cluster = Cluster::tuned(3, &[("write_memory_bytes", 32 * MIB)]).await;
-    let mut queued = Vec::new();
-    for _ in 0..2 {
-        let upload = request(&cluster, &format!("PUT /{BUCKET}/stalled"));
-        let head = upload.signed(&another_key(&cluster).await).head(8 * MIB);
-        // The first bytes earn memory, and the next a place in the queue.
-        let first = [head.as_bytes(), &[0; 16_000]];
-        for _ in 0..18 {
-            let sockets = join_all((0..100).map(|_| begin(cluster.endpoint(0), &first))).await;
-            sleep(Duration::from_millis(50)).await;
-            for mut socket in sockets {
-                socket.write_all(&[0; 1000]).await.ok();
-                queued.push(socket);
+    for (stalled_bytes, honest_bytes) in LARGE_SIZES {
+        allow_many_sockets();
+        let cluster = Cluster::tuned(3, &[("write_memory_bytes", 32 * MIB)]).await;
+        let mut queued = Vec::new();
+        for _ in 0..2 {
+            let upload = request(&cluster, &format!("PUT /{BUCKET}/stalled"));
+            let head = upload.signed(&another_key(&cluster).await).head(stalled_bytes);
+            // The first bytes earn memory, and the next a place in the queue.
+            let first = [head.as_bytes(), &[0; 16_000]];
+            for _ in 0..18 {
+                let sockets = join_all((0..100).map(|_| begin(cluster.endpoint(0), &first))).await;
+                sleep(Duration::from_millis(50)).await;
+                for mut socket in sockets {
+                    socket.write_all(&[0; 1000]).await.ok();
+                    queued.push(socket);
+                }
             }
         }
+        let server = cluster.at(0);
+        during(std::future::pending::<()>(), async || put(&server, honest_bytes).await).await;
     }
-    let server = cluster.at(0);
-    during(std::future::pending::<()>(), async || put(&server, 6_000_000).await).await;
 }
 
 /// With 300 KiB sent, an upload has its place among those in flight, and memory for all of its 4 MiB.

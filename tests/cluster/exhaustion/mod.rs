@@ -256,8 +256,8 @@ async fn bursts_of_uploads_that_are_never_sent_get_no_other_write_refused() {
     let cluster = target().await;
     let before_bytes = peak_memory_bytes(&cluster);
     let server = cluster.at(0);
-    // The second size makes bulk writes, which have a queue of their own.
-    for size in [4 * MIB, 8 * MIB] {
+    // The last size makes bulk writes, which have a queue of their own.
+    for size in [4 * MIB, 8 * MIB, 32 * MIB] {
         let head = presigned(&cluster, &format!("PUT /{BUCKET}/never"), size);
         let unsent = [head.as_bytes(), b"x"];
         let attack = async {

@@ -95,6 +95,11 @@ impl Limiter {
         permit
     }
 
+    /// Lowers the limit to its least, from which requests that are quick will raise it again.
+    pub(super) fn restart(&self) {
+        self.update(|state| state.limit_bytes = LEAST_BYTES);
+    }
+
     /// Changes the state, and then lets in the requests that its limit has room for.
     fn update(&self, change: impl FnOnce(&mut State)) {
         let mut state = self.state.lock();

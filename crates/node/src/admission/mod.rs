@@ -150,6 +150,13 @@ impl WriteAdmission {
 
     /// Waits until `bytes` of a value that has begun to arrive may be taken in.
     async fn admit(&self, client: Client, class: WriteClass, bytes: usize) -> Result<Permit> {
+        // An import that began at full speed would fill the queues before its first pack had measured them.
+        if class == WriteClass::Bulk
+            && !self.writing().bulk
+            && self.context.peers.writing().iter().any(|gateway| gateway.live)
+        {
+            self.bulk.limiter.restart();
+        }
         let admit = async {
             let permit = self.queue(class).limiter.wait_for(client, bytes).await;
             if class == WriteClass::Bulk {

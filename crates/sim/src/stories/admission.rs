@@ -12,6 +12,7 @@ use crate::check;
 use crate::client::STEADY_BUCKET;
 use crate::cluster::Cluster;
 use crate::history::Value;
+use crate::network::Weather;
 
 pub(super) async fn put(
     cluster: &Cluster,
@@ -45,4 +46,70 @@ fn bulk_writes_queue_where_others_are_shed() {
         || Settings { write_memory_bytes: 8 << 20, backlog_ms: 20, ..Settings::default() };
     tell(3, settings(), |cluster| async move { assert!(flood(&cluster, false).await > 0) });
     tell(3, settings(), |cluster| async move { assert_eq!(flood(&cluster, true).await, 0) });
+}
+
+/// One of server 0's counters for bulk writes.
+fn counted(cluster: &Cluster, name: &str) -> f64 {
+    let metrics = cluster.process(0).expect("it runs").1.metrics();
+    let family = metrics.iter().find(|it| it.name().ends_with(name)).expect("the metric exists");
+    let series = family.get_metric().iter();
+    let mut bulk = series.filter(|it| it.get_label().iter().all(|label| label.value() == "bulk"));
+    bulk.next().expect("it has a series for bulk writes").get_counter().get_value()
+}
+
+/// Has server 0 import values of two packs, so many at a time, for some rounds. Returns the seconds for
+/// which that paused.
+async fn import(cluster: &Cluster, rounds: usize, writers: u64) -> f64 {
+    let before = counted(cluster, "bulk_pause_seconds_total");
+    for _ in 0..rounds {
+        let size = 2 * cluster.settings.pack_bytes;
+        let writes = (0..writers).map(|seed| put(cluster, 0, Value { seed, size }, true));
+        assert!(join_all(writes).await.iter().all(Result::is_ok));
+    }
+    counted(cluster, "bulk_pause_seconds_total") - before
+}
+
+/// Does some work while server 1 takes one small write after another.
+async fn beside_live_writes<T>(cluster: &Cluster, work: impl Future<Output = T>) -> T {
+    let live = async {
+        loop {
+            put(cluster, 1, Value { seed: 100, size: 100 }, false).await.unwrap();
+        }
+    };
+    let work = async {
+        cluster.sleep(Duration::from_secs(3)).await;
+        work.await
+    };
+    select(Box::pin(work), Box::pin(live)).await.factor_first().0
+}
+
+#[test]
+fn an_import_that_queues_yields_to_another_gateways_live_writes_for_as_long_as_they_last() {
+    tell(3, Settings { pack_bytes: 1 << 20, ..Settings::default() }, |cluster| async move {
+        check::recovers(&cluster).await;
+        for id in cluster.ids() {
+            cluster.server(id).timing.lock().disk_delay = Duration::from_millis(100);
+        }
+        assert_eq!(import(&cluster, 1, 4).await, 0.0, "alone, it never pauses");
+        assert_eq!(counted(&cluster, "held_back_bytes_total"), 0.0);
+
+        assert!(beside_live_writes(&cluster, import(&cluster, 2, 4)).await > 1.0);
+        assert!(counted(&cluster, "held_back_bytes_total") >= (4 << 20) as f64);
+        assert!(counted(&cluster, "held_back_seconds_total") > 0.1);
+
+        cluster.sleep(Duration::from_secs(11)).await;
+        assert_eq!(import(&cluster, 1, 4).await, 0.0, "the live writes have ended");
+    });
+}
+
+/// Each of the 100 packs takes a round trip of 125 ms on average. Only a disk that happens to stall
+/// should make one of them pause.
+#[test]
+fn an_import_does_not_take_a_long_network_for_a_queue() {
+    tell(3, Settings { pack_bytes: 1000, ..Settings::default() }, |cluster| async move {
+        cluster.wires.set_weather(Weather { latency_us: 100_000, ..Weather::FAIR });
+        cluster.sleep(Duration::from_secs(30)).await;
+        let paused_s = beside_live_writes(&cluster, import(&cluster, 50, 1)).await;
+        assert!(paused_s < 2.0, "it paused for {paused_s} s");
+    });
 }
