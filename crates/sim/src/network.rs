@@ -71,8 +71,10 @@ struct State {
     cuts: Vec<u32>,
     /// The links whose frames are kept waiting, as on a connection that stalls and then recovers.
     stalled: Vec<Link>,
-    /// If this is given, only the frames that contain it wait there.
-    stalled_content: Option<Bytes>,
+    /// The rate of each server's link in each direction, if that is limited, and when each will have
+    /// carried the frames that it has been given: first on the way out, then on the way in.
+    bytes_per_s: Option<u64>,
+    busy_until: Vec<[Duration; 2]>,
     /// The bytes that have been sent on any link.
     sent_bytes: usize,
     listeners: Vec<Option<(Pid, Arc<dyn Inbox>)>>,
@@ -89,9 +91,15 @@ impl State {
             [(link.from * self.listeners.len() + link.to) * LANES.len() + link.lane as usize]
     }
 
-    fn is_stalled(&self, link: Link, frame: &[u8]) -> bool {
-        let is_in_frame = |content: &Bytes| frame.windows(content.len()).any(|at| at == content);
-        self.stalled.contains(&link) && self.stalled_content.as_ref().is_none_or(is_in_frame)
+    /// How long a frame queues for the links at both ends, which serve frames in the order of sending.
+    fn queueing(&mut self, link: Link, bytes: usize, now: Duration) -> Duration {
+        let Some(rate) = self.bytes_per_s else { return Duration::ZERO };
+        let mut carry = |server: usize, way: usize| {
+            let busy_until = &mut self.busy_until[server][way];
+            *busy_until = now.max(*busy_until) + Duration::from_secs_f64(bytes as f64 / rate as f64);
+            *busy_until - now
+        };
+        carry(link.from, 0).max(carry(link.to, 1))
     }
 
     fn delay(&mut self) -> Duration {
@@ -121,7 +129,8 @@ impl Wires {
             garbler: None,
             cuts,
             stalled: Vec::new(),
-            stalled_content: None,
+            bytes_per_s: None,
+            busy_until: vec![[Duration::ZERO; 2]; servers],
             sent_bytes: 0,
             listeners: vec![None; servers],
             located: vec![BTreeSet::new(); servers],
@@ -186,15 +195,13 @@ impl Wires {
     /// Keeps frames waiting on these links, and lets go of those on any others.
     #[cfg(test)]
     pub fn stall(&self, links: &[Link]) {
-        let state = &mut *self.state.lock();
-        (state.stalled, state.stalled_content) = (links.to_vec(), None);
+        self.state.lock().stalled = links.to_vec();
     }
 
-    /// Likewise, but only for the frames that contain these bytes.
+    /// Puts each server behind a link of this rate. Servers that start from now on will measure it.
     #[cfg(test)]
-    pub fn stall_frames_with(&self, links: &[Link], content: Bytes) {
-        let state = &mut *self.state.lock();
-        (state.stalled, state.stalled_content) = (links.to_vec(), Some(content));
+    pub fn limit_links(&self, bytes_per_s: u64) {
+        self.state.lock().bytes_per_s = Some(bytes_per_s);
     }
 
     /// Whether any lane between two servers is cut, in either direction.
@@ -238,7 +245,8 @@ impl Wires {
         if let Some(copy) = state.garbler.as_mut().and_then(|it| it.copy(link.lane, &frame)) {
             self.launch(link, copy, state.delay() / 2);
         }
-        self.launch(link, frame, state.delay());
+        let queueing = state.queueing(link, frame.len(), self.world.now());
+        self.launch(link, frame, queueing + state.delay());
         true
     }
 
@@ -246,7 +254,7 @@ impl Wires {
     fn launch(self: &Arc<Self>, link: Link, frame: Bytes, delay: Duration) {
         let wires = self.clone();
         self.world.after(Pid::HARNESS, delay, move || {
-            if wires.state.lock().is_stalled(link, &frame) {
+            if wires.state.lock().stalled.contains(&link) {
                 return wires.launch(link, frame, Duration::from_millis(1));
             }
             let Some((pid, inbox)) = wires.state.lock().listeners[link.to].clone() else { return };
@@ -274,6 +282,10 @@ impl Network for Port {
     fn locate(&self, server: ServerId, address: &str) {
         assert_eq!(address, format!("s{server}"), "a server is looked for at another's address");
         self.wires.state.lock().located[self.server].insert(server.0.into());
+    }
+
+    fn is_loopback(&self) -> bool {
+        self.wires.state.lock().bytes_per_s.is_none()
     }
 
     fn tenure(&self) -> u64 {

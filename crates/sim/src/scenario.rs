@@ -185,6 +185,7 @@ fn settings(dice: &mut Dice) -> Settings {
     Settings {
         request_timeout_ms: dice.pick(&[1000, 3000, 8000]),
         election_timeout_ms: dice.pick(&[200, 600, 600]),
+        link_mbit: dice.pick(&[0, 50, 1000]),
         pack_bytes,
         first_set_holds_values: dice.chance(0.85),
         pack_wait_ms: dice.pick(&[0, 15, 500]),

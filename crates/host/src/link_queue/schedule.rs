@@ -12,9 +12,11 @@ pub(super) const QUANTUM_BYTES: u64 = 128 << 10;
 const HORIZON: Duration = Duration::from_millis(3);
 /// The timer's resolution. It is also the burst that an idle link has earned.
 const TICK: Duration = Duration::from_millis(1);
-/// Bytes that did not wait can book the link no further ahead than this. If they exceed its rate for
-/// longer, the rate is wrong, and what waits must not pay for that without end.
+/// Bytes that did not wait can book the link no further ahead than this.
 const MOST_BOOKED: Duration = Duration::from_millis(50);
+/// What waits gets this part of the link, however much does not wait. If that alone fills the link for
+/// long, the rate is too low, and must not starve every request.
+const LEAST_PART: u32 = 4;
 /// While both classes wait, bulk work gets one byte for every so many of live work.
 const LIVE_BYTES_PER_BULK_BYTE: i64 = 9;
 /// What a message costs on the wire beyond its own bytes: its TLS record, its packet and the ACK.
@@ -25,6 +27,8 @@ pub(super) struct Schedule<J> {
     bulk: Line<J>,
     /// When the link will have carried all that has gone so far.
     busy_until: Moment,
+    /// When the next bytes go in any case.
+    starved_at: Moment,
     /// The live bytes that have gone while bulk work waited, less nine for each bulk byte since.
     owed_to_bulk: i64,
     arrivals: u64,
@@ -50,6 +54,7 @@ impl<J> Default for Schedule<J> {
             live: line(),
             bulk: line(),
             busy_until: Moment::ZERO,
+ starved_at: Moment::ZERO,
             owed_to_bulk: 0,
             arrivals: 0,
         }
@@ -101,8 +106,10 @@ impl<J> Schedule<J> {
         mut run: impl FnMut(J) -> bool,
     ) -> Option<Duration> {
         while !self.is_empty() {
-            if let Some(excess) = self.busy_until.checked_sub(now + HORIZON * crate::knob!("HORIZON", 3) as u32 / 3) {
-                return Some(excess.max(TICK));
+            let horizon = HORIZON * crate::knob!("HORIZON", 3) as u32 / 3;
+            let due = self.busy_until.saturating_sub(horizon).min(self.starved_at);
+            if now < due {
+                return Some((due - now).max(TICK));
             }
             let do_both_wait = !self.live.entries.is_empty() && !self.bulk.entries.is_empty();
             let is_bulks_turn =
@@ -114,6 +121,8 @@ impl<J> Schedule<J> {
                 if do_both_wait { self.owed_to_bulk + weight * bytes as i64 } else { 0 };
             if bytes > 0 {
                 self.charge(now, bytes_per_s, bytes);
+                let start = self.starved_at.clamp(now.saturating_sub(TICK), now + HORIZON);
+                self.starved_at = start + time_for(bytes, bytes_per_s) * LEAST_PART;
             }
         }
         None

@@ -43,15 +43,21 @@ fn the_oldest_request_goes_first_and_a_large_one_gets_a_head_start() {
 
 #[test]
 fn bytes_go_at_the_links_rate_less_what_has_not_waited() {
-    let last_ms = |charged_quanta| {
-        let mut schedule = Schedule::default();
-        schedule.charge(ms(100), RATE, charged_quanta * QUANTUM_BYTES);
-        (0..100).for_each(|_| schedule.push(live(100, 1), RATE, QUANTUM_BYTES, 'a'));
-        drain(&mut schedule).last().unwrap().1
+    let released_in_a_second = |unheld_bytes_per_ms| {
+        let (mut schedule, mut count) = (Schedule::default(), 0);
+        (0..2000).for_each(|_| schedule.push(live(0, 1), RATE, QUANTUM_BYTES, 'a'));
+        for now in (0..1000).map(ms) {
+            schedule.charge(now, RATE, unheld_bytes_per_ms);
+            schedule.release(now, RATE, |_| {
+                count += 1;
+                true
+            });
+        }
+        count
     };
-    assert!((95..=97).contains(&last_ms(0)), "{}", last_ms(0));
-    assert!((115..=117).contains(&last_ms(20)), "{}", last_ms(20));
-    assert!(last_ms(10_000) < 150, "a wrong rate does not stop the queue");
+    assert!((990..1010).contains(&released_in_a_second(0)));
+    assert!((490..510).contains(&released_in_a_second(QUANTUM_BYTES / 2)));
+    assert!((240..260).contains(&released_in_a_second(2 * QUANTUM_BYTES)), "nothing starves");
 }
 
 #[test]

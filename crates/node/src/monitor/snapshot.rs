@@ -19,6 +19,7 @@ impl Node {
         let server = self.server.get();
         snapshot.of_set(&self.context);
         snapshot.of_report(&self.context);
+        snapshot.of_link(&self.context);
         let leader = server.as_ref().and_then(|server| server.order.leader());
         snapshot.flag("has_leader", "Whether this server knows of a leader.", leader.is_some());
         snapshot.flag("is_leader", "Whether it leads.", leader == Some(self.context.seat.me));
@@ -162,6 +163,16 @@ impl Snapshot {
         ] {
             self.gauges(name, help, ["set"], [([&*label], value as f64)]);
         }
+    }
+
+    fn of_link(&mut self, context: &Context) {
+        let link = &context.peers.link;
+        let help = "The rate at which the link is paced in each direction, or 0 if it is not.";
+        self.gauge("link_bytes_per_second", help, link.outbound.bytes_per_s().unwrap_or(0));
+        let queues = [("out", &link.outbound), ("in", &link.inbound)];
+        let backlogs = queues.map(|(way, queue)| ([way], queue.backlog().as_secs_f64()));
+        let help = "How long a request that began now would wait for the link.";
+        self.gauges("link_backlog_seconds", help, ["direction"], backlogs);
     }
 
     fn of_work(&mut self, Server { gateway, reader, holder, .. }: &Server) {

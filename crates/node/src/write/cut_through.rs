@@ -79,11 +79,13 @@ impl CutThrough {
             return Ok(None);
         }
         let (context, started) = (&gateway.context, gateway.context.host.now());
+        let began = attempt.rank.began; // TIMING
         let window = gateway.enter_window(len).await;
         let Some(cover) = attempt.run(value, None, gateway.first_attempt()).await else {
             return Ok(None);
         };
         drop(window);
+        let covered = context.host.now(); // TIMING
         context.counters.cover_time.observe(context.host.since(started).as_secs_f64());
         let (len, checksum) = (len as u32, checksum(value));
         let slices = vec![Slice { number: 0, offset: 0, len, checksum }];
@@ -92,6 +94,7 @@ impl CutThrough {
         let Ordered::Applied(results) = gateway.order(&ticket, &mut [pack], &[write]).await? else {
             return Ok(None);
         };
+        if len > 4_000_000 { eprintln!("BIG {} {} {}", (started - began).as_millis(), (covered - started).as_millis(), context.host.since(covered).as_millis()); } // TIMING
         tracing::debug!("a value was dispersed while it arrived");
         let (position, id) = (results[0]?, PackId { batch: ticket.id, number: 0 });
         gateway.recent.add(id, 0, value.clone(), context.host.now());

@@ -7,14 +7,12 @@ use bytes::Bytes;
 use futures::TryStreamExt;
 use futures::stream::BoxStream;
 use shardwright_api::{Attributes, Command, Condition, Key, Layout, Name, Service, Step};
-use shardwright_host::Lane;
 use shardwright_node::{Node, Settings};
 
 use super::lasting::tell;
 use crate::client::{Client, STEADY_BUCKET};
 use crate::cluster::Cluster;
 use crate::history::{Request, Value};
-use crate::network::Link;
 use crate::{check, trace};
 
 const PACK_BYTES: u64 = 1024;
@@ -154,29 +152,5 @@ fn a_crowd_of_fast_downloads_is_not_cut_short_by_overwrites() {
             }
         };
         futures::join!(overwrite, futures::future::join_all((0..20).map(read)));
-    });
-}
-
-#[test]
-fn a_streamed_value_is_completed_from_its_fragments_when_its_gateway_stalls() {
-    const SEGMENT: Value = Value { seed: 1, size: PACK_BYTES - 1 };
-    tell(3, Settings { pack_bytes: PACK_BYTES, ..Settings::default() }, |cluster| async move {
-        check::recovers(&cluster).await;
-        put(&cluster, SEGMENT).await;
-        trace::begin(false);
-        // Chunks arrive in any order, so all of them might be there before the download begins.
-        let from_gateway = [Link { from: 0, to: 1, lane: Lane::Read }];
-        let end_of_value = SEGMENT.bytes().slice(SEGMENT.size as usize - 16..);
-        cluster.wires.stall_frames_with(&from_gateway, end_of_value);
-        let (mut body, mut received) =
-            (open(&cluster.process(1).expect("it runs").1).await, Vec::new());
-        cluster.wires.stall(&from_gateway);
-        receive(&mut body, &mut received, 1).await;
-        assert_eq!(received.len() as u64, PACK_BYTES / 8, "the first chunk comes by itself");
-        receive(&mut body, &mut received, SEGMENT.size as usize).await;
-        assert_eq!(received, SEGMENT.bytes());
-        let fallback = "server: a gateway stopped streaming a value, so its fragments were read";
-        assert_eq!(trace::finish().get(fallback), Some(&1));
-        assert_eq!(body.try_next().await.expect("the download ends"), None);
     });
 }

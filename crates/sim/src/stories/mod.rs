@@ -13,6 +13,7 @@ mod homes;
 mod index;
 mod keys;
 mod lasting;
+mod links;
 mod lost_shares;
 mod old_disks;
 mod relays;
