@@ -26,8 +26,7 @@ impl Peers {
         if !self.seat.is_voter() || self.seat.is_foreign(to) || self.stage_of(to).is_some() {
             return None;
         }
-        // A leader that does not reach a majority by itself should make way for one that does.
-        let may_lead = self.unheard().len() <= self.seat.shape.faults().into();
+        let may_lead = self.reaches_majority();
         let joins = |report: &Report| {
             let is_leader = |leader| leader == to || leader == self.seat.me && may_lead;
             report.leader.is_some_and(is_leader) && !report.unheard.contains(&to)
@@ -35,6 +34,19 @@ impl Peers {
         let heard_for =
             |peer| -> Option<(Duration, ServerId)> { Some((self.heard_for(peer, joins)?, peer)) };
         self.seat.peers().filter_map(heard_for).max().map(|(_, peer)| peer)
+    }
+
+    /// Whether to take a frame that has been passed on.
+    ///
+    /// A leader that does not reach a majority by itself must make way for one that does. It sends
+    /// nothing by detours, so it must not stay in office on answers that have come by them either.
+    pub(super) fn accepts_detour(&self, from: ServerId) -> bool {
+        let leads = self.report.lock().leader == Some(self.seat.me);
+        from != self.seat.me && !self.seat.is_foreign(from) && (!leads || self.reaches_majority())
+    }
+
+    fn reaches_majority(&self) -> bool {
+        self.unheard().len() <= self.seat.shape.faults().into()
     }
 
     /// Passes a frame on to the voter that it is meant for.

@@ -272,8 +272,11 @@ impl Uplink {
     async fn probe(&self, voters: Vec<ServerId>, wait: Duration) -> Option<(Standing, ServerId)> {
         let probe = async |voter| {
             let Known { applied: since, stale, .. } = *self.known.lock();
-            let errand = Errand::Probe { since, stale };
-            (voter, self.context.peers.call(voter, Lane::Order, Request::Relay(errand)).await)
+            let request = || Request::Relay(Errand::Probe { since, stale });
+            let on = |lane| self.context.peers.call(voter, lane, request());
+            // Errands use both lanes, and the connection of one can fail while the other works.
+            let (reply, _) = tokio::join!(on(Lane::Order), on(Lane::Background));
+            (voter, reply)
         };
         let (mut replies, mut found) =
             (voters.into_iter().map(probe).collect::<FuturesUnordered<_>>(), Vec::new());

@@ -204,6 +204,8 @@ impl Stage<'_> {
         cluster.disk(found).restore(&DiskImage::default());
         lost[1..].iter().for_each(|&id| replace_disk(cluster, id, &DiskImage::default()));
         lost.iter().for_each(|&id| cluster.start(id));
+        // A server looks for its directory for this long before it asks to rejoin.
+        cluster.sleep(Duration::from_millis(cluster.settings.silence_limit_ms)).await;
         self.wait(6000).await;
 
         say(format_args!("the disk of s{found} is found"));

@@ -190,7 +190,7 @@ impl Saboteur {
             hide(&cluster, id, &[name]);
             cluster.start(id);
         }
-        self.linger(5000).await;
+        self.linger(12_000).await;
         for id in victims {
             let is_there = |name: &str| {
                 let names = cluster.disk(id).copy().list("").expect("a sound disk");

@@ -1,4 +1,4 @@
-//! Stories of a relay that is up and answers at once, but applies the log slowly.
+//! Stories of a relay that is up and answers probes at once, but serves its subscribers badly.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures::future::select;
 use shardwright_api::{Command, Condition, Key};
+use shardwright_host::Lane;
 use shardwright_node::Settings;
 
 use super::lasting::tell_of_sets;
@@ -13,6 +14,7 @@ use crate::check;
 use crate::client::{Client, STEADY_BUCKET};
 use crate::cluster::Cluster;
 use crate::history::Request;
+use crate::network::Link;
 
 /// The largest set in which no server is spared for strain, which would also turn its subscribers away.
 const SERVERS: usize = 7;
@@ -102,5 +104,15 @@ fn subscribers_return_ever_less_often_to_a_relay_that_is_slow_whenever_it_is_use
             assert!((1..=2).contains(&returns), "it went back {returns} times in a minute");
         })
         .await;
+    });
+}
+
+#[test]
+fn a_subscriber_leaves_a_relay_that_it_can_reach_on_one_lane_only() {
+    tell_of_sets(SETS, SERVERS, Settings::default(), |cluster| async move {
+        let (voter, subscribers) = usual_relay(&cluster).await;
+        cluster.wires.cut(&[Link { from: subscribers[0], to: voter, lane: Lane::Background }]);
+        until(&cluster, || relays(&cluster, &subscribers[..1]) != [voter]).await;
+        check::serves(&cluster, &subscribers).await;
     });
 }

@@ -14,7 +14,7 @@ use crate::client::{Client, STEADY_BUCKET};
 use crate::cluster::Cluster;
 use crate::faults::{Ailing, Ailment, Symptom};
 use crate::history::{Answer, Request, Value};
-use crate::network::both_ways;
+use crate::network::{both_ways, one_way};
 
 /// The leader, and then its followers.
 async fn by_role(cluster: &Arc<Cluster>) -> Vec<usize> {
@@ -81,5 +81,17 @@ fn reads_go_on_being_served_while_f_disks_hang() {
             let answer = client.ask(sound[1], get, MAJORITY_LIMIT).await;
             assert!(matches!(answer, Answer::Fetched(..)), "a read got {answer:?}");
         }
+    });
+}
+
+/// The mute follower answers the leader through the only server that hears it.
+#[test]
+fn a_leader_does_not_stay_in_office_on_answers_that_come_by_a_detour() {
+    tell_of_sizes(&[(5, 10)], Settings::default(), async |cluster: Arc<Cluster>| {
+        let servers = by_role(&cluster).await;
+        let (leader, mute, unreached) = (&servers[..1], &servers[1..2], &servers[3..]);
+        let links = [both_ways(leader, unreached), one_way(mute, leader), one_way(mute, unreached)];
+        cluster.wires.cut(&links.concat());
+        check::writes_within(&cluster, &servers[2..], MAJORITY_LIMIT).await;
     });
 }
