@@ -196,6 +196,13 @@ impl Stage<'_> {
     async fn found_disk(&mut self) {
         let cluster = self.cluster;
         let mut lost = self.shuffled(0);
+        // The others cannot commit a request to rejoin, for want of either links or disks.
+        let mut cut = Vec::new();
+        if self.dice.chance(0.5) {
+            let others = lost.split_off(1);
+            cut.extend((1..others.len()).flat_map(|i| both_ways(&others[..i], &others[i..=i])));
+        }
+        cluster.wires.cut(&cut);
         lost.truncate(cluster.shape.threshold());
         lost.iter().for_each(|&id| cluster.stop(id, End::PowerCut));
         let found = lost[0];
@@ -214,6 +221,8 @@ impl Stage<'_> {
         cluster.server(found).is_out_of_sight = false;
         self.wait(2000).await;
         cluster.start(found);
+        cluster.sleep(Duration::from_secs(1)).await;
+        cluster.wires.mend(&cut);
         check::serves(cluster, &lost).await;
     }
 

@@ -34,7 +34,9 @@ impl Saboteur {
         cluster.start(receiver);
 
         let before = Vec::from_iter(cluster.members(0).map(|id| sent_bytes(&cluster, id)));
-        let (tables, deadline) = (self.dice.spread(1..=12), cluster.world.now() + WATCH);
+        // A server looks for its directory for a while before it asks to rejoin.
+        let looking = Duration::from_millis(cluster.settings.silence_limit_ms);
+        let (tables, deadline) = (self.dice.spread(1..=12), cluster.world.now() + looking + WATCH);
         let is_table = |(path, _): &&(String, u64)| path.ends_with(".table");
         while (cluster.disk(receiver).files().iter().filter(is_table).count() as u64) < tables {
             if cluster.world.now() >= deadline.min(self.until) || self.reprieve.is_granted() {
