@@ -530,6 +530,17 @@ without it. It now [runs for a minute](model-checking.md#what-it-found-in-the-ne
 **A voter that was cut off added up the moments of many failovers to an inquiry's deadline,** and an old disk then lost a write. This was in the new design, before
 it ran anywhere. The deadline now begins again. Test: `no_write_is_lost_while_the_second_fault_moves`.
 
+## Found by the sweep after the new election
+
+**A subscriber kept a relay that it could reach on the lane for ordering only** (seeds 1052557, 1054338, 1060684 and 1075835 at e21e5b2). Its feed, on the background lane,
+got no answer, but the relay passed every probe. A probe now uses both lanes. Test: `a_subscriber_leaves_a_relay_that_it_can_reach_on_one_lane_only`.
+
+**A leader that reached a single sound voter stayed in office for good** (seed 1058892). It sent nothing by detours, so that it would lose its majority, but a faulty
+follower's answers came to it by one. It now drops those. Test: `a_leader_does_not_stay_in_office_on_answers_that_come_by_a_detour`.
+
+**A late refusal of entries was taken for an old disk, and cost a snapshot** (seed 1073439, on 25 full voters, one of which had no room for it). The leader went back as far
+as the refusal said. It now first probes at the last entry that was acknowledged. The cause was read from the trace, and the bug has no test of its own.
+
 ## Found by losing shares during an upload
 
 **A PUT got 200 although its first pack was gone.** Servers that had lost shares kept their incarnations, so their acknowledgements of an uncommitted

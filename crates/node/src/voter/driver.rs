@@ -407,8 +407,9 @@ impl Driver {
             MessageType::MsgAppendResponse
                 if message.term == raft.term && message.index > raft.raft_log.last_index() => {}
             MessageType::MsgAppendResponse => {
-                recovery::forget_lost_entries(&mut self.raft.raft, &message);
-                let _ = self.raft.step(message);
+                if !recovery::forget_lost_entries(&mut self.raft.raft, &message) {
+                    let _ = self.raft.step(message);
+                }
             }
             _ if self.leading.is_excess(raft, &message) => {}
             MessageType::MsgTimeoutNow if !election::is_able(raft) || !self.may_stand() => {}

@@ -104,7 +104,11 @@ pub(super) fn check_commit(raft: &Raft<Log>, heartbeat: &mut Message) -> Option<
 
 /// Has the leader forget how far a follower had got, if that refuses entries which follow some that it
 /// has acknowledged. Raft would ignore the refusal as a late one, and never repair an old disk.
-pub(super) fn forget_lost_entries(raft: &mut Raft<Log>, answer: &Message) {
+///
+/// The refusal may indeed be late, and going back as far as it says could cost a needless snapshot. So
+/// the leader first asks whether the follower has all that it has acknowledged. Returns whether it does
+/// so, in which case Raft must not see the refusal.
+pub(super) fn forget_lost_entries(raft: &mut Raft<Log>, answer: &Message) -> bool {
     if answer.reject
         && answer.term == raft.term
         && raft.state == StateRole::Leader
@@ -117,8 +121,9 @@ pub(super) fn forget_lost_entries(raft: &mut Raft<Log>, answer: &Message) {
             server = server_of(answer.from).0,
             "a voter seems to lack entries that it has acknowledged, and is sent them again"
         );
-        follower.matched = 0;
         follower.become_probe();
-        follower.next_idx = answer.index + 1;
+        follower.matched = 0;
+        return true;
     }
+    false
 }
