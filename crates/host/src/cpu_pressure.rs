@@ -9,6 +9,13 @@ use crate::Moment;
 /// A reading covers about this much of the past. It is longer than the time between the bursts of a
 /// live stream, so that the pressure is already known when the next one comes.
 const MEMORY: Duration = Duration::from_secs(2);
+/// Up to this pressure, processors count as plentiful. Bursts of wake-ups cause some pressure even on
+/// a machine that is mostly idle.
+const PLENTIFUL: f64 = 0.2;
+/// From this pressure on they count as scarce. Requests begin to miss their limits a little above it.
+const SCARCE: f64 = 0.4;
+/// With plentiful processors, requests are gathered for this part of the longest time.
+const SHORTEST_BATCHING: f64 = 0.25;
 
 /// The part of the recent past in which some task on this machine was waiting for a processor.
 ///
@@ -40,6 +47,13 @@ impl CpuPressure {
     pub fn get(&self) -> Option<f64> {
         self.0.lock().map(|reading| reading.pressure)
     }
+
+    /// How long to gather requests into a batch: from a quarter of `longest` while processors are
+    /// plentiful, to all of it while they are scarce. An unknown pressure counts as none.
+    pub fn batching_time(&self, longest: Duration) -> Duration {
+        let scarcity = (self.get().unwrap_or(0.0) - PLENTIFUL) / (SCARCE - PLENTIFUL);
+        longest.mul_f64(SHORTEST_BATCHING + (1.0 - SHORTEST_BATCHING) * scarcity.clamp(0.0, 1.0))
+    }
 }
 
 /// The total in the line for "some" tasks of Linux's pressure stall information.
@@ -60,6 +74,20 @@ mod tests {
         assert!((0.49..=0.5).contains(&pressure.get().unwrap()));
         (80..160).for_each(|turn| pressure.note(step * turn, step * 79 / 2));
         assert!(pressure.get().unwrap() < 0.01);
+    }
+
+    #[test]
+    fn batches_are_gathered_longer_as_processors_grow_scarce() {
+        let (longest, hour) = (Duration::from_millis(20), Duration::from_secs(3600));
+        let micros_at = |percent| {
+            let pressure = CpuPressure::default();
+            pressure.note(Moment::ZERO, Duration::ZERO);
+            pressure.note(hour, hour * percent / 100);
+            pressure.batching_time(longest).as_micros()
+        };
+        assert_eq!([0, 20, 41, 100].map(micros_at), [5000, 5000, 20_000, 20_000]);
+        assert!((12_400..=12_500).contains(&micros_at(30)));
+        assert_eq!(CpuPressure::default().batching_time(longest), longest / 4);
     }
 
     #[test]

@@ -1,7 +1,6 @@
 //! What every part of a server shares, and how any part stops the whole.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use shardwright_api::Meter;
@@ -82,9 +81,6 @@ impl From<std::io::Error> for Stop {
     }
 }
 
-/// With processors to spare, requests are gathered for this part of the longest time.
-const LEAST_BATCHING: f64 = 0.25;
-
 pub(crate) struct Context {
     pub(crate) seat: Seat,
     pub(crate) settings: Settings,
@@ -134,16 +130,6 @@ impl Context {
             has_recorded_divergence: Watch::new(false),
             stop: Watch::new(None),
         }
-    }
-
-    /// How long to gather requests into a batch, given the longest that is allowed.
-    ///
-    /// Fuller batches save processor time and cost latency, so the time follows the machine's CPU
-    /// pressure. Where that is not known, processors are taken to be scarce.
-    pub(crate) fn batching_time(&self, longest: Duration) -> Duration {
-        let full = shardwright_host::knob!("FULL", 40) as f64 / 100.0;
-        let scarcity = self.cpu_pressure.get().map_or(1.0, |pressure| pressure / full);
-        longest.mul_f64(scarcity.clamp(LEAST_BATCHING, 1.0))
     }
 
     /// Runs a task whose failure stops the server.

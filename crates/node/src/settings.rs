@@ -45,6 +45,7 @@ pub struct Settings {
     /// The size of a full pack. Larger values are cut into packs of this size, 20,480 at most.
     pub pack_bytes: u64,
     /// The longest that values wait for the previous pack to be committed, sharing the next meanwhile.
+    /// It is down to a quarter while the machine has processors to spare.
     pub pack_wait_ms: u64,
     /// The bytes of shares that a gateway has on their way at once.
     pub dispersal_bytes: u64,
@@ -172,7 +173,7 @@ impl Default for Settings {
             stop_timeout_ms: 10_000,
             link_mbit: 0,
             pack_bytes: 4 * MIB,
-            pack_wait_ms: 20,
+            pack_wait_ms: 60,
             dispersal_bytes: 80 * MIB,
             lending_bytes: 4 * MIB,
             slack: 2,

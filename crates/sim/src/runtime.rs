@@ -107,7 +107,7 @@ impl Runtime for ServerRuntime {
 
     /// The machines differ, so that a run meets short beats and long ones.
     fn cpu_wait(&self) -> Option<Duration> {
-        let percent = [None, Some(0), Some(25), Some(100)][self.server % 4];
+        let percent = [None, Some(30), Some(100), Some(100)][self.server % 4];
         percent.map(|percent| self.now() * percent / 100)
     }
 }

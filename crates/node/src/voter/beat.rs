@@ -18,7 +18,7 @@ const FULL_VOTERS: usize = 25;
 pub(super) fn period(context: &Context) -> Duration {
     let voters = context.seat.shape.servers().min(FULL_VOTERS);
     let longest = Duration::from_millis(context.settings.beat_ms);
-    context.batching_time(longest * voters as u32 / FULL_VOTERS as u32)
+    context.cpu_pressure.batching_time(longest * voters as u32 / FULL_VOTERS as u32)
 }
 
 pub(super) struct Beat {

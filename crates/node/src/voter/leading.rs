@@ -107,9 +107,7 @@ impl Leading {
         self.proposal_bytes += cost(&proposal.data);
         self.proposal_writes += proposal.writes;
         self.proposals.push_back(proposal);
-        if self.proposal_writes
-            >= shardwright_host::knob!("ROUND", FULL_ROUND_WRITES as i64) as usize
-        {
+        if self.proposal_writes >= FULL_ROUND_WRITES {
             self.write_beat.skip();
         }
     }

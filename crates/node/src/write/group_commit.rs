@@ -2,7 +2,8 @@
 //!
 //! A pack costs two messages and a sync for every server of the set, whatever it holds. So the writes
 //! that arrive while a pack is being stored and ordered share the next one. That leaves when the first
-//! is done, when it is full, or after `pack_wait_ms` at the latest. A lone write never waits.
+//! is done, when it is full, or after a time that grows with the machine's CPU pressure, up to
+//! `pack_wait_ms`. A lone write never waits.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -67,12 +68,9 @@ impl Queue {
         });
     }
 
-    /// Whether more writes wait than fit in a pack.
+    /// Whether the waiting writes fill a pack.
     fn is_filled(&self, pack_bytes: usize) -> bool {
-        let count = self.writes.len();
-        self.bytes >= shardwright_host::knob!("AMPLE", 1 << 20) as usize * 1024
-            || count > MAX_WRITES
-            || count > 1 && self.bytes > pack_bytes
+        self.writes.len() >= MAX_WRITES || self.bytes >= pack_bytes
     }
 }
 
@@ -95,7 +93,7 @@ impl GroupCommit {
         (count, lens.take(count).sum())
     }
 
-    /// Returns once more writes wait than fit in a pack.
+    /// Returns once the waiting writes fill a pack.
     async fn filled(&self, gateway: &Gateway) {
         let pack_bytes = gateway.context.settings.pack_bytes as usize;
         let is_filled = || self.waiting.lock().is_filled(pack_bytes);
@@ -134,12 +132,7 @@ pub(super) async fn run(gateway: Arc<Gateway>, which: fn(&Gateway) -> &GroupComm
                 () = group.filled(&gateway) => {}
             }
         };
-        let wait = if shardwright_host::knob!("PACK", 0) > 0 {
-            gateway.context.batching_time(longest_wait)
-        } else {
-            longest_wait
-        };
-        host.timeout(wait, next_is_due).await;
+        host.timeout(gateway.context.cpu_pressure.batching_time(longest_wait), next_is_due).await;
     }
 }
 
