@@ -21,6 +21,7 @@ use shardwright_core::seal::Sealed;
 use shardwright_core::snapshot::Summary;
 use shardwright_host::{Frame, MAX_FRAME_BYTES};
 
+use crate::admission::Writing;
 use crate::lag::Trail;
 use crate::relay::{Errand, Relayed};
 use crate::status::Roll;
@@ -108,8 +109,8 @@ pub(crate) struct Report {
     pub(crate) lag_us: u32,
     /// The Raft index at which it has nothing to repair, prune or reclaim, if there is one.
     pub(crate) settled_at: Option<u64>,
-    /// The latency of its slowest foreground write since its last report, if any was small.
-    pub(crate) write_latency_us: Option<u32>,
+    /// The classes of write that its clients have made lately.
+    pub(crate) writing: Writing,
     /// What it has answered lately. Boxed, since every message is as large as the largest.
     pub(crate) tally: Box<Tally>,
 }
