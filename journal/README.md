@@ -20,7 +20,7 @@ The baseline is commit `d21590e`. Later versions are compared with [its figures]
 ## The main job
 
 - [Who codes, and what a pack is](who-disperses.md)
-- [Packers on a beat](packers.md)
+- [Packers, and why they went](packers.md)
 - [What limits 25 small machines](small-machines.md)
 - [Writing with twelve down](lending.md)
 - [The way of a read](read-path.md), and [a home for each small value](homes.md)

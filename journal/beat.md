@@ -1,5 +1,40 @@
 # One beat for writes and reads
 
+**Under load, the leader begins a round of Raft at most once in a *beat*, and reads share the writes' rounds.** The beat is 5 ms while the
+leader's machine has processors to spare, and grows to 20 ms (`beat_ms`) as they become scarce. The first section explains that rule. The
+others are older: they describe a fixed beat, and their runs had [packers](packers.md), which `b87a6af` is the last commit to have.
+
+## Following the load
+
+A fixed 20 ms was chosen with 25 servers on one machine. With one server on each machine, a voter has most of its processors idle, and the
+beat is only a delay: a read waits for nearly two beats. No one number suits both, so the leader must tell the two cases apart.
+
+| what the beat could follow | why, or why not |
+|---|---|
+| how long rounds take | Slow links and disks lengthen a round too, and there a longer beat saves nothing that is scarce. Not built. |
+| the process's own CPU time | It is under one core in both cases. It cannot show that 24 other servers want the same processors. Not built. |
+| **the machine's CPU pressure** | Linux counts the time in which some task is ready to run and has no processor (`/proc/pressure/cpu`). That is the scarcity itself, whoever causes it. |
+
+Each server reads the count when it pings, and averages it over 2 s (`host/src/cpu_pressure.rs`). Up to a pressure of 0.2 the beat is a quarter of
+`beat_ms`, and from 0.4 it is all of it. A gateway's [wait for a fuller pack](packers.md#winning-back-the-processor-time) follows the same rule.
+Only the leader's machine counts, and a kernel that does not report pressure gets the short beat.
+
+The two thresholds come from 25 servers on one idle 32-core machine ([every run](../benchmarks/results/batching-one-machine.txt)). We had
+guessed that a light load would show no pressure. But 100 writes a second gave 0.16, probably because each write wakes 25 servers at once. `live` at
+200 MB/s gave 0.15 to 0.30. Near their limits, `live` gave 0.40 to 0.56 and `mix-64k` 0.61 to 0.77.
+
+| one run each, on tmpfs | `live` at 550 MB/s: CPU-seconds a GB | get p50, ms | worst p99, ms | 7,500 writes/s of `mix-64k`: CPU-seconds a GB |
+|---|---|---|---|---|
+| fixed at 5 ms | 43.5 | 16 | 199 | 54.2 |
+| fixed at 20 ms | 37.2 | 42 | 222 | |
+| **following the pressure** | 36.9 | 42 | 178 | 52.6 |
+| up to 40 ms, with the longer wait for packs | 33.0 | 71 | 152 | 50.8 |
+
+So under pressure the rule saves what the fixed 20 ms saved, about 15% of `live`'s CPU. A beat of 40 ms took a further 7% off (35.4 to 33.0) and
+nothing off the mix, and it added 30 ms to the median read, so we left it.
+
+The number of writes at which a round stops waiting is no longer a setting. The only trial of another value [changed nothing](order-rate.md).
+
 ## The problem
 
 Under `live` at 400 MB/s the leader ran two kinds of round, one for proposals and one for reads, each as often as

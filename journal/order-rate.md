@@ -68,4 +68,4 @@ One set took 148,577 a second [in an earlier version](../docs/scaling.md#the-ord
 At the target rate a round has its 200 writes after 1.3 ms, and then does not wait for [the beat](beat.md). We guessed that the leader would spend
 much on rounds, and kept full ones 5 ms apart. To stage that at 6,000 a second, a round counted as full at 8 writes. The leader took 68 and 60 µs
 a mutation with the spacing, and 59, 48 and 45 without. On so crowded a machine rounds are slow by themselves, so this proves little, but we took it out.
-The threshold is the setting `full_round_writes`.
+The threshold was then the setting `full_round_writes`, and is now fixed at 200.

@@ -1,11 +1,54 @@
-# Packers on a beat
+# Packers, and why they went
 
-## The problem
+**Each gateway packs its own clients' values.** Values that arrive while its previous pack is being committed share the next one
+(`node/src/write/group_commit.rs`). They wait for that at most 15 ms, and up to 60 ms while the machine is [short of processors](beat.md).
+For a time, gateways under load forwarded small values to a few *packers* of their set. `80c4248` is the version that we measured with
+them, and `b87a6af` is the last commit that has them.
+
+## Why they went
+
+Packers saved an eighth of the CPU by sending each small value once more, and through fewer links. With one server on each machine the links
+are the limit and the processors are not. On 25 machines of 4 cores, `live` at 490 MB/s had these p99s in its worst class, run by run:
+
+| | p99, ms | cores a server |
+|---|---|---|
+| `cc99681`, before packers | 233 / 219 / 291 | 0.83 |
+| `80c4248` | 344 / 291 / 328 | 0.65 |
+| `80c4248` with forwarding off | 190 | 0.70 |
+
+They were also costly to keep right. A forwarded write could reach the log twice, so it needed a number in its gateway's session, a
+receipt with a checksum, and a way to be cancelled. All that went with them, and so did three settings.
+
+## Winning back the processor time
+
+These trials had 25 servers on one idle 32-core machine, with the data on tmpfs and 5 s measured
+([every run](../benchmarks/results/batching-one-machine.txt)). Each cell has two runs, the second while the machine's host was busier.
+
+| | `live` at 550 MB/s: CPU-seconds a GB | worst p99, ms | 7,500 writes/s of `mix-64k`: CPU-seconds a GB | worst p99, ms |
+|---|---|---|---|---|
+| `80c4248` | 37.7 (a fresh machine) / 33.1 | 475 / 234 | 57.0 / 51.7 | 354 / 224 |
+| no packers, and a pack waits 20 ms | 36.9 / 37.4 | 178 / 279 | 52.6 / 52.9 | 181 / 236 |
+| **it waits up to 60 ms under pressure** | 35.4 / 36.3 | 164 / 204 | 50.9 / 49.8 | 155 / 184 |
+| the same, but a pack of 1 MiB leaves at once | 36.5 / 37.0 | 142 / 247 | 51.8 | 182 |
+| the longer wait, and the allocator never purges | 35.7 / 36.4 | 122 / 246 | 51.4 | 195 |
+
+The longer wait took 3 to 6% off the CPU and shortened the tail in all four pairs, so it stays. It costs a lone writer nothing, since a pack
+waits only while another is under way. Letting a large pack leave early gave most of that saving back. We had expected 3% from an allocator
+that keeps its pages, and measured nothing, so it is as it was.
+
+A profile of `live` at 250 MB/s, on a busy machine, showed no single thing to remove: switching and waking threads 13%, copies in user space
+8%, copies in the kernel 7%, clearing fresh pages 6%, MD5 5%, AES-GCM 4%, CRC-32C 2%, and no other function above 2%.
+
+## What packers were
+
+The rest of this entry was written while they existed.
+
+### The problem
 
 A pack costs 48 messages and 25 syncs whatever it holds, and each gateway packed alone. So at the rate of the main job nearly every write,
 a 1 KiB playlist too, paid that in full, and a larger cluster paid it more often. `live` at 400 MB/s took 157 sends and 44 syncs for each segment.
 
-## Whose record it is
+### Whose record it is
 
 | option | what it costs |
 |---|---|
@@ -19,7 +62,7 @@ gives the other the same result. The gateway, not the packer, keeps the value in
 The simulator found one flaw in this: the gateway's own copy could be refused for lack of room while the packer's took effect. The fuzzer of
 frames found another: a damaged receipt became the client's answer. Receipts now have a checksum that ties them to their write.
 
-## Who packs
+### Who packs
 
 We wanted no coordinator. Each gateway reports its small values' bytes and time in its pings, and all work out the same few packers from the sum and
 the wall clock, for turns of 100 ms. Disagreement only makes more packs. Packers stay within their set, so a set's messages are bounded by its beats
@@ -32,7 +75,7 @@ forwarded nothing, and made 25 syncs for each write.
 The pings are a quarter of a second old. When 20,000 writes a second began at once on separate machines, all went to one packer for that long, and
 nearly all had to be packed again. So a gateway now has at most 1.5 MiB at packers, and packs the rest itself.
 
-## On and off
+### On and off
 
 25 servers on one 32-core AMD EPYC machine, data on tmpfs, 4 s measured, three runs in turn. This was before packs waited for company. A send is one call
 on a socket, answers to clients included. The first run of `cc99681` was the first on a fresh machine, which is slow whatever runs.
@@ -54,11 +97,11 @@ on a socket, answers to clients included. The first run of `cc99681` was the fir
 We had guessed that packers alone would take a third off. They took an eighth: the extra hop costs about what a pack does at 1 MB, and over half of
 the time is spent on bytes. 300 KB and 640 KiB are level in CPU; we kept the larger for its fewer syncs, which are free only on tmpfs.
 
-On [separate small machines](../docs/performance.md#separate-machines-second-round) the result is mixed. There the links appear to be the limit, and the extra hop is
+On [separate small machines](small-machines.md) the result is mixed. There the links appear to be the limit, and the extra hop is
 not free. With 9,000 writes of 64 KiB a second and their reads, the p99 was 180 ms on `cc99681` and 257 to 362 with packers, in single runs. But it was also 330
 with forwarding off. [Alternating runs](small-machines.md#two-settings) later showed that the hop does explain it.
 
-## Tiny values in the record
+### Tiny values in the record
 
 The commit `0747318` keeps objects of up to 2 KiB in the Raft log and the index. On top of packers, in the same setting:
 
@@ -71,7 +114,7 @@ The third pair ran while the host starved the machine. So it saves 6 to 8%, and 
 740 MB/s at 30,000 a second (a projection), from the one server that cannot be multiplied. And kept values would take 25 times their size on the voters until a
 further mechanism moved them into packs.
 
-## What went, and what stayed
+### What went, and what stayed
 
 `dispersal = "leader"`, the hand-off of packs by a leader or a slow server, and the adaptive slack are gone. [Their own entries](who-disperses.md) show no gain
 beyond the noise, and we made no new runs for them.

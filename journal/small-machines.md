@@ -52,8 +52,8 @@ So we thought of giving up on packers at a lower load. But where processors are 
 
 ## The choice
 
-Packers stay on, with a beat of 20 ms. Real storage machines have links many times faster than these, and the aim is a cluster of many sets, where packers matter most.
-One set on links of under about 4 Gbit/s should set `forward_bytes = 0`.
+At the time we kept packers, with a beat of 20 ms; [they have since gone](packers.md), and [the beat follows the load](beat.md). Real storage machines have links many times faster than these, and the aim is a cluster of many sets, where packers matter most.
+One set on links of under about 4 Gbit/s was told to turn forwarding off.
 
 ## A mistake in measuring
 
