@@ -38,7 +38,7 @@ async fn playlists_during(
     count: usize,
     bytes: usize,
 ) -> usize {
-    let (server, mut playlists) = (cluster.at(1), 0);
+    let (server, mut playlists) = (cluster.at(0), 0);
     let segment = Value::fresh(bytes).bytes();
     let send_segments = async |_| {
         let server = cluster.at(0);
@@ -159,7 +159,8 @@ async fn a_keys_or_a_tokens_class_holds_for_all_its_writes_and_outlasts_a_restar
     let (live, bulk) = (key_of_class(&cluster, "live").await, key_of_class(&cluster, "bulk").await);
     let token = &run(&cluster, "token create --bucket test --prefix live/ --class live").await;
     let mut reader = shardwright("key create --right read --class live");
-    fails(reader.arg("--cluster").arg(cluster.site.dir()), "a class is for writes").await;
+    let complaint = fails(reader.arg("--cluster").arg(cluster.site.dir())).await;
+    assert!(complaint.contains("a class is for writes"), "{complaint}");
     cluster.kill(&cluster.all());
     cluster.start(&cluster.all());
     cluster.serving().await;
