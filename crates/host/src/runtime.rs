@@ -41,6 +41,9 @@ pub trait Runtime: Send + Sync + 'static {
     }
     /// 64 random bits.
     fn random(&self) -> u64;
+    /// The total time for which some task on this machine has been waiting for a processor, if the
+    /// system keeps count.
+    fn cpu_wait(&self) -> Option<Duration>;
 }
 
 /// A handle on the [`Runtime`], with the conveniences that a trait object cannot have.

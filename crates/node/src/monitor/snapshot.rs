@@ -19,6 +19,7 @@ impl Node {
         let server = self.server.get();
         snapshot.of_set(&self.context);
         snapshot.of_report(&self.context);
+        snapshot.of_link(&self.context);
         let leader = server.as_ref().and_then(|server| server.order.leader());
         snapshot.flag("has_leader", "Whether this server knows of a leader.", leader.is_some());
         snapshot.flag("is_leader", "Whether it leads.", leader == Some(self.context.seat.me));
@@ -79,6 +80,10 @@ impl Snapshot {
             "Whether it is seconds behind in applying the order.",
             report.is_lagging,
         );
+        if let Some(pressure) = context.cpu_pressure.get() {
+            let help = "The part of the last seconds in which a task waited for a processor.";
+            self.gauges("cpu_pressure", help, [], [([], pressure)]);
+        }
         self.flag("strained", "Whether it is far slower than its peers.", me.strained);
         self.flag("disk_full", "Whether it refuses new shares for lack of space.", me.full);
         self.flag("index_full", "Whether it is a voter with no room for more keys.", me.index_full);
@@ -158,6 +163,16 @@ impl Snapshot {
         ] {
             self.gauges(name, help, ["set"], [([&*label], value as f64)]);
         }
+    }
+
+    fn of_link(&mut self, context: &Context) {
+        let link = &context.peers.link;
+        let help = "The rate at which the link is paced in each direction, or 0 if it is not.";
+        self.gauge("link_bytes_per_second", help, link.outbound.bytes_per_s().unwrap_or(0));
+        let queues = [("out", &link.outbound), ("in", &link.inbound)];
+        let backlogs = queues.map(|(way, queue)| ([way], queue.backlog().as_secs_f64()));
+        let help = "How long a request that began now would wait for the link.";
+        self.gauges("link_backlog_seconds", help, ["direction"], backlogs);
     }
 
     fn of_work(&mut self, Server { gateway, reader, holder, .. }: &Server) {
