@@ -360,7 +360,7 @@ that it had loaded at its start, so it ran until the next record was ordered.
 Test: `a_subscriber_on_the_disk_of_a_former_incarnation_never_says_that_it_is_up`.
 
 **An import crowded out live video, and was itself refused,** since both shared one queue. Bulk writes now [wait and yield](admission.md).
-Tests: `bulk_writes_queue_where_others_are_shed`, `an_import_yields_to_the_writes_of_another_gateway_for_as_long_as_they_last`.
+Tests: `bulk_writes_queue_where_others_are_shed`, `an_import_that_queues_yields_to_another_gateways_live_writes_for_as_long_as_they_last`.
 **A wiped server never finished recovering while another voter had no room for a snapshot** (1 of 1,000 seeds). That voter took shares,
 so repair counted on it and fetched one layer too few. But it could not follow the pack table, so it vouched for nothing and the floors
 never fell. It now counts as absent. Test: the simulator's ending with full voters; it has no story of its own.
@@ -540,3 +540,14 @@ Test: `lost_values_are_a_problem_and_are_listed_until_they_are_deleted`.
 
 **A running server stayed `up` when its whole `shares/` directory was removed,** until the scrub or a read met the loss.
 Test: `a_running_server_notices_that_its_whole_directory_of_shares_is_gone`.
+
+## Found with large segments, a proxy and a long network
+
+**Every segment over 4 MiB was taken for an import, and any latency for congestion,** so with 50 ms between servers a 4K stream fell ever further behind.
+A write's class now follows from [its key, kind and size](admission.md). Test: `large_segments_keep_pace_on_a_long_network`.
+
+**So were encoders behind a proxy that keeps its connections alive,** since their segments came back to back. Timing no longer plays a part.
+Test: `segments_that_come_back_to_back_through_a_proxy_keep_pace`.
+
+**The limit on bytes in flight also took a long network for overload,** and fell to 4 MiB for reads and writes alike. Its target now leaves out the round trips.
+Test: `a_long_network_is_not_taken_for_overload`.

@@ -224,8 +224,13 @@ impl Default for Settings {
 impl Settings {
     /// The keys of settings that no longer exist. A server ignores them with a warning, so that an
     /// older configuration still starts it.
-    pub const RETIRED_KEYS: &[&str] =
-        &["forward_bytes", "forward_from_writes", "full_round_writes", "packer_bytes_per_s"];
+    pub const RETIRED_KEYS: &[&str] = &[
+        "bulk_yield_ms",
+        "forward_bytes",
+        "forward_from_writes",
+        "full_round_writes",
+        "packer_bytes_per_s",
+    ];
 
     /// Says what is wrong with these settings, if anything.
     pub fn check(&self) -> Result<(), String> {

@@ -148,8 +148,14 @@ impl WriteAdmission {
         place.try_grow(memory_bytes).then_some(place).ok_or(Error::Overloaded)
     }
 
-    /// Waits until `bytes` of a value that has begun to arrive may be taken in.
-    async fn admit(&self, client: Client, class: WriteClass, bytes: usize) -> Result<Permit> {
+    /// Waits until a pack of `bytes`, which has begun to arrive, may be taken in.
+    async fn admit(
+        &self,
+        client: Client,
+        class: WriteClass,
+        bytes: usize,
+        is_first_pack: bool,
+    ) -> Result<Permit> {
         // An import that began at full speed would fill the queues before its first pack had measured them.
         if class == WriteClass::Bulk
             && !self.writing().bulk
@@ -166,7 +172,9 @@ impl WriteAdmission {
         };
         let timeout = match class {
             // This outlasts the permits of clients that have stalled.
-            WriteClass::Live => 2 * self.context.settings.backlog(),
+            WriteClass::Live if is_first_pack => 2 * self.context.settings.backlog(),
+            // It may be waiting for the value's own earlier packs, which a refusal would waste.
+            WriteClass::Live => self.context.settings.request_timeout(),
             WriteClass::Bulk => BULK_TIMEOUT,
         };
         let admit = self.context.host.timeout(timeout, self.count_wait(class, bytes, admit));

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use shardwright_api::{Position, Refusal, Result};
 use shardwright_core::ids::PackId;
 use shardwright_core::merging;
+use shardwright_host::Class;
 use tokio::sync::{Notify, oneshot};
 
 use super::Gateway;
@@ -26,8 +27,9 @@ pub(super) struct Committed {
     pub(super) offset: u32,
 }
 
-#[derive(Default)]
 pub(super) struct GroupCommit {
+    /// The class of its packs in the link queues.
+    class: Class,
     waiting: Mutex<Queue>,
     arrived: Notify,
 }
@@ -77,6 +79,10 @@ impl Queue {
 }
 
 impl GroupCommit {
+    pub(super) fn new(class: Class) -> GroupCommit {
+        GroupCommit { class, waiting: Mutex::default(), arrived: Notify::new() }
+    }
+
     /// Performs a write, in one batch with whichever others are waiting.
     pub(super) async fn write(&self, parcel: Parcel, memory: Reservation) -> Result<Committed> {
         let (client, committed) = oneshot::channel();
@@ -122,9 +128,9 @@ pub(super) async fn run(gateway: Arc<Gateway>, which: fn(&Gateway) -> &GroupComm
         let window = if bytes > 0 { Some(gateway.enter_window(bytes).await) } else { None };
         let writes = group.waiting.lock().take(count);
         let (done, is_done) = oneshot::channel::<()>();
-        let committing = gateway.clone();
+        let (committing, class) = (gateway.clone(), group.class);
         host.spawn(async move {
-            commit(&committing, writes, window).await;
+            commit(&committing, writes, class, window).await;
             drop(done);
         });
         let next_is_due = async {
@@ -144,13 +150,18 @@ pub(super) async fn run(gateway: Arc<Gateway>, which: fn(&Gateway) -> &GroupComm
 }
 
 /// Commits writes as one batch, and answers each.
-async fn commit(gateway: &Gateway, writes: Vec<Waiting>, window: Option<Reservation>) {
+async fn commit(
+    gateway: &Gateway,
+    writes: Vec<Waiting>,
+    class: Class,
+    window: Option<Reservation>,
+) {
     let split = |write: Waiting| {
         let len = write.parcel.value.len() as u32;
         (write.parcel, (write.client, len, write.memory))
     };
     let (parcels, clients): (Vec<_>, Vec<_>) = writes.into_iter().map(split).unzip();
-    let batch = gateway.commit(Packed::new(parcels), window).await;
+    let batch = gateway.commit(Packed::new(parcels), class, window).await;
     let mut offset = 0;
     for (at, (client, len, _memory)) in clients.into_iter().enumerate() {
         let committed =

@@ -113,3 +113,17 @@ fn an_import_does_not_take_a_long_network_for_a_queue() {
         assert!(paused_s < 2.0, "it paused for {paused_s} s");
     });
 }
+
+/// Every pack takes longer than a write may queue, so the gateway comes to admit one at a time.
+#[test]
+fn a_large_segment_is_not_shed_for_waiting_behind_its_own_first_pack() {
+    tell(3, Settings::default(), |cluster| async move {
+        check::recovers(&cluster).await;
+        for id in cluster.ids() {
+            cluster.server(id).timing.lock().disk_delay = Duration::from_millis(600);
+        }
+        for seed in 0..2 {
+            put(&cluster, 0, Value { seed, size: 6_000_000 }, false).await.unwrap();
+        }
+    });
+}
