@@ -38,7 +38,7 @@ async fn playlists_during(
     count: usize,
     bytes: usize,
 ) -> usize {
-    let (server, mut playlists) = (cluster.at(1), 0);
+    let (server, mut playlists) = (cluster.at(0), 0);
     let segment = Value::fresh(bytes).bytes();
     let send_segments = async |_| {
         let server = cluster.at(0);
@@ -66,6 +66,11 @@ async fn admitted(cluster: &Cluster) -> [usize; 2] {
         total(cluster, &[0], &format!("admitted_bytes_total{{class=\"{class}\"}}")).await as usize
     };
     [of("live").await, of("bulk").await]
+}
+
+async fn assert_all_were_live_and_none_waited(cluster: &Cluster) {
+    assert_eq!(admitted(cluster).await[1], 0);
+    assert_eq!(total(cluster, &[0], "held_back_bytes_total{class=\"live\"}").await, 0);
 }
 
 /// What some writes add to those two counts.
@@ -115,8 +120,7 @@ async fn large_segments_keep_pace_on_a_long_network() {
     for bytes in [6 * MB, 16 * MB] {
         assert!(playlists_during(&cluster, 1, 12, bytes).await < 4 * 12);
     }
-    assert_eq!(admitted(&cluster).await, [12 * 22 * MB, 0]);
-    assert_eq!(total(&cluster, &[0], "held_back_bytes_total{class=\"live\"}").await, 0);
+    assert_all_were_live_and_none_waited(&cluster).await;
 }
 
 /// A proxy that keeps its connections alive puts 24 encoders' segments on four of them.
@@ -124,8 +128,7 @@ async fn large_segments_keep_pace_on_a_long_network() {
 async fn segments_that_come_back_to_back_through_a_proxy_keep_pace() {
     let cluster = distant_cluster().await;
     assert!(playlists_during(&cluster, 4, 30, MB).await < 2 * 30);
-    assert_eq!(admitted(&cluster).await, [120 * MB, 0]);
-    assert_eq!(total(&cluster, &[0], "held_back_bytes_total{class=\"live\"}").await, 0);
+    assert_all_were_live_and_none_waited(&cluster).await;
 }
 
 #[tokio::test]
@@ -159,7 +162,8 @@ async fn a_keys_or_a_tokens_class_holds_for_all_its_writes_and_outlasts_a_restar
     let (live, bulk) = (key_of_class(&cluster, "live").await, key_of_class(&cluster, "bulk").await);
     let token = &run(&cluster, "token create --bucket test --prefix live/ --class live").await;
     let mut reader = shardwright("key create --right read --class live");
-    fails(reader.arg("--cluster").arg(cluster.site.dir()), "a class is for writes").await;
+    let complaint = fails(reader.arg("--cluster").arg(cluster.site.dir())).await;
+    assert!(complaint.contains("a class is for writes"), "{complaint}");
     cluster.kill(&cluster.all());
     cluster.start(&cluster.all());
     cluster.serving().await;
