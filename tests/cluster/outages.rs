@@ -185,3 +185,33 @@ async fn servers_far_behind_catch_up_by_snapshot_while_writes_go_on() {
         values.check(&cluster.at(id)).await;
     }
 }
+
+#[tokio::test]
+async fn a_server_that_hears_no_majority_refuses_requests_instead_of_keeping_them() {
+    // No request can end by its timeout while this test runs.
+    let mut cluster = Cluster::tuned(5, &[("request_timeout_ms", 3_600_000)]).await;
+    let values = Values::write(&cluster.client(), [KIB, MIB]).await;
+    let minority = cluster.leader_and_others(2).await;
+    let silent = cluster.all_but(&minority);
+    cluster.pause(&silent);
+
+    // The first requests are already waiting when their server notices. The second come afterwards.
+    for _ in 0..2 {
+        let ask = async |&id: &usize| {
+            let server = cluster.at(id);
+            let errors = tokio::join!(
+                async { server.get(BUCKET, "never-written").await.unwrap_err() },
+                async { server.put(BUCKET, "new", vec![1; 100 * KIB]).await.unwrap_err() },
+            );
+            for error in [errors.0, errors.1, server.health().await.unwrap_err()] {
+                assert!(error.to_string().contains("no majority"), "server {id} said: {error}");
+            }
+        };
+        let refusals = join_all(minority.iter().map(ask));
+        tokio::time::timeout(Duration::from_secs(60), refusals).await.expect("requests hang");
+    }
+
+    cluster.resume(&silent[..1]);
+    cluster.serving().await;
+    values.check(&cluster.client_of(&minority)).await;
+}

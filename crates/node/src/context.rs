@@ -14,6 +14,7 @@ use shardwright_store::StoreError;
 
 use crate::admission::HedgeBudget;
 use crate::boot::{self, Booting};
+use crate::isolation::Isolation;
 use crate::monitor::Counters;
 use crate::peers::Peers;
 use crate::space::RoomWaits;
@@ -95,6 +96,7 @@ pub(crate) struct Context {
     pub(crate) address: String,
     pub(crate) code: Code,
     pub(crate) peers: Arc<Peers>,
+    pub(crate) isolation: Isolation,
     pub(crate) hedges: HedgeBudget,
     pub(crate) cpu_pressure: CpuPressure,
     pub(crate) counters: Counters,
@@ -124,6 +126,7 @@ impl Context {
             address,
             code,
             peers,
+            isolation: Isolation::new(),
             hedges: HedgeBudget::default(),
             cpu_pressure: CpuPressure::default(),
             counters: Counters::new(seat.shape),

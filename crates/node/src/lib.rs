@@ -21,6 +21,7 @@ mod expirer;
 #[cfg(test)]
 mod fuzz;
 mod holder;
+mod isolation;
 mod keyring;
 mod lag;
 mod leaving;

@@ -1,6 +1,7 @@
 //! What servers say to each other.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -203,6 +204,8 @@ pub(crate) enum Request {
     Marks,
     /// Which packs of the receiver's set cannot be rebuilt?
     LostPacks(LossQuery),
+    /// To a voter: how long ago did it last hear from a majority of the voters?
+    MajorityAge,
 }
 
 /// Which packs of a set to check.
@@ -242,6 +245,7 @@ impl Request {
                 | Roll
                 | Request::Confirm(_)
                 | Request::LostPacks(_)
+                | Request::MajorityAge
         )
     }
 }
@@ -298,6 +302,7 @@ pub(crate) enum Reply {
     Confirm(Vec<Option<Cover>>),
     Marks(Marks),
     LostPacks(LostPacks),
+    MajorityAge(Duration),
 }
 
 impl Envelope {

@@ -13,6 +13,7 @@ use shardwright_api::{
 };
 use shardwright_core::record::Action;
 
+use crate::context::Context;
 use crate::server::Server;
 use crate::{Node, status, survey};
 
@@ -26,11 +27,12 @@ impl Node {
     where
         F: Future<Output = Result<T>>,
     {
-        if self.context.peers.is_halted() {
+        let Context { host, peers, isolation, settings, .. } = &*self.context;
+        if peers.is_halted() || isolation.is_cut_off() {
             return Err(self.timed_out());
         }
         let work = async { work(self.server.wait(Clone::clone).await).await };
-        let done = self.context.host.timeout(self.context.settings.request_timeout(), work).await;
+        let done = isolation.timeout(host, settings.request_timeout(), work).await;
         done.unwrap_or_else(|| Err(self.timed_out()))
     }
 
@@ -158,18 +160,28 @@ impl Service for Node {
     }
 
     async fn health(&self) -> Result<()> {
-        if self.context.peers.is_leaving() {
+        let Context { host, peers, isolation, seat, .. } = &*self.context;
+        if peers.is_leaving() {
             return Err(status::stopping());
+        }
+        if isolation.is_cut_off() {
+            return Err(self.timed_out());
         }
         let server = self.server.get().filter(|server| server.order.leader().is_some());
         let server = server.ok_or_else(|| self.timed_out())?;
-        if self.context.peers.is_lagging(self.context.seat.me) {
+        if peers.is_lagging(seat.me) {
             return Err(status::lagging(&self.context, &server.order));
+        }
+        // Such a subscriber serves what it can through other sets, but any other server does better.
+        if !seat.is_voter()
+            && let Some(problem) = status::roll(&self.context).problem(seat.shape)
+        {
+            return Err(Error::Unavailable(format!("in this server's set, {problem}")));
         }
         let ready = async {
             server.order.current().await;
             server.gateway.ready().await;
         };
-        self.context.host.timeout(HEALTH_TIMEOUT, ready).await.ok_or_else(|| self.timed_out())
+        isolation.timeout(host, HEALTH_TIMEOUT, ready).await.ok_or_else(|| self.timed_out())
     }
 }

@@ -131,6 +131,11 @@ impl Subscriber {
         self.uplink.relay()
     }
 
+    /// How long the relay usually takes to get something done.
+    pub(crate) fn usual_wait(&self) -> Duration {
+        self.uplink.usual_wait()
+    }
+
     pub(crate) fn leader(&self) -> Option<ServerId> {
         self.uplink.leader()
     }

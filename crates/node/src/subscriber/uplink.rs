@@ -84,6 +84,10 @@ impl Uplink {
         (self.known.lock().usual_wait * 4).clamp(LEAST_PATIENCE, LONGEST_PATIENCE)
     }
 
+    pub(super) fn usual_wait(&self) -> Duration {
+        self.known.lock().usual_wait
+    }
+
     /// Sends an errand to one relay after another, until one has done it.
     pub(super) async fn send(&self, lane: Lane, errand: Errand, mut patience: Duration) -> Relayed {
         loop {

@@ -11,6 +11,7 @@ mod full_voters;
 mod hidden_logs;
 mod homes;
 mod index;
+mod isolation;
 mod keys;
 mod lasting;
 mod lost_shares;

@@ -1,0 +1,184 @@
+//! A server that is cut off from a majority refuses requests within a second, and no other server does.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use shardwright_api::{Command, Condition, Key, Result, Service};
+use shardwright_node::Settings;
+
+use super::lasting::{EVERY_SIZE, follower, tell_of_sets, tell_of_sizes};
+use crate::check;
+use crate::client::STEADY_BUCKET;
+use crate::cluster::{Cluster, End};
+use crate::network::{Weather, both_ways};
+
+const SECOND: Duration = Duration::from_secs(1);
+const AT_ONCE: Duration = Duration::from_millis(20);
+
+fn ms(milliseconds: u64) -> Duration {
+    Duration::from_millis(milliseconds)
+}
+
+/// Waits until all serve, and then for long enough that none counts as having just started.
+async fn settle(cluster: &Arc<Cluster>) {
+    check::recovers(cluster).await;
+    cluster.sleep(cluster.world.roll(|dice| dice.millis(3000..=4000))).await;
+}
+
+fn all_but(cluster: &Cluster, some: &[usize]) -> Vec<usize> {
+    cluster.ids().filter(|id| !some.contains(id)).collect()
+}
+
+/// The outcomes of a write and a read, each tried once.
+async fn requests(cluster: &Cluster, id: usize) -> [Result<()>; 2] {
+    let (pid, node) = cluster.process(id).expect("it runs");
+    let key = Key { bucket: STEADY_BUCKET.into(), key: "absent".into() };
+    let both = async move {
+        let delete = node.execute(Command::Delete { key, condition: Condition::Always });
+        let (write, read) = futures::join!(delete, node.buckets());
+        [write.map(drop), read.map(drop)]
+    };
+    cluster.world.call(pid, both).await.expect("it runs")
+}
+
+async fn health(cluster: &Cluster, id: usize) -> Result<()> {
+    let (pid, node) = cluster.process(id).expect("it runs");
+    cluster.world.call(pid, async move { node.health().await }).await.expect("it runs")
+}
+
+async fn all_refuse_within(cluster: &Cluster, servers: &[usize], limit: Duration) {
+    let began = cluster.world.now();
+    let refuses = async |&id: &usize| {
+        let (outcomes, health) = futures::join!(requests(cluster, id), health(cluster, id));
+        let waited = cluster.world.now() - began;
+        assert!(outcomes.iter().all(Result::is_err), "server {id} says {outcomes:?}");
+        assert!(health.is_err(), "server {id} is healthy");
+        assert!(waited < limit, "server {id} took {waited:?} to refuse");
+    };
+    join_all(servers.iter().map(refuses)).await;
+}
+
+/// Sends requests to each of these servers, one after the other, for this long. None may fail.
+async fn none_refuses(cluster: &Cluster, servers: &[usize], time: Duration) {
+    let end = cluster.world.now() + time;
+    let serves = async |&id: &usize| {
+        while cluster.world.now() < end {
+            let outcomes = requests(cluster, id).await;
+            assert!(outcomes.iter().all(Result::is_ok), "server {id} says {outcomes:?}");
+            cluster.sleep(ms(200)).await;
+        }
+    };
+    join_all(servers.iter().map(serves)).await;
+}
+
+/// Cuts some servers off from some others, just as requests arrive, and then mends the links.
+async fn refuse_while_parted(cluster: &Arc<Cluster>, parted: &[usize], others: &[usize]) {
+    let links = both_ways(parted, others);
+    cluster.wires.cut(&links);
+    all_refuse_within(cluster, parted, SECOND).await;
+    cluster.sleep(5 * SECOND).await;
+    all_refuse_within(cluster, parted, AT_ONCE).await;
+    cluster.wires.mend(&links);
+    cluster.sleep(SECOND).await;
+    none_refuses(cluster, parted, SECOND).await;
+}
+
+#[test]
+fn a_minority_refuses_within_a_second_although_it_has_the_leader() {
+    tell_of_sizes(&EVERY_SIZE, Settings::default(), async |cluster: Arc<Cluster>| {
+        settle(&cluster).await;
+        let (leader, servers) = (cluster.leader().expect("a leader"), cluster.shape.servers());
+        let minority = Vec::from_iter((0..servers / 2).map(|step| (leader + step) % servers));
+        refuse_while_parted(&cluster, &minority, &all_but(&cluster, &minority)).await;
+    });
+}
+
+#[test]
+fn subscribers_refuse_within_a_second_of_losing_all_voters() {
+    tell_of_sets(2, 5, Settings::default(), |cluster| async move {
+        settle(&cluster).await;
+        refuse_while_parted(&cluster, &[5, 6, 7, 8, 9], &[0, 1, 2, 3, 4]).await;
+    });
+}
+
+#[test]
+fn subscribers_refuse_within_a_second_although_their_relays_are_cut_off_with_them() {
+    tell_of_sets(2, 5, Settings::default(), |cluster| async move {
+        settle(&cluster).await;
+        let zone = [0, 1, 5, 6];
+        refuse_while_parted(&cluster, &zone, &all_but(&cluster, &zone)).await;
+    });
+}
+
+#[test]
+fn a_subscriber_that_loses_only_its_set_fails_its_health_check_and_serves_what_it_can() {
+    tell_of_sets(2, 5, Settings::default(), |cluster| async move {
+        settle(&cluster).await;
+        cluster.wires.cut(&both_ways(&[5], &[6, 7, 8, 9]));
+        none_refuses(&cluster, &[5], 2 * SECOND).await;
+        health(&cluster, 5).await.expect_err("it reaches none of its set");
+    });
+}
+
+#[test]
+fn requests_wait_through_an_election_and_a_change_of_relays() {
+    tell_of_sets(2, 5, Settings::default(), |cluster| async move {
+        settle(&cluster).await;
+        let silent = [cluster.leader().expect("a leader"), follower(&cluster)];
+        for id in silent {
+            cluster.world.pause(cluster.process(id).expect("it runs").0);
+        }
+        none_refuses(&cluster, &all_but(&cluster, &silent), 5 * SECOND).await;
+    });
+}
+
+#[test]
+fn a_voter_that_reaches_the_leader_through_one_follower_is_not_cut_off() {
+    tell_of_sets(1, 7, Settings::default(), |cluster| async move {
+        settle(&cluster).await;
+        let (leader, go_between) = (cluster.leader().expect("a leader"), follower(&cluster));
+        let voter = all_but(&cluster, &[leader, go_between])[0];
+        cluster.wires.cut(&both_ways(&[voter], &all_but(&cluster, &[voter, go_between])));
+        none_refuses(&cluster, &[voter], 10 * SECOND).await;
+    });
+}
+
+#[test]
+fn a_server_that_wakes_or_starts_refuses_nothing() {
+    tell_of_sets(2, 3, Settings::default(), |cluster| async move {
+        settle(&cluster).await;
+        for id in [follower(&cluster), 4] {
+            // Nothing waits in its sockets, and its connections take a while to come back.
+            let (pid, _) = cluster.process(id).expect("it runs");
+            let links = both_ways(&[id], &all_but(&cluster, &[id]));
+            cluster.world.pause(pid);
+            cluster.wires.cut(&links);
+            cluster.sleep(10 * SECOND).await;
+            cluster.world.resume(pid);
+            let mend = async {
+                cluster.sleep(ms(1200)).await;
+                cluster.wires.mend(&links);
+            };
+            let servers = [id];
+            futures::join!(none_refuses(&cluster, &servers, 3 * SECOND), mend);
+
+            cluster.stop(id, End::Kill);
+            cluster.start(id);
+            none_refuses(&cluster, &servers, 3 * SECOND).await;
+        }
+    });
+}
+
+#[test]
+fn slow_disks_and_long_queues_are_not_taken_for_a_partition() {
+    tell_of_sets(2, 3, Settings::default(), |cluster| async move {
+        settle(&cluster).await;
+        cluster.ids().for_each(|id| cluster.server(id).timing.lock().disk_delay = ms(400));
+        let all = Vec::from_iter(cluster.ids());
+        for latency_us in [50_000, 100_000, 200_000] {
+            cluster.wires.set_weather(Weather { latency_us, ..Weather::FAIR });
+            none_refuses(&cluster, &all, 10 * SECOND).await;
+        }
+    });
+}
