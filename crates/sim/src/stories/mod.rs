@@ -14,6 +14,7 @@ mod index;
 mod isolation;
 mod keys;
 mod lasting;
+mod links;
 mod lost_shares;
 mod old_disks;
 mod relays;
