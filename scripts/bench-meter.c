@@ -2,7 +2,7 @@
 // binary is measured in the same way. Five times a second, each process appends its running totals
 // to the file that BENCH_SAMPLES names:
 //
-//     unix-time pid user-seconds system-seconds switches sends syncs peak-kB
+//     unix-time pid user-seconds system-seconds switches sends syncs sent-bytes peak-kB
 //
 // The totals come from inside the process because /proc forgets the context switches of a thread
 // that has exited, and does not count sends or syncs at all.
@@ -23,18 +23,20 @@
 
 enum { SAMPLE_INTERVAL_US = 200000 };
 
-static atomic_long sends, syncs;
+static atomic_long sends, syncs, sent_bytes;
 // The sampling thread's own context switches, which are left out of the totals.
 static atomic_long own_switches;
 static int samples = -1;
 
 // Defines a function that calls the C library's one of the same name, and counts its successes.
+// A sync returns 0, so it adds nothing to the bytes.
 #define COUNTED(counter, type, name, parameters, arguments)                           \
     type name parameters {                                                            \
         static type(*_Atomic real) parameters;                                        \
         if (!real) real = dlsym(RTLD_NEXT, #name);                                    \
         type result = real arguments;                                                 \
         if (result >= 0) atomic_fetch_add_explicit(&counter, 1, memory_order_relaxed); \
+        if (result > 0) atomic_fetch_add_explicit(&sent_bytes, result, memory_order_relaxed); \
         return result;                                                                \
     }
 
@@ -56,8 +58,9 @@ __attribute__((destructor)) static void sample(void) {
     struct rusage usage;
     gettimeofday(&now, NULL);
     getrusage(RUSAGE_SELF, &usage);
-    dprintf(samples, "%.4f %d %.4f %.4f %ld %ld %ld %ld\n", seconds(now), getpid(), seconds(usage.ru_utime),
-            seconds(usage.ru_stime), switches(&usage) - own_switches, (long)sends, (long)syncs, usage.ru_maxrss);
+    dprintf(samples, "%.4f %d %.4f %.4f %ld %ld %ld %ld %ld\n", seconds(now), getpid(), seconds(usage.ru_utime),
+            seconds(usage.ru_stime), switches(&usage) - own_switches, (long)sends, (long)syncs,
+            (long)sent_bytes, usage.ru_maxrss);
 }
 
 static void *keep_sampling(void *unused) {

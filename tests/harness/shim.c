@@ -10,6 +10,8 @@
 //   $SHIM_LOSE_WRITE  the next write never reaches the device, and the process is killed as its
 //                     sync fails. The bytes can be read until they are dropped from the cache, and
 //                     are zeros from then on. Meanwhile the file $SHIM_LOST says where they are.
+//   $SHIM_HOLD_FREES  removing or shortening a file does not return until the link is gone. Each such
+//                     call first adds the file's path to $SHIM_HELD.
 //
 // Permissions bind the server even if the tests run as root.
 //
@@ -38,6 +40,7 @@
 #include <unistd.h>
 
 static const char *fail_sync, *no_space, *fail_reads, *lose_write, *lost, *disk, *other_files;
+static const char *hold_frees, *held;
 static off_t disk_bytes;
 static _Thread_local off_t used_bytes;
 
@@ -122,6 +125,31 @@ static int sync_or_fail(long call, int fd) {
 int fsync(int fd) { return sync_or_fail(SYS_fsync, fd); }
 int fdatasync(int fd) { return sync_or_fail(SYS_fdatasync, fd); }
 
+static void hold_if_armed(int fd) {
+    char path[PATH_MAX];
+    if (!is_armed(hold_frees, fd)) return;
+    int notes = open(held, O_WRONLY | O_CREAT | O_APPEND, 0600);
+    path_of(fd, path);
+    dprintf(notes, "%s\n", path);
+    close(notes);
+    while (is_armed(hold_frees, fd)) usleep(10000);
+}
+
+int unlink(const char *path) {
+    int fd = open(path, O_PATH | O_NOFOLLOW);
+    if (fd >= 0) {
+        hold_if_armed(fd);
+        close(fd);
+    }
+    return unlinkat(AT_FDCWD, path, 0);
+}
+
+int ftruncate64(int fd, off64_t length) {
+    struct stat file;
+    if (fstat(fd, &file) == 0 && length < file.st_size) hold_if_armed(fd);
+    return syscall(SYS_ftruncate, fd, length);
+}
+
 // Returns what the system call would: a count, or a negated error.
 static long write_or_fail(int fd, const struct iovec *parts, long count, off_t offset) {
     struct stat file;
@@ -178,6 +206,8 @@ __attribute__((constructor)) static void install(void) {
     fail_reads = getenv("SHIM_FAIL_READS");
     lose_write = getenv("SHIM_LOSE_WRITE");
     lost = getenv("SHIM_LOST");
+    hold_frees = getenv("SHIM_HOLD_FREES");
+    held = getenv("SHIM_HELD");
     disk = getenv("SHIM_DISK");
     other_files = getenv("SHIM_OTHER_FILES");
     if (disk) disk_bytes = atoll(getenv("SHIM_DISK_BYTES"));

@@ -68,6 +68,8 @@ impl Shim {
             ("SHIM_FAIL_READS", "fail-reads"),
             ("SHIM_LOSE_WRITE", "lose-write"),
             ("SHIM_LOST", "lost"),
+            ("SHIM_HOLD_FREES", "hold-frees"),
+            ("SHIM_HELD", "held"),
         ] {
             command.env(variable, self.link(id, fault));
         }
@@ -115,6 +117,16 @@ impl Shim {
 
     pub fn make_room(&self, id: usize) {
         fs::remove_file(self.link(id, "no-space")).unwrap();
+    }
+
+    /// Lets no removal or truncation of a file under `part` of the server's data directory end.
+    pub fn hold_frees(&self, id: usize, part: &str) {
+        symlink(self.data_dirs[id].join(part), self.link(id, "hold-frees")).unwrap();
+    }
+
+    /// Whether the server has begun one since.
+    pub fn is_holding_a_free(&self, id: usize) -> bool {
+        self.link(id, "held").exists()
     }
 
     fn link(&self, id: usize, fault: &str) -> PathBuf {

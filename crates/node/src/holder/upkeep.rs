@@ -132,10 +132,13 @@ pub(super) async fn reclaim(holder: Arc<Holder>) -> Result<(), Stop> {
             last_steady = host.now();
         }
         // It is worth copying shares to free the last few blocks only at leisure, or in need.
-        let thorough =
-            is_steady_due || holder.is_quiet() || holder.headroom().room() != Room::Plenty;
+        let thorough = holder.is_quiet() || holder.headroom().room() != Room::Plenty;
         let shares = holder.shares.clone();
-        match host.blocking(move || Ok(shares.write_hints()? | shares.reclaim(thorough)?)).await {
+        let step = move || match is_steady_due && !thorough {
+            true => Ok(shares.write_hints()? | shares.reclaim_steadily()?),
+            false => Ok(shares.write_hints()? | shares.reclaim(thorough)?),
+        };
+        match host.blocking(step).await {
             Ok(true) => {}
             Ok(false) | Err(StoreError::Full) => host.tick(RECLAIM_INTERVAL).await,
             Err(error) => return Err(Stop::Fatal(error.to_string())),

@@ -1,4 +1,6 @@
 //! The task that makes the Raft log durable: whatever has queued up goes into one write and one sync.
+//!
+//! Every voter lets go of a segment at about the same moment, so commits do not wait for its removal.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -6,7 +8,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use shardwright_api::RoomFor;
-use shardwright_store::{LogWrite, RaftLog, StoreError, ballast};
+use shardwright_store::{DeadSegments, LogWrite, RaftLog, StoreError, ballast};
 use tokio::sync::{mpsc, oneshot};
 
 use super::Voter;
@@ -16,6 +18,8 @@ use crate::context::Stop;
 const FULL_RETRY: Duration = Duration::from_millis(200);
 /// Each release of ballast adds this part of those before it, since what a commit leaves may be lost.
 const RELEASE_GROWTH_DIVISOR: u64 = 8;
+/// Commits wait after all if the disk has fallen this far behind with removals, which takes minutes.
+const QUEUED_REMOVALS: usize = 256;
 const SCRUB_INTERVAL: Duration = Duration::from_secs(1);
 /// A large index is read faster than the setting says, so that a round takes a month at most.
 const LONGEST_SCRUB_ROUND_S: u64 = 30 * 24 * 3600;
@@ -37,7 +41,9 @@ pub(super) fn start(
 ) -> mpsc::UnboundedSender<Job> {
     let (jobs, queue) = mpsc::unbounded_channel();
     let log = Arc::new(Mutex::new(log));
-    voter.context.spawn_vital(write(voter.clone(), log.clone(), owed, queue));
+    let (removals, dead) = mpsc::channel(QUEUED_REMOVALS);
+    voter.context.spawn_vital(write(voter.clone(), log.clone(), owed, queue, removals));
+    voter.context.host.spawn(remove(voter.clone(), dead));
     voter.context.spawn_vital(scrub(voter.clone(), log));
     jobs
 }
@@ -47,6 +53,7 @@ async fn write(
     log: Arc<Mutex<RaftLog>>,
     mut writes: Vec<LogWrite>,
     mut queue: mpsc::UnboundedReceiver<Job>,
+    removals: mpsc::Sender<DeadSegments>,
 ) -> Result<(), Stop> {
     let (host, mut jobs) = (&voter.context.host, Vec::new());
     while let count @ 1.. = queue.recv_many(&mut jobs, 1024).await {
@@ -60,7 +67,7 @@ async fn write(
         }
         let writes = Arc::new(std::mem::take(&mut writes));
         let mut wait = None;
-        loop {
+        let dead = loop {
             let (shared, log, writes) = (voter.clone(), log.clone(), writes.clone());
             match host.blocking(move || commit(&shared, &mut log.lock(), &writes)).await {
                 // Raft goes on without this server, as it would for a slow disk.
@@ -70,21 +77,40 @@ async fn write(
                 }
                 result => break result?,
             }
-        }
+        };
         drop(wait);
         voter.tell(Event::Persisted(count)).await;
+        if let Some(dead) = dead.filter(|dead| !dead.is_empty()) {
+            _ = removals.send(dead).await;
+        }
     }
     Ok(())
 }
 
-fn commit(voter: &Voter, log: &mut RaftLog, writes: &[LogWrite]) -> Result<(), StoreError> {
-    if let Err(error) = log.commit(writes) {
+async fn remove(voter: Arc<Voter>, mut queue: mpsc::Receiver<DeadSegments>) {
+    while let Some(dead) = queue.recv().await {
+        voter.context.host.blocking(move || dead.remove()).await;
+    }
+}
+
+/// Returns the files that are left to remove. While room is scarce there are none, since the next
+/// commit may need their blocks.
+fn commit(
+    voter: &Voter,
+    log: &mut RaftLog,
+    writes: &[LogWrite],
+) -> Result<Option<DeadSegments>, StoreError> {
+    let outcome = match voter.is_cramped() {
+        true => log.commit(writes).map(|()| None),
+        false => log.commit_without_removing(writes).map(Some),
+    };
+    let dead = outcome.or_else(|error| {
         let outcome = commit_with_ballast(voter, log, writes, error);
         voter.measure_room();
-        outcome?;
-    }
+        outcome.map(|()| None)
+    })?;
     voter.log_disk_bytes.store(log.disk_bytes(), Ordering::Relaxed);
-    Ok(())
+    Ok(dead)
 }
 
 /// Repeats a commit that failed for lack of room, with more and more of the ballast released.

@@ -106,6 +106,29 @@ pub struct RaftLog {
     fault: Option<StoreError>,
 }
 
+/// Files that the log no longer needs. Any that are not removed go when it is next opened.
+#[must_use]
+pub struct DeadSegments {
+    disk: Arc<dyn Disk>,
+    numbers: Vec<u64>,
+}
+
+impl DeadSegments {
+    /// Whether there are none.
+    pub fn is_empty(&self) -> bool {
+        self.numbers.is_empty()
+    }
+
+    /// Removes them. The log may be written meanwhile.
+    pub fn remove(self) {
+        for number in self.numbers {
+            if let Err(error) = segment::remove(&*self.disk, number) {
+                tracing::warn!(%error, "a dead segment stays until the next start");
+            }
+        }
+    }
+}
+
 impl RaftLog {
     /// Makes a durable log with no entries, in place of any that is there.
     pub fn create(
@@ -154,13 +177,24 @@ impl RaftLog {
     /// # Panics
     /// If entries leave a gap, or reach back to the base.
     pub fn commit(&mut self, writes: &[LogWrite]) -> Result<()> {
+        self.commit_without_removing(writes).map(DeadSegments::remove)
+    }
+
+    /// The same, but leaves it to the caller to remove the files that have become dead. Freeing blocks
+    /// can take far longer than a sync, as on a file system that discards them at once.
+    pub fn commit_without_removing(&mut self, writes: &[LogWrite]) -> Result<DeadSegments> {
         self.fault.clone().map_or(Ok(()), Err)?;
         let mut commit = Commit::after(self.state);
         commit.state.progress += 1;
         writes.iter().for_each(|write| commit.add(write));
         let outcome = self.store(commit);
         self.fault = outcome.clone().err().filter(|error| *error != StoreError::Full);
-        outcome
+        outcome?;
+
+        let first_live = self.state.first_segment;
+        let dead = std::iter::from_fn(|| self.linked.pop_front_if(|old| old.number < first_live));
+        let numbers = dead.map(|dead| dead.number).collect();
+        Ok(DeadSegments { disk: self.disk.clone(), numbers })
     }
 
     fn store(&mut self, mut commit: Commit) -> Result<()> {
@@ -184,13 +218,6 @@ impl RaftLog {
         self.tip.mark_synced()?;
         commit.update_tops(self.linked.iter_mut(), &mut self.tip.segment);
         self.state = commit.state;
-
-        while let Some(dead) = self.linked.pop_front_if(|old| old.number < self.state.first_segment)
-        {
-            if let Err(error) = segment::remove(&*self.disk, dead.number) {
-                tracing::warn!(%error, "a dead segment stays until the next start");
-            }
-        }
         Ok(())
     }
 

@@ -10,6 +10,7 @@ use std::ops::Bound::{Excluded, Unbounded};
 
 use shardwright_core::dense::DenseMap;
 
+use super::reclaim::Effort;
 use super::segment::{Extent, Listing, SegmentId};
 use super::{ShareOptions, Usage};
 
@@ -27,6 +28,8 @@ const QUIET_DIVISOR: u64 = 128;
 const OPEN_SEGMENTS: u64 = 4;
 /// Under load segments die about as fast as they are begun, so a few spares are enough.
 const MAX_SPARES: usize = 2;
+/// A file grows a little each time that it is written over, until it is too large by this fraction.
+const SPARE_GROWTH_DIVISOR: u64 = 4;
 /// A pack dies young if fewer segments than this have been begun since its own.
 const YOUNG_SEGMENTS: u32 = 12;
 /// This many bytes that die young earn one of upper layers a place beside layer 0. So the waste
@@ -50,6 +53,8 @@ pub struct Account {
     pub open: bool,
     /// It is to be emptied and removed, however little of it is waste.
     pub doomed: bool,
+    /// It is doomed for what is in it, such as rot, which no restart should find.
+    tainted: bool,
     /// A read of it has failed.
     pub suspect: bool,
     /// What its file has beyond `size`, left from the segment that it was before.
@@ -197,6 +202,11 @@ impl Ledger {
     }
 
     pub fn doom(&mut self, id: SegmentId) {
+        self.update(id, |account| (account.doomed, account.tainted) = (true, true));
+    }
+
+    /// Dooms a segment that has nothing wrong with it but its waste, so its file may be used again.
+    pub fn doom_for_waste(&mut self, id: SegmentId) {
         self.update(id, |account| account.doomed = true);
     }
 
@@ -233,9 +243,10 @@ impl Ledger {
 
     /// Makes a dead segment a spare, if one is wanted and it is full-sized and free of known rot.
     pub fn keep_as_spare(&mut self, id: SegmentId) -> bool {
-        let Account { size, doomed, .. } = self.accounts.get(id).expect("a dead segment");
-        let wanted =
-            self.spares.len() < MAX_SPARES && size >= self.options.segment_bytes && !doomed;
+        let Account { size, tainted, suspect, .. } = self.accounts.get(id).expect("a dead segment");
+        let least_bytes = self.options.segment_bytes;
+        let fits = (least_bytes..=least_bytes + least_bytes / SPARE_GROWTH_DIVISOR).contains(&size);
+        let wanted = self.spares.len() < MAX_SPARES && fits && !tainted && !suspect;
         if wanted {
             self.remove(id);
             self.spares.push(Spare { id, size });
@@ -285,10 +296,12 @@ impl Ledger {
     }
 
     /// The segment to empty next, if any is worth it.
-    pub fn next_to_empty(&self, thorough: bool) -> Option<SegmentId> {
+    pub fn next_to_empty(&self, effort: Effort) -> Option<SegmentId> {
+        let is_closed = |id| self.account(id).is_some_and(|account| !account.open);
         let mut wasteful = self.wasteful.iter().map(|&(_, id)| id);
-        let worst = wasteful.find(|&id| thorough || self.account(id).is_some_and(|it| !it.open));
-        worst.filter(|_| self.wastes_too_much(thorough)).or(self.doomed.first().copied())
+        let worst = wasteful.find(|&id| effort == Effort::Thorough || is_closed(id));
+        let is_worth_it = self.wastes_too_much(effort != Effort::Light);
+        worst.filter(|_| is_worth_it).or(self.doomed.first().copied())
     }
 
     fn wastes_too_much(&self, thorough: bool) -> bool {

@@ -12,6 +12,13 @@ use super::segment::{Extent, SegmentId};
 use super::writer::{Piece, Writer};
 use crate::{Result, StoreError};
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Effort {
+    Light,
+    Steady,
+    Thorough,
+}
+
 #[derive(Default)]
 pub struct Reclaimer {
     writer: Writer,
@@ -27,6 +34,17 @@ impl ShareStore {
     /// [`StoreError::Full`] means that all that is left to do takes
     /// copying, and that there is no room for that.
     pub fn reclaim(&self, thorough: bool) -> Result<bool> {
+        self.reclaim_with(if thorough { Effort::Thorough } else { Effort::Light })
+    }
+
+    /// A step that goes after small waste too, but is fit for a store under load. It keeps the spare
+    /// files and leaves the open segments alone, so it does not make appends wait for blocks to be freed.
+    pub fn reclaim_steadily(&self) -> Result<bool> {
+        self.reclaim_with(Effort::Steady)
+    }
+
+    fn reclaim_with(&self, effort: Effort) -> Result<bool> {
+        let thorough = effort == Effort::Thorough;
         let reclaimer = &mut *self.reclaimer.lock();
         self.unless_failed(|| {
             self.mark_suspects()?;
@@ -34,7 +52,7 @@ impl ShareStore {
                 self.give_up_spares(reclaimer)?;
             }
             let catalog = self.catalog.lock();
-            let (dead, next) = (catalog.ledger.next_dead(), catalog.ledger.next_to_empty(thorough));
+            let (dead, next) = (catalog.ledger.next_dead(), catalog.ledger.next_to_empty(effort));
             drop(catalog);
             match (dead, reclaimer.to_copy.last(), next) {
                 (Some(id), _, _) => self.remove(reclaimer, id, thorough)?,
@@ -43,7 +61,7 @@ impl ShareStore {
                 _ => return Ok(false),
             }
             let ledger = &self.catalog.lock().ledger;
-            Ok(ledger.next_dead().or(ledger.next_to_empty(thorough)).is_some())
+            Ok(ledger.next_dead().or(ledger.next_to_empty(effort)).is_some())
         })
     }
 
@@ -91,7 +109,7 @@ impl ShareStore {
     }
 
     fn start_emptying(&self, reclaimer: &mut Reclaimer, id: SegmentId) -> Result<()> {
-        self.catalog.lock().ledger.doom(id);
+        self.catalog.lock().ledger.doom_for_waste(id);
         reclaimer.writer.close_spent(self)?;
         for writer in [&self.volume_appender, &self.appender] {
             if self.catalog.lock().ledger.account(id).is_some_and(|account| account.open) {

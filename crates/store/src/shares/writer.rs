@@ -11,6 +11,7 @@ use shardwright_core::seal::Sealed;
 
 use super::ShareStore;
 use super::catalog::Catalog;
+use super::ledger::Account;
 use super::segment::{Extent, Listing, Segment, SegmentId};
 use crate::Result;
 
@@ -75,11 +76,13 @@ impl Writer {
         self.close_spent(store)
     }
 
-    /// Closes the open segments that are full or doomed.
+    /// Closes the open segments that are full or doomed. One that is written over a spare is not full
+    /// before it has covered the whole file, since an append must not wait for blocks to be freed.
     pub fn close_spent(&mut self, store: &ShareStore) -> Result<()> {
         let is_spent = |open: &mut OpenSegment| {
             let account = store.catalog.lock().ledger.account(open.segment.id);
-            open.size >= store.options.segment_bytes || account.is_some_and(|it| it.doomed)
+            let Account { doomed, stale_bytes, .. } = account.unwrap_or_default();
+            doomed || open.size >= store.options.segment_bytes && stale_bytes == 0
         };
         for stream in &mut self.streams {
             if let Some(open) = stream.take_if(is_spent) {

@@ -12,6 +12,8 @@ pub struct Counts {
     pub reads: u64,
     /// The names in all listings.
     pub names: u64,
+    /// Removals and truncations.
+    pub frees: u64,
     pub most_open: u64,
     open: u64,
 }
