@@ -27,6 +27,33 @@ async fn one_failed_sync_stops_a_server_and_the_others_go_on() {
     }
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn writes_go_on_while_every_disk_is_slow_to_free_blocks() {
+    for part in ["raft", "shares"] {
+        // Small enough that the log and the shares soon have files to give up.
+        let tuning = [
+            ("log_memory_bytes", 64 * KIB),
+            ("checkpoint_bytes", 16 * KIB),
+            ("segment_bytes", 256 * KIB),
+            ("compaction_calm_ms", 3_600_000),
+        ];
+        let (cluster, shim) = Shim::cluster(3, &tuning).await;
+        let client = cluster.client();
+        let overwrite = async |round: usize| {
+            let value = vec![round as u8; 10 * KIB + round * 7919 % (40 * KIB)];
+            client.put(BUCKET, &"k".repeat(1000), value).await.unwrap();
+        };
+        cluster.all().into_iter().for_each(|id| shim.hold_frees(id, part));
+        let mut rounds = 0..20_000;
+        while !cluster.all().into_iter().all(|id| shim.is_holding_a_free(id)) {
+            overwrite(rounds.next().expect("no file is ever freed")).await;
+        }
+        for round in 0..300 {
+            overwrite(round).await;
+        }
+    }
+}
+
 #[tokio::test]
 async fn a_write_whose_sync_fails_is_not_acknowledged() {
     for part in ["shares", "raft"] {

@@ -44,7 +44,8 @@ impl Peers {
     /// The answer to that. A voter speaks only of what it has heard itself, or a minority could keep
     /// each other's hopes up.
     pub(crate) fn majority_age(&self) -> Reply {
-        self.majority_heard_at().map_or(Reply::Refused, |at| Reply::MajorityAge(self.host.since(at)))
+        self.majority_heard_at()
+            .map_or(Reply::Refused, |at| Reply::MajorityAge(self.host.since(at)))
     }
 
     fn majority_heard_at(&self) -> Option<Moment> {

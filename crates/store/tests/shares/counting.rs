@@ -62,6 +62,7 @@ impl Disk for CountingDisk {
     }
 
     fn remove(&self, path: &str) -> io::Result<()> {
+        self.counts.lock().frees += 1;
         self.disk.remove(path)
     }
 
@@ -101,6 +102,7 @@ impl File for CountingFile {
     }
 
     fn truncate(&self, len: u64) -> io::Result<()> {
+        self.1.counts.lock().frees += 1;
         self.0.truncate(len)
     }
 

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use rand::Rng;
 use shardwright_store::OsDisk;
 
+use super::counting::CountingDisk;
 use super::*;
 
 const MIB: u64 = 1 << 20;
@@ -121,6 +122,29 @@ fn under_load_deleting_the_oldest_first_copies_nothing() {
     }
     let spare_bytes = 2 * (ShareOptions::tiny().segment_bytes + 6000);
     assert!(disk.used_bytes() < 60 * 5042 + spare_bytes);
+}
+
+#[test]
+fn under_load_appends_free_no_blocks_and_emptied_files_are_used_again() {
+    let disk = CountingDisk::new(MemoryDisk::new(0).shared(), true);
+    let options = ShareOptions { segment_bytes: 256 << 10, ..ShareOptions::tiny() };
+    let store = ShareStore::open(Arc::new(disk.clone()), OWNER, 0, options).unwrap();
+    let (rng, mut frees) = (&mut SmallRng::seed_from_u64(0), 0);
+    // About 200 segments are filled. A few packs in each last, so none of them dies by itself.
+    for number in 0..10_000u64 {
+        store.append(&[delivery(number, 0, &[rng.random_range(2000..8000)])]).unwrap();
+        assert_eq!(disk.take_counts().frees, 0, "append {number} waited for blocks to be freed");
+        if number % 20 != 0 {
+            store.keep(pack(number.wrapping_sub(100)), None);
+        }
+        if store.usage().waste_bytes > store.usage().held_bytes / 12 + 4 * options.segment_bytes {
+            store.reclaim_steadily().unwrap();
+        }
+        reclaim_all(&store, false);
+        frees += disk.take_counts().frees;
+    }
+    assert!(frees < 20, "files were removed or cut {frees} times");
+    (0..9900).step_by(20).for_each(|number| assert_holds(&store, number, 0));
 }
 
 /// Writes packs that die two later, and stops at the first error. Returns how many were stored.
