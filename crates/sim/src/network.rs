@@ -96,8 +96,7 @@ impl State {
         let Some(rate) = self.bytes_per_s else { return Duration::ZERO };
         let mut carry = |server: usize, way: usize| {
             let busy_until = &mut self.busy_until[server][way];
-            *busy_until =
-                now.max(*busy_until) + Duration::from_secs_f64(bytes as f64 / rate as f64);
+            *busy_until = now.max(*busy_until) + Duration::from_secs_f64(bytes as f64 / rate as f64);
             *busy_until - now
         };
         carry(link.from, 0).max(carry(link.to, 1))

@@ -54,7 +54,7 @@ impl<J> Default for Schedule<J> {
             live: line(),
             bulk: line(),
             busy_until: Moment::ZERO,
-            starved_at: Moment::ZERO,
+ starved_at: Moment::ZERO,
             owed_to_bulk: 0,
             arrivals: 0,
         }
@@ -89,8 +89,7 @@ impl<J> Schedule<J> {
     }
 
     pub(super) fn push(&mut self, rank: Rank, bytes_per_s: u64, bytes: u64, job: J) {
-        let head_start = time_for(rank.bytes * crate::knob!("LAX", 100) as u64 / 100, bytes_per_s)
-            .min(super::OLDEST);
+        let head_start = time_for(rank.bytes * crate::knob!("LAX", 100) as u64 / 100, bytes_per_s).min(super::OLDEST);
         let place = rank.began.as_nanos() as i64 - head_start.as_nanos() as i64;
         self.arrivals += 1;
         let line = if rank.class == Class::Live { &mut self.live } else { &mut self.bulk };

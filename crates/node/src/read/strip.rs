@@ -139,13 +139,7 @@ impl<'a> Strip<'a> {
             }
         }
         observe();
-        if self.columns.len() > 300_000 {
-            eprintln!(
-                "GET {} {}",
-                (started - self.rank.began).as_millis(),
-                host.since(started).as_millis()
-            );
-        } // TIMING
+        if self.columns.len() > 300_000 { eprintln!("GET {} {}", (started - self.rank.began).as_millis(), host.since(started).as_millis()); } // TIMING
         self.finish()
     }
 

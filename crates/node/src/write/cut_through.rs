@@ -94,14 +94,7 @@ impl CutThrough {
         let Ordered::Applied(results) = gateway.order(&ticket, &mut [pack], &[write]).await? else {
             return Ok(None);
         };
-        if len > 4_000_000 {
-            eprintln!(
-                "BIG {} {} {}",
-                (started - began).as_millis(),
-                (covered - started).as_millis(),
-                context.host.since(covered).as_millis()
-            );
-        } // TIMING
+        if len > 4_000_000 { eprintln!("BIG {} {} {}", (started - began).as_millis(), (covered - started).as_millis(), context.host.since(covered).as_millis()); } // TIMING
         tracing::debug!("a value was dispersed while it arrived");
         let (position, id) = (results[0]?, PackId { batch: ticket.id, number: 0 });
         gateway.recent.add(id, 0, value.clone(), context.host.now());

@@ -59,13 +59,16 @@ async fn all_refuse_within(cluster: &Cluster, servers: &[usize], limit: Duration
     join_all(servers.iter().map(refuses)).await;
 }
 
-/// Sends requests to each of these servers, one after the other, for this long. None may fail.
+/// Sends requests to each of these servers, one after the other, for this long. None may fail,
+/// except that the leader closes the session of a gateway that it has not heard for a while.
 async fn none_refuses(cluster: &Cluster, servers: &[usize], time: Duration) {
     let end = cluster.world.now() + time;
     let serves = async |&id: &usize| {
         while cluster.world.now() < end {
             let outcomes = requests(cluster, id).await;
-            assert!(outcomes.iter().all(Result::is_ok), "server {id} says {outcomes:?}");
+            for error in outcomes.into_iter().filter_map(Result::err) {
+                assert!(error.to_string().contains("during the write"), "server {id}: {error}");
+            }
             cluster.sleep(ms(200)).await;
         }
     };

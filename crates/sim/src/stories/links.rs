@@ -99,8 +99,7 @@ fn a_burst_is_served_oldest_first_and_no_byte_is_sent_twice() {
 fn the_fragments_of_an_abandoned_upload_are_dropped_and_a_short_one_is_still_stored_right() {
     tell(5, paced(), |cluster| async move {
         check::recovers(&cluster).await;
-        let (node, value) =
-            (cluster.process(0).expect("it runs").1, Value { seed: 1, size: 200_000 });
+        let (node, value) = (cluster.process(0).expect("it runs").1, Value { seed: 1, size: 200_000 });
         let sent_bytes = cluster.wires.sent_bytes();
         let mut abandoned = node.upload(Default::default(), Some(value.size)).await.unwrap();
         abandoned.push(value.bytes().slice(..150_000)).await.unwrap();

@@ -53,8 +53,8 @@ pub struct Account {
     pub open: bool,
     /// It is to be emptied and removed, however little of it is waste.
     pub doomed: bool,
-    /// It is doomed for what is in it, such as rot, which no restart should find.
-    tainted: bool,
+    /// Its file is not to become a spare, since it has rot in it or its room is wanted.
+    must_go: bool,
     /// A read of it has failed.
     pub suspect: bool,
     /// What its file has beyond `size`, left from the segment that it was before.
@@ -202,11 +202,11 @@ impl Ledger {
     }
 
     pub fn doom(&mut self, id: SegmentId) {
-        self.update(id, |account| (account.doomed, account.tainted) = (true, true));
+        self.update(id, |account| (account.doomed, account.must_go) = (true, true));
     }
 
     /// Dooms a segment that has nothing wrong with it but its waste, so its file may be used again.
-    pub fn doom_for_waste(&mut self, id: SegmentId) {
+    pub fn doom_to_reuse(&mut self, id: SegmentId) {
         self.update(id, |account| account.doomed = true);
     }
 
@@ -243,10 +243,10 @@ impl Ledger {
 
     /// Makes a dead segment a spare, if one is wanted and it is full-sized and free of known rot.
     pub fn keep_as_spare(&mut self, id: SegmentId) -> bool {
-        let Account { size, tainted, suspect, .. } = self.accounts.get(id).expect("a dead segment");
+        let Account { size, must_go, suspect, .. } = self.accounts.get(id).expect("a dead segment");
         let least_bytes = self.options.segment_bytes;
         let fits = (least_bytes..=least_bytes + least_bytes / SPARE_GROWTH_DIVISOR).contains(&size);
-        let wanted = self.spares.len() < MAX_SPARES && fits && !tainted && !suspect;
+        let wanted = self.spares.len() < MAX_SPARES && fits && !must_go && !suspect;
         if wanted {
             self.remove(id);
             self.spares.push(Spare { id, size });

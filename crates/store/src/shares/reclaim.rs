@@ -57,7 +57,7 @@ impl ShareStore {
             match (dead, reclaimer.to_copy.last(), next) {
                 (Some(id), _, _) => self.remove(reclaimer, id, thorough)?,
                 (_, Some(extent), _) => self.copy_some(extent.segment, reclaimer)?,
-                (_, _, Some(id)) => self.start_emptying(reclaimer, id)?,
+                (_, _, Some(id)) => self.start_emptying(reclaimer, id, effort)?,
                 _ => return Ok(false),
             }
             let ledger = &self.catalog.lock().ledger;
@@ -108,8 +108,17 @@ impl ShareStore {
         marker.map_or(Ok(()), |path| self.files.unlink(&path))
     }
 
-    fn start_emptying(&self, reclaimer: &mut Reclaimer, id: SegmentId) -> Result<()> {
-        self.catalog.lock().ledger.doom_for_waste(id);
+    fn start_emptying(
+        &self,
+        reclaimer: &mut Reclaimer,
+        id: SegmentId,
+        effort: Effort,
+    ) -> Result<()> {
+        match effort {
+            Effort::Steady => self.catalog.lock().ledger.doom_to_reuse(id),
+            // The waste is at its limit, or room is wanted, so blocks must really be freed.
+            Effort::Light | Effort::Thorough => self.catalog.lock().ledger.doom(id),
+        }
         reclaimer.writer.close_spent(self)?;
         for writer in [&self.volume_appender, &self.appender] {
             if self.catalog.lock().ledger.account(id).is_some_and(|account| account.open) {

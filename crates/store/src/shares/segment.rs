@@ -145,6 +145,11 @@ impl Segment {
         (frame, listing.expect("a segment is under 4 GiB"))
     }
 
+    /// The length of the footer that would close a segment with this listing.
+    pub fn footer_bytes(&self, listing: &Listing) -> u64 {
+        listing.encode(self.place(0), SUMMARY).len() as u64 + TRAILER_BYTES
+    }
+
     /// Closes a segment of `size` durable bytes with a footer, and returns its new size. On a full
     /// disk it goes without: that costs a restart some time, but loses nothing.
     pub fn write_footer(&self, size: u64, listing: &Listing) -> Result<u64> {

@@ -11,7 +11,6 @@ use shardwright_core::seal::Sealed;
 
 use super::ShareStore;
 use super::catalog::Catalog;
-use super::ledger::Account;
 use super::segment::{Extent, Listing, Segment, SegmentId};
 use crate::Result;
 
@@ -81,14 +80,17 @@ impl Writer {
     pub fn close_spent(&mut self, store: &ShareStore) -> Result<()> {
         let is_spent = |open: &mut OpenSegment| {
             let account = store.catalog.lock().ledger.account(open.segment.id);
-            let Account { doomed, stale_bytes, .. } = account.unwrap_or_default();
-            doomed || open.size >= store.options.segment_bytes && stale_bytes == 0
+            account.is_some_and(|it| it.doomed)
+                || open.size >= store.options.segment_bytes && open.covers_its_file(store)
         };
         for stream in &mut self.streams {
             if let Some(open) = stream.take_if(is_spent) {
-                open.trim(store)?;
+                if !open.covers_its_file(store) {
+                    open.cut(store)?;
+                }
                 let size = open.segment.write_footer(open.size, &open.listing)?;
                 let mut catalog = store.catalog.lock();
+                catalog.ledger.trim(open.segment.id);
                 catalog.ledger.close(open.segment.id, size);
                 catalog.hints.want(open.segment.id, &open.listing);
             }
@@ -158,6 +160,13 @@ impl OpenSegment {
         };
         store.catalog.lock().ledger.open(id, stale_bytes);
         Ok(OpenSegment { segment, size: 0, listing: Listing::default() })
+    }
+
+    /// Whether a footer written now would leave nothing of the file's earlier use.
+    fn covers_its_file(&self, store: &ShareStore) -> bool {
+        let account = store.catalog.lock().ledger.account(self.segment.id);
+        let stale_bytes = account.map_or(0, |it| it.stale_bytes);
+        stale_bytes == 0 || stale_bytes <= self.segment.footer_bytes(&self.listing)
     }
 
     fn trim(&self, store: &ShareStore) -> Result<()> {

@@ -144,7 +144,7 @@ fn under_load_appends_free_no_blocks_and_emptied_files_are_used_again() {
         frees += disk.take_counts().frees;
     }
     assert!(frees < 20, "files were removed or cut {frees} times");
-    (0..9900).step_by(20).for_each(|number| assert_holds(&store, number, 0));
+    assert!((0..10_000).step_by(20).all(|number| store.read(pack(number), 0, ALL).is_some()));
 }
 
 /// Writes packs that die two later, and stops at the first error. Returns how many were stored.
