@@ -25,6 +25,7 @@ The baseline is commit `d21590e`. Later versions are compared with [its figures]
 - [Writing with twelve down](lending.md)
 - [The way of a read](read-path.md), and [a home for each small value](homes.md)
 - [The slowest server owns the tail](strain.md), and [giving up on stragglers sooner](stragglers.md)
+- [Refusing requests when cut off](isolation.md)
 - [Fewer rounds and fewer syncs](rounds-and-syncs.md), then [one beat for writes and reads](beat.md)
 - [CPU for each request](cpu-per-request.md) and [memory](memory.md)
 - [Admission control, and imports beside live video](admission.md), which replaced the first way of [shedding load](overload.md); and [slow clients](slow-clients.md)
@@ -32,7 +33,7 @@ The baseline is commit `d21590e`. Later versions are compared with [its figures]
 
 ## Disk and network
 
-- [The share store](share-store.md), and [its spare segments](spare-segments.md)
+- [The share store](share-store.md), [its spare segments](spare-segments.md), and [not waiting for blocks to be freed](freeing-blocks.md)
 - [Shares that cannot be read, and files that say whose they are](unreadable-shares.md)
 - [The Raft log](raft-log.md)
 - [The index](index.md)

@@ -540,3 +540,9 @@ Test: `lost_values_are_a_problem_and_are_listed_until_they_are_deleted`.
 
 **A running server stayed `up` when its whole `shares/` directory was removed,** until the scrub or a read met the loss.
 Test: `a_running_server_notices_that_its_whole_directory_of_shares_is_gone`.
+
+**A server that was cut off from a majority kept each request for 8 s.** It now [refuses them within a second](isolation.md).
+Test: `a_server_that_hears_no_majority_refuses_requests_instead_of_keeping_them`.
+
+**Writes waited for the file system to free blocks,** in the Raft log and in the share store. [They no longer do](freeing-blocks.md).
+Tests: `writes_go_on_while_every_disk_is_slow_to_free_blocks` and `under_load_appends_free_no_blocks_and_emptied_files_are_used_again`.

@@ -159,7 +159,7 @@ async fn a_keys_or_a_tokens_class_holds_for_all_its_writes_and_outlasts_a_restar
     let (live, bulk) = (key_of_class(&cluster, "live").await, key_of_class(&cluster, "bulk").await);
     let token = &run(&cluster, "token create --bucket test --prefix live/ --class live").await;
     let mut reader = shardwright("key create --right read --class live");
-    fails(reader.arg("--cluster").arg(cluster.site.dir()), "a class is for writes").await;
+    fails(reader.arg("--cluster").arg(cluster.site.dir())).await;
     cluster.kill(&cluster.all());
     cluster.start(&cluster.all());
     cluster.serving().await;

@@ -29,7 +29,7 @@ const OPEN_SEGMENTS: u64 = 4;
 /// Under load segments die about as fast as they are begun, so a few spares are enough.
 const MAX_SPARES: usize = 2;
 /// A file grows a little each time that it is written over, until it is too large by this fraction.
-const SPARE_GROWTH_DIVISOR: u64 = 4;
+const SPARE_GROWTH_DIVISOR: u64 = 2;
 /// A pack dies young if fewer segments than this have been begun since its own.
 const YOUNG_SEGMENTS: u32 = 12;
 /// This many bytes that die young earn one of upper layers a place beside layer 0. So the waste

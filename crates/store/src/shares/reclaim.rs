@@ -80,7 +80,7 @@ impl ShareStore {
         Ok(())
     }
 
-    fn give_up_spares(&self, reclaimer: &Reclaimer) -> Result<()> {
+    fn give_up_spares(&self, reclaimer: &mut Reclaimer) -> Result<()> {
         let take_spare = || self.catalog.lock().ledger.take_spare();
         std::iter::from_fn(take_spare).try_for_each(|spare| self.files.remove(spare.id))?;
         reclaimer.writer.trim(self)?;

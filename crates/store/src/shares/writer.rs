@@ -98,9 +98,10 @@ impl Writer {
         Ok(())
     }
 
-    /// Frees what the open segments' files have left from earlier use.
-    pub fn trim(&self, store: &ShareStore) -> Result<()> {
-        self.streams.iter().flatten().try_for_each(|open| open.trim(store))
+    /// Frees what the open segments' files have left from earlier use, which may make them full.
+    pub fn trim(&mut self, store: &ShareStore) -> Result<()> {
+        self.streams.iter().flatten().try_for_each(|open| open.trim(store))?;
+        self.close_spent(store)
     }
 
     fn write_and_sync(
