@@ -562,3 +562,8 @@ Test: `segments_that_come_back_to_back_through_a_proxy_keep_pace`.
 
 **The limit on bytes in flight also took a long network for overload,** and fell to 4 MiB for reads and writes alike. Its target now leaves out the round trips.
 Test: `a_long_network_is_not_taken_for_overload`.
+**A server that was cut off from a majority kept each request for 8 s.** It now [refuses them within a second](isolation.md).
+Test: `a_server_that_hears_no_majority_refuses_requests_instead_of_keeping_them`.
+
+**Writes waited for the file system to free blocks,** in the Raft log and in the share store. [They no longer do](freeing-blocks.md).
+Tests: `writes_go_on_while_every_disk_is_slow_to_free_blocks` and `under_load_appends_free_no_blocks_and_emptied_files_are_used_again`.

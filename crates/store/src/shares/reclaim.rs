@@ -12,6 +12,13 @@ use super::segment::{Extent, SegmentId};
 use super::writer::{Piece, Writer};
 use crate::{Result, StoreError};
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Effort {
+    Light,
+    Steady,
+    Thorough,
+}
+
 #[derive(Default)]
 pub struct Reclaimer {
     writer: Writer,
@@ -27,6 +34,17 @@ impl ShareStore {
     /// [`StoreError::Full`] means that all that is left to do takes
     /// copying, and that there is no room for that.
     pub fn reclaim(&self, thorough: bool) -> Result<bool> {
+        self.reclaim_with(if thorough { Effort::Thorough } else { Effort::Light })
+    }
+
+    /// A step that goes after small waste too, but is fit for a store under load. It keeps the spare
+    /// files and leaves the open segments alone, so it does not make appends wait for blocks to be freed.
+    pub fn reclaim_steadily(&self) -> Result<bool> {
+        self.reclaim_with(Effort::Steady)
+    }
+
+    fn reclaim_with(&self, effort: Effort) -> Result<bool> {
+        let thorough = effort == Effort::Thorough;
         let reclaimer = &mut *self.reclaimer.lock();
         self.unless_failed(|| {
             self.mark_suspects()?;
@@ -34,16 +52,16 @@ impl ShareStore {
                 self.give_up_spares(reclaimer)?;
             }
             let catalog = self.catalog.lock();
-            let (dead, next) = (catalog.ledger.next_dead(), catalog.ledger.next_to_empty(thorough));
+            let (dead, next) = (catalog.ledger.next_dead(), catalog.ledger.next_to_empty(effort));
             drop(catalog);
             match (dead, reclaimer.to_copy.last(), next) {
                 (Some(id), _, _) => self.remove(reclaimer, id, thorough)?,
                 (_, Some(extent), _) => self.copy_some(extent.segment, reclaimer)?,
-                (_, _, Some(id)) => self.start_emptying(reclaimer, id)?,
+                (_, _, Some(id)) => self.start_emptying(reclaimer, id, effort)?,
                 _ => return Ok(false),
             }
             let ledger = &self.catalog.lock().ledger;
-            Ok(ledger.next_dead().or(ledger.next_to_empty(thorough)).is_some())
+            Ok(ledger.next_dead().or(ledger.next_to_empty(effort)).is_some())
         })
     }
 
@@ -62,7 +80,7 @@ impl ShareStore {
         Ok(())
     }
 
-    fn give_up_spares(&self, reclaimer: &Reclaimer) -> Result<()> {
+    fn give_up_spares(&self, reclaimer: &mut Reclaimer) -> Result<()> {
         let take_spare = || self.catalog.lock().ledger.take_spare();
         std::iter::from_fn(take_spare).try_for_each(|spare| self.files.remove(spare.id))?;
         reclaimer.writer.trim(self)?;
@@ -90,8 +108,17 @@ impl ShareStore {
         marker.map_or(Ok(()), |path| self.files.unlink(&path))
     }
 
-    fn start_emptying(&self, reclaimer: &mut Reclaimer, id: SegmentId) -> Result<()> {
-        self.catalog.lock().ledger.doom(id);
+    fn start_emptying(
+        &self,
+        reclaimer: &mut Reclaimer,
+        id: SegmentId,
+        effort: Effort,
+    ) -> Result<()> {
+        match effort {
+            Effort::Steady => self.catalog.lock().ledger.doom_to_reuse(id),
+            // The waste is at its limit, or room is wanted, so blocks must really be freed.
+            Effort::Light | Effort::Thorough => self.catalog.lock().ledger.doom(id),
+        }
         reclaimer.writer.close_spent(self)?;
         for writer in [&self.volume_appender, &self.appender] {
             if self.catalog.lock().ledger.account(id).is_some_and(|account| account.open) {

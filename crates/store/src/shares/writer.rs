@@ -75,17 +75,22 @@ impl Writer {
         self.close_spent(store)
     }
 
-    /// Closes the open segments that are full or doomed.
+    /// Closes the open segments that are full or doomed. One that is written over a spare is not full
+    /// before it has covered the whole file, since an append must not wait for blocks to be freed.
     pub fn close_spent(&mut self, store: &ShareStore) -> Result<()> {
         let is_spent = |open: &mut OpenSegment| {
             let account = store.catalog.lock().ledger.account(open.segment.id);
-            open.size >= store.options.segment_bytes || account.is_some_and(|it| it.doomed)
+            account.is_some_and(|it| it.doomed)
+                || open.size >= store.options.segment_bytes && open.covers_its_file(store)
         };
         for stream in &mut self.streams {
             if let Some(open) = stream.take_if(is_spent) {
-                open.trim(store)?;
+                if !open.covers_its_file(store) {
+                    open.cut(store)?;
+                }
                 let size = open.segment.write_footer(open.size, &open.listing)?;
                 let mut catalog = store.catalog.lock();
+                catalog.ledger.trim(open.segment.id);
                 catalog.ledger.close(open.segment.id, size);
                 catalog.hints.want(open.segment.id, &open.listing);
             }
@@ -93,9 +98,10 @@ impl Writer {
         Ok(())
     }
 
-    /// Frees what the open segments' files have left from earlier use.
-    pub fn trim(&self, store: &ShareStore) -> Result<()> {
-        self.streams.iter().flatten().try_for_each(|open| open.trim(store))
+    /// Frees what the open segments' files have left from earlier use, which may make them full.
+    pub fn trim(&mut self, store: &ShareStore) -> Result<()> {
+        self.streams.iter().flatten().try_for_each(|open| open.trim(store))?;
+        self.close_spent(store)
     }
 
     fn write_and_sync(
@@ -155,6 +161,13 @@ impl OpenSegment {
         };
         store.catalog.lock().ledger.open(id, stale_bytes);
         Ok(OpenSegment { segment, size: 0, listing: Listing::default() })
+    }
+
+    /// Whether a footer written now would leave nothing of the file's earlier use.
+    fn covers_its_file(&self, store: &ShareStore) -> bool {
+        let account = store.catalog.lock().ledger.account(self.segment.id);
+        let stale_bytes = account.map_or(0, |it| it.stale_bytes);
+        stale_bytes == 0 || stale_bytes <= self.segment.footer_bytes(&self.listing)
     }
 
     fn trim(&self, store: &ShareStore) -> Result<()> {
