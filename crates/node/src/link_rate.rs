@@ -49,7 +49,7 @@ pub(crate) fn padding() -> Reply {
     Reply::Probe(Bytes::from_static(&ZEROS))
 }
 
-/// Keeps the link's queues set to its rate.
+/// Keeps the link's queue set to its rate.
 pub(crate) async fn estimate(context: Arc<Context>) {
     let (host, link) = (&context.host, &context.peers.link);
     let mut rates = VecDeque::new();
@@ -69,9 +69,7 @@ pub(crate) async fn estimate(context: Arc<Context>) {
         rates.push_back(rate);
         rates.drain(..rates.len().saturating_sub(PROBES_KEPT));
         let best = rates.iter().flatten().max().copied();
-        let paced = best.filter(|&rate| {
-            rate <= shardwright_host::knob!("FASTEST", FASTEST_BYTES_PER_S as i64) as u64
-        });
+        let paced = best.filter(|&rate| rate <= FASTEST_BYTES_PER_S);
         let mbit = |rate: Option<u64>| rate.map(|rate| rate * 8 / 1_000_000);
         tracing::info!(measured = mbit(rate), paced = mbit(paced), "probed the link, in Mbit/s");
         link.set_bytes_per_s(paced);
@@ -83,7 +81,7 @@ async fn until_next_probe(context: &Context) {
     let (host, link) = (&context.host, &context.peers.link);
     for _ in 0..IDLE_INTERVALS {
         host.sleep(INTERVAL / 2 + INTERVAL.mul_f64((host.random() % 1000) as f64 / 1000.)).await;
-        if link.outbound.backlog().max(link.inbound.backlog()) > context.settings.backlog() / 10 {
+        if link.backlog() > context.settings.backlog() / 10 {
             return;
         }
     }

@@ -1,13 +1,12 @@
-//! One direction of a server's network link, as a queue that the server orders by itself.
+//! What a server sends over its network link, as a queue that the server orders by itself.
 //!
 //! Left to the kernel, some fifty connections share a link equally, so in a burst every request
 //! finishes late. A [`LinkQueue`] lets bytes go no faster than the link carries them, which keeps the
-//! kernel's own queue at about 3 ms, and it lets the oldest request's bytes go first. A server has one
-//! for what it sends, and one for what it asks others to send.
+//! kernel's own queue at about 6 ms, and it lets the oldest request's bytes go first.
 //!
 //! - Whatever waits has a [`Rank`]. Bulk work goes only when no live work waits, apart from a
 //!   guaranteed tenth of the link.
-//! - Small messages, and bytes that arrive unasked, do not wait. They are [charged](LinkQueue::charge)
+//! - Small messages do not wait. They are [charged](LinkQueue::charge)
 //!   to the link, and so delay the rest.
 //! - While the link's rate is unknown, nothing waits at all.
 
@@ -41,14 +40,14 @@ pub enum Class {
     Bulk,
 }
 
-/// A request's place in the queues.
+/// A request's place in the queue.
 #[derive(Clone, Copy, Debug)]
 pub struct Rank {
     /// Its class.
     pub class: Class,
     /// When it began.
     pub began: Moment,
-    /// The bytes that it must move in all. It gets a head start of the time that those take, since it
+    /// The bytes that it must move in all. It gets a head start in proportion to them, since it
     /// would otherwise be the large requests that miss a limit on latency.
     pub bytes: u64,
 }
@@ -57,7 +56,7 @@ pub struct Rank {
 /// It is called with the queue locked, so that bytes leave in order, and must not use that queue.
 type Job = Box<dyn FnOnce() -> bool + Send>;
 
-/// One direction of a link.
+/// The outbound direction of a link.
 pub struct LinkQueue {
     host: Host,
     /// The link's rate, or 0 while that is unknown.
@@ -90,6 +89,11 @@ impl LinkQueue {
         Some(self.bytes_per_s.load(Ordering::Relaxed)).filter(|&rate| rate > 0)
     }
 
+    /// Whether the link's rate is known, so that anything waits at all.
+    pub fn is_paced(&self) -> bool {
+        self.bytes_per_s().is_some()
+    }
+
     /// Says what the link's rate is, or that it is unknown.
     pub fn set_bytes_per_s(&self, rate: Option<u64>) {
         self.bytes_per_s.store(rate.unwrap_or(0), Ordering::Relaxed);
@@ -110,13 +114,6 @@ impl LinkQueue {
     pub fn charge(&self, bytes: u64) {
         if let Some(rate) = self.bytes_per_s() {
             self.schedule.lock().charge(self.host.now(), rate, bytes);
-        }
-    }
-
-    /// Takes back the charge for bytes that will not cross the link after all.
-    pub fn refund(&self, bytes: u64) {
-        if let Some(rate) = self.bytes_per_s() {
-            self.schedule.lock().refund(rate, bytes);
         }
     }
 
@@ -147,7 +144,7 @@ impl LinkQueue {
         }
     }
 
-    /// Paces a stream of at most `bytes`, such as the body of a request or a response.
+    /// Paces a stream of at most `bytes`, such as the body of a response.
     pub fn transfer(self: &Arc<Self>, rank: Rank, bytes: u64) -> Transfer {
         Transfer { queue: self.clone(), rank, unasked: bytes, turns: VecDeque::new(), credit: 0 }
     }

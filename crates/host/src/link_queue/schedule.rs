@@ -9,7 +9,9 @@ use crate::Moment;
 /// The link's time is given out in pieces of this size, about a millisecond's worth at 1 Gbit/s.
 pub(super) const QUANTUM_BYTES: u64 = 128 << 10;
 /// Bytes go while the link has less than this much work. It must cover a timer that is late.
-const HORIZON: Duration = Duration::from_millis(3);
+const HORIZON: Duration = Duration::from_millis(6);
+/// A request's head start is this many times its own time on the link, since it crosses several links.
+const HEAD_START: u64 = 4;
 /// The timer's resolution. It is also the burst that an idle link has earned.
 const TICK: Duration = Duration::from_millis(1);
 /// Bytes that did not wait can book the link no further ahead than this.
@@ -84,13 +86,8 @@ impl<J> Schedule<J> {
         self.busy_until = end.min(now + MOST_BOOKED);
     }
 
-    pub(super) fn refund(&mut self, bytes_per_s: u64, bytes: u64) {
-        self.busy_until = self.busy_until.saturating_sub(time_for(bytes, bytes_per_s));
-    }
-
     pub(super) fn push(&mut self, rank: Rank, bytes_per_s: u64, bytes: u64, job: J) {
-        let head_start = time_for(rank.bytes * crate::knob!("LAX", 100) as u64 / 100, bytes_per_s)
-            .min(super::OLDEST);
+        let head_start = time_for(rank.bytes * HEAD_START, bytes_per_s).min(super::OLDEST);
         let place = rank.began.as_nanos() as i64 - head_start.as_nanos() as i64;
         self.arrivals += 1;
         let line = if rank.class == Class::Live { &mut self.live } else { &mut self.bulk };
@@ -107,8 +104,7 @@ impl<J> Schedule<J> {
         mut run: impl FnMut(J) -> bool,
     ) -> Option<Duration> {
         while !self.is_empty() {
-            let horizon = HORIZON * crate::knob!("HORIZON", 3) as u32 / 3;
-            let due = self.busy_until.saturating_sub(horizon).min(self.starved_at);
+            let due = self.busy_until.saturating_sub(HORIZON).min(self.starved_at);
             if now < due {
                 return Some((due - now).max(TICK));
             }

@@ -79,7 +79,7 @@ fn a_large_frame_costs_its_time_but_does_not_hold_up_a_more_urgent_one() {
     schedule.release(ms(99), RATE, |_| true);
     schedule.push(live(50, 1), RATE, QUANTUM_BYTES, 'b');
     let gone = drain(&mut schedule);
-    assert!(matches!(gone[..], [('b', 0..3), ('c', 55..60)]), "{gone:?}");
+    assert!(matches!(gone[..], [('b', 0..3), ('c', 52..60)]), "{gone:?}");
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! When bulk writes back off, so that live writes do not queue behind them.
 //!
-//! The link queues put live bytes first, but nothing does that for disks, for processors, or for a link
+//! The link queue puts live bytes first, but nothing does that for disks, for processors, or for a link
 //! of unknown rate. A bulk pack passes through the same queues as a live one, so its own time to be
 //! covered shows how long they are, as in TCP Vegas. The network's round trips are subtracted first,
 //! since distance is not congestion.

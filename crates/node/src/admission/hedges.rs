@@ -32,11 +32,6 @@ impl HedgeBudget {
 
     /// Takes the bytes of a hedge from the budget, if it has them.
     pub(crate) fn try_spend(&self, bytes: u64) -> bool {
-        match shardwright_host::knob!("HEDGE", 1) {
-            0 => return false,
-            2 => return true,
-            _ => {}
-        }
         self.update(|saved| saved.checked_sub(bytes))
     }
 

@@ -5,7 +5,7 @@
 //!   The rest queue. Reads and writes are shed if they have queued for that long again.
 //! - Bulk writes, such as an import's, have a limiter of their own. They queue for as long as it
 //!   takes, with their bodies unread, so that their clients see backpressure and no errors.
-//! - Bulk writes go last in the link queues. Where they fill other queues, such as a disk's, while
+//! - Bulk writes go last in the link queue. Where they fill other queues, such as a disk's, while
 //!   the set has live writes, they [back off](backoff).
 //! - A [`Buffer`] applies all this to one value as it arrives.
 //!

@@ -167,12 +167,10 @@ impl Snapshot {
 
     fn of_link(&mut self, context: &Context) {
         let link = &context.peers.link;
-        let help = "The rate at which the link is paced in each direction, or 0 if it is not.";
-        self.gauge("link_bytes_per_second", help, link.outbound.bytes_per_s().unwrap_or(0));
-        let queues = [("out", &link.outbound), ("in", &link.inbound)];
-        let backlogs = queues.map(|(way, queue)| ([way], queue.backlog().as_secs_f64()));
+        let help = "The rate at which this server sends at most, or 0 if it is not paced.";
+        self.gauge("link_bytes_per_second", help, link.bytes_per_s().unwrap_or(0));
         let help = "How long a request that began now would wait for the link.";
-        self.gauges("link_backlog_seconds", help, ["direction"], backlogs);
+        self.gauges("link_backlog_seconds", help, [], [([], link.backlog().as_secs_f64())]);
     }
 
     fn of_work(&mut self, Server { gateway, reader, holder, .. }: &Server) {

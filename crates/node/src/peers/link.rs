@@ -1,39 +1,18 @@
-//! Putting messages through this server's [link queues](LinkQueue).
+//! Putting messages through this server's [link queue](shardwright_host::LinkQueue).
 //!
-//! A large frame waits for its turn on the way out. A request for bytes waits for a turn on the way in,
-//! since it is what a server pulls that crowds its link. Shares arrive evenly from all gateways, so they
-//! are counted and not held back. Small messages never wait.
-
-use std::sync::Arc;
+//! A large frame waits for its turn. Small messages never wait, and those that a share or a value would
+//! hold up take the connection for ordering.
 
 use shardwright_core::ids::ServerId;
-use shardwright_host::{Class, Lane, LinkQueue, Rank};
+use shardwright_host::{Class, Lane, Rank};
 
 use super::Peers;
-use crate::message::{Body, Reply, Request};
+use crate::message::{Body, Reply};
 
 /// A message of fewer bytes does not wait for a turn.
 pub(crate) const SMALL_BYTES: u64 = 4096;
 /// A frame is dropped, as a full connection would drop it, while this much of its class is waiting.
 const MOST_WAITING_BYTES: u64 = 96 << 20;
-
-/// Both directions of this server's link.
-pub(crate) struct Link {
-    pub(crate) outbound: Arc<LinkQueue>,
-    pub(crate) inbound: Arc<LinkQueue>,
-}
-
-impl Link {
-    pub(crate) fn set_bytes_per_s(&self, rate: Option<u64>) {
-        self.outbound.set_bytes_per_s(rate);
-        self.inbound.set_bytes_per_s(rate);
-    }
-
-    /// Whether the link's rate is known, so that anything waits at all.
-    pub(crate) fn is_paced(&self) -> bool {
-        self.outbound.bytes_per_s().is_some()
-    }
-}
 
 impl Peers {
     /// The rank of work on a lane that begins now, and moves so many bytes in all.
@@ -52,7 +31,7 @@ impl Peers {
         body: Body,
         dropped: impl FnOnce() + Send + 'static,
     ) -> bool {
-        let (outbound, is_probe) = (&self.link.outbound, body.is_probe());
+        let (link, is_probe) = (&self.link, body.is_probe());
         let connection = if self.is_express(to, lane, &body) { Lane::Order } else { lane };
         // A reader wants this fragment together with the others of its value.
         let pieces = match body {
@@ -61,16 +40,16 @@ impl Peers {
         };
         let frame = self.frame(body);
         let bytes = frame.iter().map(|piece| piece.len() as u64).sum();
-        if !self.link.is_paced() || connection == Lane::Order || bytes < SMALL_BYTES || is_probe {
-            outbound.charge(bytes);
+        if !link.is_paced() || connection == Lane::Order || bytes < SMALL_BYTES || is_probe {
+            link.charge(bytes);
             return self.network.send(to, connection, frame);
         }
         let rank = rank.unwrap_or_else(|| self.rank(lane, bytes * pieces));
-        if outbound.waiting_bytes(rank.class) >= MOST_WAITING_BYTES {
+        if link.waiting_bytes(rank.class) >= MOST_WAITING_BYTES {
             return false;
         }
         let network = self.network.clone();
-        outbound.submit(rank, bytes, move || {
+        link.submit(rank, bytes, move || {
             let is_sent = network.send(to, lane, frame);
             if !is_sent {
                 dropped();
@@ -88,38 +67,7 @@ impl Peers {
             (Lane::Read, Body::Request(_, request)) => request.asks_for_bytes(),
             _ => false,
         };
-        is_small && !self.seat.is_foreign(to) && shardwright_host::knob!("SMALL", 1) > 0
-    }
-
-    /// Counts a frame that has arrived, unless its turn on the way in was taken when it was asked for.
-    pub(super) fn count_arrival(&self, body: &Body, bytes: u64) {
-        self.received_bytes.fetch_add(bytes, std::sync::atomic::Ordering::Relaxed);
-        let was_pulled = matches!(body, Body::Reply(_, reply) if reply.was_pulled());
-        if !was_pulled || bytes < SMALL_BYTES {
-            self.link.inbound.charge(bytes);
-        }
-    }
-
-    /// About how many bytes will come in answer to a request, if it asks for a known amount.
-    pub(super) fn pulled_bytes(&self, request: &Request) -> u64 {
-        match *request {
-            Request::Fragment { start, end, .. }
-            | Request::Recent { start, end, .. }
-            | Request::Extent { start, end, .. } => end.saturating_sub(start).into(),
-            Request::Rebuild { pack, level, .. } => {
-                let shares = self.seat.shape.threshold().saturating_sub(level.into());
-                u64::from(pack.len) / shares.max(1) as u64
-            }
-            _ => 0,
-        }
-    }
-}
-
-impl Reply {
-    /// Whether this answers a request for which [`Peers::pulled_bytes`] is known.
-    fn was_pulled(&self) -> bool {
-        use Reply::{Extent, Fragment, Rebuild, Recent};
-        matches!(self, Fragment(_) | Recent(_) | Extent { .. } | Rebuild(_))
+        is_small && !self.seat.is_foreign(to)
     }
 }
 

@@ -165,11 +165,8 @@ impl Reader {
         extent: &Extent,
     ) -> Fetched {
         let (host, mut shortcut) = (&self.context.host, pin!(shortcut));
-        let (len, mut started) = (u64::from(extent.len), host.now());
+        let (len, started) = (u64::from(extent.len), host.now());
         let is_late = async {
-            let peers = &self.context.peers;
-            peers.link.inbound.passed(peers.rank(Lane::Read, len)).await;
-            started = host.now();
             host.sleep(self.hedge_after(Lane::Read)).await;
             host.sleep(self.further_wait(Lane::Read, len, host.since(started))).await;
         };

@@ -64,7 +64,7 @@ impl Flow {
 
     /// The bytes, each piece when it has had its turn on the link. The request `began` at this time.
     pub(super) fn into_body(self, began: Moment) -> BoxStream<'static, Result<Bytes>> {
-        let outbound = self.server.context.peers.link.outbound.clone();
+        let link = self.server.context.peers.link.clone();
         let batches =
             stream::try_unfold((self, Some(began)), async |(mut flow, began)| -> Result<_> {
                 let Some(pieces) = flow.next().await? else { return Ok(None) };
@@ -73,7 +73,7 @@ impl Flow {
                 Ok(Some(((pieces, began), (flow, None))))
             });
         batches
-            .map_ok(move |(pieces, began)| paced(&outbound, pieces, began).map(Ok))
+            .map_ok(move |(pieces, began)| paced(&link, pieces, began).map(Ok))
             .try_flatten()
             .boxed()
     }
@@ -130,16 +130,16 @@ impl Flow {
 
 /// Yields some bytes as the link has time for them.
 fn paced(
-    outbound: &Arc<LinkQueue>,
+    link: &Arc<LinkQueue>,
     pieces: Vec<Bytes>,
     began: Moment,
 ) -> impl Stream<Item = Bytes> + use<> {
     let bytes = pieces.iter().map(|piece| piece.len() as u64).sum();
-    if outbound.bytes_per_s().is_none() || bytes < SMALL_BYTES {
-        outbound.charge(bytes);
+    if !link.is_paced() || bytes < SMALL_BYTES {
+        link.charge(bytes);
         return stream::iter(pieces).left_stream();
     }
-    let transfer = outbound.transfer(Rank { class: Class::Live, began, bytes }, bytes);
+    let transfer = link.transfer(Rank { class: Class::Live, began, bytes }, bytes);
     let next = async |(mut pieces, mut transfer): (VecDeque<Bytes>, Transfer)| {
         let first = pieces.front_mut()?;
         let piece = match first.len() > Transfer::PIECE_BYTES {

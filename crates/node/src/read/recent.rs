@@ -29,10 +29,7 @@ impl Reader {
     pub(super) fn is_recent(&self, Value { info, gateway, .. }: &Value) -> bool {
         let context = &self.context;
         let is_worth_asking = || {
-            info.size
-                <= (context.settings.pack_bytes / LARGEST_PART)
-                    * shardwright_host::knob!("FRAG", 100) as u64
-                    / 100
+            info.size <= context.settings.pack_bytes / LARGEST_PART
                 && !self.order.is_spared(context, *gateway, info.size as usize)
         };
         Duration::from_millis(context.host.wall_ms().saturating_sub(info.modified_ms)) < RECENT
@@ -54,11 +51,7 @@ impl Reader {
     /// Answers such a request with the bytes that this server has, if any.
     pub(crate) fn serve_recent(&self, bytes: Option<Bytes>, responder: Responder) {
         let is_reader = responder.lane == Lane::Read && responder.asker != self.context.seat.me;
-        let is_busy = || {
-            is_reader
-                && self.context.peers.link.outbound.backlog() > BUSY
-                && shardwright_host::knob!("BUSY", 1) > 0
-        };
+        let is_busy = || is_reader && self.context.peers.link.backlog() > BUSY;
         responder.reply(match bytes {
             Some(bytes) if bytes.len() > ALWAYS_BYTES && is_busy() => Reply::Busy,
             Some(bytes) => Reply::Recent(bytes),

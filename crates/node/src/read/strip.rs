@@ -10,7 +10,7 @@ use futures::{FutureExt, StreamExt};
 use shardwright_code::Code;
 use shardwright_core::ids::ServerId;
 use shardwright_core::rows::Extent;
-use shardwright_host::{Lane, Rank};
+use shardwright_host::Lane;
 
 use super::Reader;
 use super::fetch::transfer_time;
@@ -58,7 +58,6 @@ pub(super) struct Strip<'a> {
     reader: &'a Reader,
     extent: &'a Extent,
     lane: Lane,
-    rank: Rank,
     columns: Range<usize>,
     wanted: Vec<(Piece, Option<Bytes>)>,
     /// The rows whose whole `columns` have come.
@@ -76,10 +75,6 @@ impl<'a> Strip<'a> {
             reader,
             extent,
             lane,
-            rank: reader
-                .context
-                .peers
-                .rank(lane, cut.pieces.iter().map(|it| it.1.len() as u64).sum()),
             columns: cut.columns.clone(),
             wanted: cut.pieces.iter().map(|piece| (piece.clone(), None)).collect(),
             rows: Vec::new(),
@@ -102,7 +97,6 @@ impl<'a> Strip<'a> {
                 degraded = true;
             }
         }
-        reader.context.peers.link.inbound.passed(self.rank).await;
         let started = host.now();
         let observe = || reader.observe(lane, host.since(started).saturating_sub(transfer));
         let mut timer = host.sleep(reader.hedge_after(lane) + transfer);
@@ -139,13 +133,6 @@ impl<'a> Strip<'a> {
             }
         }
         observe();
-        if self.columns.len() > 300_000 {
-            eprintln!(
-                "GET {} {}",
-                (started - self.rank.began).as_millis(),
-                host.since(started).as_millis()
-            );
-        } // TIMING
         self.finish()
     }
 
@@ -181,8 +168,7 @@ impl<'a> Strip<'a> {
             start: range.start as u32,
             end: range.end as u32,
         };
-        let (server, rank) = (self.server(*row), Some(self.rank));
-        let reply = self.reader.context.peers.call_ranked(server, self.lane, rank, request);
+        let reply = self.reader.context.peers.call(self.server(*row), self.lane, request);
         self.replies.push(reply.map(|reply| (piece, reply)).boxed());
     }
 

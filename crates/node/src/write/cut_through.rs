@@ -2,7 +2,7 @@
 //!
 //! The code is systematic, so fragment *i* is simply the *i*-th run of the pack, and can leave as soon
 //! as that has arrived. Only the parity and the upper layers wait for the last byte. A gateway then uses
-//! both directions of its link at once, which shortens the largest writes by about a quarter.
+//! both directions of its link at once, which shortens the largest writes by a tenth or more.
 //!
 //! A pack's id must never get different bytes. So the value has a batch of its own, and if anything
 //! goes otherwise than planned, that batch is given up and the value is written in the ordinary way.
@@ -40,7 +40,6 @@ impl CutThrough {
         let (context, purpose) = (&gateway.context, Purpose::Write);
         let (pack_bytes, set) = (context.settings.pack_bytes, context.seat.set());
         let is_worthwhile = context.peers.link.is_paced()
-            && shardwright_host::knob!("CUT", 1) > 0
             && (pack_bytes / LEAST_PART..=pack_bytes).contains(&size)
             && gateway.place(purpose).await == set;
         let ticket = if is_worthwhile { gateway.sessions.ticket(set).await? } else { return None };
@@ -79,13 +78,11 @@ impl CutThrough {
             return Ok(None);
         }
         let (context, started) = (&gateway.context, gateway.context.host.now());
-        let began = attempt.rank.began; // TIMING
         let window = gateway.enter_window(len).await;
         let Some(cover) = attempt.run(value, None, gateway.first_attempt()).await else {
             return Ok(None);
         };
         drop(window);
-        let covered = context.host.now(); // TIMING
         context.counters.cover_time.observe(context.host.since(started).as_secs_f64());
         let (len, checksum) = (len as u32, checksum(value));
         let slices = vec![Slice { number: 0, offset: 0, len, checksum }];
@@ -94,14 +91,6 @@ impl CutThrough {
         let Ordered::Applied(results) = gateway.order(&ticket, &mut [pack], &[write]).await? else {
             return Ok(None);
         };
-        if len > 4_000_000 {
-            eprintln!(
-                "BIG {} {} {}",
-                (started - began).as_millis(),
-                (covered - started).as_millis(),
-                context.host.since(covered).as_millis()
-            );
-        } // TIMING
         tracing::debug!("a value was dispersed while it arrived");
         let (position, id) = (results[0]?, PackId { batch: ticket.id, number: 0 });
         gateway.recent.add(id, 0, value.clone(), context.host.now());

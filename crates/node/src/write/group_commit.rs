@@ -29,7 +29,7 @@ pub(super) struct Committed {
 }
 
 pub(super) struct GroupCommit {
-    /// The class of its packs in the link queues.
+    /// The class of its packs in the link queue.
     class: Class,
     waiting: Mutex<Queue>,
     arrived: Notify,
