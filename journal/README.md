@@ -3,7 +3,7 @@
 One file for each decision: the problem and how we knew, the options with their numbers, the choice,
 and what went wrong on the way. An entry tells of its own time; [the documents](../README.md#documents) say what holds now.
 
-The baseline is commit `d21590e`. Later versions are compared with [its figures](baseline.md).
+The baseline is commit `d21590e`. Later versions are compared with [its figures](baseline.md), and [those of the versions up to `80c4248`](earlier-figures.md) are kept too.
 
 ## The design
 
@@ -22,6 +22,7 @@ The baseline is commit `d21590e`. Later versions are compared with [its figures]
 - [Who codes, and what a pack is](who-disperses.md)
 - [Packers, and why they went](packers.md)
 - [What limits 25 small machines](small-machines.md)
+- [A queue in front of each link](link-queue.md), and [not adding to one's own load](hedge-budget.md)
 - [Writing with twelve down](lending.md)
 - [The way of a read](read-path.md), and [a home for each small value](homes.md)
 - [The slowest server owns the tail](strain.md), and [giving up on stragglers sooner](stragglers.md)

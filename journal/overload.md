@@ -142,6 +142,6 @@ The other suspects were small. Reads gave up on the writer's memory for under 2%
 times the packs, against 2.2 to 2.3 with a wait for stragglers of 200 ms, and 2.6 to 2.8 only in a collapse. Hedges added
 about a tenth to the bytes read. The generator took 2 to 5 cores of the 32.
 
-[Old against new](../docs/performance.md#overload): small writes from clients that give up are cured. The other
+[Old against new](earlier-figures.md#overload): small writes from clients that give up are cured. The other
 cases are better, but meet the disk's cliff, and miss. For a second or two after it, goodput is still far below what the
 slow disk could do, since what was admitted at the old rate takes longer than clients wait. We have not fixed that.

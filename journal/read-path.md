@@ -58,6 +58,8 @@ spares the decoding: in one pair of runs behind slow links, the median GET took 
 
 ## Streaming a large segment
 
+This has since been removed: [a large new value is now read from its fragments](link-queue.md#where-a-new-value-is-read-from).
+
 A 4 MiB segment was fetched whole, checked, and then sent. A new value of over 1 MiB is now asked of its gateway in chunks of 512 KiB, all at once, and each is passed on as it comes.
 The index has one checksum for the whole value. So the gateway sends a checksum for each chunk, and the reader believes those only if they combine to the one in the index.
 If the gateway stops, the whole value is read from its fragments and checked, and the rest of it is sent.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-On [separate machines](../docs/performance.md#separate-machines-second-round) the second round missed most of its figures, and the 64 KiB mix
+On [separate machines](earlier-figures.md#separate-machines-second-round) the second round missed most of its figures, and the 64 KiB mix
 had a longer tail than before. We had only inferred that the links were the limit. This entry has the profile, and two settings tried against it.
 
 The machines were 25 servers and 12 clients of 4 cores each, at `dd866fc`. Each run had a fresh cluster, 3 s of warm-up and 6 s measured. No answer was wrong.

@@ -45,7 +45,7 @@ strained at once, and durability does not change: to the cover rule it is just a
 Against starved machines the gain was small: at 700 MB/s, p99 was 370 and 307 ms with it and 415 and
 356 without. An earlier pair, before the batcher was mended, went the other way (505 and 458 against
 481 and 352). A starved machine is still slow for its own clients, and those are still 4%. We keep it
-for the faults that last, a slow disk or a bad link; [performance.md](../docs/performance.md) has those.
+for the faults that last, a slow disk or a bad link; [the figures of that time](earlier-figures.md) has those.
 
 ## What limits small writes
 

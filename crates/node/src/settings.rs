@@ -39,7 +39,7 @@ pub struct Settings {
     /// How long it then waits for the requests that it has taken.
     pub stop_timeout_ms: u64,
 
-    /// The rate of this server's network link in each direction, in Mbit/s. With 0 the server
+    /// The rate of this server's network link, in Mbit/s. With 0 the server
     /// estimates it.
     pub link_mbit: u64,
     /// The size of a full pack. Larger values are cut into packs of this size, 20,480 at most.

@@ -182,7 +182,7 @@ fn rare_requests(body: &Body) -> impl Iterator<Item = Body> + use<> {
             },
             Request::Doubt { pack: *id },
             Request::Roll,
-            Request::RecentSums { pack: *id, start: 0, end: len, chunk_bytes: 8 },
+            Request::Probe,
             Request::Relay(Errand::Ask(vec![
                 Name::Position(1).into(),
                 SurvivorsIn {

@@ -1,8 +1,10 @@
-# Performance
+# The figures of earlier versions
+
+This was the page on performance up to `80c4248`. [The present one](../docs/performance.md) describes the current version alone.
 
 Everything here is through S3, with default settings, fsync on, fresh incompressible data and every
-answer verified. [Benchmarks](benchmarks.md) describes the workloads. Runs before `11c41fb` were verified by a
-[laxer rule](../journal/bugs.md) for overlapping writes, and counted failed requests only after their warm-up.
+answer verified. [Benchmarks](../docs/benchmarks.md) describes the workloads. Runs before `11c41fb` were verified by a
+[laxer rule](bugs.md) for overlapping writes, and counted failed requests only after their warm-up.
 
 ## One machine, second round
 
@@ -31,7 +33,7 @@ A segment of `live` now takes about 40% of the messages and a third of the syncs
 **The price is latency under a moderate load.** At 400 MB/s the median read rose from 7 ms to 38, and the median write from 17 ms to 38.
 
 Wherever the new code missed its limits, the servers alone kept 23 to 29 of the 32 cores busy. The journal has profiles, from earlier commits, and
-the designs tried for [the cost of a byte](../journal/cost-of-a-byte.md), [packers](../journal/packers.md) and [ten sets](../journal/ten-sets.md).
+the designs tried for [the cost of a byte](cost-of-a-byte.md), [packers](packers.md) and [ten sets](ten-sets.md).
 
 ### Conditions of the second round
 
@@ -134,7 +136,7 @@ turns. Eight clients are few: at 500 MB/s their links are nearly full in a burst
 | Eleven down no slower than twelve | At 60 MB/s all PUTs had 203 / 201 / 199 ms with eleven, and 187 / 182 / 211 with twelve. The 4 MB ones had 215 / 279 / 315 and 244 / 272 / 344. | met, within the noise |
 | No write over 2 s when the leader or a packer fails | At 320 MB/s, one run each: leader killed 0.39 s, leader paused 1.21 s, a packer killed 0.21 s, a packer paused 1.11 s. | met |
 
-[A profile of these machines](../journal/small-machines.md) names the limits: the links during bursts for `live`, the most starved machine for small writes, and the
+[A profile of these machines](small-machines.md) names the limits: the links during bursts for `live`, the most starved machine for small writes, and the
 processors for ten sets. The beats save CPU and add 15 to 40 ms to the median write, and **the 64 KiB mix is slower than it was**, because packers send its
 bytes once more. With `forward_bytes = 0` its p99 was 136 / 158 / 145 ms against 287 / 211 / 173, so set that for one set on slow links. A longer wait for stragglers (60 and 200 ms), a slack of 1 and a lower limit on forwarded
 values were each tried at 450 to 700 MB/s or 20,000 writes/s, and none moved the tail beyond the noise.
@@ -146,7 +148,7 @@ tunnels that use those cores, with a round trip of 2 ms when idle. The machines 
 one or two cores, and identical runs differ by a factor of two in p99. We have had several sets of such machines, with
 ceilings of 4.6 to 5.3 GB/s of ingest. Runs are 8 to 20 s unless it says otherwise.
 
-The table is from [the last set](#the-main-job-on-the-last-set), at `521d1ca`, unless it says otherwise. [Scaling](scaling.md#one-set-and-four)
+The table is from [the last set](#the-main-job-on-the-last-set), at `521d1ca`, unless it says otherwise. [Scaling](../docs/scaling.md#one-set-and-four)
 has later runs, of several sets; one set of those machines held 475 MB/s. The [shorter waits](#overload) under overload have not been timed on separate machines.
 
 | | target | measured | |
@@ -163,17 +165,17 @@ four, and at 800 in none of four. The plot shows those runs.
 
 The baseline took 2,235 writes a second there, and missed the limits of `live` at 50 MB/s by 2 ms.
 
-![Latency against load](plots/load.png)
+![Latency against load](../docs/plots/load-earlier.png)
 
 **Why the misses.** No server is short of processor time or disk. But each takes 4% of the requests, so
 the slowest one sets p99, and the slowest is one that its host is starving. At 800 MB/s of `live` every
 server must send 265 MB/s, and 1.75 times that in bursts; at 100,000 reads, 330 MB/s. The weakest
-machines cannot always. [The journal](../journal/strain.md) has the profiles, and the designs tried against this.
+machines cannot always. [The journal](strain.md) has the profiles, and the designs tried against this.
 
 **Overload.** With clients that retry at once, an open loop beyond the limit does not level off. Refused
 bodies still cross the network, and at 24,000 and 32,000 writes a second offered, goodput fell to 16,000
 and 13,000. On the last set, 25,000 and 30,000 offered gave 19,411 and 13,830; in the second, 43,146 requests
-failed, and in both a server passed 1 GiB (1,084 and 1,273 MiB). [The last changes](../journal/overload.md) came after these runs.
+failed, and in both a server passed 1 GiB (1,084 and 1,273 MiB). [The last changes](overload.md) came after these runs.
 
 ### The main job on a later set
 
@@ -190,7 +192,7 @@ rows at each rate were interleaved. No answer was wrong and no request failed.
 
 The first two rows find no regression between those commits. The tuning is `straggler_wait_ms = 15`,
 `hedge_ms = 20` and a window of 32 MiB of packs (48 in the first run). It was the best of nine tried
-([journal](../journal/stragglers.md)), and its first run is the one that it was picked for. `ec89fd5` made it
+([journal](stragglers.md)), and its first run is the one that it was picked for. `ec89fd5` made it
 the default. The tuned runs had 0 to 218 `SlowDown`
 answers, whose retries count in the latency. In the first five untuned runs at 800 MB/s, and the first tuned
 one, the servers also logged the time of each stage.
@@ -214,12 +216,12 @@ So the four runs of four above did not repeat. What a set of these machines hold
 
 ### When servers fail
 
-![Throughput and the slowest request of each second, through six faults](plots/faults.png)
+![Throughput and the slowest request of each second, through six faults](../docs/plots/faults.png)
 
 One run of 140 s at 490 MB/s: no wrong answer, no failed request, put p99 332 ms over the whole. A killed
 leader was replaced in 56 ms and a paused one in 625. The peaks of a second are clients waiting that long
 for a paused server before they try another. The dip when the old leader woke was a bug, since
-[mended](../journal/bugs.md).
+[mended](bugs.md).
 
 | 490 MB/s, 12 s each | put p99, ms | get p99, ms | slowest write, ms |
 |---|---|---|---|
@@ -237,7 +239,7 @@ for a paused server before they try another. The dip when the old leader woke wa
 | 12 | 91 | about 300 | | kept up, but missed the limits |
 
 These are the rates tried, not the results of a search, and the later set's runs are 4 to 8 s. With 12 down a
-4 MiB segment was then 48 MiB out of one gateway. The survivors now [pass it among themselves](../journal/lending.md). On four
+4 MiB segment was then 48 MiB out of one gateway. The survivors now [pass it among themselves](lending.md). On four
 weaker sets, at 60 MB/s, that took put p99 from between 281 and 469 ms to between 215 and 340; at 110 both ways missed the limits.
 
 On the later set those servers then came back, while `live` went on at the same rate. One run each:
@@ -281,7 +283,7 @@ alternately with the baseline `d21590e`. "Now" is the code with [shorter waits](
 | `8d67729`, in turn with that | 417 / 495 / 382 | 206 / 210 / 195 |
 
 In the run that found 303, the machine's processors waited five times as long for their host as in the other two. At a fixed
-400 MB/s, three runs of three [met the limit on p99](../journal/slow-clients.md#what-we-measured) on a like machine. At `8d67729`, one
+400 MB/s, three runs of three [met the limit on p99](slow-clients.md#what-we-measured) on a like machine. At `8d67729`, one
 run of a whole minute at 350 MB/s had a put p99 of 132 ms, a get p99 of 28, and no write over 218 ms.
 
 **Sets, keys, multipart and metrics cost nothing that we can see.** Alternating, before and after all of them:
@@ -302,8 +304,8 @@ The baseline ran the first three groups, with `LIVE_FROM=50` and its own `BENCH_
 to 8 s, and the search for `live` is to within 13%, so these figures say nothing of long runs.
 
 The **ceiling** is what 25 processes could ingest if they only streamed to each other and synced
-([more](../journal/baseline.md)). It was measured for 2 or 3 s at the start of each of the earlier runs, and on disk it
-varied twofold. It appends to new files, where we [write over old ones](../journal/spare-segments.md),
+([more](baseline.md)). It was measured for 2 or 3 s at the start of each of the earlier runs, and on disk it
+varied twofold. It appends to new files, where we [write over old ones](spare-segments.md),
 which may be why it can be passed.
 
 | | baseline | earlier | now | aim | |
@@ -324,7 +326,7 @@ for `live` was cut short. Writes of 1 MiB, writes on tmpfs and Zipf reads are lo
 above put that down to the machine. The first two runs of 1 MiB writes met 62 and 22 `SlowDown` answers.
 
 Each write is matched by a delete once 2 GiB are stored. The uniform reads are over 4 GiB: twenty times a server's
-cache, but just within the 25 together. The earlier reads are from `724e95a`, the first with [homes](../journal/homes.md).
+cache, but just within the 25 together. The earlier reads are from `724e95a`, the first with [homes](homes.md).
 The next table is from `1b7895c`; one run at `8d67729` gave medians of 13.6, 5.4 and 5.8 ms.
 
 | `--delay 2`, 100 requests a second | p50, ms | p99, ms | aim for p50 | |
@@ -337,7 +339,7 @@ The next table is from `1b7895c`; one run at `8d67729` gave medians of 13.6, 5.4
 
 The aim is 80% of the peak goodput at twice the load. **On this disk it is met in one case of four.** The peaks are
 13,304 writes a second and 486 MB/s, each from one earlier run. The runs are those of `scripts/overload`, at fixed
-rates, alternating `911fb5b` with [shorter waits](../journal/overload.md#the-cliff).
+rates, alternating `911fb5b` with [shorter waits](overload.md#the-cliff).
 
 | offered | clients | goodput before | now | of the peak | |
 |---|---|---|---|---|---|
@@ -369,7 +371,7 @@ between servers 19%, HTTP 13% (of which MD5 is 6), and storing shares 8%.
 keys, and a miss takes one message, to the value's home. Connections between servers take 32%, and writing
 to clients 14%. The generator's eight threads are nearly always busy, so it may be part of the limit.
 
-The journal has [the designs tried](../journal/cpu-per-request.md).
+The journal has [the designs tried](cpu-per-request.md).
 
 ## Disk and repair
 
@@ -395,11 +397,11 @@ On 25 separate machines, each with its own ext4 disk, the Zipf run stood at 7.70
 under 2.5x after 24 s and settled at 2.28x. Where all 25 share one ext4 disk it was stopped unfinished
 after 380 s, load included, so there is no figure for that; and the deletion met its limit with 2 s to spare. The rows for
 2 and 3 down, the last row and the keys below were measured at a slightly later commit than the rest,
-after the store had begun to reuse dead files. [The journal](../journal/compaction.md) has more.
+after the store had begun to reuse dead files. [The journal](compaction.md) has more.
 
 **A wiped server** is whole again at 155 to 173 MB/s of its own shares, in under 5 s. Beside `live` at
 100 MB/s it gets 56 to 60 MB/s, and the load's put p99 is 86 to 151 ms, against 58 to 93 ms alone
-([details](../journal/healing.md)).
+([details](healing.md)).
 
 **20 million keys** of 64 bytes, on 5 servers:
 
@@ -411,13 +413,13 @@ after the store had begun to reuse dead files. [The journal](../journal/compacti
 | listing 1,000 keys: median, slowest of 100 | 50 ms | 3.4, 4.1 ms | 3.2, 4.2 ms |
 | the index with its history, bytes a key | | 76 | 80 |
 
-Those runs were made before packs were merged into volumes. [Scaling](scaling.md#keeping-a-year) has the figures for 10^9 keys and 2 × 10^7 packs.
+Those runs were made before packs were merged into volumes. [Scaling](../docs/scaling.md#keeping-a-year) has the figures for 10^9 keys and 2 × 10^7 packs.
 
 **Thirty minutes** of `live` at 20 MB/s, on 25 servers sharing one 8-core machine, with one to three of them
 killed every 30 s and restarted 10 s later: 129 kills, no wrong answer, no failed request, and no write
 over 0.65 s (`scripts/soak`, at `d7b1884`).
 
-![Disk, memory, open files and latency over thirty minutes](plots/soak.png)
+![Disk, memory, open files and latency over thirty minutes](../docs/plots/soak.png)
 
 Open files and latency show no trend, though put p99 over the whole run was 262 ms. The largest server
 crept from 375 to 415 MiB after its caches had filled. Disk is flat at 6 GB for only 120 MB live: a busy
