@@ -70,4 +70,4 @@ The scrub cannot see such a share, so a wrong parity share is still found only w
 ## What went wrong
 
 The first commit changed `fitting`, which sized the compactor's packs, to allow a volume. The packer called it too, so a burst of
-clients' writes could make a pack of over 8 MiB, and stop the server. `an_import_yields_to_the_writes_of_another_gateway_for_as_long_as_they_last` caught that.
+clients' writes could make a pack of over 8 MiB, and stop the server. A burst of ten 1 MB values caught that, as in `an_import_of_small_values_yields_too`.

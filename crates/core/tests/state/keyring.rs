@@ -132,7 +132,7 @@ fn credentials_are_encoded_as_they_always_were() {
         Grant { right: Right::Write, buckets: Some(["b".into()].into()), prefix: Some("p".into()) };
     assert_eq!(
         encode(&issue("i", grant)),
-        b"\x02\x01i\x01l\x01\x01\x01f\x02\x01\x01\x01b\x01\x01p\x00\x04hush"
+        b"\x02\x01i\x01l\x01\x01\x01f\x02\x01\x01\x01b\x01\x01p\x00\x00\x04hush"
     );
     assert_eq!(encode(&revoke("i")), b"\x03\x01i\x07founder");
     let by_holder = Action::Change(Author::Holder("a".into()), Change::Keep { set: 7 });

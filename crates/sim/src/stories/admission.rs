@@ -102,6 +102,24 @@ fn an_import_that_queues_yields_to_another_gateways_live_writes_for_as_long_as_t
     });
 }
 
+#[test]
+fn an_import_of_small_values_yields_too() {
+    tell(3, Settings::default(), |cluster| async move {
+        check::recovers(&cluster).await;
+        for id in cluster.ids() {
+            cluster.server(id).timing.lock().disk_delay = Duration::from_millis(100);
+        }
+        let burst = async || {
+            let value = |seed| Value { seed, size: 1_000_000 };
+            let writes = (0..10).map(|seed| put(&cluster, 0, value(seed), true));
+            assert!(join_all(writes).await.iter().all(Result::is_ok));
+            counted(&cluster, "bulk_pause_seconds_total")
+        };
+        assert_eq!(burst().await, 0.0);
+        assert!(beside_live_writes(&cluster, burst()).await > 0.5);
+    });
+}
+
 /// Each of the 100 packs takes a round trip of 125 ms on average. Only a disk that happens to stall
 /// should make one of them pause.
 #[test]
