@@ -12,6 +12,8 @@ pub struct Counts {
     pub reads: u64,
     /// The names in all listings.
     pub names: u64,
+    /// Removals and truncations.
+    pub frees: u64,
     pub most_open: u64,
     open: u64,
 }
@@ -60,6 +62,7 @@ impl Disk for CountingDisk {
     }
 
     fn remove(&self, path: &str) -> io::Result<()> {
+        self.counts.lock().frees += 1;
         self.disk.remove(path)
     }
 
@@ -99,6 +102,7 @@ impl File for CountingFile {
     }
 
     fn truncate(&self, len: u64) -> io::Result<()> {
+        self.1.counts.lock().frees += 1;
         self.0.truncate(len)
     }
 
