@@ -45,10 +45,22 @@ starts when its shares have left the link's queue, since live writes pass them t
 Pings carry two bits: whether the gateway has lately had live writes, and whether bulk ones.
 
 A window cannot go below one pack, and 25 such windows are too much. So a gateway also pauses, by keeping the pack's permit. The fair queue in front of the limiter then
-does the rest, and the pacer's own queue is gone. If *G* gateways each take *t* for a pack, of which *q* is queueing, and then pause for *Gq*, the set has fewer than *t/q*
+does the rest, and the pacer's own queue is gone. If *G* gateways each take *t* for a pack, of which *q* is queueing, and then pause for 2*Gq*, the set has fewer than *t*/2*q*
 packs in flight, whatever *G* is. Beside live writes an import also begins with one pack, since it would otherwise fill the queues before it had measured them.
 
 A large value may now have four packs in flight, not two, so that a segment of 16 MB waits for one round of acknowledgements.
+
+## On separate machines
+
+25 machines with links of 1 Gbit/s and `link_mbit` set, `live` at 114 MB/s, and 28 writers of 32 MB. Each row is one run of 14 s, and the pause was then only *Gq*.
+
+| | put p50, ms | put p99 | get p99 | the import, MB/s |
+|---|---|---|---|---|
+| `live` alone | 60 | 210 | 161 | |
+| beside the import | 121 | 332 | 262 | 292 |
+| the same, with no queue on the way in | 95 | 283 | 238 | 297 |
+
+So `live` missed its limits beside the import, and we doubled the pause. That has not been measured yet. One writer took 21 s for an object, where the mean was 3 s.
 
 ## A wrong guess
 

@@ -18,6 +18,8 @@ use super::limiter::LEAST_BYTES;
 const SERVICE_TIME: Duration = Duration::from_millis(30);
 /// It also takes a round trip, or two on connections whose windows have closed.
 const ROUND_TRIPS: u32 = 2;
+/// A pause is this much of the queueing delay, for each gateway that imports.
+const PAUSE_PERCENT: u32 = 200;
 /// No pause is longer, so an import is slowed but never stopped.
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 /// Pauses are also so short that the whole queue is served in this time, and no client times out.
@@ -41,7 +43,7 @@ pub(super) fn queueing_delay(cover_time: Duration, round_trip: Duration) -> Dura
 
 /// How long to pause after a bulk pack has queued for `delay`, while `queued_bytes` wait behind it.
 ///
-/// All the gateways that import fill the same queues. So each pauses for the delay times their number,
+/// All the gateways that import fill the same queues. So each pauses in proportion to their number,
 /// and the set as a whole then has a few packs in flight, however many of its gateways take part.
 pub(super) fn pause(delay: Duration, gateways: &[Writing], queued_bytes: u64) -> Duration {
     if !gateways.iter().any(|gateway| gateway.live) {
@@ -49,7 +51,7 @@ pub(super) fn pause(delay: Duration, gateways: &[Writing], queued_bytes: u64) ->
     }
     let importing = gateways.iter().filter(|gateway| gateway.bulk).count().max(1) as u32;
     let turns = (queued_bytes / LEAST_BYTES + 1) as u32;
-    let delay = delay * shardwright_host::knob!("BULK_GAIN", 100) as u32 / 100;
+    let delay = delay * shardwright_host::knob!("BULK_GAIN", PAUSE_PERCENT.into()) as u32 / 100;
     (delay * importing).min(LONGEST_PAUSE).min(LONGEST_WAIT / turns)
 }
 
@@ -74,7 +76,7 @@ mod tests {
     fn an_import_pauses_only_if_it_queues_beside_live_writes() {
         assert_eq!(pause(ms(500), &[BULK, BULK], 0), ms(0));
         assert_eq!(pause(ms(0), &[LIVE, BULK], 0), ms(0));
-        assert_eq!(pause(ms(20), &[LIVE, BULK, BULK, BULK], 0), ms(60));
+        assert_eq!(pause(ms(20), &[LIVE, BULK, BULK, BULK], 0), ms(60) * PAUSE_PERCENT / 100);
     }
 
     #[test]
