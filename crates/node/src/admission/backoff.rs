@@ -34,11 +34,7 @@ pub(crate) struct Writing {
 
 /// How much of a pack's time to be covered was spent in queues.
 pub(super) fn queueing_delay(cover_time: Duration, round_trip: Duration) -> Duration {
-    let service = Duration::from_millis(shardwright_host::knob!(
-        "BULK_MS",
-        SERVICE_TIME.as_millis() as i64
-    ) as u64);
-    cover_time.saturating_sub(service + ROUND_TRIPS * round_trip)
+    cover_time.saturating_sub(SERVICE_TIME + ROUND_TRIPS * round_trip)
 }
 
 /// How long to pause after a bulk pack has queued for `delay`, while `queued_bytes` wait behind it.
@@ -51,7 +47,7 @@ pub(super) fn pause(delay: Duration, gateways: &[Writing], queued_bytes: u64) ->
     }
     let importing = gateways.iter().filter(|gateway| gateway.bulk).count().max(1) as u32;
     let turns = (queued_bytes / LEAST_BYTES + 1) as u32;
-    let delay = delay * shardwright_host::knob!("BULK_GAIN", PAUSE_PERCENT.into()) as u32 / 100;
+    let delay = delay * PAUSE_PERCENT / 100;
     (delay * importing).min(LONGEST_PAUSE).min(LONGEST_WAIT / turns)
 }
 

@@ -10,10 +10,10 @@ use shardwright_api::{Attributes, Command, Condition, Key, Layout, Name, Service
 use shardwright_node::{Node, Settings};
 
 use super::lasting::tell;
+use crate::check;
 use crate::client::{Client, STEADY_BUCKET};
 use crate::cluster::Cluster;
 use crate::history::{Request, Value};
-use crate::{check, trace};
 
 const PACK_BYTES: u64 = 1024;
 
