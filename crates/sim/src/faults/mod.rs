@@ -113,7 +113,7 @@ impl Menace {
             (ForeignShares, 1),
             (OldIndex, 1),
             (Wipe, 5),
-            (InterruptedSnapshot, 2),
+            (InterruptedSnapshot, 6),
             (Rollback, 3),
             (LostTail, 2),
             (FoundDisk, 2),

@@ -39,7 +39,7 @@ impl Saboteur {
         let (tables, deadline) = (self.dice.spread(1..=12), cluster.world.now() + looking + WATCH);
         let is_table = |(path, _): &&(String, u64)| path.ends_with(".table");
         while (cluster.disk(receiver).files().iter().filter(is_table).count() as u64) < tables {
-            if cluster.world.now() >= deadline.min(self.until) || self.reprieve.is_granted() {
+            if cluster.world.now() >= deadline || self.reprieve.is_granted() {
                 return;
             }
             cluster.sleep(Duration::from_millis(2)).await;
