@@ -39,6 +39,29 @@ that keeps its pages, and measured nothing, so it is as it was.
 A profile of `live` at 250 MB/s, on a busy machine, showed no single thing to remove: switching and waking threads 13%, copies in user space
 8%, copies in the kernel 7%, clearing fresh pages 6%, MD5 5%, AES-GCM 4%, CRC-32C 2%, and no other function above 2%.
 
+## The result on one machine
+
+`80c4248` ("old") and `27e28a7` ("new") took turns on the same kind of machine, with 5 s measured ([raw](../benchmarks/results/one-machine.txt)).
+Latencies are in ms, for three runs in order. No request failed.
+
+| workload | version | limits met | put p50 | put p99 | get p50 | get p99 | worst class p99 | CPU-seconds a GB | largest server, MiB |
+|---|---|---|---|---|---|---|---|---|---|
+| `live`, 650 MB/s, tmpfs | old | no / no / no | 92 / 103 / 88 | 287 / 281 / 303 | 50 / 54 / 48 | 199 / 196 / 183 | 358 / 375 / 383 | 39.7 / 38.0 / 38.4 | 306 / 298 / 292 |
+|  | new | no / no / no | 76 / 73 / 68 | 224 / 223 / 229 | 45 / 46 / 45 | 153 / 156 / 173 | 299 / 356 / 276 | 34.4 / 34.3 / 34.1 | 306 / 281 / 290 |
+| `mix-64k`, 8,500 writes/s, tmpfs | old | no / yes / yes | 99 / 74 / 60 | 283 / 226 / 197 | 67 / 47 / 38 | 230 / 173 / 156 | 283 / 226 / 197 | 49.4 / 47.5 / 47.4 | 389 / 369 / 360 |
+|  | new | yes / yes / yes | 72 / 82 / 54 | 204 / 210 / 199 | 45 / 52 / 33 | 156 / 164 / 153 | 204 / 210 / 199 | 46.7 / 46.5 / 47.2 | 375 / 337 / 335 |
+| `live`, 450 MB/s, disk | old | no / yes / yes | 95 / 61 / 76 | 249 / 199 / 175 | 44 / 39 / 40 | 120 / 77 / 81 | 295 / 213 / 204 | 48.9 / 34.5 / 45.7 | 261 / 236 / 238 |
+|  | new | yes / yes / yes | 71 / 60 / 64 | 200 / 127 / 140 | 30 / 30 / 30 | 71 / 60 / 60 | 200 / 130 / 155 | 39.2 / 37.9 / 38.8 | 238 / 238 / 242 |
+| `mix-64k`, 6,000 writes/s, disk | old | yes / yes / yes | 59 / 58 / 55 | 200 / 226 / 143 | 34 / 35 / 33 | 154 / 188 / 99 | 200 / 226 / 143 | 55.5 / 55.4 / 55.2 | 286 / 293 / 273 |
+|  | new | yes / yes / yes | 64 / 68 / 53 | 164 / 165 / 129 | 32 / 33 / 31 | 101 / 99 / 73 | 164 / 165 / 129 | 54.7 / 55.3 / 53.4 | 283 / 281 / 271 |
+| `mix-64k`, 100 writes/s, `--delay 2` | old | yes / yes / yes | 9.3 / 9.2 / 9.0 | 15 / 15 / 15 | 6.0 / 5.9 / 5.7 | 12 / 12 / 11 | 15 / 15 / 15 | 761.4 / 742.9 / 700.8 | 76 / 80 / 78 |
+|  | new | yes / yes / yes | 9.8 / 9.3 / 8.9 | 15 / 15 / 17 | 6.3 / 6.0 / 5.7 | 12 / 12 / 12 | 15 / 15 / 17 | 848.2 / 766.6 / 692.0 | 77 / 79 / 76 |
+
+At these rates the new version is no slower. Neither version kept the limits at 650 MB/s, and we did not search for either's highest rate.
+**Under a moderate load the new version uses more CPU,** since it spends idle processors on latency and has no packers to join playlists. In single runs of the
+trials, with a slightly different ramp, `live` at 300 MB/s on disk took 47.8 CPU-seconds a GB against 39.3, and its median read 26 ms against 37. At 200 MB/s on tmpfs,
+without the longer wait for packs, it took 71.1 against 41.7, and 21 ms against 34.
+
 ## What packers were
 
 The rest of this entry was written while they existed.
