@@ -4,7 +4,11 @@ import collections
 
 from recorder import succeeded
 
-AT_RISK = {"old-disk": "writes that an old disk forgot", "rotten-log": "writes before the end of a log rotted"}
+AT_RISK = {
+    "old-disk": "writes that an old disk forgot",
+    "cut-old-disk": "writes that an old disk with cut links forgot",
+    "rotten-log": "writes before the end of a log rotted",
+}
 OUTAGES = {
     "no-index": "starts without any index",
     "no-shares": "spells without any share",

@@ -6,6 +6,7 @@ import aimed_checks
 import bulk_checks
 import feature_checks
 import linearize
+import restart_checks
 import upkeep_checks
 from finding import Finding
 from history import UNORDERED, refused
@@ -205,9 +206,9 @@ def recovers(history, finding):
 CHECKS = [
     durable, unaltered, survives, linearizable, conditions, one_order, refusals, at_most_once, no_false_404,
     needs_majority, disk, recovers, *feature_checks.CHECKS, *bulk_checks.CHECKS, *aimed_checks.CHECKS,
-    *upkeep_checks.CHECKS,
+    *restart_checks.CHECKS, *upkeep_checks.CHECKS,
 ]  # fmt: skip
-NEED_NO_LOG = (survives, needs_majority, recovers)
+NEED_NO_LOG = (survives, needs_majority, recovers, restart_checks.comes_back, restart_checks.hidden_logs)
 
 
 def check(history):

@@ -1,8 +1,12 @@
-"""A cluster on loopback, handled only as an operator could: commands, signals and directories."""
+"""A cluster on loopback, handled only as an operator could: commands, signals and directories.
+
+Cut links and slow disks come from a small preloaded library, `ailments.c`.
+"""
 
 import contextlib
 import json
 import os
+import re
 import shutil
 import signal
 import socket
@@ -44,6 +48,8 @@ class Cluster:
     def start(self, *options):
         """By `cluster init`, as on real machines: only then can one be replaced, and its exit status be seen."""
         self._lay_out("init", self.sets, "--nodes", self.size, *options)
+        source = Path(__file__).with_name("ailments.c")
+        subprocess.run(["cc", "-shared", "-fPIC", "-O", "-o", self.logs / "ailments.so", source], check=True)
         cluster = json.loads((self.directory / "cluster.json").read_text())
         self.target = Target([], cluster["access_key"], cluster["secret_key"], [])
         self._bear(self._read_nodes())
@@ -134,11 +140,11 @@ class Cluster:
         if self._spawn("cluster", *arguments).wait():
             raise SystemExit(f"{arguments[:2]} failed; see {self.logs}")
 
-    def _spawn(self, log_name, *arguments):
+    def _spawn(self, log_name, *arguments, env=None):
         self.logs.mkdir(parents=True, exist_ok=True)
         with open(self.logs / f"{log_name}.log", "ab") as log:
             command = [*OBEYING_MODES, self.binary, *map(str, arguments)]
-            child = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True)
+            child = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True, env=env)
         self.children.append(child)
         return child
 
@@ -178,8 +184,35 @@ class Cluster:
 
     def restart(self, servers):
         for server in servers:
-            self.processes[server] = self._spawn(f"node-{server}", "node", "--config", self._confine(server))
+            env = {**os.environ, "LD_PRELOAD": str(self.logs.resolve() / "ailments.so"), "AILMENTS": str(self._ailment(server, ""))}
+            self.processes[server] = self._spawn(f"node-{server}", "node", "--config", self._confine(server), env=env)
             self.pids[server] = self.processes[server].pid
+
+    def _ailment(self, server, name):
+        return self.directory / f"ailment-{server}-{name}"
+
+    def cut(self, servers, others):
+        """No new connection can be made between the two groups, so this is for servers that are about to start."""
+        for callers, called in ((servers, others), (others, servers)):
+            for server in called:
+                port = re.search(r'peer_listen = ".*:(\d+)"', Path(self.nodes[server]["config"]).read_text())[1]
+                for caller in callers:
+                    self._ailment(caller, f"cut-{port}").touch()
+
+    def slow_down(self, servers):
+        for server in servers:
+            self._ailment(server, "slow").touch()
+
+    def cure(self):
+        """Ends every cut and every slowness. Returns how often the servers met them."""
+        count = 0
+        for path in list(self.directory.glob("ailment-*")):
+            count += path.stat().st_size
+            path.unlink()
+        return count
+
+    def lose_shares(self, server):
+        shutil.rmtree(Path(self.nodes[server]["data_dir"], "shares"))
 
     def wipe(self, server):
         shutil.rmtree(self.nodes[server]["data_dir"])

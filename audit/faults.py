@@ -15,18 +15,20 @@ import readback
 from aimed import Aimed
 from operations import Operations
 from recorder import note
+from restarts import Restarts
 from upkeep import Upkeep
 
 RECOVERY_S = 60
 OPENING = [
     "lend_then_lose_the_holders", "restore_an_old_disk", "rot_the_end_of_a_log", "start_without_indexes",
     "forbid_all_shares", "find_a_lost_disk", "outlast_the_log_in_memory", "rot_the_archives", "interrupt_snapshots",
-    "spoil_all_hints",
+    "spoil_all_hints", "cut_off_an_old_disk", "restart_with_slow_disks", "restart_with_crash_loops",
+    "restart_with_few_links", "lose_shares_during_uploads", "hide_the_logs",
 ]  # fmt: skip
 """Dealt before the deck: each needs all F failures, and rot would use some up."""
 
 
-class Faults(Operations, Aimed, Upkeep):
+class Faults(Operations, Aimed, Restarts, Upkeep):
     def __init__(self, cluster, directory, seed):
         self.cluster, self.target, self.directory = cluster, cluster.target, directory
         self.random = random.Random(seed)

@@ -7,6 +7,7 @@ import aimed_checks
 import bulk_checks
 import checks
 import feature_checks
+import restart_checks
 import upkeep_checks
 from client import authorization
 from finding import NOT_EXERCISED, PASSED, VIOLATED
@@ -15,7 +16,8 @@ from values import digest, value
 
 SIZE = 100
 EXPIRY = {"prefix": "brief/", "seconds": 4}
-FEATURES = [check.__name__ for part in (feature_checks, bulk_checks, aimed_checks, upkeep_checks) for check in part.CHECKS]
+PARTS = (feature_checks, bulk_checks, aimed_checks, restart_checks, upkeep_checks)
+FEATURES = [check.__name__ for part in PARTS for check in part.CHECKS]
 
 
 class Story:

@@ -153,7 +153,7 @@ class FeatureChecks(unittest.TestCase):
         verdicts = LongerStory().verdicts()
         for promise in ("disk", "slow_downloads", "slow_uploads", "lending", "at_the_bound", "forwarding", "monitoring"):
             del verdicts[promise]
-        for promise in ("merging", "snapshots", "archive", "lagging"):
+        for promise in ("merging", "snapshots", "archive", "lagging", "comes_back", "lost_shares", "hidden_logs"):
             del verdicts[promise]
         self.assertEqual(verdicts, dict.fromkeys(verdicts, PASSED))
 
