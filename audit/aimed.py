@@ -11,6 +11,8 @@ from client import Client
 from recorder import note
 from values import MIN_BYTES
 
+PATIENCE_S = 5
+"""A server looks for its files for this long before it asks to rejoin."""
 SMALL_WRITERS = 48
 SMALL_KEYS = 500
 
@@ -66,7 +68,7 @@ class Aimed:
             for server in self.voters:
                 self.cluster.set_aside(server, "index")
             self.do("restart", self.voters)
-            time.sleep(5)
+            time.sleep(PATIENCE_S + 3)
             self.do("kill", self.voters)
         for server in self.voters:
             self.cluster.put_back(server, "index")
@@ -92,14 +94,21 @@ class Aimed:
         self.may_stop_for_shares = False
 
     def find_a_lost_disk(self):
-        """F+1 voters start on empty disks. One of them gets its own back at once, which leaves F lost."""
+        """F+1 voters start on empty disks. One of them gets its own back, which leaves F lost.
+
+        That happens once before they have asked to rejoin, and once after.
+        """
+        self.find_a_lost_disk_after(self.random.uniform(1, 2.5))
+        self.find_a_lost_disk_after(PATIENCE_S + self.random.uniform(1, 2.5))
+
+    def find_a_lost_disk_after(self, seconds):
         victims = self.random.sample(self.voters, self.tolerated + 1)
         found = victims[0]
         self.do("kill", victims)
         with self.window("found-disk"), self.window("no-majority"):
             self.cluster.back_up(found)
             self.damage("wipe", victims)
-            time.sleep(self.random.uniform(1, 2.5))
+            time.sleep(seconds)
             self.do("kill", [found])
         self.damage("restore", [found])
         self.expect_service()

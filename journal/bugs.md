@@ -525,7 +525,7 @@ A run that follows damage now drops them. Test: `a_copied_table_that_rots_before
 ## Found by the model checker
 
 **A found disk retired again and again while one peer's disk hung,** and so kept a sound majority from writing. It took peers that had their seats for a majority
-without it. It now [runs for a minute](model-checking.md#what-it-found-in-the-new-design) after it has retired in vain. Test: `with_a_hidden_directory`.
+without it. It now [runs for 25 s](model-checking.md#what-it-found-in-the-new-design) after it has retired in vain. Test: `with_a_hidden_directory`.
 
 **A voter that was cut off added up the moments of many failovers to an inquiry's deadline,** and an old disk then lost a write. This was in the new design, before
 it ran anywhere. The deadline now begins again. Test: `no_write_is_lost_while_the_second_fault_moves`.

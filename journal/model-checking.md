@@ -88,7 +88,7 @@ Its author first read the design, and found [four mistakes](recovering-before-vo
 | counterexample | mend |
 |---|---|
 | A voter that hears only one peer restarts every 300 ms, in step with the elections, and spoils each with its inquiry. | The voter that is asked puts off leaving its term. |
-| A disk is found after its rejoin record has committed. One peer's disk hangs, but it still pings that it has its seat. So the found disk retires, cannot be admitted, starts again, and retires before it has voted, for ever. | A voter that has retired in vain runs for a minute before it tries again. |
+| A disk is found after its rejoin record has committed. One peer's disk hangs, but it still pings that it has its seat. So the found disk retires, cannot be admitted, starts again, and retires before it has voted, for ever. | A voter that has retired in vain runs for 25 s before it tries again. |
 | Five servers, one with an old disk. Two others are cut off in turn, each for a whole deadline, and both report that there is nothing to learn. A write is lost. | Inquiries stay open after their deadline. |
 | The same loss despite that mend, in 9 of 300 schedules. The second fault moves to the leader for 0.4 s every few seconds. A voter that is cut off adds up the moments of these failovers to a deadline, and drops its inquiry when it next hears a leader. | The deadline begins again whenever a majority has a leader. |
 
