@@ -103,12 +103,8 @@ class Restarts:
         return sick, sound
 
     def demand_service(self, ailment, sound):
-        """The time runs from when every sound server answers a request for its status. The load then goes on for a while."""
-        endpoints, deadline = list(map(self.endpoint, sound)), time.monotonic() + 60
-        for endpoint in endpoints:
-            while not self.target.status(endpoint) and time.monotonic() < deadline:
-                time.sleep(0.05)
-        began = time.monotonic()
+        """Call this as soon as the last sound server has been started, since the time runs from now."""
+        endpoints, began = list(map(self.endpoint, sound)), time.monotonic()
         reader = readback.Reader(self.target, self.directory, "demanding", endpoints, 2 * SERVICE_S)
         with reader.open() as recorder:
             # A request that waited out an election must not hide how soon the next would have been served.
