@@ -540,3 +540,10 @@ Test: `lost_values_are_a_problem_and_are_listed_until_they_are_deleted`.
 
 **A running server stayed `up` when its whole `shares/` directory was removed,** until the scrub or a read met the loss.
 Test: `a_running_server_notices_that_its_whole_directory_of_shares_is_gone`.
+
+## Found by the audit of restarts
+
+**A server could die of SIGABRT as it exited.** Its threads were still running when `exit` ran the destructors of AWS-LC, and a TLS handshake that then
+needed random bytes aborted the process. No data was at risk, but a replaced or stopped server must exit with 0. A replaced machine that was started again and
+again aborted once in 385 starts, and 20 times in 57 when a preloaded destructor made the exit last 0.3 s. A server now ends with `_exit`, which runs no
+destructor, and aborted in none of 166 such starts. The audit's `replacement` check found it. No test reproduces it reliably.

@@ -69,11 +69,13 @@ fn run(cli: Cli) -> anyhow::Result<()> {
 }
 
 fn main() -> ExitCode {
-    match run(Cli::parse()) {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            eprintln!("error: {error:#}");
-            ExitCode::FAILURE
-        }
+    let cli = Cli::parse();
+    let is_server = matches!(cli.command, Command::Node(_));
+    let has_failed = run(cli).inspect_err(|error| eprintln!("error: {error:#}")).is_err();
+    if is_server {
+        // A server's threads are still running. An ordinary exit would run the destructors of C
+        // libraries, and the TLS library aborts if a handshake then needs its random generator.
+        signal_hook::low_level::exit(has_failed.into());
     }
+    if has_failed { ExitCode::FAILURE } else { ExitCode::SUCCESS }
 }
