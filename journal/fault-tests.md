@@ -607,3 +607,27 @@ No check of a promise was loosened. Three gaps are marked in bold.
 | A fenced voter's old index need not be byte for byte the same | Justified, since it may compact until it hears of the recovery. The index must be there, pass a full scrub, belong to the old generation and history, and have applied no less. |
 
 The reader also found [a leader that comes and goes](recovering-before-voting.md#wrong-guesses), which kept a sound majority from serving for 20 s in 12 runs of 20.
+
+## Tests that changed with retractions, full disks, fair sharing and link queues, by a second reader
+
+These changes since `80c4248` were read by someone who wrote none of them. They were not run, and no fault was planted. None excuses the loss of a write.
+One check is weaker because its promise is, and the gaps are marked in bold.
+
+| change | verdict |
+|---|---|
+| `--fill` grows the disk of a voter that was left behind | **Weaker, as the promise now is.** Deletes alone had to bring back every voter, which then gave up its index. The disks, and not the voter, decide who gets room, and that voter must say that it waits. It must still catch up, serve, and end within the old bound on its disk. But it gets unlimited room, and dead shares do not count against it. Only the stories show that the room it asks for is enough, and that it frees dead shares first. |
+| The two stories of giving up an index are replaced | Stricter. The voter must keep its incarnation and its index for 40 s, and come up with exactly the room that it asked for. Two excuses for a restart have left the simulator. |
+| `strand` leaves room for half of the leader's index, not three quarters of its tables | As strict. It only sets the stage, with less room, and fails unless the voter then waits for a snapshot. |
+| `TrustOldShares` switches off a subscriber's retraction, not the stamp | As strict. The stamp is gone, the retraction has its job, and the test still demands `not durable`. |
+| `is_harmed` includes a server that has lost shares | Sound. The simulator's own act begins the fault. The server's word can only end it, and the audit of durability then counts on that server at once. `recovers` fails if the word never comes. |
+| `Story::outcome` asks for the record's effect, not for the session's memory | As strict. A session no longer remembers `Uncovered`. What it does remember comes first, so a batch that was wrongly applied still shows as `Applied`. |
+| The full cluster's volumes have their default size again | Stricter. This undoes `8910601`. The other tests of full disks and unequal quotas are additions. A full or failing disk now counts as a fault, as the fault bound says. |
+| The tests of slow uploads, presigned URLs and connections | As strict. Those with real servers only had helpers moved, and later gained a size, since 8 MiB is no longer bulk. Two unit tests of the old grouping asserted the very behaviour that shut a key out, or an order within it; their successors and ten attacks on real servers cover the new rule. |
+| The in-memory disk renames a directory | An addition, and files are renamed as before. **It is kinder than a real disk:** the rename is durable at once, and replaces a name that is taken. Its one caller does sync and does choose a free name, but no power cut can show that sync to be needed for a directory. |
+| `follower` counts within the first set | Stricter. With several sets it could name a subscriber where a voter was meant. With one set nothing changes. |
+| `RETIREMENT_RETRY` is 25 s, not 60 | A change to the server, and to no test. It is still over the 20 s of promise 4, and the limits of the checks are as they were. |
+| `hide_files` lasts up to 12 s, `found_disk` waits 5 s more, and so does the watch for a snapshot | Needed to stay as strict, since a server now looks for its files for 5 s before it asks to rejoin. These are lengths of faults, not limits. `found_disk` **no longer finds the disk within those 5 s,** and in half of its runs it now cuts links in place of losing F more disks. The audit's `find_a_lost_disk` covers both moments. |
+| The story of a gateway that stalls while it streams a value is gone, with the test of its chunks | Obsolete with streaming. A reader may still ask a gateway for a small value, and **no story stalls that gateway.** The audit does, when its caches are on. |
+| The tests of packers, of `ApplyForwardedTwice` and of forwarded writes are gone | Obsolete with forwarding. The tests of gateways that die or pause are unchanged, and the audit keeps its fault and its check that each small write happens once. |
+| The tests of the pacer are replaced | They test a new rule, and no promise. The old story timed an import; **the new one believes the server's counters** of pauses. Nothing now says that one slow gateway does not slow an import. |
+| A third of the simulator's uploads are bulk, not a tenth, and its links have rates | As strict. No check changed. |
