@@ -627,7 +627,43 @@ One check is weaker because its promise is, and the gaps are marked in bold.
 | `follower` counts within the first set | Stricter. With several sets it could name a subscriber where a voter was meant. With one set nothing changes. |
 | `RETIREMENT_RETRY` is 25 s, not 60 | A change to the server, and to no test. It is still over the 20 s of promise 4, and the limits of the checks are as they were. |
 | `hide_files` lasts up to 12 s, `found_disk` waits 5 s more, and so does the watch for a snapshot | Needed to stay as strict, since a server now looks for its files for 5 s before it asks to rejoin. These are lengths of faults, not limits. `found_disk` **no longer finds the disk within those 5 s,** and in half of its runs it now cuts links in place of losing F more disks. The audit's `find_a_lost_disk` covers both moments. |
-| The story of a gateway that stalls while it streams a value is gone, with the test of its chunks | Obsolete with streaming. A reader may still ask a gateway for a small value, and **no story stalls that gateway.** The audit does, when its caches are on. |
+| The story of a gateway that stalls while it streams a value is gone, with the test of its chunks | Obsolete with streaming. A reader may still ask a gateway for a small value, and **no story stalls that gateway.** The audit pauses gateways at random, with its caches on unless told otherwise. |
 | The tests of packers, of `ApplyForwardedTwice` and of forwarded writes are gone | Obsolete with forwarding. The tests of gateways that die or pause are unchanged, and the audit keeps its fault and its check that each small write happens once. |
 | The tests of the pacer are replaced | They test a new rule, and no promise. The old story timed an import; **the new one believes the server's counters** of pauses. Nothing now says that one slow gateway does not slow an import. |
 | A third of the simulator's uploads are bulk, not a tenth, and its links have rates | As strict. No check changed. |
+
+## The audit of restarts
+
+The promises were listed afresh by someone who wrote none of the server. The audit gained [three checks and six aimed faults](../audit/PROMISES.md), and can now
+cut links and slow a disk's syncs. Two older faults had to last longer, since a server now looks for its files for 5 s before it asks to rejoin. No check was loosened.
+
+Each run was made once, with the data in memory, `--seconds 1 --whole-deck --processes 2 --threads 8`, and two at a time on six cores of a machine
+whose load average reached 156. None found a lost write or a wrong answer. The second found [a server that aborted as it exited](bugs.md#found-by-the-audit-of-restarts),
+and the last followed that fix.
+
+| | first | second | third | last |
+|---|---|---|---|---|
+| commit | `668cdcb` | `668cdcb` | `3f30a9f` | `e51696b` |
+| servers, seed | 3, 2201 | 5, 2202 | 25, 2203 | 5, 2202 |
+| `--mb-per-s`; caches | 10; on | 10; off | 5; off | 10; on |
+| kinds of fault | 32 | 32 | 32 | 13 |
+| checks passed, of 34 | 32 | 32 | 32 | 27 |
+| violated | | **`replacement`** | | |
+| not exercised | `lending`, `lagging` | `lagging` | `snapshots`, `lagging` | seven, whose faults were left out |
+| requests | 495,730 | 503,775 | 490,976 | 176,724 |
+| writes acknowledged | 183,098 | 181,027 | 170,719 | 53,536 |
+| live values read at the end | 18,750 | 18,840 | 18,539 | 8,820 |
+| disk / live | 1.71 | 1.90 | 2.08 | 1.79 |
+| first write beside an old disk with cut links, s | 2.6 | 2.6 | 6.1 | 5.7 |
+| beside slow disks | 8.1 | 8.0 | 11.3 | 11.2 |
+| beside crash loops | 0.0 | 0.5 | 5.7 | 3.4 |
+| beside servers with few links | 2.6 | 2.8 | 5.8 | 5.8 |
+| of three uploads that outlasted lost shares, acknowledged and read | 0 | 0 | 3 | 2 |
+| slowest recovery, s | 23.3 | 28.5 | 50.9 | 17.5 |
+
+- **The first two runs timed a restart too kindly,** from when the sound servers gave their status. A server keeps its port shut for up to 3 s, so
+  that much is missing from their figures. The time now runs from the start of the last sound server.
+- **The new faults find the old bugs.** With five servers of `80c4248`, the old disk forked the history, slow disks and crash loops allowed no write for 40 s,
+  acknowledged uploads could not be read, and hidden logs ended the cluster. Only `restart_with_few_links` passed there, so nothing shows that it can fail.
+- **`lagging` was never exercised,** since no voter was seen while it was behind. With 25 servers, `snapshots` lacked only its evidence of rotten archives.
+- **Not covered:** `cluster recover`, `shardwright lost`, full disks, fair sharing, one-way links and power cuts. Several sets were run only while one was added and drained.
