@@ -525,7 +525,7 @@ A run that follows damage now drops them. Test: `a_copied_table_that_rots_before
 ## Found by the model checker
 
 **A found disk retired again and again while one peer's disk hung,** and so kept a sound majority from writing. It took peers that had their seats for a majority
-without it. It now [runs for a minute](model-checking.md#what-it-found-in-the-new-design) after it has retired in vain. Test: `with_a_hidden_directory`.
+without it. It now [runs for 25 s](model-checking.md#what-it-found-in-the-new-design) after it has retired in vain. Test: `with_a_hidden_directory`.
 
 **A voter that was cut off added up the moments of many failovers to an inquiry's deadline,** and an old disk then lost a write. This was in the new design, before
 it ran anywhere. The deadline now begins again. Test: `no_write_is_lost_while_the_second_fault_moves`.
@@ -567,3 +567,9 @@ Test: `a_server_that_hears_no_majority_refuses_requests_instead_of_keeping_them`
 
 **Writes waited for the file system to free blocks,** in the Raft log and in the share store. [They no longer do](freeing-blocks.md).
 Tests: `writes_go_on_while_every_disk_is_slow_to_free_blocks` and `under_load_appends_free_no_blocks_and_emptied_files_are_used_again`.
+## Found by the audit of restarts
+
+**A server could die of SIGABRT as it exited.** Its threads were still running when `exit` ran the destructors of AWS-LC, and a TLS handshake that then
+needed random bytes aborted the process. No data was at risk, but a replaced or stopped server must exit with 0. A replaced machine that was started again and
+again aborted once in 385 starts, and 20 times in 57 when a preloaded destructor made the exit last 0.3 s. A server now ends with `_exit`, which runs no
+destructor, and aborted in none of 166 such starts. The audit's `replacement` check found it. No test reproduces it reliably.
