@@ -538,8 +538,9 @@ got no answer, but the relay passed every probe. A probe now uses both lanes. Te
 **A leader that reached a single sound voter stayed in office for good** (seed 1058892). It sent nothing by detours, so that it would lose its majority, but a faulty
 follower's answers came to it by one. It now drops those. Test: `a_leader_does_not_stay_in_office_on_answers_that_come_by_a_detour`.
 
-**A late refusal of entries was taken for an old disk, and cost a snapshot** (seed 1073439, on 25 full voters, one of which had no room for it). The leader went back as far
-as the refusal said. It now first probes at the last entry that was acknowledged. The cause was read from the trace, and the bug has no test of its own.
+**A late refusal of entries was taken for an old disk, and cost a snapshot** (seed 1073439 at e21e5b2, on full voters, one of which had no room for it). The leader forgot how
+far that follower had got, and so stopped waiting for it. Our first fix only probed at a later entry, and another seed failed in the same way. The leader now forgets only when a probe at the
+last acknowledged entry is refused too. The cause was read from the traces, and the bug has no test of its own.
 
 ## Found by losing shares during an upload
 

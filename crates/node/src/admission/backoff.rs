@@ -23,7 +23,7 @@ const PAUSE_PERCENT: u32 = 200;
 /// No pause is longer, so an import is slowed but never stopped.
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 /// Pauses are also so short that the whole queue is served in this time, and no client times out.
-const LONGEST_WAIT: Duration = Duration::from_secs(12);
+const LONGEST_WAIT: Duration = Duration::from_secs(20);
 
 /// The classes of write that a gateway has had lately. It is sent in pings.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -78,6 +78,6 @@ mod tests {
     #[test]
     fn an_import_is_never_stopped_and_a_long_queue_still_moves() {
         assert_eq!(pause(ms(9000), &[LIVE, BULK], 0), LONGEST_PAUSE);
-        assert_eq!(pause(ms(9000), &[LIVE, BULK], 119 * LEAST_BYTES), ms(100));
+        assert_eq!(pause(ms(9000), &[LIVE, BULK], 199 * LEAST_BYTES), ms(100));
     }
 }

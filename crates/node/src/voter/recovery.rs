@@ -105,9 +105,9 @@ pub(super) fn check_commit(raft: &Raft<Log>, heartbeat: &mut Message) -> Option<
 /// Has the leader forget how far a follower had got, if that refuses entries which follow some that it
 /// has acknowledged. Raft would ignore the refusal as a late one, and never repair an old disk.
 ///
-/// The refusal may indeed be late, and going back as far as it says could cost a needless snapshot. So
-/// the leader first asks whether the follower has all that it has acknowledged. Returns whether it does
-/// so, in which case Raft must not see the refusal.
+/// The refusal may indeed be late. The leader would then stop waiting for a sound follower, which could
+/// cost that a snapshot. So it first probes at the last entry that was acknowledged, and forgets only if
+/// that is refused too. Returns whether it has sent that probe, in which case Raft must not see the refusal.
 pub(super) fn forget_lost_entries(raft: &mut Raft<Log>, answer: &Message) -> bool {
     if answer.reject
         && answer.term == raft.term
@@ -116,14 +116,18 @@ pub(super) fn forget_lost_entries(raft: &mut Raft<Log>, answer: &Message) -> boo
         && follower.state != ProgressState::Snapshot
         && (1..=follower.matched).contains(&answer.index)
     {
+        let was_probed = follower.state == ProgressState::Probe && answer.index == follower.matched;
+        follower.become_probe();
+        if !was_probed {
+            raft.send_append(answer.from);
+            return true;
+        }
         tracing::warn!(
             event = "old_disk",
             server = server_of(answer.from).0,
-            "a voter seems to lack entries that it has acknowledged, and is sent them again"
+            "a voter lacks entries that it has acknowledged, and is sent them again"
         );
-        follower.become_probe();
         follower.matched = 0;
-        return true;
     }
     false
 }

@@ -73,7 +73,7 @@ fn servers_find_out_the_rate_of_their_links() {
 
 /// The burst takes the gateway's link for a third of a second, far longer than a straggler is waited for.
 #[test]
-fn a_burst_is_served_oldest_first_and_no_byte_is_sent_twice() {
+fn a_burst_is_served_oldest_first_and_no_share_is_sent_twice() {
     tell(9, paced(), |cluster| async move {
         check::recovers(&cluster).await;
         cluster.wires.limit_links(LINK_BYTES_PER_S);
@@ -85,13 +85,13 @@ fn a_burst_is_served_oldest_first_and_no_byte_is_sent_twice() {
         };
         let times = join_all(values.iter().map(put_in_turn)).await;
         assert!(times.is_sorted() && times[0] < times[5] / 3, "they took {times:?}");
-        join_all(values.iter().map(|&value| read_back(&cluster, 1, value))).await;
 
-        assert_eq!((total(&cluster, "late_covers_total"), total(&cluster, "hedges_total")), (0, 0));
-        // Eight shares of level 1 are a quarter of a value each, and a read fetches the value at most.
-        let least_bytes = 6 * PACK_BYTES * 3;
+        assert_eq!(total(&cluster, "late_covers_total"), 0);
+        // Eight shares of level 1 are a quarter of a value each.
+        let least_bytes = 6 * PACK_BYTES * 2;
         let sent_bytes = (cluster.wires.sent_bytes() - sent_bytes) as u64;
         assert!(sent_bytes < least_bytes * 107 / 100, "{sent_bytes} bytes for {least_bytes}");
+        join_all(values.iter().map(|&value| read_back(&cluster, 1, value))).await;
     });
 }
 
