@@ -52,7 +52,7 @@ A large value may now have four packs in flight, not two, so that a segment of 1
 
 ## On separate machines
 
-25 machines with links of 1 Gbit/s and `link_mbit` set, `live` at 114 MB/s, and 28 writers of 32 MB. Each row is one run of 14 s, and the pause was then only *Gq*.
+25 machines with links of 1 Gbit/s and `link_mbit` set, `live` at 114 MB/s, and 196 writers of 32 MB. Each row is one run of 14 s, and the pause was then only *Gq*.
 
 | | put p50, ms | put p99 | get p99 | the import, MB/s |
 |---|---|---|---|---|
@@ -60,7 +60,9 @@ A large value may now have four packs in flight, not two, so that a segment of 1
 | beside the import | 121 | 332 | 262 | 292 |
 | the same, with no queue on the way in | 95 | 283 | 238 | 297 |
 
-So `live` missed its limits beside the import, and we doubled the pause. That has not been measured yet. One writer took 21 s for an object, where the mean was 3 s.
+So `live` missed its limits beside the import, and we doubled the pause. That was a wrong guess: with three times the pause the import still ran at 280 MB/s. Pauses are cut short so that a
+gateway's whole queue is served within 12 s, and that bound alone set the rate. With 63 writers and `live` at 106 MB/s the import ran at 203 MB/s, and the put p99 was 264 ms against 189 alone.
+We raised the bound to 20 s; [Performance](../docs/performance.md#beside-an-import) has the result. An import with enough writers can still take more of the links than live video can spare.
 
 ## A wrong guess
 

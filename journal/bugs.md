@@ -542,6 +542,9 @@ follower's answers came to it by one. It now drops those. Test: `a_leader_does_n
 far that follower had got, and so stopped waiting for it. Our first fix only probed at a later entry, and another seed failed in the same way. The leader now forgets only when a probe at the
 last acknowledged entry is refused too. The cause was read from the traces, and the bug has no test of its own.
 
+**A voter that had waited for room copied its snapshot twice.** It said that it was waiting until its first table was stored, so the log that it would need was not kept
+meanwhile. The wait now ends when the room is there. Test: `a_receiver_whose_disk_fills_waits_and_says_why`.
+
 ## Found by losing shares during an upload
 
 **A PUT got 200 although its first pack was gone.** Servers that had lost shares kept their incarnations, so their acknowledgements of an uncommitted

@@ -194,6 +194,14 @@ async fn fetch(voter: &Arc<Voter>) -> Result<Option<Fetched>, Stop> {
                 // Indexes differ by their garbage, so another voter's may fit.
                 *failures.entry(from.server).or_default() += 1;
                 host.sleep(ROOM_WAIT).await;
+                // Nobody keeps the log for a voter that waits for room, so the wait must end before the
+                // next copy begins, or that copy may be outdated before its first table is stored.
+                let disk = voter.context.disk.clone();
+                let space = host.blocking(move || disk.space()).await;
+                let has_room = space.is_ok_and(|space| space.free_bytes >= wanted_bytes);
+                if free_bytes < wanted_bytes && has_room {
+                    room_wait = None;
+                }
                 (staged, source) = (stage(voter).await, None);
                 continue;
             }
