@@ -545,6 +545,9 @@ last acknowledged entry is refused too. The cause was read from the traces, and 
 **A voter that had waited for room copied its snapshot twice.** It said that it was waiting until its first table was stored, so the log that it would need was not kept
 meanwhile. The wait now ends when the room is there. Test: `a_receiver_whose_disk_fills_waits_and_says_why`.
 
+**The leader closed the session of a voter on a detour every 5 s,** so slow uploads through that voter got 503. It took a voter whose pings it did not get for silent. An independent
+reader found this from an error that the stories tolerated. They no longer do. Test: `a_voter_that_reaches_the_leader_through_one_follower_is_not_cut_off`.
+
 ## Found by losing shares during an upload
 
 **A PUT got 200 although its first pack was gone.** Servers that had lost shares kept their incarnations, so their acknowledgements of an uncommitted

@@ -43,8 +43,8 @@ pub(crate) async fn fence(context: Arc<Context>, order: Order) {
         let sessions = set.sessions.iter().filter(|_| is_in_charge);
         let (guests, own): (Vec<_>, Vec<_>) =
             sessions.partition(|(_, open)| seat.is_foreign(open.server));
-        let silent =
-            own.iter().filter(|(_, open)| !peers.is_serving(open.server)).map(|&(&id, _)| id);
+        let is_silent = |server| !peers.is_serving(server) && peers.detour(server).is_none();
+        let silent = own.iter().filter(|(_, open)| is_silent(open.server)).map(|&(&id, _)| id);
         let guests = guests.iter().filter(|_| !Flaw::KeepIdleGuests.is_planted());
         let guests = guests.map(|&(&id, open)| (id, open.released().below));
         let idle = lasting(&mut unchanged, guests, FENCE_GUEST_AFTER).into_iter().map(|(id, _)| id);

@@ -22,7 +22,7 @@ impl Peers {
 
     /// The follower through which to send to a voter, if that cannot be reached directly and one of the
     /// two leads. It is the one that has been heard for longest, so that the route rarely changes.
-    pub(super) fn detour(&self, to: ServerId) -> Option<ServerId> {
+    pub(crate) fn detour(&self, to: ServerId) -> Option<ServerId> {
         if !self.seat.is_voter() || self.seat.is_foreign(to) || self.stage_of(to).is_some() {
             return None;
         }

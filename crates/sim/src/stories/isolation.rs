@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use shardwright_api::{Command, Condition, Key, Result, Service};
+use shardwright_api::{Command, Condition, Error, Key, Result, Service};
 use shardwright_node::Settings;
 
 use super::lasting::{EVERY_SIZE, follower, tell_of_sets, tell_of_sizes};
@@ -59,20 +59,31 @@ async fn all_refuse_within(cluster: &Cluster, servers: &[usize], limit: Duration
     join_all(servers.iter().map(refuses)).await;
 }
 
-/// Sends requests to each of these servers, one after the other, for this long. None may fail,
-/// except that the leader closes the session of a gateway that it has not heard for a while.
+/// Sends requests to each of these servers, one after the other, for this long. None may fail.
 async fn none_refuses(cluster: &Cluster, servers: &[usize], time: Duration) {
+    assert_eq!(failures(cluster, servers, time).await.concat(), []);
+}
+
+/// The same for servers that were away for so long that their sessions may have been closed. That costs
+/// each of them one write.
+async fn none_refuses_after_absence(cluster: &Cluster, servers: &[usize], time: Duration) {
+    for errors in failures(cluster, servers, time).await {
+        let is_closed = |error: &Error| error.to_string().contains("during the write");
+        assert!(errors.len() <= 1 && errors.iter().all(is_closed), "{errors:?}");
+    }
+}
+
+async fn failures(cluster: &Cluster, servers: &[usize], time: Duration) -> Vec<Vec<Error>> {
     let end = cluster.world.now() + time;
-    let serves = async |&id: &usize| {
+    let of_server = async |&id: &usize| {
+        let mut errors = Vec::new();
         while cluster.world.now() < end {
-            let outcomes = requests(cluster, id).await;
-            for error in outcomes.into_iter().filter_map(Result::err) {
-                assert!(error.to_string().contains("during the write"), "server {id}: {error}");
-            }
+            errors.extend(requests(cluster, id).await.into_iter().filter_map(Result::err));
             cluster.sleep(ms(200)).await;
         }
+        errors
     };
-    join_all(servers.iter().map(serves)).await;
+    join_all(servers.iter().map(of_server)).await
 }
 
 /// Cuts some servers off from some others, just as requests arrive, and then mends the links.
@@ -84,7 +95,7 @@ async fn refuse_while_parted(cluster: &Arc<Cluster>, parted: &[usize], others: &
     all_refuse_within(cluster, parted, AT_ONCE).await;
     cluster.wires.mend(&links);
     cluster.sleep(SECOND).await;
-    none_refuses(cluster, parted, SECOND).await;
+    none_refuses_after_absence(cluster, parted, SECOND).await;
 }
 
 #[test]
@@ -164,7 +175,7 @@ fn a_server_that_wakes_or_starts_refuses_nothing() {
                 cluster.wires.mend(&links);
             };
             let servers = [id];
-            futures::join!(none_refuses(&cluster, &servers, 3 * SECOND), mend);
+            futures::join!(none_refuses_after_absence(&cluster, &servers, 3 * SECOND), mend);
 
             cluster.stop(id, End::Kill);
             cluster.start(id);
