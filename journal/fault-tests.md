@@ -667,3 +667,53 @@ and the last followed that fix.
   acknowledged uploads could not be read, and hidden logs ended the cluster. Only `restart_with_few_links` passed there, so nothing shows that it can fail.
 - **`lagging` was never exercised,** since no voter was seen while it was behind. With 25 servers, `snapshots` lacked only its evidence of rotten archives.
 - **Not covered:** `cluster recover`, `shardwright lost`, full disks, fair sharing, one-way links and power cuts. Several sets were run only while one was added and drained.
+
+## The audit after the link queue
+
+Each run was made once at `96c2e3d`, both at the same time, with the data in memory and `--seconds 1 --whole-deck --processes 2 --threads 8 --mb-per-s 10`.
+Neither violated a check.
+
+| | first | second |
+|---|---|---|
+| servers, seed | 25, 2204 | 5, 2205 |
+| options | `--uncached` | `--tune link_mbit=1000` |
+| kinds of fault | 8 | 15 |
+| checks passed, of 34 | 27 | 28 |
+| requests; writes acknowledged | 226,633; 72,674 | 353,906; 142,298 |
+| live values read at the end | 11,008 | 14,825 |
+| disk / live | 2.03 | 1.88 |
+| slowest first write after a restart beside a sick minority, s | 11.0 | 11.0 |
+| of three uploads that outlasted lost shares, acknowledged | 3 | 0 |
+
+- **All five promises were exercised.** Neither run exercised `sets`, `snapshots`, `archive` or `lagging`, and `at_the_bound` met only two of its faults.
+- **Not covered:** power cuts, full disks, one-way links, `cluster recover`, fair sharing, and a paced link with 25 servers. The audit does not count the values that
+  are cut through. A separate cluster of five with the same `link_mbit` did log them.
+
+### A breach of promise 4 that the audit missed
+
+**The leader closes the session of a voter that it reaches only by a detour, every 5 s.** `fence` in `node/src/chores.rs` counts only direct pings. With five real servers of `96c2e3d`,
+the leader's links to two followers were cut, so it alone was faulty. It stayed in office, and the follower that we asked passed `health`. From 22 s after the cut, uploads of 6 MiB that took 7 s
+got 503 through that follower 8 times of 8, and never through one that the leader reached. A value of 1 MiB is refused only if a session closes while it is in flight. No answer was wrong.
+The audit asks for just one write after such a cut, and the story of the detour excuses this very error.
+
+### The last changes to tests, by a second reader
+
+These were read and not run, by someone who wrote none of them.
+
+| change | verdict |
+|---|---|
+| The test of packers and `ApplyForwardedTwice` are gone, and `forwarding` is now `small_writes` | Obsolete with forwarding. `ApplyTwice` still guards retries, and the audit's check of each write is unchanged. Its evidence is thinner: it counts the faults dealt, and no longer shows that a write met one. |
+| The story of an import that yields is replaced | **Weaker.** It believes the server's counters of pauses, where the old one timed the import. It has more cases, but none shows that live writes gain. No promise rests on it. |
+| Three tests of stalled uploads also use 32 MiB | Stricter. The old sizes remain, and the new one reaches the queue of bulk writes again. |
+| `none_refuses` tolerates a closed session | **It excuses the breach above.** The helper serves all eight stories of isolation, and allows the error any number of times, so each would pass if every write failed in that way. Only a server that was really away for 5 s should be excused, and only once. |
+| The story of a burst no longer asserts that no read is hedged | **Weaker for reads,** whose bytes have left its bound too. That bound is tighter for writes. Only a unit test of the budget now limits hedged reads on a slow link. |
+| `InterruptedSnapshot` is three times as likely, and its watch may outlast the workload | No check changed, and other faults are some 6% rarer. A late strike meets no load and is lifted at once, yet counts as a fault that was reached. |
+| `found_disk` cuts links in half of its runs | As strict. The other half is as before, and the same service is demanded once the links are mended. |
+
+Three late fixes were read as well, and no fault of safety was found.
+
+- **`forget_lost_entries`** can only lower what the leader believes of a follower. A late refusal at exactly the last acknowledged entry can still pass for the probe's, which costs a resend or a snapshot.
+- **`accepts_detour`** only drops frames, and uses the same majority as the rule for sending.
+- **Cut-through** never gives a pack's id other bytes: its buffer only grows, and a spill, a wrong length or a failed attempt gives up the id. A cover is dated from before the first fragment left,
+  so a later retraction voids it, and a holder acknowledges only layers that have no gap below them. But an upload holds a batch open from its first byte, so each stalled one lengthens the release in
+  every record of its gateway. We did not measure that.
