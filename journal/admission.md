@@ -61,8 +61,8 @@ A large value may now have four packs in flight, not two, so that a segment of 1
 | the same, with no queue on the way in | 95 | 283 | 238 | 297 |
 
 So `live` missed its limits beside the import, and we doubled the pause. That was a wrong guess: with three times the pause the import still ran at 280 MB/s. Pauses are cut short so that a
-gateway's whole queue is served within 12 s, and that bound alone set the rate. With 63 writers and `live` at 106 MB/s the import ran at 203 MB/s, and the put p99 was 264 ms against 189 alone.
-We raised the bound to 20 s; [Performance](../docs/performance.md#beside-an-import) has the result. An import with enough writers can still take more of the links than live video can spare.
+gateway's whole queue is served within 12 s, which with 196 writers allows no less. With 63 writers and `live` at 106 MB/s the import ran at 203 MB/s, and the put p99 was 264 ms against 189 alone.
+We raised the bound to 20 s. Two runs then had 241 and 230 ms, but their imports were faster, at about 237 MB/s, so the gain may only be a quieter host. An import with enough writers can still take more of the links than live video can spare.
 
 ## A wrong guess
 

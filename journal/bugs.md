@@ -548,6 +548,9 @@ meanwhile. The wait now ends when the room is there. Test: `a_receiver_whose_dis
 **The leader closed the session of a voter on a detour every 5 s,** so slow uploads through that voter got 503. It took a voter whose pings it did not get for silent. An independent
 reader found this from an error that the stories tolerated. They no longer do. Test: `a_voter_that_reaches_the_leader_through_one_follower_is_not_cut_off`.
 
+**One late write on a busy machine let stalled uploads get others refused.** It lowered the limit on bytes in flight to 4 MiB, which one stalled upload fills. A request that was
+nearly alone no longer lowers the limit. Tests: `a_late_request_that_was_alone_is_not_taken_for_overload` and `segments_that_stall_after_admission_get_nobody_else_refused`.
+
 ## Found by losing shares during an upload
 
 **A PUT got 200 although its first pack was gone.** Servers that had lost shares kept their incarnations, so their acknowledgements of an uncommitted

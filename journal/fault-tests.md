@@ -691,6 +691,8 @@ Neither violated a check.
 
 ### A breach of promise 4 that the audit missed
 
+This has since been [fixed](bugs.md#found-by-the-sweep-after-the-new-election), and the stories now allow that error only once, to a server that was really away.
+
 **The leader closes the session of a voter that it reaches only by a detour, every 5 s.** `fence` in `node/src/chores.rs` counts only direct pings. With five real servers of `96c2e3d`,
 the leader's links to two followers were cut, so it alone was faulty. It stayed in office, and the follower that we asked passed `health`. From 22 s after the cut, uploads of 6 MiB that took 7 s
 got 503 through that follower 8 times of 8, and never through one that the leader reached. A value of 1 MiB is refused only if a session closes while it is in flight. No answer was wrong.

@@ -15,6 +15,8 @@ Packers caused [a part of that](packers.md).
 - **A budget,** as gRPC has for retries, keeps the short timeout while few answers are late, and falls back on a long one when many are. We chose this. Every 33 bytes that a server moves earn one for hedges, and it
   may save 8 MiB.
 
+With links not held, at 420 MB/s, the put p99 was 256 and 352 ms with the budget, and 283 and 541 with no limit on hedges.
+
 Two smaller changes go with it. A server is strained only after it has been far behind for 0.7 s, since a burst delays only one or two pings. And a share that was never sent is left for 30 s,
 by when most live video has been deleted. Its pack is covered all the while, so no promise depends on that repair. It is not delayed if any server is down or recovering.
 

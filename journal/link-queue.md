@@ -38,13 +38,15 @@ with the switches of `ef9d467` or its parents. A cell is a p99 in ms. Only about
 | clients' sockets have a receive window of 256 KiB | 289 | 186 | 508 | 257 | 240 |
 
 The queue itself is the one large gain. Cut-through takes 20 to 35 ms off the median of the largest writes. The other gains are about as large as the noise
-of a p99, but two show clearly in a count. Without the path for small messages, 2,262 covers were late and took further layers, against 725. With busy gateways still serving, 2,560 were.
-We chose a head start of 4 and 6 ms of work. Those two choices rest on single runs.
+of a p99, but two seemed to show in a count. Without the path for small messages, 2,262 covers were late and took further layers, against 725. With busy gateways still serving, 2,560 were.
+Later runs showed that this count varies as much between equal runs, from 1,014 to 4,051, so those two gains are not proved.
+We chose a head start of 4, on a single run. Four later pairs of runs showed no difference between 3 and 6 ms of work, and we kept 6.
 
 ## The inbound queue, which we built and removed
 
 A server can also pace what it receives, by delaying its requests for fragments and its reads from clients' sockets. That is in `ef9d467`. Switching it off changed
 nothing at 171 and 190 MB/s (above), or at 380 MB/s (put p99 823 ms with it and 901 without, at the same goodput). Beside an import it was worse with it: 332 ms against 283.
+In four later alternating pairs at 171 MB/s, the put p99 was 247 to 299 ms with it and 261 to 317 without.
 Most of what arrives is shares, which nobody asks for. We did not measure a server that repairs under load, where it might still pay.
 
 ## Where a new value is read from
@@ -56,7 +58,7 @@ its shares have taken 80. The same bytes from 13 fragments load 13 links for 8 m
 
 Ordinary traffic shows only that a link is at least as fast as that traffic. An estimate from it would also confirm itself, since a paced link never carries more than the estimate. So a server
 probes: it asks its peers for about 9 MB at once, and counts the result only if the replies queued on the way. The best of the last four probes counts, because anything else on the link or the
-processors can only make a probe too slow. The servers measured 987 to 1,016 Mbit/s.
+processors can only make a probe too slow. Three quarters of all probes read 987 to 1,068 Mbit/s, and the lowest 256.
 
 The probe measures the inbound direction and paces the outbound, so an asymmetric link needs `link_mbit`. A probe's cost does not grow with the cluster, since it stays within a set.
 

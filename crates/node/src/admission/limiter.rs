@@ -176,8 +176,14 @@ impl State {
     ) {
         self.delivered_bytes += bytes;
         let lateness = latency.div_duration_f64(self.target + ROUND_TRIPS * round_trip);
+        let concurrent_bytes = self.delivered_bytes - delivered_before;
         let limit_bytes = if lateness > 1.0 {
-            (self.delivered_bytes - delivered_before) as f64 / lateness
+            // A request that was nearly alone was not late because of load, so a lower limit would not
+            // help. It would only let a few stalled uploads fill the limit.
+            if concurrent_bytes <= 2 * LEAST_BYTES {
+                return;
+            }
+            concurrent_bytes as f64 / lateness
         } else {
             self.limit_bytes as f64 + bytes as f64 * (1.0 - lateness)
         };
@@ -271,12 +277,20 @@ mod tests {
     #[test]
     fn a_long_network_is_not_taken_for_overload() {
         let limit_after = |round_trip_ms| {
-            let mut state = State::new(TARGET, 48 << 20);
-            state.adjust(BYTES, 2 * TARGET, Duration::from_millis(round_trip_ms), 0);
+            let mut state =
+                State { delivered_bytes: 2 * LEAST_BYTES, ..State::new(TARGET, 48 << 20) };
+            state.adjust(BYTES, 5 * TARGET / 2, Duration::from_millis(round_trip_ms), 0);
             state.limit_bytes
         };
         assert_eq!(limit_after(100), 48 << 20);
         assert_eq!(limit_after(1), LEAST_BYTES);
+    }
+
+    #[test]
+    fn a_late_request_that_was_alone_is_not_taken_for_overload() {
+        let mut state = State::new(TARGET, 48 << 20);
+        state.adjust(BYTES, 10 * TARGET, Duration::ZERO, 0);
+        assert_eq!(state.limit_bytes, 48 << 20);
     }
 
     #[test]
