@@ -548,8 +548,11 @@ meanwhile. The wait now ends when the room is there. Test: `a_receiver_whose_dis
 **The leader closed the session of a voter on a detour every 5 s,** so slow uploads through that voter got 503. It took a voter whose pings it did not get for silent. An independent
 reader found this from an error that the stories tolerated. They no longer do. Test: `a_voter_that_reaches_the_leader_through_one_follower_is_not_cut_off`.
 
-**One late write on a busy machine let stalled uploads get others refused.** It lowered the limit on bytes in flight to 4 MiB, which one stalled upload fills. A request that was
-nearly alone no longer lowers the limit. Tests: `a_late_request_that_was_alone_is_not_taken_for_overload` and `segments_that_stall_after_admission_get_nobody_else_refused`.
+**On a starved machine, eight stalled URLs got their key's other URLs refused,** in 2 runs of 16, 2 of 24 and 2 of 32. When their places all ended at once, the first few URLs could take two each, and together
+they filled what a key's URLs may have. A URL is now held to its equal share once they have a sixth of the limit, not a third. Test: `segments_that_stall_after_admission_get_nobody_else_refused`.
+
+**One late write could lower the limit on bytes in flight to 4 MiB,** which one stalled upload fills. We found this by reading, as a first and insufficient guess at the failure above. A request that was
+nearly alone no longer lowers the limit. Test: `a_late_request_that_was_alone_is_not_taken_for_overload`.
 
 ## Found by losing shares during an upload
 

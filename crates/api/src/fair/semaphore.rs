@@ -18,7 +18,8 @@ use super::{Client, Level};
 
 /// Once a key's presigned URLs together have one such part of the capacity, a URL that has more than
 /// its equal share of that part must wait. A few greedy URLs then leave room for the key's other URLs.
-const URL_PARTS: u64 = 3;
+/// With a third, eight URLs that stalled with two segments each could still fill their party.
+const URL_PARTS: u64 = 6;
 
 /// What a [`Semaphore`] does besides serving clients in turn.
 #[derive(Clone, Copy)]
