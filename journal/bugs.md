@@ -586,3 +586,12 @@ Tests: `writes_go_on_while_every_disk_is_slow_to_free_blocks` and `under_load_ap
 needed random bytes aborted the process. No data was at risk, but a replaced or stopped server must exit with 0. A replaced machine that was started again and
 again aborted once in 385 starts, and 20 times in 57 when a preloaded destructor made the exit last 0.3 s. A server now ends with `_exit`, which runs no
 destructor, and aborted in none of 166 such starts. The audit's `replacement` check found it. No test reproduces it reliably.
+
+## Seen and not yet fixed
+
+**With expiry, one simulated run in 3,000 never becomes `settled`** (seed 1995 of the story in `ordinary_runs_keep_every_promise_while_objects_expire`, at f30a9ed). The leader reads keys for expiry
+twice a second for good, after clocks have jumped. We suspect keys that were stamped in the future, whose schedule is rewritten once in each lifetime of 2 s, so that the log never rests. No answer was wrong.
+
+**`a_json_log_tells_of_leaders_failures_repairs_and_sets_but_not_of_requests_or_secrets` failed once,** apparently when it drained a set, and its message was lost. It passed 21 further runs, so the cause is unknown.
+
+**A stalled upload behind a paced link keeps a batch open from its first byte,** which lengthens its gateway's records. This was found by reading, and its cost has not been measured.
