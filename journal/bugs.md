@@ -547,6 +547,7 @@ meanwhile. The wait now ends when the room is there. Test: `a_receiver_whose_dis
 
 **The leader closed the session of a voter on a detour every 5 s,** so slow uploads through that voter got 503. It took a voter whose pings it did not get for silent. An independent
 reader found this from an error that the stories tolerated. They no longer do. Test: `a_voter_that_reaches_the_leader_through_one_follower_is_not_cut_off`.
+Our first fix covered only voters, and a second reader found the same in other sets. A server now counts as silent only if no peer hears it. Test: `a_subscriber_that_cannot_reach_the_first_of_its_set_keeps_its_session`.
 
 **On a starved machine, eight stalled URLs got their key's other URLs refused,** in 2 runs of 16, 2 of 24 and 2 of 32. When their places all ended at once, the first few URLs could take two each, and together
 they filled what a key's URLs may have. A URL is now held to its equal share once they have a sixth of the limit, not a third. Test: `segments_that_stall_after_admission_get_nobody_else_refused`.

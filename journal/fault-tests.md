@@ -691,7 +691,8 @@ Neither violated a check.
 
 ### A breach of promise 4 that the audit missed
 
-This has since been [fixed](bugs.md#found-by-the-sweep-after-the-new-election), and the stories now allow that error only once, to a server that was really away.
+This has since been [fixed](bugs.md#found-by-the-sweep-after-the-new-election), and the stories now allow that error only once, to a server that was really away. The audit was then repeated on
+5 servers of `f30a9ed`, with no violation: 26 checks passed, and 8 were not exercised.
 
 **The leader closes the session of a voter that it reaches only by a detour, every 5 s.** `fence` in `node/src/chores.rs` counts only direct pings. With five real servers of `96c2e3d`,
 the leader's links to two followers were cut, so it alone was faulty. It stayed in office, and the follower that we asked passed `health`. From 22 s after the cut, uploads of 6 MiB that took 7 s

@@ -43,7 +43,8 @@ pub(crate) async fn fence(context: Arc<Context>, order: Order) {
         let sessions = set.sessions.iter().filter(|_| is_in_charge);
         let (guests, own): (Vec<_>, Vec<_>) =
             sessions.partition(|(_, open)| seat.is_foreign(open.server));
-        let is_silent = |server| !peers.is_serving(server) && peers.detour(server).is_none();
+        let is_silent =
+            |server| !peers.is_serving(server) && !peers.is_heard_only_by_others(server);
         let silent = own.iter().filter(|(_, open)| is_silent(open.server)).map(|&(&id, _)| id);
         let guests = guests.iter().filter(|_| !Flaw::KeepIdleGuests.is_planted());
         let guests = guests.map(|&(&id, open)| (id, open.released().below));

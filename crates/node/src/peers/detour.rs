@@ -20,9 +20,15 @@ impl Peers {
         self.seat.peers().filter(|&peer| self.stage_of(peer).is_none()).collect()
     }
 
+    /// Whether a peer is alive, although its link to this server is broken.
+    pub(crate) fn is_heard_only_by_others(&self, server: ServerId) -> bool {
+        let hears = |report: &Report| !report.unheard.contains(&server);
+        self.stage_of(server).is_none() && self.of_serving_peers(hears).contains(&true)
+    }
+
     /// The follower through which to send to a voter, if that cannot be reached directly and one of the
     /// two leads. It is the one that has been heard for longest, so that the route rarely changes.
-    pub(crate) fn detour(&self, to: ServerId) -> Option<ServerId> {
+    pub(super) fn detour(&self, to: ServerId) -> Option<ServerId> {
         if !self.seat.is_voter() || self.seat.is_foreign(to) || self.stage_of(to).is_some() {
             return None;
         }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use parking_lot::Mutex;
 use shardwright_api::{Command, Condition, Error, Key, Name, RoomFor, Service, Status};
 use shardwright_host::{Disk, DiskImage};
 use shardwright_node::IndexDir;
@@ -103,6 +104,8 @@ async fn grow_disk_if_needed(cluster: &Cluster, id: usize) {
 /// Returns those that may exist.
 async fn fill_with_keys(cluster: &Arc<Cluster>) -> Vec<Key> {
     count("fault: voters filled with keys");
+    // A put without an answer is no growth, or a cluster that has halted would be filled for ever.
+    let grown_at = Mutex::new(cluster.world.now());
     let put_until_refused = async || {
         let (mut client, mut keys) = (Client::new(cluster), Vec::new());
         let mut answered_at = cluster.world.now();
@@ -118,6 +121,7 @@ async fn fill_with_keys(cluster: &Arc<Cluster>) -> Vec<Key> {
                     keys.push(key);
                     if answer != Answer::Unknown {
                         answered_at = cluster.world.now();
+                        *grown_at.lock() = answered_at;
                     }
                 }
             }
@@ -127,13 +131,9 @@ async fn fill_with_keys(cluster: &Arc<Cluster>) -> Vec<Key> {
             assert!(keys.len() * KEY_BYTES < 2 * FREE_BYTES as usize, "wedged: no key is refused");
         }
     };
-    let (mut keys, mut grown_at) = (Vec::new(), cluster.world.now());
+    let mut keys = Vec::new();
     loop {
-        let new = join_all((0..CLIENTS).map(|_| put_until_refused())).await.concat();
-        if !new.is_empty() {
-            grown_at = cluster.world.now();
-        }
-        keys.extend(new);
+        keys.extend(join_all((0..CLIENTS).map(|_| put_until_refused())).await.concat());
         cluster.sleep(Duration::from_secs(1)).await;
         // A snapshot that is being sent holds on to replaced tables, and so to room, for a while.
         let is_full = |id| cluster.disk(id).used_bytes() > FREE_BYTES * 3 / 4;
@@ -144,7 +144,10 @@ async fn fill_with_keys(cluster: &Arc<Cluster>) -> Vec<Key> {
             say(format_args!("the voters are full, with {} keys", keys.len()));
             return keys;
         }
-        assert!(cluster.world.now() < grown_at + LIMIT, "wedged: keys are refused too early");
+        assert!(
+            cluster.world.now() < *grown_at.lock() + LIMIT,
+            "wedged: keys are refused too early"
+        );
     }
 }
 

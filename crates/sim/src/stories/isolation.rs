@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use shardwright_api::{Command, Condition, Error, Key, Result, Service};
+use shardwright_core::ids::{ServerId, SetId};
 use shardwright_node::Settings;
 
 use super::lasting::{EVERY_SIZE, follower, tell_of_sets, tell_of_sizes};
@@ -155,6 +156,22 @@ fn a_voter_that_reaches_the_leader_through_one_follower_is_not_cut_off() {
         let voter = all_but(&cluster, &[leader, go_between])[0];
         cluster.wires.cut(&both_ways(&[voter], &all_but(&cluster, &[voter, go_between])));
         none_refuses(&cluster, &[voter], 10 * SECOND).await;
+    });
+}
+
+#[test]
+fn a_subscriber_that_cannot_reach_the_first_of_its_set_keeps_its_session() {
+    tell_of_sets(2, 5, Settings::default(), |cluster| async move {
+        settle(&cluster).await;
+        cluster.wires.cut(&both_ways(&[5], &[7, 8]));
+        let session = || {
+            let head = cluster.head().expect("a voter runs");
+            let mut sessions = head.sets[&SetId(1)].sessions.iter();
+            sessions.find(|(_, open)| open.server == ServerId(7)).map(|(&id, _)| id)
+        };
+        let first = session().expect("it has a session");
+        none_refuses(&cluster, &[7], 20 * SECOND).await;
+        assert_eq!(session(), Some(first));
     });
 }
 
