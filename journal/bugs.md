@@ -555,6 +555,11 @@ they filled what a key's URLs may have. A URL is now held to its equal share onc
 **One late write could lower the limit on bytes in flight to 4 MiB,** which one stalled upload fills. We found this by reading, as a first and insufficient guess at the failure above. A request that was
 nearly alone no longer lowers the limit. Test: `a_late_request_that_was_alone_is_not_taken_for_overload`.
 
+**A full set freed its dead bytes at one small volume a second,** and in one run of ten was still doing so when writers had given up. After each round the compactor found no room yet, and slept for a second.
+Its waits now begin at 125 ms. Test: `so_do_two_such_sets`, whose ten runs now refill to 97.6% or more, where one reached 93.4%. We did not measure the speed itself.
+
+**The simulator could fill a halted cluster for ever,** with `--garble`, because it took puts without an answer for growth. It now counts only those that were answered.
+
 ## Found by losing shares during an upload
 
 **A PUT got 200 although its first pack was gone.** Servers that had lost shares kept their incarnations, so their acknowledgements of an uncommitted

@@ -32,6 +32,9 @@ use self::plan::Round;
 use crate::server::Server;
 
 const INTERVAL: Duration = Duration::from_secs(1);
+/// A set that is short of room can begin a round only once the last one's old shares have been freed.
+/// So the first look after a round comes this soon, and the waits then double up to the interval.
+const LEAST_WAIT: Duration = Duration::from_millis(125);
 const READS_IN_FLIGHT: usize = 16;
 /// While clients write, this many times as long is spent resting as copying.
 const COPYING_REST: u32 = 2;
@@ -66,6 +69,7 @@ pub(crate) async fn run(server: Arc<Server>) {
             false
         })
     };
+    let mut wait = INTERVAL;
     loop {
         let (order, set) = (&compactor.server.order, compactor.server.context.seat.set());
         let is_busy = if order.excerpt().catalog.is(set, Phase::Draining) {
@@ -75,8 +79,11 @@ pub(crate) async fn run(server: Arc<Server>) {
             let round = compactor.plan_compaction();
             has_more(compactor.empty(round).await) | has_more(compactor.merge().await)
         };
-        if !(has_more(compactor.move_unlisted().await) || is_busy) {
-            host.sleep(INTERVAL).await;
+        if has_more(compactor.move_unlisted().await) || is_busy {
+            wait = LEAST_WAIT;
+        } else {
+            host.sleep(wait).await;
+            wait = INTERVAL.min(wait * 2);
         }
     }
 }
