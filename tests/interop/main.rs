@@ -9,6 +9,7 @@
 mod harness;
 
 mod aws;
+mod encoders;
 mod examples;
 mod monitoring;
 mod shells;

@@ -22,13 +22,15 @@ use sha2::{Digest, Sha256};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
+use crate::auth::token;
 use crate::reply::Reply;
-use crate::request::credentials;
 
 /// A playlist changes with every segment. One second still lets a cache shield the cluster.
 const CHANGING: &str = "max-age=1";
 /// Not for ever, since an encoder that restarts may use a name again.
 const LASTING: &str = "max-age=3600";
+/// Shaka Packager gives this type to everything that it sends.
+const UNLABELLED: &str = "application/octet-stream";
 const HLS: &str = "application/vnd.apple.mpegurl";
 /// The longest that a playlist is held up. It outlasts an election.
 const PATIENCE: Duration = Duration::from_secs(15);
@@ -54,7 +56,7 @@ fn media(path: &str) -> Option<(&'static str, &'static str)> {
 /// Whether a request is a write with a token, genuine or not.
 pub fn is_writing<B>(request: &Request<B>) -> bool {
     matches!(*request.method(), Method::PUT | Method::DELETE)
-        && credentials(request.headers(), "bearer").is_some()
+        && token::presented(request.headers()).is_some()
 }
 
 /// A token's hash, and the number of one of its writes.
@@ -87,7 +89,7 @@ impl Encoders {
         };
         let _ = timeout(PATIENCE, ended).await;
         if let Some((media_type, lifetime)) = media(request.uri().path())
-            && !request.headers().contains_key(CONTENT_TYPE)
+            && request.headers().get(CONTENT_TYPE).is_none_or(|given| given == UNLABELLED)
         {
             let headers = request.headers_mut();
             headers.insert(CONTENT_TYPE, HeaderValue::from_static(media_type));

@@ -15,8 +15,8 @@ use serde_json::json;
 use shardwright_api::Service;
 use tokio::time::Instant;
 
-use crate::auth::access;
 use crate::auth::caller::{Identified, Identifier};
+use crate::auth::{access, token};
 use crate::body::payload::Payload;
 use crate::body::wire::Wire;
 use crate::bucket::config;
@@ -88,7 +88,9 @@ impl Router {
         let outcome = self.route(&mut head, &mut wire, &mut counted.kind).await;
         let mut reply = outcome.unwrap_or_else(|failure| {
             counted.refused(&failure);
-            error::answer(&head, failure)
+            let mut reply = error::answer(&head, failure);
+            token::challenge(&head, &mut reply);
+            reply
         });
         config::annotate(&*self.service, &head, &mut reply);
         // A browser that guessed the type could run an upload as a script or a style sheet.

@@ -12,9 +12,10 @@ use subtle::ConstantTimeEq;
 
 use crate::Options;
 use crate::auth::sigv4::{Claim, Signature, Verifier};
+use crate::auth::token;
 use crate::body::wire::Wire;
 use crate::reply::error::from_service;
-use crate::request::{Request, credentials};
+use crate::request::Request;
 
 /// How often a request that goes on for long checks that its credential still stands.
 pub const RECHECK: Duration = Duration::from_secs(1);
@@ -137,11 +138,11 @@ impl Identifier {
         wire: &mut Wire,
     ) -> S3Result<Identified> {
         let head = request.head;
-        if let Some(token) = credentials(&head.headers, "bearer") {
+        if let Some(token) = token::presented(&head.headers) {
             let id = token.strip_prefix(TOKEN_MARK).and_then(|rest| rest.split_once('_'));
             let (credential, held) = self.find(service, id.ok_or_else(unknown)?.0).await?;
             match &credential.proof {
-                Proof::Token(hash) if bool::from(hash.ct_eq(&hash_token(token))) => {}
+                Proof::Token(hash) if bool::from(hash.ct_eq(&hash_token(&token))) => {}
                 _ => return Err(unknown()),
             }
             let (caller, claim) = (Caller::Holder(credential), Claim::unsigned(head)?);

@@ -7,3 +7,4 @@ pub mod access;
 pub mod caller;
 pub mod keys;
 pub mod sigv4;
+pub mod token;

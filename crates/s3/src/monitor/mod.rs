@@ -21,8 +21,9 @@ use shardwright_api::{Service, Status};
 use subtle::ConstantTimeEq;
 
 pub use self::requests::{Kind, Requests};
+use crate::auth::token;
 use crate::reply::{self, Reply};
-use crate::request::{Request, credentials};
+use crate::request::Request;
 
 const PAGE: &str = concat!(
     include_str!("page.html"),
@@ -75,9 +76,9 @@ impl View {
 impl Monitor {
     /// Whether a request may watch without a key.
     pub(crate) fn admits(&self, peer: IpAddr, headers: &HeaderMap) -> bool {
-        let shown = self.token.as_ref().zip(bearer(headers).or_else(|| password(headers)));
+        let shown = self.token.as_ref().zip(token::presented(headers));
         (self.is_open_on_loopback && is_local(peer, headers))
-            || shown.is_some_and(|(ours, theirs)| ours.as_bytes().ct_eq(&theirs).into())
+            || shown.is_some_and(|(ours, theirs)| ours.as_bytes().ct_eq(theirs.as_bytes()).into())
     }
 
     pub(crate) async fn show(&self, view: View, service: &dyn Service, http: &Requests) -> Reply {
@@ -102,7 +103,7 @@ impl Monitor {
 pub fn challenge(request: &Request) -> Option<Reply> {
     let headers = &request.head.headers;
     let has_none = !headers.contains_key(AUTHORIZATION) && !request.query.has("X-Amz-Signature");
-    (has_none || password(headers).is_some()).then(|| {
+    (has_none || token::password(headers).is_some()).then(|| {
         let text =
             "Give the cluster's monitor token, as a bearer token or as any user's password.\n";
         let mut reply = reply::typed("text/plain", text.to_owned().into());
@@ -135,15 +136,6 @@ fn is_local(peer: IpAddr, headers: &HeaderMap) -> bool {
         .iter()
         .any(|&name| headers.contains_key(name));
     is_loopback(peer) && names_loopback && !is_forwarded
-}
-
-fn bearer(headers: &HeaderMap) -> Option<Vec<u8>> {
-    credentials(headers, "bearer").map(Vec::from)
-}
-
-fn password(headers: &HeaderMap) -> Option<Vec<u8>> {
-    let pair = base64_simd::STANDARD.decode_to_vec(credentials(headers, "basic")?).ok()?;
-    pair.splitn(2, |&byte| byte == b':').nth(1).map(Vec::from)
 }
 
 #[cfg(test)]

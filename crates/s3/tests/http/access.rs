@@ -57,6 +57,33 @@ fn no_spelling_takes_a_token_out_of_its_prefix() {
 }
 
 #[test]
+fn a_token_may_be_a_password_and_only_a_client_like_ffmpeg_is_asked_for_one() {
+    let server = Server::start();
+    let bearer = encoder(&server)("GET /").headers["authorization"].clone();
+    let bare = |line| request(line).without("x-amz-content-sha256").anonymous();
+    let with_password = |line, password: &str| {
+        let pair = base64_simd::STANDARD.encode_to_string(format!("anyone:{password}"));
+        bare(line).header("authorization", format!("Basic {pair}"))
+    };
+    let token = bearer.strip_prefix("Bearer ").unwrap();
+    server.send(with_password("PUT /pail/live/a", token)).expect(200);
+    server.refuses(with_password("PUT /pail/other", token), 403, "AccessDenied");
+    for wrong in [&token[..token.len() - 1], "secret", ""] {
+        server.refuses(with_password("PUT /pail/live/a", wrong), 403, "InvalidAccessKeyId");
+    }
+
+    let waiting = bare("PUT /pail/live/a").header("expect", "100-continue");
+    let like_ffmpeg =
+        waiting.clone().without("content-length").header("transfer-encoding", "chunked");
+    let challenged = server.send(like_ffmpeg.clone()).expect(401);
+    assert!(challenged.headers["www-authenticate"].starts_with("Basic "));
+    let like_an_sdk = like_ffmpeg.header("x-amz-content-sha256", "UNSIGNED-PAYLOAD");
+    for anonymous in [waiting.body("a"), like_an_sdk, bare("GET /pail/live/a")] {
+        server.refuses(anonymous, 403, "AccessDenied");
+    }
+}
+
+#[test]
 fn an_encoder_that_hangs_up_in_the_middle_of_a_body_stores_nothing() {
     let server = Server::start();
     let with_token = encoder(&server);
