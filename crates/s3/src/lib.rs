@@ -20,6 +20,7 @@ mod budget;
 mod connections;
 mod dispatch;
 mod encoder;
+mod hoisted;
 mod hosts;
 mod https;
 mod log;

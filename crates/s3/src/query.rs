@@ -1,13 +1,18 @@
 //! A request's query string, decoded once.
+//!
+//! Players and CDNs add parameters of their own, such as tokens and CMCD, and S3 ignores them. So
+//! they are set apart here, and nothing but the check of a signature sees them. A parameter that
+//! S3 does know is never ignored if it changes what the request means.
 
 use std::borrow::Cow;
 use std::str::FromStr;
 
-use hyper::Uri;
+use hyper::http::request::Parts;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str};
 use s3s::{S3Result, s3_error};
 
 use crate::auth::sigv4;
+use crate::request::{self, RESERVED};
 
 /// What S3 escapes in a parameter.
 pub const ESCAPED: &AsciiSet =
@@ -15,24 +20,152 @@ pub const ESCAPED: &AsciiSet =
 /// What S3 escapes in a path or a listed key.
 pub const ESCAPED_IN_PATH: &AsciiSet = &ESCAPED.remove(b'/');
 
-/// Parameters by name, each name once.
-pub struct Query<'a>(Vec<(Cow<'a, str>, Cow<'a, str>)>);
+/// The parameters by which S3 selects an operation on an object, or a part or version of it.
+const OBJECT_SUBRESOURCES: &[&str] = &[
+    "acl",
+    "attributes",
+    "encryption",
+    "legal-hold",
+    "partNumber",
+    "renameObject",
+    "restore",
+    "retention",
+    "select",
+    "tagging",
+    "torrent",
+    "uploadId",
+    "uploads",
+    "versionId",
+];
+/// The same for a bucket, or for the list of buckets. `events` is MinIO's.
+const BUCKET_SUBRESOURCES: &[&str] = &[
+    "abac",
+    "accelerate",
+    "acl",
+    "analytics",
+    "bucket-region",
+    "cors",
+    "delete",
+    "encryption",
+    "events",
+    "intelligent-tiering",
+    "inventory",
+    "lifecycle",
+    "list-type",
+    "location",
+    "logging",
+    "metadataConfiguration",
+    "metadataInventoryTable",
+    "metadataJournalTable",
+    "metadataTable",
+    "metrics",
+    "notification",
+    "object-lock",
+    "ownershipControls",
+    "policy",
+    "policyStatus",
+    "publicAccessBlock",
+    "replication",
+    "requestPayment",
+    "session",
+    "tagging",
+    "uploads",
+    "versioning",
+    "versions",
+    "website",
+];
+/// These choose a page of the listing of an upload's parts. Other operations ignore them.
+const PART_LISTING: &[&str] = &["max-parts", "part-number-marker"];
+/// These choose a page of a listing of buckets, objects or uploads. Other operations ignore them.
+const LISTING: &[&str] = &[
+    "continuation-token",
+    "delimiter",
+    "encoding-type",
+    "fetch-owner",
+    "key-marker",
+    "marker",
+    "max-buckets",
+    "max-keys",
+    "max-uploads",
+    "prefix",
+    "start-after",
+    "upload-id-marker",
+    "version-id-marker",
+];
 
-impl<'a> Query<'a> {
-    pub fn parse(uri: &'a Uri) -> S3Result<Query<'a>> {
-        let raw = uri.query().unwrap_or_default();
-        decode(raw)?;
-        let mut pairs: Vec<_> = form_urlencoded::parse(raw.as_bytes()).collect();
-        pairs.sort();
-        match pairs.windows(2).find(|pair| pair[0].0 == pair[1].0) {
-            Some(pair) => Err(s3_error!(InvalidArgument, "{:?} is given twice", pair[0].0)),
-            None => Ok(Query(pairs)),
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Role {
+    /// It changes what the request means, so an operation that does not know it must be refused.
+    Selector,
+    /// An operation may use it or ignore it.
+    Argument,
+    /// It means nothing to S3.
+    Foreign,
+}
+
+impl Role {
+    fn of(name: &str, value: &str, (bucket, key): (&str, &str), reads: bool) -> Role {
+        let (subresources, arguments) = match key {
+            "" => (BUCKET_SUBRESOURCES, LISTING),
+            _ => (OBJECT_SUBRESOURCES, PART_LISTING),
+        };
+        match name {
+            _ if sigv4::PARAMETERS.contains(&name) => Role::Argument,
+            // Some SDKs repeat the operation's name. The rest have been made into headers.
+            _ if name == "x-id" || is_header(name) => Role::Foreign,
+            // Our own routes are not S3's, and a misspelt parameter there is better reported.
+            _ if bucket == RESERVED && !key.starts_with("log/") => Role::Selector,
+            _ if subresources.contains(&name) => Role::Selector,
+            _ if arguments.contains(&name) => Role::Argument,
+            _ if reads && !key.is_empty() && name.starts_with("response-") => Role::Selector,
+            // S3 names each new operation by a parameter without a value. If that were ignored,
+            // `DELETE /bucket?newSetting` would delete the bucket.
+            _ if !reads && value.is_empty() => Role::Selector,
+            _ => Role::Foreign,
         }
     }
+}
 
-    /// Names and values, sorted by name.
+struct Parameter<'a> {
+    name: Cow<'a, str>,
+    value: Cow<'a, str>,
+    role: Role,
+}
+
+/// The parameters, sorted by name. Only a foreign one may be given twice, or not be UTF-8.
+pub struct Query<'a>(Vec<Parameter<'a>>);
+
+impl<'a> Query<'a> {
+    /// `target` is the request's bucket and key.
+    pub fn parse(head: &'a Parts, target: (&str, &str)) -> S3Result<Query<'a>> {
+        let mut parameters = Vec::new();
+        for raw in head.uri.query().unwrap_or_default().split('&') {
+            let Some((name, value)) = form_urlencoded::parse(raw.as_bytes()).next() else {
+                continue;
+            };
+            let role = Role::of(&name, &value, target, request::reads(head));
+            if role != Role::Foreign || is_header(&name) {
+                decode(raw)?;
+            }
+            parameters.push(Parameter { name, value, role });
+        }
+        parameters.sort_by(|a, b| a.name.cmp(&b.name));
+        let query = Query(parameters);
+        let names = || query.iter().map(|(name, _)| name);
+        if let Some((name, _)) = names().zip(names().skip(1)).find(|(a, b)| a == b) {
+            return Err(s3_error!(InvalidArgument, "{name:?} is given twice"));
+        }
+        Ok(query)
+    }
+
+    /// The names and values that mean something here.
     pub fn iter(&self) -> impl Iterator<Item = (&str, &str)> {
-        self.0.iter().map(|(name, value)| (&**name, &**value))
+        self.0.iter().filter(|p| p.role != Role::Foreign).map(|p| (&*p.name, &*p.value))
+    }
+
+    /// All the names and values, which is what a signature covers.
+    pub fn as_sent(&self) -> impl Iterator<Item = (&str, &str)> {
+        self.0.iter().map(|p| (&*p.name, &*p.value))
     }
 
     pub fn get(&self, wanted: &str) -> Option<&str> {
@@ -43,17 +176,22 @@ impl<'a> Query<'a> {
         self.get(name).is_some()
     }
 
-    /// A parameter that is none of `known`, nor one that any request may have. Some SDKs repeat the
-    /// operation's name in `x-id`.
+    /// A parameter that changes what the request means, and that is not one of `known`.
     pub fn beyond(&self, known: &[&str]) -> Option<&str> {
-        let mut names = self.iter().map(|(name, _)| name);
-        names.find(|n| *n != "x-id" && !known.contains(n) && !sigv4::PARAMETERS.contains(n))
+        let selectors = self.0.iter().filter(|p| p.role == Role::Selector);
+        selectors.map(|p| &*p.name).find(|name| !known.contains(name))
     }
 
     pub fn parsed<T: FromStr>(&self, name: &str) -> S3Result<Option<T>> {
         let invalid = |value| s3_error!(InvalidArgument, "{value:?} is not a valid {name}");
         self.get(name).map(|value| value.parse().map_err(|_| invalid(value))).transpose()
     }
+}
+
+/// Whether a parameter stands for a header. See [`crate::hoisted`].
+pub fn is_header(name: &str) -> bool {
+    name.get(..6).is_some_and(|start| start.eq_ignore_ascii_case("x-amz-"))
+        && !sigv4::PARAMETERS.contains(&name)
 }
 
 /// Undoes percent-encoding.

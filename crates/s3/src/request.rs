@@ -24,7 +24,7 @@ pub struct Request<'a> {
 impl<'a> Request<'a> {
     pub fn new(head: &'a Parts, path: &'a str) -> S3Result<Request<'a>> {
         let (bucket, key) = split(path);
-        Ok(Request { head, path, bucket, key, query: Query::parse(&head.uri)? })
+        Ok(Request { head, path, bucket, key, query: Query::parse(head, (bucket, key))? })
     }
 
     pub fn reads(&self) -> bool {

@@ -30,7 +30,7 @@ use crate::reply::error;
 use crate::reply::{self, Reply};
 use crate::request::{self, Request};
 use crate::supported::Operation;
-use crate::{Limits, Options, hosts, query};
+use crate::{Limits, Options, hoisted, hosts, query};
 
 pub struct Router {
     service: Arc<dyn Service>,
@@ -106,6 +106,7 @@ impl Router {
     async fn route(&self, head: &mut Parts, wire: &mut Wire, kind: &mut Kind) -> S3Result<Reply> {
         let service = &*self.service;
         hosts::rewrite(head, &self.domains)?;
+        hoisted::restore(head)?;
         let path = query::decode(head.uri.path())?;
 
         // Load balancers and browsers ask these without any credential.

@@ -1,8 +1,8 @@
 //! Which operation a request names, and whether all that it asks for will be honoured.
 //!
 //! S3 says much through parameters and `x-amz-*` headers: `DELETE /bucket?cors` is not
-//! `DELETE /bucket`, and a PUT may ask for encryption. So these are lists of what is understood,
-//! and anything else gets NotImplemented instead of being ignored.
+//! `DELETE /bucket`, and a PUT may ask for encryption. Whatever asks for something that is not done
+//! here gets NotImplemented. What means nothing to S3, such as a CDN's token, is ignored.
 
 use hyper::http::request::Parts;
 use hyper::{Method, StatusCode};
@@ -14,7 +14,6 @@ use crate::auth::keys::KeyOperation;
 use crate::body::checksum;
 use crate::multipart::Verb;
 use crate::object::copy::{self, Copy};
-use crate::object::stored;
 use crate::query::Query;
 use crate::reply::error::custom;
 use crate::request::{RESERVED, Request};
@@ -22,36 +21,26 @@ use crate::request::{RESERVED, Request};
 /// What S3 calls the one version of an object in a bucket without versioning.
 pub const ONLY_VERSION: &str = "null";
 
-pub const LIST_OBJECTS: &[&str] = &[
-    "list-type",
-    "prefix",
-    "delimiter",
-    "max-keys",
-    "continuation-token",
-    "start-after",
-    "encoding-type",
-    "fetch-owner",
+/// The headers, and families of headers, by which S3 is asked for something. Unless the operation
+/// does that, the request is refused. Any other `x-amz-*` header is ignored, as it is by S3.
+const DEMANDS: &[&str] = &[
+    "x-amz-bucket-",
+    "x-amz-checksum-",
+    "x-amz-copy-source",
+    "x-amz-expected-bucket-owner",
+    "x-amz-grant-",
+    "x-amz-if-",
+    "x-amz-mfa",
+    "x-amz-mp-object-size",
+    "x-amz-object-",
+    "x-amz-rename-source",
+    "x-amz-security-token",
+    "x-amz-server-side-encryption",
+    "x-amz-source-expected-bucket-owner",
+    "x-amz-tagging",
+    "x-amz-website-redirect-location",
+    "x-amz-write-offset-bytes",
 ];
-const LIST_OBJECTS_V1: &[&str] = &["prefix", "delimiter", "max-keys", "marker", "encoding-type"];
-const LIST_VERSIONS: &[&str] = &[
-    "versions",
-    "prefix",
-    "delimiter",
-    "max-keys",
-    "key-marker",
-    "version-id-marker",
-    "encoding-type",
-];
-const LIST_UPLOADS: &[&str] = &[
-    "uploads",
-    "prefix",
-    "delimiter",
-    "max-uploads",
-    "key-marker",
-    "upload-id-marker",
-    "encoding-type",
-];
-const LIST_PARTS: &[&str] = &["uploadId", "max-parts", "part-number-marker"];
 /// A value in the log takes all but the first.
 const READ: &[&str] = &[
     "partNumber",
@@ -133,9 +122,7 @@ impl Operation {
             "x-amz-if-match-size" | "x-amz-if-match-last-modified-time" => {
                 matches!(self, Delete(_))
             }
-            "x-amz-object-attributes" | "x-amz-max-parts" | "x-amz-part-number-marker" => {
-                matches!(self, Attributes(_))
-            }
+            "x-amz-object-attributes" => matches!(self, Attributes(_)),
             "if-unmodified-since" => matches!(self, Read(_) | ReadPart(_)),
             "content-range" => false,
             // `hyper` undoes this one, and would leave any other in the value.
@@ -148,18 +135,14 @@ impl Operation {
             "x-amz-object-ownership" => value == b"BucketOwnerEnforced",
             "x-amz-bucket-object-lock-enabled" => value.eq_ignore_ascii_case(b"false"),
             "x-amz-checksum-type" => value == b"FULL_OBJECT",
-            "x-amz-bypass-governance-retention" => true,
-            // These describe the request or its sender, or offer something that we may decline.
-            "x-amz-date" | "x-amz-content-sha256" | "x-amz-decoded-content-length" => true,
-            "x-amz-trailer" | "x-amz-sdk-checksum-algorithm" | "x-amz-checksum-mode" => true,
-            "x-amz-user-agent" | "x-amz-api-version" | "x-amz-te" | "x-amz-request-payer" => true,
-            _ if header.starts_with(stored::METADATA_PREFIX) => matches!(self, Put(_) | Append),
-            _ => !header.starts_with("x-amz-") || checksum::is_verified(header),
+            "x-amz-checksum-mode" | "x-amz-tagging-directive" => true,
+            _ if !header.starts_with("x-amz-") || checksum::is_verified(header) => true,
+            _ => !DEMANDS.iter().any(|demand| header.starts_with(demand)),
         }
     }
 }
 
-/// An operation and the parameters that it understands.
+/// An operation and the subresources that it understands.
 type Route = (Operation, &'static [&'static str]);
 
 fn route(method: &Method, path: S3Path, query: &Query) -> S3Result<Route> {
@@ -170,9 +153,7 @@ fn route(method: &Method, path: S3Path, query: &Query) -> S3Result<Route> {
             object_route(method, Key { bucket: bucket.into(), key: key.into() }, query)
         }
         (S3Path::Bucket { bucket }, method) => bucket_route(method, bucket.into(), query),
-        (S3Path::Root, "GET") => {
-            Ok((Operation::Xml, &["prefix", "max-buckets", "continuation-token"]))
-        }
+        (S3Path::Root, "GET") => Ok((Operation::Xml, &[])),
         (S3Path::Root, _) => Err(unknown()),
     }
 }
@@ -184,7 +165,7 @@ fn object_route(method: &str, key: Key, query: &Query) -> S3Result<Route> {
         "PUT" if has("uploadId") => (Operation::PutPart(key), &["uploadId", "partNumber"]),
         "POST" if has("uploadId") => (Operation::Multipart(Verb::Complete, key), &["uploadId"]),
         "DELETE" if has("uploadId") => (Operation::Multipart(Verb::Abort, key), &["uploadId"]),
-        "GET" if has("uploadId") => (Operation::Multipart(Verb::ListParts, key), LIST_PARTS),
+        "GET" if has("uploadId") => (Operation::Multipart(Verb::ListParts, key), &["uploadId"]),
         "GET" | "HEAD" if has("partNumber") => (Operation::ReadPart(key), READ),
         "GET" | "PUT" if has("acl") => (Operation::Xml, &["acl", "versionId"]),
         "GET" if has("tagging") => (Operation::Xml, &["tagging", "versionId"]),
@@ -205,12 +186,12 @@ fn bucket_route(method: &str, bucket: String, query: &Query) -> S3Result<Route> 
         "GET" | "PUT" | "DELETE" if has("policy") => (Operation::Config, &["policy"]),
         "GET" | "PUT" if has("acl") => (Operation::Config, &["acl"]),
         "PUT" | "HEAD" | "DELETE" => (Operation::Xml, &[]),
-        "GET" if has("uploads") => (Operation::ListUploads(bucket), LIST_UPLOADS),
+        "GET" if has("uploads") => (Operation::ListUploads(bucket), &["uploads"]),
         "GET" if has("location") => (Operation::Xml, &["location"]),
         "GET" if has("versioning") => (Operation::Xml, &["versioning"]),
-        "GET" if has("versions") => (Operation::Xml, LIST_VERSIONS),
-        "GET" if query.get("list-type") == Some("2") => (Operation::Xml, LIST_OBJECTS),
-        "GET" => (Operation::Xml, LIST_OBJECTS_V1),
+        "GET" if has("versions") => (Operation::Xml, &["versions"]),
+        "GET" if query.get("list-type") == Some("2") => (Operation::Xml, &["list-type"]),
+        "GET" => (Operation::Xml, &[]),
         _ => return Err(unknown()),
     })
 }

@@ -14,7 +14,6 @@ use crate::object::copy;
 use crate::query::Query;
 use crate::reply::error::from_service;
 use crate::request::{RESERVED, Request};
-use crate::supported::LIST_OBJECTS;
 
 /// What a request needs its caller to have.
 #[derive(Clone, Copy)]
@@ -52,7 +51,7 @@ impl<'a> Need<'a> {
         }
     }
 
-    /// Whether the bucket is open to anyone for this. The parameters are listed, since most turn a
+    /// Whether the bucket is open to anyone for this. The subresources are listed, since most turn a
     /// GET into another operation, and `response-*` would let a stranger relabel a value.
     fn is_waived(self, service: &dyn Service, query: &Query) -> bool {
         let has_only = |known: &[&str]| query.beyond(known).is_none();
@@ -60,9 +59,7 @@ impl<'a> Need<'a> {
             Need::Object(Right::Read, bucket, key) if has_only(&["partNumber", "versionId"]) => {
                 service.bucket(bucket).is_some_and(|config| config.is_open(key))
             }
-            Need::Bucket(Right::Read, bucket)
-                if has_only(&[LIST_OBJECTS, &["marker"]].concat()) =>
-            {
+            Need::Bucket(Right::Read, bucket) if has_only(&["list-type"]) => {
                 service.bucket(bucket).is_some_and(|config| config.is_public)
             }
             _ => false,

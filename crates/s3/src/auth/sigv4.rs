@@ -23,6 +23,7 @@ use time::macros::format_description;
 use time::{Duration, OffsetDateTime, PrimitiveDateTime};
 
 use crate::body::wire::Wire;
+use crate::hoisted;
 use crate::hosts::as_sent;
 use crate::query::{ESCAPED, ESCAPED_IN_PATH, Query};
 use crate::request::{Request, header};
@@ -168,7 +169,7 @@ impl<'a> Signature<'a> {
             }
             (None, Some(algorithm)) => (algorithm, Self::in_query(query)),
             (Some(_), Some(_)) => return Err(s3_error!(InvalidArgument, "signed in two ways")),
-            (None, None) if query.has("Signature") => ("AWS", None),
+            (None, None) if is_version_2(query) => ("AWS", None),
             (None, None) => return Ok(None),
         };
         if algorithm != ALGORITHM {
@@ -236,12 +237,15 @@ impl<'a> Signature<'a> {
         {
             return Err(malformed("the signed headers must be distinct and in lower case"));
         }
-        // These two are covered by the signature even when they are not listed.
-        let implied = |name: &str| {
-            self.lifetime.is_none() && matches!(name, "x-amz-content-sha256" | "x-amz-date")
+        let is_exempt = |name: &str| match name {
+            // These are covered by the signature even when they are not listed.
+            "x-amz-content-sha256" | "x-amz-date" if self.lifetime.is_none() => true,
+            // CloudFront adds this to what it forwards, and nothing here reads it.
+            "x-amz-cf-id" => true,
+            _ => hoisted::contains(head, name),
         };
         let names = head.headers.keys().map(|name| name.as_str());
-        let mut needed = names.filter(|n| n.starts_with("x-amz-") && !implied(n)).chain(["host"]);
+        let mut needed = names.filter(|n| n.starts_with("x-amz-") && !is_exempt(n)).chain(["host"]);
         match needed.find(|name| signed.binary_search(name).is_err()) {
             Some(name) => Err(s3_error!(AccessDenied, "the header {name} must be signed")),
             None => Ok(()),
@@ -256,12 +260,13 @@ impl<'a> Signature<'a> {
             let request = hex(&self.hash_request(head, path, query, body));
             signs(key, &[ALGORITHM, &self.time, self.scope, &request], self.hex)
         };
+        let escaped = |text| Cow::from(escape(text, ESCAPED));
         let mut pairs: Vec<_> = query
-            .iter()
+            .as_sent()
             .filter(|(name, _)| *name != "X-Amz-Signature")
-            .map(|(name, value)| (escape(name, ESCAPED).to_string(), escape(value, ESCAPED)))
+            .map(|(name, value)| (escaped(name), escaped(value)))
             .collect();
-        pairs.sort_by(|a, b| a.0.cmp(&b.0));
+        pairs.sort();
         let pairs: Vec<_> = pairs.iter().map(|(name, value)| format!("{name}={value}")).collect();
         let path = Cow::from(escape(as_sent(head, path), ESCAPED_IN_PATH));
         covers_target(&path, &pairs.join("&"))
@@ -329,6 +334,11 @@ impl Chain {
         signature.clone_into(&mut self.previous);
         Ok(())
     }
+}
+
+/// `Signature` alone does not tell, since CloudFront's signed URLs have one too.
+fn is_version_2(query: &Query) -> bool {
+    query.as_sent().any(|(name, _)| name == "AWSAccessKeyId")
 }
 
 fn signs(key: &SigningKey, lines: &[&str], signature: &str) -> bool {

@@ -43,7 +43,8 @@ pub fn annotate(service: &dyn Service, request: &Parts, reply: &mut Reply) {
 
 /// Whether a request to a key reads or writes a whole object, and not some step of an upload.
 fn shows_object(request: &Parts) -> bool {
-    let is_of_upload = Query::parse(&request.uri).is_ok_and(|query| query.has("uploadId"));
+    let query = Query::parse(request, split(request.uri.path()));
+    let is_of_upload = query.is_ok_and(|query| query.has("uploadId"));
     match request.method {
         Method::GET | Method::HEAD | Method::PUT => !is_of_upload,
         Method::POST => is_of_upload,

@@ -45,10 +45,7 @@ impl Verb {
     /// Whether this is a header that few operations understand, and that this one does.
     pub fn honours(self, header: &str) -> bool {
         match self {
-            Verb::Begin => {
-                matches!(header, "x-amz-checksum-algorithm" | scheme::TYPE)
-                    || header.starts_with(stored::METADATA_PREFIX)
-            }
+            Verb::Begin => matches!(header, "x-amz-checksum-algorithm" | scheme::TYPE),
             Verb::Complete => matches!(
                 header,
                 "if-match" | "if-none-match" | "x-amz-mp-object-size" | scheme::TYPE

@@ -67,17 +67,8 @@ impl Copy {
             Some("") => true,
             Some("-range") => self.is_part,
             Some(rest) => rest.strip_prefix('-').is_some_and(|rest| CONDITIONS.contains(&rest)),
-            None => {
-                let is_of_object = matches!(
-                    header,
-                    "if-match"
-                        | "if-none-match"
-                        | "x-amz-metadata-directive"
-                        | "x-amz-tagging-directive"
-                        | "x-amz-checksum-algorithm"
-                );
-                !self.is_part && (is_of_object || header.starts_with(stored::METADATA_PREFIX))
-            }
+            None if self.is_part => false,
+            None => matches!(header, "if-match" | "if-none-match" | "x-amz-checksum-algorithm"),
         }
     }
 

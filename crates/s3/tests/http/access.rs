@@ -50,6 +50,8 @@ fn no_spelling_takes_a_token_out_of_its_prefix() {
     server.refuses(elsewhere, 403, "AccessDenied");
     let copy = |source| with_token("PUT /pail/live/a").header("x-amz-copy-source", source);
     server.refuses(copy("pail/secret"), 403, "AccessDenied");
+    let hoisted = with_token("PUT /pail/live/a?x-amz-copy-source=pail%2Fsecret");
+    server.refuses(hoisted, 403, "AccessDenied");
     // Dots mean nothing in a key.
     server.refuses(copy("pail/live/../secret"), 404, "NoSuchKey");
     server.refuses(with_token("GET /pail/live/%2E%2E/secret"), 404, "NoSuchKey");

@@ -238,8 +238,9 @@ impl Request {
     pub fn presigned_with_hash(mut self, seconds: u32, hash: Option<&str>) -> Request {
         let (scope, time) = (self.scope().replace('/', "%2F"), &self.headers["x-amz-date"]);
         let hash = hash.map(|hash| format!("&X-Amz-Content-Sha256={hash}")).unwrap_or_default();
+        self.line.push(if self.line.contains('?') { '&' } else { '?' });
         self.line += &format!(
-            "?X-Amz-Algorithm=AWS4-HMAC-SHA256{hash}&X-Amz-Credential=key%2F{scope}\
+            "X-Amz-Algorithm=AWS4-HMAC-SHA256{hash}&X-Amz-Credential=key%2F{scope}\
              &X-Amz-Date={time}&X-Amz-Expires={seconds}&X-Amz-SignedHeaders=host"
         );
         let signature = self.sign_head("host:test\n", "host", "UNSIGNED-PAYLOAD");
@@ -304,6 +305,9 @@ impl Request {
     fn sign_head(&self, lines: &str, names: &str, payload: &str) -> String {
         let (method, target) = self.line.split_once(' ').unwrap();
         let (path, query) = target.split_once('?').unwrap_or((target, ""));
+        let mut parameters: Vec<_> = query.split('&').collect();
+        parameters.sort_by_key(|parameter| parameter.split_once('='));
+        let query = if query.contains("X-Amz-Algorithm") { &parameters.join("&") } else { query };
         self.sign("", &sha256([method, path, query, lines, names, payload].join("\n")))
     }
 

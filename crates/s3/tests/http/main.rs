@@ -11,3 +11,4 @@ mod guards;
 mod log;
 mod memory;
 mod objects;
+mod queries;
