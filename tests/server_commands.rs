@@ -190,8 +190,7 @@ async fn up_resumes_with_the_key_that_replaced_the_founding_one() {
     let site = Site::new();
     let (mut up, founded) = site.up().await;
     let grant = Grant { right: Right::Admin, buckets: None, prefix: None };
-    let wanted =
-        NewCredential { kind: CredentialKind::Key, label: String::new(), grant, class: None };
+    let wanted = NewCredential::new(CredentialKind::Key, grant);
     let heir = client(&founded).create_credential(&wanted).await.unwrap();
     site.succeeds(&format!("key revoke {} --dir c", founded.access_key));
     let edited = ClusterFile { access_key: heir.id, secret_key: heir.secret.0, ..founded };

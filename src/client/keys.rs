@@ -1,20 +1,34 @@
-//! `shardwright key` and `shardwright token`. They differ only in how a new one is described, and
-//! in how its secret is printed.
+//! `shardwright key` and `shardwright token`. They differ in how a new one is described and printed,
+//! and only a key can be imported.
 
-use std::io::{self, Write};
+use std::io::{self, IsTerminal, Write};
 
 use anyhow::Result;
 use clap::{Args, Subcommand, ValueEnum};
 use shardwright_client::{
-    CredentialKind, Grant, ListedCredential, NewCredential, Right, WriteClass,
+    CredentialKind, Grant, IssuedCredential, ListedCredential, NewCredential, Right, Secret,
+    WriteClass,
 };
 
 use super::connect::{Connect, Connected};
 use super::write_failed;
 
-pub type Key = Connected<Action<NewKey>>;
+pub type Key = Connected<KeyAction>;
 
 pub type Token = Connected<Action<NewToken>>;
+
+#[derive(Subcommand)]
+pub enum KeyAction {
+    #[command(flatten)]
+    Common(Action<NewKey>),
+    /// Add a key that clients already use with another store. Its secret is read from standard input.
+    Import {
+        /// Its access key id.
+        id: String,
+        #[command(flatten)]
+        key: NewKey,
+    },
+}
 
 #[derive(Subcommand)]
 pub enum Action<New: Args> {
@@ -111,40 +125,57 @@ impl From<ClassName> for WriteClass {
     }
 }
 
+impl From<NewKey> for NewCredential {
+    fn from(NewKey { right, bucket, class, label }: NewKey) -> NewCredential {
+        let buckets = (!bucket.is_empty()).then(|| bucket.into_iter().collect());
+        let grant = Grant { right: right.into(), buckets, prefix: None };
+        let class = class.map(Into::into);
+        NewCredential { label, class, ..NewCredential::new(CredentialKind::Key, grant) }
+    }
+}
+
+impl From<NewToken> for NewCredential {
+    fn from(NewToken { right, bucket, prefix, class, label }: NewToken) -> NewCredential {
+        let grant = Grant { right: right.into(), buckets: bucket.map(|one| [one].into()), prefix };
+        let class = class.map(Into::into);
+        NewCredential { label, class, ..NewCredential::new(CredentialKind::Token, grant) }
+    }
+}
+
 impl Key {
     pub async fn run(self) -> Result<()> {
-        let describe = |NewKey { right, bucket, class, label }| {
-            let buckets = (!bucket.is_empty()).then(|| bucket.into_iter().collect());
-            (label, Grant { right: right.into(), buckets, prefix: None }, class)
-        };
-        self.action.run(&self.connect, CredentialKind::Key, describe).await
+        match self.action {
+            KeyAction::Common(action) => action.run(&self.connect, CredentialKind::Key).await,
+            KeyAction::Import { id, key } => import(&self.connect, id, key).await,
+        }
     }
 }
 
 impl Token {
     pub async fn run(self) -> Result<()> {
-        let describe = |NewToken { right, bucket, prefix, class, label }| {
-            let buckets = bucket.map(|one| [one].into());
-            (label, Grant { right: right.into(), buckets, prefix }, class)
-        };
-        self.action.run(&self.connect, CredentialKind::Token, describe).await
+        self.action.run(&self.connect, CredentialKind::Token).await
     }
 }
 
-impl<New: Args> Action<New> {
+/// The secret is not an argument, because other users of a machine can see those.
+async fn import(connect: &Connect, id: String, key: NewKey) -> Result<()> {
+    let client = connect.client()?;
+    if io::stdin().is_terminal() {
+        eprint!("The secret key of {id}: ");
+    }
+    let secret = Secret(io::stdin().lines().next().transpose()?.unwrap_or_default());
+    let wanted = NewCredential { import: Some(IssuedCredential { id, secret }), ..key.into() };
+    let made = client.create_credential(&wanted).await.map_err(write_failed)?;
+    Ok(writeln!(io::stdout(), "imported {}", made.id)?)
+}
+
+impl<New: Args + Into<NewCredential>> Action<New> {
     /// Standard output gets only what a script would want: a token, or a key's two variables.
-    async fn run(
-        self,
-        connect: &Connect,
-        kind: CredentialKind,
-        describe: impl FnOnce(New) -> (String, Grant, Option<ClassName>),
-    ) -> Result<()> {
+    async fn run(self, connect: &Connect, kind: CredentialKind) -> Result<()> {
         let (client, mut out) = (connect.client()?, io::stdout());
         match self {
             Action::Create(new) => {
-                let (label, grant, class) = describe(new);
-                let wanted = NewCredential { kind, label, grant, class: class.map(Into::into) };
-                let made = client.create_credential(&wanted).await.map_err(write_failed)?;
+                let made = client.create_credential(&new.into()).await.map_err(write_failed)?;
                 let (id, secret) = (made.id, made.secret.0);
                 match kind {
                     CredentialKind::Key => {
@@ -185,5 +216,7 @@ fn line(ListedCredential { id, label, issuer, grant, class, .. }: &ListedCredent
     let places = places.as_deref().unwrap_or("*");
     let issuer = issuer.as_ref().map(|issuer| format!("issued by {issuer}")).unwrap_or_default();
     let class = class.map_or("", WriteClass::name);
-    format!("{id}  {right:<5}  {places:<24}  {class:<4}  {issuer:<30}  {label}").trim_end().into()
+    format!("{id:<20}  {right:<5}  {places:<24}  {class:<4}  {issuer:<30}  {label}")
+        .trim_end()
+        .into()
 }

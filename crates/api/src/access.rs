@@ -132,13 +132,18 @@ pub enum Author {
     /// The founding key. The keyring knows its id only once it has been revoked.
     Founder(String),
     /// A key in the keyring.
-    Holder(String),
+    Holder {
+        /// Its id.
+        id: String,
+        /// When it was made. A revoked id can be imported again, with other rights.
+        created_ms: u64,
+    },
 }
 
 impl Author {
     /// The key's id.
     pub fn id(&self) -> &str {
-        let (Author::Founder(id) | Author::Holder(id)) = self;
+        let (Author::Founder(id) | Author::Holder { id, .. }) = self;
         id
     }
 }
@@ -160,15 +165,27 @@ impl Keyring {
     pub fn check(&self, author: &Author) -> Result<(), Refusal> {
         let is_valid = match author {
             Author::Founder(id) => !self.retired.contains(id),
-            Author::Holder(id) => self.credentials.contains_key(id),
+            Author::Holder { id, created_ms } => self.holds(id, *created_ms),
         };
         if is_valid { Ok(()) } else { Err(Refusal::Revoked) }
     }
 
-    /// Adds a credential under an id that is not in use.
+    /// Whether it has the key that was made under this id at this time.
+    pub fn holds(&self, id: &str, created_ms: u64) -> bool {
+        self.credentials.get(id).is_some_and(|key| key.created_ms == created_ms)
+    }
+
+    /// Adds a credential under an id that is not in use. Importing the same key again succeeds and
+    /// changes nothing, so that an import can be retried.
     pub fn issue(&mut self, credential: Arc<Credential>) -> Result<(), Refusal> {
-        if self.credentials.contains_key(&credential.id) {
-            return Err(Refusal::ConditionFailed);
+        if let Some(held) = self.credentials.get(&credential.id) {
+            let is_same = held.proof == credential.proof
+                && held.grant == credential.grant
+                && held.class == credential.class;
+            return if is_same { Ok(()) } else { Err(Refusal::CredentialExists) };
+        }
+        if self.retired.contains(&credential.id) {
+            return Err(Refusal::CredentialExists);
         }
         if self.credentials.len() >= MOST_CREDENTIALS {
             return Err(Refusal::TooManyCredentials);
@@ -229,6 +246,16 @@ pub struct NewCredential {
     pub grant: Grant,
     #[serde(default)]
     pub class: Option<WriteClass>,
+    /// The id and secret of an access key that is in use at another store. Without this, both are random.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub import: Option<IssuedCredential>,
+}
+
+impl NewCredential {
+    /// A request that leaves out all that is optional.
+    pub fn new(kind: CredentialKind, grant: Grant) -> NewCredential {
+        NewCredential { kind, label: String::new(), grant, class: None, import: None }
+    }
 }
 
 /// A credential that has just been made. Its secret is never shown again.

@@ -93,4 +93,8 @@ pub enum Refusal {
     IndexFull,
     #[error("that is not the `next` of an earlier page")]
     BadCursor,
+    #[error(
+        "another key has that id: revoke it first, unless it is a founding key, whose id stays taken"
+    )]
+    CredentialExists,
 }

@@ -44,8 +44,8 @@ mod trust;
 
 pub use shardwright_api::{
     CredentialKind, Flow, Grant, IndexSpace, IssuedCredential, ListedCredential, Loss, LostPage,
-    LostValue, NewCredential, NodeState, NodeStatus, Phase, Position, Right, RoomFor, SetStatus,
-    SnapshotProgress, Span, Status, Traffic, ValueName, WriteClass,
+    LostValue, NewCredential, NodeState, NodeStatus, Phase, Position, Right, RoomFor, Secret,
+    SetStatus, SnapshotProgress, Span, Status, Traffic, ValueName, WriteClass,
 };
 
 pub use buckets::Expiry;

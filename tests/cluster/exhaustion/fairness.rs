@@ -70,8 +70,7 @@ fn uploads(cluster: &Cluster, count: usize, body_bytes: usize) -> Vec<String> {
 
 async fn another_key(cluster: &Cluster) -> Config {
     let grant = Grant::everywhere(Right::Write);
-    let wanted =
-        NewCredential { kind: CredentialKind::Key, label: String::new(), grant, class: None };
+    let wanted = NewCredential::new(CredentialKind::Key, grant);
     let made = cluster.at(0).create_credential(&wanted).await.unwrap();
     Config { access_key: made.id, secret_key: made.secret.0, ..cluster.credentials() }
 }
@@ -185,8 +184,7 @@ async fn a_token_and_a_key_that_stall_together_get_no_other_key_refused() {
         prefix: Some("stalled".into()),
         ..Grant::everywhere(Right::Write)
     };
-    let wanted =
-        NewCredential { kind: CredentialKind::Token, label: String::new(), grant, class: None };
+    let wanted = NewCredential::new(CredentialKind::Token, grant);
     let token = server.create_credential(&wanted).await.unwrap().secret.0;
     let heads = [
         request(&cluster, &line).header(&format!("authorization: Bearer {token}")),

@@ -1,5 +1,6 @@
 //! Access keys and tokens, through servers that vote (0 to 2) and that do not (3 to 5).
 
+use std::fs::{self, File};
 use std::time::Duration;
 
 use rustix::process::Signal;
@@ -17,7 +18,7 @@ use crate::harness::{BUCKET, Request, eventually, fails, refusal, succeeds};
 const REVOCATION_BOUND: Duration = Duration::from_secs(5);
 
 pub fn key_for(grant: Grant) -> NewCredential {
-    NewCredential { kind: CredentialKind::Key, label: String::new(), grant, class: None }
+    NewCredential::new(CredentialKind::Key, grant)
 }
 
 fn presign(up: &Up, id: usize, key: &Config, seconds: u64) -> String {
@@ -34,6 +35,46 @@ async fn a_new_key_works_at_once_through_every_server() {
         let key = Config { access_key: made.id, secret_key: made.secret.0, ..up.founder() };
         up.at(id, &key).put(BUCKET, "k", "v").await.unwrap();
     }
+}
+
+#[tokio::test]
+async fn an_imported_key_keeps_its_id_and_secret_and_replaces_no_other_key() {
+    let up = Up::new(2, "").await;
+    let import = |id: &str, secret: &str, right: &str| {
+        let path = up.site.path("secret");
+        fs::write(&path, format!("{secret}\n")).unwrap();
+        let mut command = up.command(&format!("key import {id} --right {right} --bucket {BUCKET}"));
+        command.stdin(File::open(path).unwrap());
+        command
+    };
+    let (id, secret) = ("ann+video@example.com", "from MinIO/+=");
+    let key = Config { access_key: id.into(), secret_key: secret.into(), ..up.founder() };
+    for _ in 0..2 {
+        assert!(!succeeds(&mut import(id, secret, "write")).await.contains(secret));
+    }
+    for server in 0..6 {
+        up.at(server, &key).put(BUCKET, "k", "v").await.unwrap();
+    }
+    assert_eq!(Request::get(&presign(&up, 4, &key, 3600)).send().await, (200, "v".into()));
+
+    for (id, secret, right, complaint) in [
+        (id, "another secret", "write", "another key has that id"),
+        (id, secret, "admin", "another key has that id"),
+        (&up.file.access_key, secret, "write", "another key has that id"),
+        ("a/b,c", secret, "write", "letters, digits"),
+        ("bob", "short", "write", "8 to 128 bytes"),
+    ] {
+        let said = fails(&mut import(id, secret, right)).await;
+        assert!(said.contains(complaint), "{said}");
+    }
+
+    succeeds(&mut up.command(&format!("key revoke {id}"))).await;
+    succeeds(&mut import(id, "another secret", "read")).await;
+    sleep(REVOCATION_BOUND).await;
+    assert_eq!(refusal(up.at(4, &key).get(BUCKET, "k").await), 403);
+    let successor = up.at(4, &Config { secret_key: "another secret".into(), ..key });
+    successor.get(BUCKET, "k").await.unwrap();
+    assert_eq!(refusal(successor.put(BUCKET, "k", "w").await), 403);
 }
 
 #[tokio::test]

@@ -25,6 +25,10 @@ fn issue(id: &str, grant: Grant) -> Change {
     }))
 }
 
+fn holder(id: &str) -> Author {
+    Author::Holder { id: id.into(), created_ms: 1 }
+}
+
 fn encode(value: &impl serde::Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).unwrap()
 }
@@ -43,7 +47,7 @@ fn of_two_admins_who_revoke_each_other_one_stays() {
         (revoke("founder"), Err(Refusal::LastAdmin)),
         (issue("a", admin.clone()), Ok(())),
         (issue("b", admin.clone()), Ok(())),
-        (issue("writer", admin), Err(Refusal::ConditionFailed)),
+        (issue("writer", admin), Err(Refusal::CredentialExists)),
         (revoke("founder"), Ok(())),
         (revoke("founder"), Err(Refusal::NoSuchCredential)),
         (revoke("a"), Ok(())),
@@ -66,7 +70,7 @@ fn create(bucket: &str, is_public: bool) -> Box<Command> {
 #[test]
 fn nothing_that_is_ordered_after_its_authors_revocation_takes_effect() {
     let admin = || Grant::everywhere(Right::Admin);
-    for author in [Author::Founder("founder".into()), Author::Holder("a".into())] {
+    for author in [Author::Founder("founder".into()), holder("a")] {
         let mut story = Story::new();
         story.apply(Record::Enlist(SetId(1)));
         change(&mut story, issue("a", admin())).unwrap();
@@ -92,6 +96,18 @@ fn nothing_that_is_ordered_after_its_authors_revocation_takes_effect() {
         assert_eq!(story.state.head.position, before.position);
         assert_eq!(story.machine.take_audit_events(), []);
     }
+}
+
+#[test]
+fn importing_a_revoked_id_again_does_not_revive_the_old_keys_requests() {
+    let mut story = Story::new();
+    change(&mut story, issue("a", Grant::everywhere(Right::Admin))).unwrap();
+    change(&mut story, revoke("a")).unwrap();
+    let Change::Issue(mut reader) = issue("a", Grant::everywhere(Right::Read)) else { panic!() };
+    Arc::make_mut(&mut reader).created_ms = 2;
+    change(&mut story, Change::Issue(reader)).unwrap();
+    let held_open = Action::Change(holder("a"), issue("b", Grant::everywhere(Right::Admin)));
+    assert_eq!(act(&mut story, held_open), Err(Refusal::Revoked));
 }
 
 #[test]
@@ -135,8 +151,8 @@ fn credentials_are_encoded_as_they_always_were() {
         b"\x02\x01i\x01l\x01\x01\x01f\x02\x01\x01\x01b\x01\x01p\x00\x00\x04hush"
     );
     assert_eq!(encode(&revoke("i")), b"\x03\x01i\x07founder");
-    let by_holder = Action::Change(Author::Holder("a".into()), Change::Keep { set: 7 });
-    assert_eq!(encode(&by_holder), b"\x02\x01\x01a\x01\x07");
+    let by_holder = Action::Change(holder("a"), Change::Keep { set: 7 });
+    assert_eq!(encode(&by_holder), b"\x02\x01\x01a\x01\x01\x07");
     let by_founder = Action::Administer(Author::Founder("f".into()), create("b", true));
     assert_eq!(encode(&by_founder), b"\x03\x00\x01f\x00\x01b\x01");
     assert_eq!(encode(&Proof::Token([1; 32])), [1; 33]);

@@ -78,7 +78,7 @@ fn any_step(random: &mut StdRng, head: &Head, condition: Condition) -> Command {
 fn any_author(random: &mut StdRng) -> Author {
     match random.random_range(0..4) {
         0 => Author::Founder("0".into()),
-        id => Author::Holder(id.to_string()),
+        id => Author::Holder { id: id.to_string(), created_ms: 0 },
     }
 }
 

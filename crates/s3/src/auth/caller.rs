@@ -44,7 +44,9 @@ impl Caller {
         match self {
             Caller::Anyone => Err(s3_error!(AccessDenied, "the request must be signed")),
             Caller::Founder(founder) => Ok(Author::Founder(founder.id.clone())),
-            Caller::Holder(credential) => Ok(Author::Holder(credential.id.clone())),
+            Caller::Holder(key) => {
+                Ok(Author::Holder { id: key.id.clone(), created_ms: key.created_ms })
+            }
         }
     }
 
@@ -81,7 +83,7 @@ impl Caller {
         let stands = match self {
             Caller::Anyone => true,
             Caller::Founder(founder) => !keyring.retired.contains(&founder.id),
-            Caller::Holder(credential) => keyring.credentials.contains_key(&credential.id),
+            Caller::Holder(key) => keyring.holds(&key.id, key.created_ms),
         };
         stands.then_some(()).ok_or_else(unknown)
     }

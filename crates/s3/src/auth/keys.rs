@@ -10,7 +10,7 @@ use s3s::path::check_bucket_name;
 use s3s::{S3Result, s3_error};
 use shardwright_api::{
     Author, Change, Credential, CredentialKind, Grant, IssuedCredential, ListedCredential,
-    NewCredential, Proof, Right, Secret, Service,
+    NewCredential, Proof, Refusal, Right, Secret, Service,
 };
 
 use crate::auth::caller::{TOKEN_MARK, hash_token};
@@ -38,7 +38,7 @@ pub async fn answer(
     document: &[u8],
 ) -> S3Result<Reply> {
     match operation {
-        KeyOperation::Create => create(service, author, document).await,
+        KeyOperation::Create => create(service, founder, author, document).await,
         KeyOperation::List => list(service, founder, &author).await,
         KeyOperation::Revoke(id) => {
             let change = Change::Revoke { id, founder: founder.id.clone() };
@@ -48,14 +48,25 @@ pub async fn answer(
     }
 }
 
-async fn create(service: &dyn Service, author: Author, document: &[u8]) -> S3Result<Reply> {
+async fn create(
+    service: &dyn Service,
+    founder: &Credential,
+    author: Author,
+    document: &[u8],
+) -> S3Result<Reply> {
     let asked = serde_json::from_slice(document);
     let asked: NewCredential = asked.map_err(|error| s3_error!(InvalidArgument, "{error}"))?;
     check(&asked).map_err(|why| s3_error!(InvalidArgument, "{why}"))?;
-    let NewCredential { kind, label, grant, class } = asked;
+    let NewCredential { kind, label, grant, class, import } = asked;
 
     let random = |length| Alphanumeric.sample_string(&mut rand::rng(), length);
-    let (id, secret) = (random(ID_CHARACTERS).to_uppercase(), random(SECRET_CHARACTERS));
+    let (id, secret) = match import {
+        Some(IssuedCredential { id, secret }) => (id, secret.0),
+        None => (random(ID_CHARACTERS).to_uppercase(), random(SECRET_CHARACTERS)),
+    };
+    if id == founder.id {
+        return Err(from_service(Refusal::CredentialExists.into()));
+    }
     let (proof, secret) = match kind {
         CredentialKind::Key => (Proof::Key(Secret(secret.clone())), secret),
         CredentialKind::Token => {
@@ -73,7 +84,26 @@ async fn create(service: &dyn Service, author: Author, document: &[u8]) -> S3Res
     Ok(reply)
 }
 
-fn check(NewCredential { kind, label, grant, class }: &NewCredential) -> Result<(), String> {
+/// An id appears unquoted in signatures, URLs and logs. The lower bounds are MinIO's.
+fn check_import(IssuedCredential { id, secret }: &IssuedCredential) -> Result<(), &'static str> {
+    let is_plain = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.@+".contains(&byte);
+    if !(3..=128).contains(&id.len()) || !id.bytes().all(is_plain) {
+        return Err("an access key's id has 3 to 128 letters, digits, or characters out of -_.@+");
+    }
+    if !(8..=128).contains(&secret.0.len()) || secret.0.contains(char::is_control) {
+        return Err("a secret key is one line of 8 to 128 bytes");
+    }
+    Ok(())
+}
+
+fn check(
+    NewCredential { kind, label, grant, class, import }: &NewCredential,
+) -> Result<(), String> {
+    match (kind, import) {
+        (CredentialKind::Key, Some(import)) => check_import(import)?,
+        (CredentialKind::Token, Some(_)) => return Err("a token cannot be imported".into()),
+        (_, None) => {}
+    }
     let Grant { right, buckets, prefix } = grant;
     if label.len() > MAX_LABEL_BYTES || label.contains(char::is_control) {
         return Err(format!("a label is one line of at most {MAX_LABEL_BYTES} bytes"));

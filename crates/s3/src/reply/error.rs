@@ -53,6 +53,7 @@ fn from_refusal(refusal: Refusal, message: String) -> S3Error {
         Refusal::NoSuchSet => custom(StatusCode::NOT_FOUND, "NoSuchSet"),
         Refusal::LastSet => custom(StatusCode::CONFLICT, "LastSet"),
         Refusal::NoSuchCredential => custom(StatusCode::NOT_FOUND, "NoSuchCredential"),
+        Refusal::CredentialExists => custom(StatusCode::CONFLICT, "CredentialExists"),
         Refusal::LastAdmin => custom(StatusCode::CONFLICT, "LastAdmin"),
         Refusal::TooManyCredentials => custom(StatusCode::CONFLICT, "TooManyCredentials"),
         Refusal::TooMuchConfig => standard(S3ErrorCode::InvalidRequest),
