@@ -1,5 +1,6 @@
 //! `status`: the cluster at a glance.
 
+use std::cmp::Reverse;
 use std::fmt;
 use std::io::{self, Write};
 use std::time::Duration;
@@ -7,7 +8,7 @@ use std::time::Duration;
 use anyhow::Result;
 use clap::Args;
 use shardwright_client::{
-    Flow, IndexSpace, NodeState, NodeStatus, Phase, SetStatus, SnapshotProgress,
+    BucketUsage, Flow, IndexSpace, NodeState, NodeStatus, Phase, SetStatus, SnapshotProgress,
 };
 
 use super::connect::Connect;
@@ -17,13 +18,15 @@ use super::wait::{self, Goal};
 
 /// Of several sets' servers, no more than this are listed unasked.
 const FEW_SERVERS: usize = 25;
+/// Only this many of the largest buckets are listed unasked.
+const FEW_BUCKETS: usize = 10;
 
 #[derive(Args)]
 pub struct Status {
     /// Print the server's JSON instead.
     #[arg(long)]
     json: bool,
-    /// List every server, even in a large cluster where it is well.
+    /// List every bucket, and every server even in a large cluster where it is well.
     #[arg(long)]
     all: bool,
     /// First wait until there is a leader and every server is up. It is then safe to restart one.
@@ -219,6 +222,26 @@ impl Overview<'_> {
         }
         writeln!(f)
     }
+
+    fn write_buckets(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut buckets: Vec<_> = self.status.buckets.iter().flatten().collect();
+        if buckets.is_empty() {
+            return Ok(());
+        }
+        buckets.sort_by_key(|bucket| Reverse(bucket.bytes));
+        let smaller =
+            buckets.split_off(buckets.len().min(if self.all { usize::MAX } else { FEW_BUCKETS }));
+        let rest = (!smaller.is_empty()).then(|| BucketUsage {
+            name: format!("in {} more; --all lists them", smaller.len()),
+            objects: smaller.iter().map(|bucket| bucket.objects).sum(),
+            bytes: smaller.iter().map(|bucket| bucket.bytes).sum(),
+        });
+        writeln!(f, "     objects       size  bucket")?;
+        for bucket in buckets.into_iter().chain(&rest) {
+            writeln!(f, "{:>12}  {:>9}  {}", bucket.objects, bytes(bucket.bytes), bucket.name)?;
+        }
+        writeln!(f)
+    }
 }
 
 fn copying(SnapshotProgress { source, copied_bytes, total_bytes }: SnapshotProgress) -> String {
@@ -264,6 +287,7 @@ impl fmt::Display for Overview<'_> {
             self.write_sets(f)?;
         }
         self.write_servers(f)?;
+        self.write_buckets(f)?;
         let leader = self.status.leader.map_or("none".to_owned(), |id| format!("server {id}"));
         writeln!(f, "servers   {}", self.servers())?;
         writeln!(f, "safety    {}", self.safety())?;
@@ -324,6 +348,18 @@ writes    5.0 MB/s, 2.5 a second, p50 12.3 ms, p99 80.0 ms, 3 failed in 10 s
 reads     none
 ";
         assert_eq!(Overview { status: &status, all: false }.to_string(), expected);
+    }
+
+    #[test]
+    fn the_largest_buckets_are_listed_and_the_rest_summed_up() {
+        let bucket = |n| BucketUsage { name: format!("b{n}"), objects: n, bytes: n * 1000 };
+        let buckets = Some((1..=12).map(bucket).collect());
+        let status = shardwright_client::Status { buckets, ..Default::default() };
+        let text = Overview { status: &status, all: false }.to_string();
+        let lines: Vec<_> = text.lines().collect();
+        assert_eq!(lines[..2], ["     objects       size  bucket", "          12    12.0 kB  b12"]);
+        assert_eq!(lines[11], "           3     3.0 kB  in 2 more; --all lists them");
+        assert!(Overview { status: &status, all: true }.to_string().contains("1.0 kB  b1\n"));
     }
 
     #[test]

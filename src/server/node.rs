@@ -130,7 +130,8 @@ async fn serve(
     let node = Node::start(config.seat()?, config.settings()?, surroundings);
     mesh.start(node.clone());
     let watched = (node.clone(), mesh.clone());
-    s3_options.monitor.metrics = Arc::new(move || metrics::gather(&watched.0, &watched.1));
+    s3_options.monitor.metrics =
+        Arc::new(move || Box::pin(metrics::gather(watched.0.clone(), watched.1.clone())));
     let (close, closed) = oneshot::channel();
     let mut s3 = tokio::spawn(serve_clients(s3_port, node.clone(), s3_options, limits, closed));
     info!(id = %config.id, s3 = config.s3_listen, peers = config.peer_listen, "listening");

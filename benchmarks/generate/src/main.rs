@@ -107,11 +107,12 @@ fn main() -> Result<()> {
         shape,
     };
     advance(&mut head, &segments)?;
-    changes.extend(count_row(&segments.bucket, segments.count));
+    changes.extend(usage_row(&segments.bucket, segments.count, segments.mean_bytes()));
     if packs.count > 0 {
         enter_packs(&mut head, &packs)?;
         changes.extend(packs.keys(head.position));
-        changes.extend(count_row(packs::BUCKET, packs.keys(head.position).count() as u64));
+        let keys = packs.keys(head.position).count() as u64;
+        changes.extend(usage_row(packs::BUCKET, keys, packs::PACK_BYTES));
     }
     changes.push((rows::HEAD.to_vec(), Some(rows::encode_head(&head))));
     for index in &voters {
@@ -145,9 +146,10 @@ fn main() -> Result<()> {
     Ok(())
 }
 
-/// The row that counts a bucket's objects. An empty bucket has none.
-fn count_row(bucket: &str, objects: u64) -> Option<Change> {
-    (objects > 0).then(|| (rows::count(bucket), Some(rows::encode(&objects))))
+/// The row that counts what a bucket holds. An empty bucket has none.
+fn usage_row(bucket: &str, objects: u64, object_bytes: u32) -> Option<Change> {
+    let usage = rows::Usage { objects, bytes: objects * u64::from(object_bytes) };
+    (objects > 0).then(|| (rows::usage(bucket), Some(rows::encode(&usage))))
 }
 
 fn read_config(dir: &Path, id: usize) -> Result<Config> {

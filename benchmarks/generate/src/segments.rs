@@ -46,6 +46,14 @@ pub struct Segments {
 }
 
 impl Segments {
+    /// The size that a segment has on average. Adding up a billion exact sizes would take too long.
+    pub fn mean_bytes(&self) -> u32 {
+        match self.rows {
+            Rows::Compact => 0,
+            Rows::Realistic => MOST_SEGMENT_BYTES - 8192 - (128 << 10),
+        }
+    }
+
     /// The rows of each level, from the bottom up.
     pub fn levels(&self, sizes: &IndexSizes) -> Vec<ImportedLevel<'_>> {
         let (key, value) = self.row(0, 0);

@@ -34,7 +34,8 @@ pub use multipart::{
 };
 pub use read::{Bucket, Download, Info, Line, ListRequest, Listing, LogRequest, Name, Op, Span};
 pub use status::{
-    IndexSpace, NodeState, NodeStatus, Phase, RoomFor, SetStatus, SnapshotProgress, Status,
+    BucketUsage, IndexSpace, NodeState, NodeStatus, Phase, RoomFor, SetStatus, SnapshotProgress,
+    Status,
 };
 pub use traffic::{Dial, Flow, Meter, Tally, Traffic};
 

@@ -38,6 +38,21 @@ pub struct Status {
     pub sets: Vec<SetStatus>,
     /// Their servers, by id. A set that has been removed has none.
     pub nodes: Vec<NodeStatus>,
+    /// What each bucket holds, by name. A server outside the first set has to ask a voter, so it
+    /// gives none while there is no majority.
+    #[serde(default)]
+    pub buckets: Option<Vec<BucketUsage>>,
+}
+
+/// What one bucket holds. The parts of unfinished multipart uploads are not included.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BucketUsage {
+    /// The bucket's name.
+    pub name: String,
+    /// The number of its objects.
+    pub objects: u64,
+    /// The sum of their sizes.
+    pub bytes: u64,
 }
 
 /// The state of one set of servers.

@@ -43,9 +43,9 @@ mod sign;
 mod trust;
 
 pub use shardwright_api::{
-    CredentialKind, Flow, Grant, IndexSpace, IssuedCredential, ListedCredential, Loss, LostPage,
-    LostValue, NewCredential, NodeState, NodeStatus, Phase, Position, Right, RoomFor, Secret,
-    SetStatus, SnapshotProgress, Span, Status, Traffic, ValueName, WriteClass,
+    BucketUsage, CredentialKind, Flow, Grant, IndexSpace, IssuedCredential, ListedCredential, Loss,
+    LostPage, LostValue, NewCredential, NodeState, NodeStatus, Phase, Position, Right, RoomFor,
+    Secret, SetStatus, SnapshotProgress, Span, Status, Traffic, ValueName, WriteClass,
 };
 
 pub use buckets::Expiry;

@@ -3,13 +3,13 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use shardwright_api::{Line, LogRequest, Name, Op, Position, Refusal};
+use shardwright_api::{BucketUsage, Line, LogRequest, Name, Op, Position, Refusal};
 
 use crate::head::Head;
 use crate::ids::{PackId, SetId};
 use crate::index::{IndexError, Result, Row, View};
 use crate::ledger::Page;
-use crate::rows::{self, ByPosition, Pack, Value};
+use crate::rows::{self, ByPosition, Pack, Usage, Value};
 
 /// An answer or a refusal, unless the index itself fails.
 pub type Answer<T> = Result<std::result::Result<T, Refusal>>;
@@ -87,6 +87,17 @@ impl State {
         }
         lines.truncate(limit);
         Ok(Ok(lines))
+    }
+
+    /// What each bucket holds, by name. It reads one row for each bucket, and none of the objects'.
+    pub fn usage(&self) -> Result<Vec<BucketUsage>> {
+        let of_bucket = |name: &String| {
+            let row = self.view.get(&rows::usage(name))?;
+            let Usage { objects, bytes } =
+                row.as_deref().map(rows::decode).transpose()?.unwrap_or_default();
+            Ok(BucketUsage { name: name.clone(), objects, bytes })
+        };
+        self.head.catalog.buckets.keys().map(of_bucket).collect()
     }
 
     /// One set's part of the pack table.

@@ -7,8 +7,8 @@ use std::ops::RangeInclusive;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shardwright_api::{
-    Line, ListRequest, Listing, LogRequest, Name, ObjectParts, ObjectPartsRequest, PartListing,
-    PartsRequest, UploadId, UploadListing, UploadsRequest,
+    BucketUsage, Line, ListRequest, Listing, LogRequest, Name, ObjectParts, ObjectPartsRequest,
+    PartListing, PartsRequest, UploadId, UploadListing, UploadsRequest,
 };
 
 use crate::contents::{Entry, Survivor, Survivors};
@@ -73,6 +73,10 @@ pub struct PartValues {
     pub numbers: Vec<u16>,
 }
 
+/// What each bucket holds.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AllUsage;
+
 macro_rules! questions {
     ($($question:ident -> $found:ty, $reach:ident: $answer:expr;)*) => {
         /// Any question, on the wire.
@@ -124,4 +128,5 @@ questions! {
     ObjectPartsRequest -> ObjectParts, Page: State::object_parts;
     PartValues -> Vec<Value>, Page: |state, asked| state.part_values(asked.upload, &asked.numbers);
     ValuesIn -> Suspects, Page: |state, asked| state.values_in(&asked.packs, &asked.from).map(Ok);
+    AllUsage -> Vec<BucketUsage>, Page: |state, _| state.usage().map(Ok);
 }

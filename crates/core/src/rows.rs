@@ -3,7 +3,7 @@
 //! | key | value |
 //! |---|---|
 //! | `a` position | an appended [`Value`] |
-//! | `c` bucket | how many objects it has, if any |
+//! | `c` bucket | its [`Usage`], if it has any objects |
 //! | `e` duty, first key | when to read a run of keys for [expiry](crate::expiry) |
 //! | `f` duty, that time, first key | nothing: the same runs, by time |
 //! | `h` last position | the [`Op`]s of one batch: history |
@@ -51,6 +51,15 @@ pub struct Value {
     pub layout: Option<Box<Layout>>,
     /// The server that took it from its client, and keeps it in memory for a moment.
     pub gateway: ServerId,
+}
+
+/// What a bucket holds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Usage {
+    /// The number of its objects.
+    pub objects: u64,
+    /// The sum of their sizes.
+    pub bytes: u64,
 }
 
 /// An upload whose parts are to be freed.
@@ -207,8 +216,8 @@ pub fn object(key: &Key) -> Vec<u8> {
     ByKey::Objects.start(&key.bucket, &key.key)
 }
 
-/// The key of the row that counts a bucket's objects.
-pub fn count(bucket: &str) -> Vec<u8> {
+/// The key of the row that holds a bucket's [`Usage`].
+pub fn usage(bucket: &str) -> Vec<u8> {
     [b"c", bucket.as_bytes()].concat()
 }
 
@@ -302,7 +311,7 @@ pub(crate) fn is_well_formed(key: &[u8], row: &[u8]) -> bool {
     let is_number = name.len() == size_of::<u64>();
     match table {
         b'a' => is_number && exactly::<Value>(row).is_some(),
-        b'c' => exactly::<u64>(row).is_some(),
+        b'c' => exactly::<Usage>(row).is_some(),
         b'e' | b'f' => schedule::is_well_formed(key, row),
         b'h' => is_number && exactly::<Vec<Op>>(row).is_some(),
         b'i' => exactly::<(Position, Etag)>(row).is_some(),

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use futures::future::join_all;
-use shardwright_api::{NodeState, NodeStatus, Phase, SetStatus, Status, Tally};
+use futures::future::{join, join_all};
+use shardwright_api::{BucketUsage, NodeState, NodeStatus, Phase, SetStatus, Status, Tally};
 use shardwright_code::Shape;
 use shardwright_core::ids::SetId;
+use shardwright_core::question::AllUsage;
 use shardwright_host::Lane;
 
 use crate::message::{Reply, Request};
@@ -39,7 +40,9 @@ pub(crate) async fn survey(server: &Server) -> Status {
             )
         }
     };
-    let rolls = join_all(excerpt.catalog.phases.iter().map(roll)).await;
+    let rolls = join_all(excerpt.catalog.phases.iter().map(roll));
+    let (rolls, buckets) = join(rolls, bucket_usage(server)).await;
+    status.buckets = buckets;
     (status.sets, status.nodes) = (Vec::new(), Vec::new());
     status.settled &= is_current;
     let mut tally = Tally::default();
@@ -69,6 +72,20 @@ pub(crate) async fn survey(server: &Server) -> Status {
     status.index = status::scarcest_index(&status.nodes);
     status.index_bytes = status::index_bytes(&status.nodes);
     Status { traffic: tally.traffic(WINDOW), ..status }
+}
+
+/// A voter reads its own index as it is, so that it needs no majority. A subscriber asks its relay.
+pub(crate) async fn bucket_usage(server: &Server) -> Option<Vec<BucketUsage>> {
+    let usage = async {
+        match server.order.voter() {
+            Some(voter) => {
+                let state = voter.state();
+                voter.read(move || state.usage()).await
+            }
+            None => server.order.ask(AllUsage).await,
+        }
+    };
+    server.context.host.timeout(WAIT, usage).await?.ok()
 }
 
 fn packs(count: u64) -> String {

@@ -2,11 +2,12 @@
 
 mod logs;
 
+use anyhow::ensure;
 use base64::prelude::{BASE64_STANDARD, Engine};
-use shardwright_client::{NodeState, Status};
+use shardwright_client::{BucketUsage, NodeState, Status};
 
-use crate::harness::monitoring::{ELSEWHERE, token, two_sets_of_three};
-use crate::harness::{BUCKET, Cluster, KIB, Request, Value};
+use crate::harness::monitoring::{ELSEWHERE, token, two_sets_of_three, watch};
+use crate::harness::{BUCKET, Cluster, KIB, Request, Value, eventually, shardwright, succeeds};
 
 #[tokio::test]
 async fn the_routes_need_a_token_that_opens_nothing_else() {
@@ -77,4 +78,45 @@ async fn any_server_tells_the_traffic_of_all_and_how_many_failures_each_set_can_
         states == [NodeState::Recovering, NodeState::Down]
     };
     assert_eq!(spare(&cluster.until(0, "a rejoin", is_back).await), (-1, vec![1, -1]));
+}
+
+#[tokio::test]
+async fn any_server_tells_what_each_bucket_holds_and_only_the_leader_exports_it() {
+    let mut cluster = two_sets_of_three().await;
+    let client = cluster.client();
+    client.create_bucket("empty").await.unwrap();
+    for (key, size) in [("a", 5000), ("b", 300), ("a", 2000), ("c", 70)] {
+        client.put(BUCKET, key, Value::fresh(size).bytes()).await.unwrap();
+    }
+    client.delete(BUCKET, "c").await.unwrap();
+    client.append(Value::fresh(KIB).bytes()).await.unwrap();
+    let usage = |name: &str, objects, bytes| BucketUsage { name: name.into(), objects, bytes };
+    let mut expected = vec![usage("empty", 0, 0), usage(BUCKET, 2, 2300)];
+    expected.sort_by(|one, other| one.name.cmp(&other.name));
+    let is_right = |status: &Status| status.buckets.as_ref() == Some(&expected);
+    for id in cluster.all() {
+        cluster.until(id, "the buckets' usage", is_right).await;
+    }
+    let text = succeeds(shardwright("status --cluster").arg(cluster.site.dir())).await;
+    assert!(text.contains(&format!("2     2.3 kB  {BUCKET}\n")), "{text}");
+
+    let series = format!("shardwright_bucket_bytes{{bucket=\"{BUCKET}\"}} 2300\n");
+    eventually("one server to export the usage", async || {
+        let (leader, mut exporters) = (cluster.leader().await, Vec::new());
+        for id in cluster.all() {
+            exporters.extend(watch(&cluster, id, "metrics").await.contains(&series).then_some(id));
+        }
+        ensure!(exporters == [leader], "{exporters:?} do, and {leader} leads");
+        Ok(())
+    })
+    .await;
+
+    // The counts are stored, and a voter needs no majority to read them.
+    cluster.kill(&cluster.all());
+    cluster.start(&cluster.set(0));
+    cluster.until(0, "the usage after a restart", is_right).await;
+    cluster.kill(&[1, 2]);
+    cluster
+        .until(0, "the usage without a majority", |it| it.problem.is_some() && is_right(it))
+        .await;
 }

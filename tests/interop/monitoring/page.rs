@@ -8,7 +8,7 @@ use shardwright_client::{IndexSpace, NodeState, NodeStatus, Phase, SetStatus, St
 
 use crate::aws::require;
 use crate::harness::monitoring::{ELSEWHERE, token, watch};
-use crate::harness::{Cluster, KIB, Values, eventually, succeeds};
+use crate::harness::{BUCKET, Cluster, KIB, Values, eventually, succeeds};
 
 /// What a page shows when it has had time to refresh itself twice.
 async fn browse(cluster: &Cluster, url: &str) -> String {
@@ -50,6 +50,7 @@ async fn a_browser_with_the_token_sees_the_cluster_as_it_fails() {
     // A graph's third point proves that the token also served for the refreshes.
     let healthy = ["survives 2 more failures", "5 of 5 servers up", "1.0 MB", "Settled", " 2,"];
     shows(&cluster, &url, &[&healthy[..], &[r#"class="cell up leader""#]].concat()).await;
+    shows(&cluster, &url, &[&format!(">{BUCKET}</td><td>10</td><td>1.0 MB<")]).await;
     cluster.kill(&[4]);
     shows(&cluster, &url, &["survives 1 more failure<", "1 down", "server 4: down"]).await;
     cluster.kill(&[2, 3]);

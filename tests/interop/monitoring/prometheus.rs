@@ -154,7 +154,8 @@ async fn prometheus_counts_right_draws_the_dashboard_and_alerts_when_servers_die
 /// Whatever the rules, the dashboard and the manual name exists, and the manual names it all.
 async fn check_names(cluster: &Cluster) {
     let mut described = String::new();
-    for id in [0, 3] {
+    // The leader has metrics of its own, and so has a subscriber.
+    for id in [0, 1, 2, 3] {
         let text = watch(cluster, id, "metrics").await;
         let file = cluster.site.path("metrics");
         fs::write(&file, &text).unwrap();

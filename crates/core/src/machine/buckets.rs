@@ -1,4 +1,4 @@
-//! Buckets and their configuration.
+//! Buckets, their configuration, and the count of what they hold.
 
 use std::sync::Arc;
 
@@ -8,10 +8,16 @@ use super::Machine;
 use super::writes::Verdict;
 use crate::catalog::Catalog;
 use crate::index::Result;
-use crate::rows;
+use crate::rows::{self, Usage};
 
 // Every server keeps a copy of the catalog, and is sent all of it in one message when it changes.
 const MOST_BUCKETS: usize = 10_000;
+
+/// What an entry adds to a bucket's [`Usage`].
+pub(super) struct UsageChange {
+    objects: i64,
+    bytes: i64,
+}
 
 impl Machine {
     pub(super) fn create_bucket(
@@ -45,8 +51,10 @@ impl Machine {
         if !self.head.catalog.buckets.contains_key(&bucket) {
             return Ok(Verdict::Refused(Refusal::NoSuchBucket));
         }
-        self.save_counts()?;
-        if self.draft.get::<u64>(&rows::count(&bucket))?.is_some() || !self.abort_all(&bucket)? {
+        // A scan for the first object would pass over the tombstones of all that have been deleted,
+        // while nothing else is applied. So the count decides whether the bucket is empty.
+        self.save_usage()?;
+        if self.draft.get::<Usage>(&rows::usage(&bucket))?.is_some() || !self.abort_all(&bucket)? {
             return Ok(Verdict::Refused(Refusal::BucketNotEmpty));
         }
         self.catalog().buckets.remove(&bucket);
@@ -54,23 +62,40 @@ impl Machine {
         Ok(Verdict::New(Op::DeleteBucket { bucket }))
     }
 
-    /// Notes that a bucket has gained or lost objects. They are counted because a scan for the first
-    /// would pass over the tombstones of all that have been deleted, while nothing else is applied.
-    pub(super) fn count_objects(&mut self, bucket: &str, change: i64) {
-        match self.count_changes.get_mut(bucket) {
-            Some(sum) => *sum += change,
-            None => _ = self.count_changes.insert(bucket.into(), change),
+    /// Notes that a bucket has gained an object of this size.
+    pub(super) fn count_added(&mut self, bucket: &str, bytes: u64) {
+        self.change_usage(bucket, UsageChange { objects: 1, bytes: bytes.cast_signed() });
+    }
+
+    /// Notes that it has lost one.
+    pub(super) fn count_removed(&mut self, bucket: &str, bytes: u64) {
+        let bytes = bytes.cast_signed().wrapping_neg();
+        self.change_usage(bucket, UsageChange { objects: -1, bytes });
+    }
+
+    fn change_usage(&mut self, bucket: &str, change: UsageChange) {
+        match self.usage_changes.get_mut(bucket) {
+            Some(sum) => {
+                sum.objects += change.objects;
+                sum.bytes = sum.bytes.wrapping_add(change.bytes);
+            }
+            None => _ = self.usage_changes.insert(bucket.into(), change),
         }
     }
 
-    pub(super) fn save_counts(&mut self) -> Result<()> {
-        while let Some((bucket, change)) = self.count_changes.pop_first() {
-            if change != 0 {
-                let row = rows::count(&bucket);
-                match self.draft.get::<u64>(&row)?.unwrap_or(0).wrapping_add_signed(change) {
-                    0 => self.draft.remove(row),
-                    count => self.draft.put(row, &count),
-                }
+    /// Writes each bucket's row once for a whole entry, however many of its keys that changed.
+    pub(super) fn save_usage(&mut self) -> Result<()> {
+        while let Some((bucket, change)) = self.usage_changes.pop_first() {
+            if change.objects == 0 && change.bytes == 0 {
+                continue;
+            }
+            let row = rows::usage(&bucket);
+            let old: Usage = self.draft.get(&row)?.unwrap_or_default();
+            let objects = old.objects.wrapping_add_signed(change.objects);
+            let bytes = old.bytes.wrapping_add_signed(change.bytes);
+            match objects {
+                0 => self.draft.remove(row),
+                _ => self.draft.put(row, &Usage { objects, bytes }),
             }
         }
         Ok(())

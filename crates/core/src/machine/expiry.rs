@@ -42,9 +42,9 @@ impl Machine {
                     let row = rows::object(&key);
                     let Some(Value { info, .. }) = self.draft.get(&row)? else { continue };
                     if info.position == number && is_over(&key, info.modified_ms) {
-                        self.vacate(&row, &Condition::Always)?.expect("there is no condition");
+                        self.vacate(&bucket, &row, &Condition::Always)?
+                            .expect("there is no condition");
                         self.draft.remove(row);
-                        self.count_objects(&bucket, -1);
                         self.head.position += 1;
                         ops.push(Op::Delete { key });
                     }

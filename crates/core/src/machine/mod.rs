@@ -22,6 +22,7 @@ use std::sync::Arc;
 
 use shardwright_code::Shape;
 
+use self::buckets::UsageChange;
 use self::draft::Draft;
 use crate::audit::Event;
 use crate::catalog::Catalog;
@@ -58,8 +59,8 @@ pub struct Machine {
     packs: PackChanges,
     /// How many extents the entry that is being applied has freed so far.
     freed_extents: usize,
-    /// What it has done to each bucket's number of objects, and is not in the draft yet.
-    count_changes: BTreeMap<String, i64>,
+    /// What it has done to each bucket's usage, and is not in the draft yet.
+    usage_changes: BTreeMap<String, UsageChange>,
     audit_events: Vec<Event>,
 }
 
@@ -78,7 +79,7 @@ impl Machine {
             draft,
             packs,
             freed_extents: 0,
-            count_changes: BTreeMap::new(),
+            usage_changes: BTreeMap::new(),
             audit_events: Vec::new(),
         })
     }
@@ -97,7 +98,7 @@ impl Machine {
             Payload::Membership(membership) => self.head.membership = Arc::new(membership),
             Payload::Record(record) => self.apply_record(record)?,
         }
-        self.save_counts()
+        self.save_usage()
     }
 
     /// Writes what has been applied to the index. Returns the new state, and what changed in the

@@ -94,10 +94,10 @@ impl Machine {
             return Ok(Verdict::Refused(Refusal::PartsChanged));
         };
         let row = rows::object(&key);
-        match self.vacate(&row, condition)? {
-            Ok(was_held) => self.count_objects(&key.bucket, i64::from(!was_held)),
-            Err(refusal) => return Ok(Verdict::Refused(refusal)),
+        if let Err(refusal) = self.vacate(&key.bucket, &row, condition)? {
+            return Ok(Verdict::Refused(refusal));
         }
+        self.count_added(&key.bucket, size);
         if parts != pending.parts {
             self.queue_sweep(layout.clone());
         }

@@ -139,14 +139,14 @@ impl Machine {
             return Ok(Verdict::Refused(Refusal::NoSuchBucket));
         }
         let row = rows::object(&key);
-        let was_held = match self.vacate(&row, condition)? {
+        let was_held = match self.vacate(&key.bucket, &row, condition)? {
             Ok(was_held) => was_held,
             Err(refusal) => return Ok(Verdict::Refused(refusal)),
         };
-        self.count_objects(&key.bucket, i64::from(new.is_some()) - i64::from(was_held));
         Ok(Verdict::New(match new {
             Some((attributes, incoming)) => {
                 let (size, etag) = self.keep(row, attributes, incoming);
+                self.count_added(&key.bucket, size);
                 Op::Put { key, size, etag }
             }
             None => {
@@ -158,14 +158,20 @@ impl Machine {
         }))
     }
 
-    /// Frees the object in a row if a condition holds, and says whether there was one. The caller
+    /// Frees the object in one of a bucket's rows if a condition holds, and says whether there was one. The caller
     /// must then write or remove the row.
-    pub(super) fn vacate(&mut self, row: &[u8], condition: &Condition) -> Answer<bool> {
+    pub(super) fn vacate(
+        &mut self,
+        bucket: &str,
+        row: &[u8],
+        condition: &Condition,
+    ) -> Answer<bool> {
         let old: Option<Value> = self.draft.get(row)?;
         if let Some(refusal) = refusal(condition, old.as_ref().map(|old| &old.info)) {
             return Ok(Err(refusal));
         }
         let Some(old) = old else { return Ok(Ok(false)) };
+        self.count_removed(bucket, old.info.size);
         self.discard(&old)?;
         if let Some(layout) = old.layout {
             self.free_parts(layout.upload);

@@ -211,3 +211,24 @@ fn parts_and_uploads_are_listed_in_pages() {
     }
     assert_eq!(listed, ["a#5", "d/", "k#1", "k#2", "k2#6"]);
 }
+
+#[test]
+fn a_bucket_counts_its_objects_and_their_bytes_but_not_unfinished_uploads() {
+    let mut story = Story::new();
+    let usage = |story: &Story| {
+        let [bucket] = &story.state.usage().unwrap()[..] else { panic!("there is one bucket") };
+        (bucket.objects, bucket.bytes / PART_BYTES)
+    };
+    assert_eq!(usage(&story), (0, 0));
+    story.write([put("j"), put("k"), put("k"), delete("absent")]);
+    let upload = story.upload(1..=4);
+    assert!(story.one(complete_if(upload, &[1, 2], 0, Condition::Absent)).is_err());
+    assert_eq!(usage(&story), (2, 2));
+    // The second completion is a retry of the first.
+    story.write([complete(upload, &[1, 2, 4]), complete(upload, &[1, 2, 4])]);
+    assert_eq!(usage(&story), (2, 4));
+    story.write_large(put("k"), 7);
+    assert_eq!(usage(&story), (2, 8));
+    story.write([delete("j"), delete("k")]);
+    assert_eq!(usage(&story), (0, 0));
+}

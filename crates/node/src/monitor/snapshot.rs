@@ -10,7 +10,7 @@ use super::counters::{VALID, named};
 use crate::context::Context;
 use crate::order::Order;
 use crate::server::Server;
-use crate::{Node, divergence, status};
+use crate::{Node, divergence, status, survey};
 
 impl Node {
     /// This server's metrics. It asks nobody, and waits for nothing.
@@ -30,6 +30,28 @@ impl Node {
             snapshot.of_work(&server);
         }
         snapshot.0
+    }
+
+    /// What each bucket holds, if this server is the leader. If every server exported these, 10,000
+    /// buckets and 1,000 servers would make twenty million series.
+    pub async fn bucket_metrics(&self) -> Vec<MetricFamily> {
+        let me = self.context.seat.me;
+        let Some(server) = self.server.get().filter(|server| server.order.leader() == Some(me))
+        else {
+            return Vec::new();
+        };
+        // The encoder refuses a metric that has no series.
+        let buckets = survey::bucket_usage(&server).await.filter(|buckets| !buckets.is_empty());
+        let Some(buckets) = buckets else { return Vec::new() };
+        let build = move || {
+            let mut snapshot = Snapshot(Vec::new());
+            let objects = buckets.iter().map(|it| ([&*it.name], it.objects as f64));
+            snapshot.gauges("bucket_objects", "The objects in a bucket.", ["bucket"], objects);
+            let bytes = buckets.iter().map(|it| ([&*it.name], it.bytes as f64));
+            snapshot.gauges("bucket_bytes", "The sum of their sizes.", ["bucket"], bytes);
+            snapshot.0
+        };
+        self.context.host.blocking(build).await
     }
 }
 

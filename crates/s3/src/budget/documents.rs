@@ -18,8 +18,8 @@ use crate::supported::Operation;
 pub const ENTRY_BYTES: usize = 8 << 10;
 const PAGE_ENTRIES: usize = 1000;
 const PAGE_BYTES: usize = PAGE_ENTRIES * ENTRY_BYTES;
-/// The status, or the metrics, of a cluster of 1,000 servers.
-pub const STATUS_BYTES: usize = 1 << 20;
+/// The status, or the metrics, of a cluster of 1,000 servers and 10,000 buckets.
+pub const STATUS_BYTES: usize = 2 << 20;
 /// The parsed form of an element can take this much, however short its text.
 const TAG_BYTES: usize = 256;
 /// Enough for 10,000 parts, each with its number, its entity tag and five checksums.

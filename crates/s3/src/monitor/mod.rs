@@ -9,6 +9,7 @@ mod requests;
 use std::net::IpAddr;
 use std::sync::Arc;
 
+use futures::future::BoxFuture;
 use hyper::header::{
     AUTHORIZATION, CACHE_CONTROL, CONTENT_SECURITY_POLICY, FORWARDED, HOST, HeaderValue,
     WWW_AUTHENTICATE,
@@ -44,12 +45,16 @@ pub struct Monitor {
     /// Whether requests from this machine need no token.
     pub is_open_on_loopback: bool,
     /// All the metrics that are not about HTTP.
-    pub metrics: Arc<dyn Fn() -> Vec<MetricFamily> + Send + Sync>,
+    pub metrics: Arc<dyn Fn() -> BoxFuture<'static, Vec<MetricFamily>> + Send + Sync>,
 }
 
 impl Default for Monitor {
     fn default() -> Monitor {
-        Monitor { token: None, is_open_on_loopback: false, metrics: Arc::new(Vec::new) }
+        Monitor {
+            token: None,
+            is_open_on_loopback: false,
+            metrics: Arc::new(|| Box::pin(async { Vec::new() })),
+        }
     }
 }
 
@@ -83,7 +88,7 @@ impl Monitor {
 
     pub(crate) async fn show(&self, view: View, service: &dyn Service, http: &Requests) -> Reply {
         let mut reply = match view {
-            View::Metrics => self.metrics(http),
+            View::Metrics => self.metrics(http).await,
             View::Page => page(&service.survey().await),
             View::Figures => reply::json(&service.survey().await),
         };
@@ -91,8 +96,9 @@ impl Monitor {
         reply
     }
 
-    fn metrics(&self, http: &Requests) -> Reply {
-        let mut families = [(self.metrics)(), http.gather()].concat();
+    async fn metrics(&self, http: &Requests) -> Reply {
+        let mut families = (self.metrics)().await;
+        families.extend(http.gather());
         families.sort_by(|a, b| a.name().cmp(b.name()));
         let text = TextEncoder::new().encode_to_string(&families);
         reply::typed(prometheus::TEXT_FORMAT, text.expect("no family is empty").into())

@@ -7,6 +7,7 @@ const FEW_SETS = 3; // Up to here, servers are drawn large enough to be numbered
 const TIGHT = 0.85; // How full a disk may be before it is pointed out.
 const SOON_S = 30 * 86400; // An index that will be full sooner than this is pointed out.
 const LISTED = 50; // Servers in the list of those that need attention.
+const LARGEST = 10; // Buckets in the list of the largest.
 
 const past = { writes: [], reads: [] };
 // The largest that each backlog has been since it was last empty, which progress is measured from.
@@ -244,6 +245,20 @@ function drawServers(nodes) {
   ]));
 }
 
+// ---- Buckets
+
+function drawBuckets(buckets) {
+  if (!buckets?.length) return $("buckets").replaceChildren();
+  const largest = [...buckets].sort((a, b) => b.bytes - a.bytes), rest = largest.splice(LARGEST);
+  const cells = (name, objects, size) => [name, objects.toLocaleString("en"), bytes(size)];
+  $("buckets").replaceChildren(
+    el("h2", "", "Buckets"),
+    el("table", "", rows(["<bucket", "objects", "size"], present([
+      ...largest.map(bucket => cells(bucket.name, bucket.objects, bucket.bytes)),
+      rest.length && cells(count(rest.length, "smaller bucket"), sum(rest, "objects"), sum(rest, "bytes")),
+    ]))));
+}
+
 // ---- Keeping current
 
 function draw() {
@@ -258,6 +273,7 @@ function draw() {
   drawDisk(latest, sets);
   drawUpkeep(latest, sets);
   drawSets(sets);
+  drawBuckets(latest.buckets);
   drawServers(nodes);
 }
 

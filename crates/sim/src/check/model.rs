@@ -5,7 +5,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use shardwright_api::{
-    Command, Condition, Etag, Key, Line, ListRequest, LogRequest, Name, Op, Position, Refusal,
+    BucketUsage, Command, Condition, Etag, Key, Line, ListRequest, LogRequest, Name, Op, Position,
+    Refusal,
 };
 
 use crate::history::{Answer, Request, Value, Version};
@@ -51,6 +52,20 @@ impl Contents {
     pub fn live(&self) -> impl Iterator<Item = (Name, Version)> {
         let objects = self.objects.iter().map(|(key, &version)| (Name::Key(key.clone()), version));
         objects.chain(self.appends.iter().map(|(&at, &value)| (Name::Position(at), (at, value))))
+    }
+
+    /// What each bucket holds, found by adding up its objects.
+    pub fn usage(&self) -> Vec<BucketUsage> {
+        let of_bucket = |name: &String| {
+            let objects = self.objects.iter().filter(|(key, _)| key.bucket == *name);
+            let sizes: Vec<u64> = objects.map(|(_, (_, value))| value.size).collect();
+            BucketUsage {
+                name: name.clone(),
+                objects: sizes.len() as u64,
+                bytes: sizes.iter().sum(),
+            }
+        };
+        self.buckets.iter().map(of_bucket).collect()
     }
 
     fn object(&self, key: &Key) -> Result<Version, Refusal> {

@@ -10,7 +10,7 @@ use shardwright_api::{Key, Layout, Op, Position, UploadId};
 use shardwright_core::head::Head;
 use shardwright_core::ids::PackId;
 use shardwright_core::index::Change;
-use shardwright_core::rows::{self, Extent};
+use shardwright_core::rows::{self, Extent, Usage};
 
 use super::model::Contents;
 use crate::index::Rows;
@@ -192,9 +192,28 @@ impl Oracle {
     /// Sees a server take a checkpoint.
     pub fn compare_checkpoint(&mut self, index: &Arc<Rows>) {
         let Some(head) = index.0.get(rows::HEAD).filter(|_| !self.is_forked) else { return };
-        let applied = rows::decode_head(head).expect("a head").applied;
+        let Head { applied, position, .. } = rows::decode_head(head).expect("a head");
+        if !self.checkpoints.contains_key(&applied) {
+            self.check_usage(index, position);
+        }
         let first = self.checkpoints.entry(applied).or_insert_with(|| index.clone());
         assert!(first == index, "two orders: the states after entry {applied} differ");
+    }
+
+    /// The rows that count the buckets' objects and bytes must match the model at that position.
+    fn check_usage(&self, index: &Rows, position: Position) {
+        let mut contents = Contents::default();
+        (1..=position).zip(&self.order).for_each(|(at, op)| contents.apply(at, op));
+        let held = contents.usage().into_iter().filter(|bucket| bucket.objects > 0);
+        let expected: Vec<_> = held
+            .map(|it| (rows::usage(&it.name), Usage { objects: it.objects, bytes: it.bytes }))
+            .collect();
+        let counted = index.0.iter().filter(|(key, _)| key.starts_with(b"c"));
+        let counted: Vec<_> = counted
+            .map(|(key, row)| (key.to_vec(), postcard::from_bytes(row).expect("a bucket's usage")))
+            .collect();
+        assert!(counted == expected, "wrong usage: {counted:?} at {position}, not {expected:?}");
+        count("check: buckets' usage at a checkpoint");
     }
 }
 

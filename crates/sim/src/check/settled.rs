@@ -35,7 +35,12 @@ async fn survey_says_so(cluster: &Cluster) -> Result<(), String> {
     let (pid, node) = cluster.process(id).ok_or(format!("server {id} is down"))?;
     let status = cluster.world.call(pid, async move { node.survey().await }).await;
     let status = status.ok_or(format!("server {id} has stopped"))?;
-    is_settled(cluster, id, &status, present.len())
+    is_settled(cluster, id, &status, present.len())?;
+    let usage = cluster.oracle.lock().contents.usage();
+    match status.buckets {
+        Some(buckets) if buckets == usage => Ok(()),
+        buckets => Err(format!("the buckets hold {usage:?}, and server {id} says {buckets:?}")),
+    }
 }
 
 fn is_settled(cluster: &Cluster, id: usize, status: &Status, servers: usize) -> Result<(), String> {
