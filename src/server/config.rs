@@ -12,7 +12,7 @@ use shardwright_code::Shape;
 use shardwright_core::ids::{Generation, ServerId, SetId};
 use shardwright_net::Credentials;
 use shardwright_node::{Seat, Settings};
-use shardwright_s3::{Https, Monitor};
+use shardwright_s3::{AccessLog, Https, Monitor};
 
 use super::logging::{LogFormat, LogLevel};
 use crate::files::read_text;
@@ -60,6 +60,8 @@ pub struct Config {
     pub log_format: LogFormat,
     #[serde(default)]
     pub log_level: LogLevel,
+    /// If given, every request gets a line in this file.
+    pub access_log: Option<PathBuf>,
     pub tls: TlsFiles,
     /// If given, clients must use HTTPS. The files are read again whenever they change.
     pub https: Option<HttpsFiles>,
@@ -104,7 +106,8 @@ impl Config {
         let path = std::path::absolute(path)?;
         let TlsFiles { ca, cert, key } = &mut config.tls;
         let https = config.https.iter_mut().flat_map(|HttpsFiles { cert, key }| [cert, key]);
-        for relative in [&mut config.data_dir, ca, cert, key].into_iter().chain(https) {
+        let optional = https.chain(&mut config.access_log);
+        for relative in [&mut config.data_dir, ca, cert, key].into_iter().chain(optional) {
             *relative = path.parent().expect("a file is in a directory").join(&relative);
         }
         Ok(config)
@@ -209,9 +212,10 @@ impl Config {
         })
     }
 
-    /// Reads the HTTPS files, so the configuration must have come from [`Config::load`].
+    /// Reads the HTTPS files and opens the access log, so the configuration must have come from [`Config::load`].
     pub fn s3_options(&self) -> Result<shardwright_s3::Options> {
         let https = self.https.as_ref().map(|files| Https::load(&files.cert, &files.key));
+        let access_log = self.access_log.as_deref().map(AccessLog::open);
         Ok(shardwright_s3::Options {
             https: https.transpose().context("https")?,
             access_key: self.access_key.clone(),
@@ -221,6 +225,7 @@ impl Config {
             monitor: Monitor {
                 token: self.monitor_token.clone(),
                 is_open_on_loopback: self.monitor_open_on_loopback,
+                access_log: access_log.transpose().context("access_log")?,
                 ..Monitor::default()
             },
         })

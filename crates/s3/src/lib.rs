@@ -43,7 +43,7 @@ use shardwright_api::Service;
 use tokio::net::TcpListener;
 
 pub use crate::https::Https;
-pub use crate::monitor::Monitor;
+pub use crate::monitor::{AccessLog, Monitor};
 
 /// Who may send requests.
 #[derive(Clone)]

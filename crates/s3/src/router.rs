@@ -1,7 +1,7 @@
 //! One request, from its head to its answer.
 //!
 //! [`Router::route`] is the order in which it is judged. [`Router::answer`] is what happens to every
-//! request whatever the verdict: it is counted, gets its bucket's headers, and has its body drained.
+//! request whatever the verdict: it is counted and logged, gets its bucket's headers, and has its body drained.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -24,7 +24,7 @@ use crate::budget::documents::{self, STATUS_BYTES};
 use crate::connections::Connection;
 use crate::dispatch::Dispatcher;
 use crate::encoder::Encoders;
-use crate::monitor::{self, Kind, Monitor, Requests, View};
+use crate::monitor::{self, Entry, Kind, Monitor, RequestLog, Requests, View};
 use crate::object::acl;
 use crate::reply::error;
 use crate::reply::{self, Reply};
@@ -40,6 +40,7 @@ pub struct Router {
     encoders: Encoders,
     monitor: Monitor,
     pub requests: Requests,
+    request_log: RequestLog,
     is_closing: Arc<AtomicBool>,
     limits: Limits,
 }
@@ -56,6 +57,7 @@ impl Router {
             identifier,
             dispatcher,
             encoders: Encoders::default(),
+            request_log: RequestLog::new(options.monitor.access_log.clone()),
             monitor: options.monitor,
             requests: Requests::new(),
             is_closing,
@@ -85,9 +87,11 @@ impl Router {
         let mut wire = Wire::new(&head.headers, body, connection.clone(), self.limits);
         let began = Instant::now();
         let mut counted = self.requests.begin(self.service.meter(), began);
-        let outcome = self.route(&mut head, &mut wire, &mut counted.kind).await;
+        let mut entry = self.request_log.begin(connection.peer, &head.method, &head.uri, began);
+        let outcome = self.route(&mut head, &mut wire, &mut counted.kind, &mut entry).await;
         let mut reply = outcome.unwrap_or_else(|failure| {
             counted.refused(&failure);
+            entry.refused(&failure);
             let mut reply = error::answer(&head, failure);
             token::challenge(&head, &mut reply);
             reply
@@ -96,6 +100,7 @@ impl Router {
         // A browser that guessed the type could run an upload as a script or a style sheet.
         reply.headers_mut().insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
         counted.answered(&reply, wire.sent_bytes());
+        entry.answered(&reply, wire.sent_bytes());
         if !wire.drain().await || self.is_closing.load(Ordering::Relaxed) {
             reply.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
@@ -103,7 +108,13 @@ impl Router {
     }
 
     /// Sets `kind` as soon as that is known, so that a request that is abandoned has one.
-    async fn route(&self, head: &mut Parts, wire: &mut Wire, kind: &mut Kind) -> S3Result<Reply> {
+    async fn route(
+        &self,
+        head: &mut Parts,
+        wire: &mut Wire,
+        kind: &mut Kind,
+        entry: &mut Entry<'_>,
+    ) -> S3Result<Reply> {
         let service = &*self.service;
         hosts::rewrite(head, &self.domains)?;
         hoisted::restore(head)?;
@@ -112,6 +123,7 @@ impl Router {
         // Load balancers and browsers ask these without any credential.
         if path == "/shardwright/health" && request::reads(head) {
             *kind = Kind::Watch;
+            entry.routed(*kind, &head.uri);
             return health(service).await;
         }
         if head.method == Method::OPTIONS {
@@ -119,11 +131,12 @@ impl Router {
         }
         let request = &Request::new(head, &path)?;
         *kind = Kind::of(request);
+        entry.routed(*kind, &head.uri);
         if let Some(view) = View::of(request) {
-            return Box::pin(self.watch(view, request, wire)).await;
+            return Box::pin(self.watch(view, request, wire, entry)).await;
         }
 
-        let Identified { caller, claim, .. } = self.admit(request, wire).await?;
+        let Identified { caller, claim, .. } = self.admit(request, wire, entry).await?;
         let operation = Operation::of(request)?;
         acl::check_canned(service, request).await?;
         wire.expect_from(&self.service, &caller);
@@ -133,8 +146,14 @@ impl Router {
     }
 
     /// Finds out who sent a request, and refuses it unless they may.
-    async fn admit(&self, request: &Request<'_>, wire: &mut Wire) -> S3Result<Identified> {
+    async fn admit(
+        &self,
+        request: &Request<'_>,
+        wire: &mut Wire,
+        entry: &mut Entry<'_>,
+    ) -> S3Result<Identified> {
         let identified = self.identifier.identify(&*self.service, request, wire).await?;
+        entry.identified(&identified.caller);
         let is_presigned = !request.head.headers.contains_key(AUTHORIZATION);
         let url_signature = request.query.get("X-Amz-Signature").filter(|_| is_presigned);
         let id = identified.caller.id();
@@ -148,12 +167,18 @@ impl Router {
     }
 
     /// Shows the metrics or the status page, to whoever may see them.
-    async fn watch(&self, view: View, request: &Request<'_>, wire: &mut Wire) -> S3Result<Reply> {
+    async fn watch(
+        &self,
+        view: View,
+        request: &Request<'_>,
+        wire: &mut Wire,
+        entry: &mut Entry<'_>,
+    ) -> S3Result<Reply> {
         if !self.monitor.admits(wire.connection.peer, &request.head.headers) {
             if let Some(challenge) = monitor::challenge(request) {
                 return Ok(challenge);
             }
-            self.admit(request, wire).await?;
+            self.admit(request, wire, entry).await?;
         }
         let reservation = wire.connection.budgets.monitoring.open(&wire.connection);
         reservation.grow(STATUS_BYTES).await?;

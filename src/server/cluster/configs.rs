@@ -31,6 +31,7 @@ pub fn for_cluster(placements: &[Placement], shape: Shape, data_base: &Path) -> 
         monitor_open_on_loopback: false,
         log_format: Default::default(),
         log_level: Default::default(),
+        access_log: None,
         tls: tls_files(ServerId(0)),
         https: None,
         tuning: toml::Table::new(),

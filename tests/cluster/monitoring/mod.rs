@@ -1,5 +1,6 @@
 //! Watching a cluster: through its monitoring routes, its status and its logs.
 
+mod access_log;
 mod logs;
 
 use anyhow::ensure;

@@ -4,6 +4,8 @@
 //! does, and to loopback if the configuration says so. Any other caller is judged by `access`, as
 //! for the status.
 
+mod access_log;
+mod request_log;
 mod requests;
 
 use std::net::IpAddr;
@@ -21,6 +23,8 @@ use prometheus::proto::MetricFamily;
 use shardwright_api::{Service, Status};
 use subtle::ConstantTimeEq;
 
+pub use self::access_log::AccessLog;
+pub use self::request_log::{Entry, RequestLog};
 pub use self::requests::{Kind, Requests};
 use crate::auth::token;
 use crate::reply::{self, Reply};
@@ -46,6 +50,8 @@ pub struct Monitor {
     pub is_open_on_loopback: bool,
     /// All the metrics that are not about HTTP.
     pub metrics: Arc<dyn Fn() -> BoxFuture<'static, Vec<MetricFamily>> + Send + Sync>,
+    /// If given, every request gets a line in it.
+    pub access_log: Option<AccessLog>,
 }
 
 impl Default for Monitor {
@@ -53,6 +59,7 @@ impl Default for Monitor {
         Monitor {
             token: None,
             is_open_on_loopback: false,
+            access_log: None,
             metrics: Arc::new(|| Box::pin(async { Vec::new() })),
         }
     }
@@ -99,6 +106,7 @@ impl Monitor {
     async fn metrics(&self, http: &Requests) -> Reply {
         let mut families = (self.metrics)().await;
         families.extend(http.gather());
+        families.extend(AccessLog::metrics(self.access_log.as_ref()));
         families.sort_by(|a, b| a.name().cmp(b.name()));
         let text = TextEncoder::new().encode_to_string(&families);
         reply::typed(prometheus::TEXT_FORMAT, text.expect("no family is empty").into())

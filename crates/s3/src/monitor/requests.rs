@@ -18,7 +18,7 @@ use crate::request::{RESERVED, Request};
 const BUCKETS_S: [f64; 14] =
     [0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.175, 0.25, 0.5, 1., 2.5, 5., 10.];
 /// Stands for a client that hung up before it was answered, as it does in most proxies.
-const ABANDONED: u16 = 499;
+pub(super) const ABANDONED: u16 = 499;
 /// Any other status counts as the first of its hundred.
 const STATUSES: [u16; 18] = [
     200, 204, 206, 300, 304, 400, 401, 403, 404, 409, 410, 412, 416, ABANDONED, 500, 501, 503, 507,
@@ -82,6 +82,10 @@ impl Kind {
             (.., "DELETE") => Kind::Delete,
             _ => Kind::Other,
         }
+    }
+
+    pub(super) fn name(self) -> &'static str {
+        KINDS[self as usize]
     }
 
     fn dial(self, meter: &Meter) -> Option<&Dial> {
@@ -211,7 +215,7 @@ impl Counted<'_> {
     }
 }
 
-fn declared_bytes(reply: &Reply) -> Option<u64> {
+pub(super) fn declared_bytes(reply: &Reply) -> Option<u64> {
     reply.headers().get(hyper::header::CONTENT_LENGTH)?.to_str().ok()?.parse().ok()
 }
 

@@ -1,0 +1,232 @@
+//! What is logged about a request: a line in the access log, if that is on, and a warning in the
+//! server's own log if it was an upload that failed.
+//!
+//! Secrets travel in headers and in the query, so neither is ever logged. The caller is named only
+//! once its credential has been verified, since a mistaken client may send its secret as its id.
+
+use std::net::IpAddr;
+use std::time::{Duration, SystemTime};
+
+use hyper::{Method, Uri};
+use parking_lot::Mutex;
+use percent_encoding::percent_decode_str;
+use s3s::S3Error;
+use serde::Serialize;
+use time::OffsetDateTime;
+use time::macros::format_description;
+use tokio::time::Instant;
+
+use super::requests::{ABANDONED, declared_bytes};
+use super::{AccessLog, Kind};
+use crate::auth::caller::{Caller, TOKEN_MARK};
+use crate::reply::{self, Reply};
+use crate::request;
+
+const WARNING_INTERVAL: Duration = Duration::from_secs(1);
+/// Enough for any valid bucket and key.
+const MAX_TEXT_BYTES: usize = 1100;
+const MAX_METHOD_BYTES: usize = 16;
+/// A client that escapes a whole URL puts its secrets in the path. Text is cut off after these.
+const SECRET_MARKS: [&str; 2] = ["Signature=", TOKEN_MARK];
+
+pub struct RequestLog {
+    file: Option<AccessLog>,
+    /// Strangers have an allowance of their own, so that they cannot hide an encoder's failures.
+    stranger_warnings: Mutex<Allowance>,
+    holder_warnings: Mutex<Allowance>,
+}
+
+/// One warning in each [`WARNING_INTERVAL`].
+#[derive(Default)]
+struct Allowance {
+    used_at: Option<Instant>,
+    suppressed: u64,
+}
+
+impl Allowance {
+    /// If a warning may be logged now, returns how many were left out since the last one.
+    fn take(&mut self, now: Instant) -> Option<u64> {
+        if self.used_at.is_some_and(|used_at| now < used_at + WARNING_INTERVAL) {
+            self.suppressed += 1;
+            return None;
+        }
+        self.used_at = Some(now);
+        Some(std::mem::take(&mut self.suppressed))
+    }
+}
+
+impl RequestLog {
+    pub fn new(file: Option<AccessLog>) -> RequestLog {
+        RequestLog { file, stranger_warnings: Mutex::default(), holder_warnings: Mutex::default() }
+    }
+
+    pub fn begin(&self, client: IpAddr, method: &Method, uri: &Uri, began: Instant) -> Entry<'_> {
+        let may_be_logged = self.file.is_some() || matches!(*method, Method::PUT | Method::POST);
+        Entry {
+            log: self,
+            began,
+            client,
+            target: may_be_logged.then(|| (method.clone(), uri.clone())),
+            kind: Kind::Other,
+            caller: Caller::Anyone,
+            status: ABANDONED,
+            failure: None,
+            received_bytes: 0,
+            sent_bytes: 0,
+        }
+    }
+}
+
+/// A request under way. It is logged when this is dropped, so also if its client hangs up.
+pub struct Entry<'a> {
+    log: &'a RequestLog,
+    began: Instant,
+    client: IpAddr,
+    /// It is `None` for a request that will not be logged whatever its outcome.
+    target: Option<(Method, Uri)>,
+    kind: Kind,
+    caller: Caller,
+    status: u16,
+    /// The error's code and its message.
+    failure: Option<Box<(String, String)>>,
+    received_bytes: u64,
+    sent_bytes: u64,
+}
+
+#[derive(Serialize)]
+struct Line<'a> {
+    time: &'a str,
+    client: IpAddr,
+    caller: Option<&'a str>,
+    method: &'a str,
+    operation: &'a str,
+    bucket: &'a str,
+    key: &'a str,
+    status: u16,
+    error: Option<&'a str>,
+    received_bytes: u64,
+    sent_bytes: u64,
+    duration_ms: f64,
+}
+
+impl Entry<'_> {
+    /// Notes what the request is for. By now `uri` starts with the bucket, even at a virtual host.
+    pub fn routed(&mut self, kind: Kind, uri: &Uri) {
+        self.kind = kind;
+        if let Some((_, target)) = &mut self.target {
+            target.clone_from(uri);
+        }
+    }
+
+    pub fn identified(&mut self, caller: &Caller) {
+        if self.target.is_some() {
+            self.caller = caller.clone();
+        }
+    }
+
+    pub fn refused(&mut self, failure: &S3Error) {
+        if self.target.is_some() {
+            let message = without_secrets(failure.message().unwrap_or_default());
+            self.failure = Some(Box::new((failure.code().as_str().into(), message.into())));
+        }
+    }
+
+    pub fn answered(mut self, reply: &Reply, received_bytes: u64) {
+        (self.status, self.received_bytes) = (reply.status().as_u16(), received_bytes);
+        if self.log.file.is_some() && self.kind == Kind::Get {
+            self.sent_bytes = declared_bytes(reply).unwrap_or(0);
+        }
+    }
+
+    /// A write whose condition does not hold has got the answer that it asked for, and ffmpeg begins
+    /// every upload by waiting for a 401.
+    fn is_failed_upload(&self, method: &Method) -> bool {
+        let is_upload = match self.kind {
+            Kind::Put | Kind::Part | Kind::Copy | Kind::Append => true,
+            Kind::Multipart => method == Method::POST,
+            _ => false,
+        };
+        is_upload && self.status >= 400 && !matches!(self.status, 401 | 412)
+    }
+
+    fn warn(&self, uri: &Uri) {
+        let allowance = match self.caller {
+            Caller::Anyone => &self.log.stranger_warnings,
+            _ => &self.log.holder_warnings,
+        };
+        let Some(suppressed) = allowance.lock().take(Instant::now()) else { return };
+        let path = percent_decode_str(uri.path()).decode_utf8_lossy();
+        let (bucket, key) = request::split(without_secrets(&path));
+        let (error, reason) = match self.failure.as_deref() {
+            Some((code, message)) => (Some(code.as_str()), message.as_str()),
+            None => (None, "the client hung up before it was answered"),
+        };
+        let (client, caller, status) = (self.client, self.caller.id(), self.status);
+        tracing::warn!(
+            event = "upload_failed", %client, caller, bucket, key, status, error, reason, suppressed,
+            "an upload was refused or abandoned"
+        );
+    }
+
+    fn line(&self, method: &Method, uri: &Uri) -> Vec<u8> {
+        let format = format_description!(
+            "[year]-[month]-[day]T[hour]:[minute]:[second].[subsecond digits:3]Z"
+        );
+        let time = OffsetDateTime::from(SystemTime::now()).format(format).unwrap_or_default();
+        let path = percent_decode_str(uri.path()).decode_utf8_lossy();
+        let (bucket, key) = request::split(without_secrets(&path));
+        let line = Line {
+            time: &time,
+            client: self.client,
+            caller: self.caller.id(),
+            method: start_of(method.as_str(), MAX_METHOD_BYTES),
+            operation: self.kind.name(),
+            bucket,
+            key,
+            status: self.status,
+            error: self.failure.as_deref().map(|(code, _)| code.as_str()),
+            received_bytes: self.received_bytes,
+            sent_bytes: self.sent_bytes,
+            duration_ms: self.began.elapsed().as_micros() as f64 / 1000.0,
+        };
+        let mut text = Vec::with_capacity(256);
+        reply::push_json_line(&mut text, &line);
+        text
+    }
+}
+
+impl Drop for Entry<'_> {
+    fn drop(&mut self) {
+        let Some((method, uri)) = &self.target else { return };
+        if let Some(file) = &self.log.file {
+            file.push(self.line(method, uri));
+        }
+        if self.is_failed_upload(method) {
+            self.warn(uri);
+        }
+    }
+}
+
+/// Shortens a client's text, and ends it where a signature or a token would begin.
+fn without_secrets(text: &str) -> &str {
+    let text = start_of(text, MAX_TEXT_BYTES);
+    let ends = SECRET_MARKS.iter().filter_map(|mark| Some(text.find(mark)? + mark.len()));
+    &text[..ends.min().unwrap_or(text.len())]
+}
+
+fn start_of(text: &str, bytes: usize) -> &str {
+    &text[..text.floor_char_boundary(bytes)]
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_warning_a_second_is_allowed_and_it_counts_those_left_out() {
+        let (mut allowance, start) = (Allowance::default(), Instant::now());
+        let taken = [0, 1, 999, 1000, 1500, 5000, 9000]
+            .map(|ms| allowance.take(start + Duration::from_millis(ms)));
+        assert_eq!(taken, [Some(0), None, None, Some(2), None, Some(1), Some(0)]);
+    }
+}
