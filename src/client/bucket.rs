@@ -4,6 +4,7 @@ use std::io::{self, Write};
 
 use anyhow::Result;
 use clap::Subcommand;
+use shardwright_api::BucketConfig;
 use shardwright_client::Expiry;
 
 use super::connect::Connected;
@@ -44,6 +45,14 @@ pub enum Action {
         /// The bucket's name.
         bucket: String,
     },
+    /// Have a read of a missing or unchanged object wait for a put, before it gets 404 or 304.
+    Wait {
+        /// The bucket's name.
+        bucket: String,
+        /// The longest wait, such as 5s. 0s turns waiting off.
+        #[arg(value_name = "TIME", value_parser = parse_wait)]
+        wait_s: u32,
+    },
 }
 
 impl Bucket {
@@ -72,10 +81,23 @@ impl Bucket {
             Action::Keep { bucket } => {
                 (client.set_expiries(&bucket, &[]).await, format!("nothing in {bucket} expires"))
             }
+            Action::Wait { bucket, wait_s } => {
+                let done = match wait_s {
+                    0 => format!("reads of {bucket} wait only if they ask to"),
+                    _ => format!("reads of {bucket} wait for up to {wait_s} s"),
+                };
+                (client.set_wait(&bucket, wait_s).await, done)
+            }
         };
         outcome.map_err(write_failed)?;
         Ok(writeln!(io::stdout(), "{done}")?)
     }
+}
+
+fn parse_wait(text: &str) -> Result<u32, String> {
+    let most = BucketConfig::MAX_WAIT_S;
+    let seconds = text.strip_suffix('s').unwrap_or(text).parse().ok();
+    seconds.filter(|&seconds| seconds <= most).ok_or(format!("a wait is from 0s to {most}s"))
 }
 
 fn parse_expiry(text: &str) -> Result<Expiry, &'static str> {

@@ -50,4 +50,6 @@ mod space;
 mod unequal_disks;
 #[cfg(target_os = "linux")]
 mod unreadable_shares;
+#[cfg(target_os = "linux")]
+mod waiting;
 mod write_classes;

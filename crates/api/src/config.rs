@@ -17,6 +17,8 @@ pub struct BucketConfig {
     pub policy: Option<Policy>,
     /// Whether anyone may list it and read all of it: the ACL `public-read`.
     pub is_public: bool,
+    /// For how many seconds a read waits for a put before it gets 404 or 304, unless it says itself.
+    pub wait_s: u32,
 }
 
 /// A new value for one field of a [`BucketConfig`].
@@ -27,6 +29,7 @@ pub enum BucketSetting {
     Lifecycle(Vec<LifecycleRule>),
     Policy(Option<Policy>),
     Public(bool),
+    Wait(u32),
 }
 
 /// What some web pages may do. Origins and headers are patterns, with one `*` at most.
@@ -82,6 +85,9 @@ pub struct Policy {
 }
 
 impl BucketConfig {
+    /// The longest that a read may wait for a put, in seconds.
+    pub const MAX_WAIT_S: u32 = 300;
+
     /// Replaces one field.
     pub fn set(&mut self, setting: BucketSetting) {
         match setting {
@@ -89,6 +95,7 @@ impl BucketConfig {
             BucketSetting::Lifecycle(rules) => self.lifecycle = rules,
             BucketSetting::Policy(policy) => self.policy = policy,
             BucketSetting::Public(is_public) => self.is_public = is_public,
+            BucketSetting::Wait(wait_s) => self.wait_s = wait_s,
         }
     }
 

@@ -15,6 +15,7 @@ mod status;
 mod traffic;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -85,6 +86,9 @@ pub trait Service: Send + Sync + 'static {
     /// Reads a value, or a range of it.
     async fn get(&self, client: Client, name: &Name, span: Option<Span>) -> Result<Download>;
 
+    /// Begins to watch a key for puts, on behalf of a read that waits for one.
+    fn watch(&self, key: &Key) -> Result<Box<dyn KeyWatch>>;
+
     /// All buckets, by name.
     async fn buckets(&self) -> Result<Vec<Bucket>>;
 
@@ -123,6 +127,15 @@ pub trait Service: Send + Sync + 'static {
 
     /// Succeeds if this server can serve now; otherwise says why it cannot.
     async fn health(&self) -> Result<()>;
+}
+
+/// Tells a waiting read when to read its key again. Dropping it ends the watch.
+#[async_trait]
+pub trait KeyWatch: Send {
+    /// Returns when the key may have been put, or after `limit`. A caller that reads the key after
+    /// each return misses no put, so the first call returns as soon as the watch is in force.
+    /// It fails if this server is cut off, and could not hear of a put.
+    async fn changed(&mut self, limit: Duration) -> Result<()>;
 }
 
 /// A value on its way in. Dropping it before [`Upload::finish`] stores nothing.

@@ -1,4 +1,4 @@
-//! Opening a bucket for anonymous reading, and having its objects expire.
+//! Opening a bucket for anonymous reading, having its objects expire, and having its reads wait.
 
 use hyper::Method;
 use serde_json::json;
@@ -53,6 +53,11 @@ impl<R: Route> Client<R> {
         let rules: String = expiries.iter().zip(1..).map(rule).collect();
         let document = format!("<LifecycleConfiguration>{rules}</LifecycleConfiguration>");
         self.configure(about(Method::PUT, bucket, "lifecycle")?.payload(document.into())).await
+    }
+
+    /// Has a bucket's reads wait this long for a put before they get 404 or 304. 0 turns that off.
+    pub async fn set_wait(&self, bucket: &str, seconds: u32) -> Result<()> {
+        self.configure(Request::bucket(Method::PUT, bucket)?.param("wait", seconds)).await
     }
 
     async fn configure(&self, request: Request) -> Result<()> {

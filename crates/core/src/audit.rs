@@ -62,6 +62,7 @@ fn describe_setting(bucket: &str, setting: &BucketSetting) -> String {
         BucketSetting::Public(is_public) => {
             format!("set the ACL of {bucket} to {}", acl(*is_public))
         }
+        BucketSetting::Wait(wait_s) => format!("have reads of {bucket} wait for up to {wait_s} s"),
         BucketSetting::Policy(None) => format!("remove the policy of {bucket}"),
         BucketSetting::Policy(Some(policy)) => {
             format!("set the policy of {bucket} to open these prefixes {}", list(&policy.prefixes))

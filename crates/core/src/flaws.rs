@@ -78,6 +78,8 @@ pub enum Flaw {
     DeposeFoundDisk,
     /// Servers do not compare their committed histories.
     IgnoreDivergence,
+    /// A voter keeps its watches through a snapshot, though it cannot tell which keys that has put.
+    WatchThroughSnapshot,
 }
 
 #[cfg(feature = "flaws")]
@@ -132,7 +134,7 @@ pub(crate) fn spoil_table(entries: &mut Vec<Entry>) {
 
 impl Flaw {
     /// Every flaw.
-    pub const ALL: [Flaw; 31] = [
+    pub const ALL: [Flaw; 32] = [
         Flaw::CommitOnMajority,
         Flaw::AnnounceBeforeSync,
         Flaw::CountLostDisk,
@@ -164,6 +166,7 @@ impl Flaw {
         Flaw::DiscardIdentity,
         Flaw::DeposeFoundDisk,
         Flaw::IgnoreDivergence,
+        Flaw::WatchThroughSnapshot,
     ];
 
     /// Whether to make this mistake.

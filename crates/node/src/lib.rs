@@ -41,6 +41,7 @@ mod status;
 mod subscriber;
 mod survey;
 mod voter;
+mod waiting;
 mod watch;
 mod write;
 
@@ -175,7 +176,8 @@ impl Node {
         let booting = node.clone();
         context.spawn_vital(async move {
             let context = &booting.context;
-            let start = async { Server::start(context, boot::boot(context).await?).await };
+            let start =
+                async { Server::start(context, &booting.keeper, boot::boot(context).await?).await };
             let server = tokio::select! {
                 biased;
                 server = start => server?,

@@ -26,7 +26,7 @@ use crate::admission::Writing;
 use crate::lag::Trail;
 use crate::relay::{Errand, Relayed};
 use crate::status::Roll;
-use crate::voter::RaftMessage;
+use crate::voter::{RaftMessage, WatchReply, WatchRequest};
 use crate::write::Loans;
 
 // A pack travels in one frame, and so does a share, which with its checksums can be a little larger.
@@ -151,6 +151,8 @@ pub(crate) enum Notice {
     },
     /// From a subscriber to its relay: pass this on to the leader, once.
     Suggest(Record),
+    /// To the leader: reads wait at the sender, so tell it of each commit at once for a while.
+    WantCommits,
 }
 
 /// A message that gets the [`Reply`] of the same name, or [`Reply::Refused`].
@@ -206,6 +208,8 @@ pub(crate) enum Request {
     LostPacks(LossQuery),
     /// To a voter: how long ago did it last hear from a majority of the voters?
     MajorityAge,
+    /// To a voter: tell the asker of puts to some keys.
+    Watch(WatchRequest),
 }
 
 /// Which packs of a set to check.
@@ -246,6 +250,7 @@ impl Request {
                 | Request::Confirm(_)
                 | Request::LostPacks(_)
                 | Request::MajorityAge
+                | Request::Watch(_)
         )
     }
 }
@@ -303,6 +308,7 @@ pub(crate) enum Reply {
     Marks(Marks),
     LostPacks(LostPacks),
     MajorityAge(Duration),
+    Watch(WatchReply),
 }
 
 impl Envelope {

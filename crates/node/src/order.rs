@@ -137,6 +137,22 @@ impl Order {
         }
     }
 
+    /// The voter that this server relies on, which is `me` if it votes, and a future that completes
+    /// when it turns to another.
+    pub(crate) fn nearest_voter(&self, me: ServerId) -> (ServerId, impl Future<Output = ()>) {
+        let voter = match self {
+            Order::Voter(_) => me,
+            Order::Subscriber(subscriber) => subscriber.relay(),
+        };
+        let replaced = async move {
+            match self {
+                Order::Voter(_) => std::future::pending().await,
+                Order::Subscriber(subscriber) => subscriber.left(voter).await,
+            }
+        };
+        (voter, replaced)
+    }
+
     pub(crate) fn voter(&self) -> Option<&Arc<Voter>> {
         match self {
             Order::Voter(voter) => Some(voter),

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use shardwright_api::{
-    Author, Bucket, BucketConfig, Change, Client, Command, Download, Error, HeldKeyring, Info,
-    Keyring, Line, ListRequest, Listing, LogRequest, LostPage, Meter, Name, ObjectParts,
+    Author, Bucket, BucketConfig, Change, Client, Command, Download, Error, HeldKeyring, Info, Key,
+    KeyWatch, Keyring, Line, ListRequest, Listing, LogRequest, LostPage, Meter, Name, ObjectParts,
     ObjectPartsRequest, PartListing, PartsRequest, Position, Refusal, Result, Service, Span,
     Status, Upload, UploadListing, UploadsRequest, WriteClass,
 };
@@ -105,6 +105,10 @@ impl Service for Node {
             }
             result => result,
         }
+    }
+
+    fn watch(&self, key: &Key) -> Result<Box<dyn KeyWatch>> {
+        self.server.get().ok_or_else(|| self.timed_out())?.waiting.watch(key)
     }
 
     async fn buckets(&self) -> Result<Vec<Bucket>> {

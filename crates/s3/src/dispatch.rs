@@ -23,7 +23,7 @@ use crate::reply::error::from_service;
 use crate::reply::{self, Reply};
 use crate::request::Request;
 use crate::supported::Operation;
-use crate::{Limits, log, object, xml};
+use crate::{Limits, log, object, waiting, xml};
 
 /// The size of a body that is not a value, such as a list of 10,000 parts and their checksums.
 const MAX_DOCUMENT_BYTES: u64 = 4 << 20;
@@ -126,6 +126,10 @@ impl Dispatcher {
 
             Operation::Xml => Box::pin(delegate(&self.buckets, request, caller, document)).await,
             Operation::Config => Box::pin(delegate(&self.configs, request, caller, document)).await,
+            Operation::GetWait(bucket) => Box::pin(waiting::get_setting(service, &bucket)).await,
+            Operation::PutWait(bucket) => {
+                Box::pin(waiting::put_setting(service, caller.author()?, bucket, query)).await
+            }
 
             Operation::Append => Box::pin(log::append(service, &head.headers, payload)).await,
             Operation::ReadLog => {

@@ -33,6 +33,7 @@ mod request;
 mod router;
 mod server;
 mod supported;
+mod waiting;
 mod xml;
 
 use std::io;

@@ -37,7 +37,7 @@ const OBJECT_SUBRESOURCES: &[&str] = &[
     "uploads",
     "versionId",
 ];
-/// The same for a bucket, or for the list of buckets. `events` is MinIO's.
+/// The same for a bucket, or for the list of buckets. `events` is MinIO's, and `wait` is ours.
 const BUCKET_SUBRESOURCES: &[&str] = &[
     "abac",
     "accelerate",
@@ -72,6 +72,7 @@ const BUCKET_SUBRESOURCES: &[&str] = &[
     "uploads",
     "versioning",
     "versions",
+    "wait",
     "website",
 ];
 /// These choose a page of the listing of an upload's parts. Other operations ignore them.

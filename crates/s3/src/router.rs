@@ -13,6 +13,7 @@ use hyper::http::request::Parts;
 use s3s::{S3Result, s3_error};
 use serde_json::json;
 use shardwright_api::Service;
+use tokio::sync::watch;
 use tokio::time::Instant;
 
 use crate::auth::caller::{Identified, Identifier};
@@ -24,12 +25,13 @@ use crate::budget::documents::{self, STATUS_BYTES};
 use crate::connections::Connection;
 use crate::dispatch::Dispatcher;
 use crate::encoder::Encoders;
-use crate::monitor::{self, Entry, Kind, Monitor, RequestLog, Requests, View};
+use crate::monitor::{self, Counted, Entry, Kind, Monitor, RequestLog, Requests, View};
 use crate::object::acl;
 use crate::reply::error;
 use crate::reply::{self, Reply};
 use crate::request::{self, Request};
 use crate::supported::Operation;
+use crate::waiting::{self, Wait};
 use crate::{Limits, Options, hoisted, hosts, query};
 
 pub struct Router {
@@ -42,6 +44,8 @@ pub struct Router {
     pub requests: Requests,
     request_log: RequestLog,
     is_closing: Arc<AtomicBool>,
+    /// Tells the waiting reads the same.
+    ends_waits: watch::Sender<bool>,
     limits: Limits,
 }
 
@@ -61,13 +65,16 @@ impl Router {
             monitor: options.monitor,
             requests: Requests::new(),
             is_closing,
+            ends_waits: watch::Sender::new(false),
             limits,
         }
     }
 
-    /// From now on each answer is the last on its connection, and followers of the log are let go.
+    /// From now on each answer is the last on its connection, and followers of the log and waiting
+    /// reads are let go.
     pub fn begin_closing(&self) {
         self.is_closing.store(true, Ordering::Relaxed);
+        self.ends_waits.send_replace(true);
     }
 
     pub async fn answer_encoder(
@@ -88,7 +95,7 @@ impl Router {
         let began = Instant::now();
         let mut counted = self.requests.begin(self.service.meter(), began);
         let mut entry = self.request_log.begin(connection.peer, &head.method, &head.uri, began);
-        let outcome = self.route(&mut head, &mut wire, &mut counted.kind, &mut entry).await;
+        let outcome = self.route(&mut head, &mut wire, &mut counted, &mut entry).await;
         let mut reply = outcome.unwrap_or_else(|failure| {
             counted.refused(&failure);
             entry.refused(&failure);
@@ -107,12 +114,12 @@ impl Router {
         reply
     }
 
-    /// Sets `kind` as soon as that is known, so that a request that is abandoned has one.
+    /// Sets the kind as soon as that is known, so that a request that is abandoned has one.
     async fn route(
         &self,
         head: &mut Parts,
         wire: &mut Wire,
-        kind: &mut Kind,
+        counted: &mut Counted<'_>,
         entry: &mut Entry<'_>,
     ) -> S3Result<Reply> {
         let service = &*self.service;
@@ -122,20 +129,57 @@ impl Router {
 
         // Load balancers and browsers ask these without any credential.
         if path == "/shardwright/health" && request::reads(head) {
-            *kind = Kind::Watch;
-            entry.routed(*kind, &head.uri);
+            counted.kind = Kind::Watch;
+            entry.routed(counted.kind, &head.uri);
             return health(service).await;
         }
         if head.method == Method::OPTIONS {
             return config::preflight(service, head, &path);
         }
         let request = &Request::new(head, &path)?;
-        *kind = Kind::of(request);
-        entry.routed(*kind, &head.uri);
+        counted.kind = Kind::of(request);
+        entry.routed(counted.kind, &head.uri);
         if let Some(view) = View::of(request) {
             return Box::pin(self.watch(view, request, wire, entry)).await;
         }
 
+        let outcome = self.serve(request, wire, entry).await;
+        if waiting::is_miss(request, &outcome)
+            && let Some(wait) = Wait::begin(service, request)?
+        {
+            drop(outcome);
+            return Box::pin(self.serve_after(wait, request, wire, counted, entry)).await;
+        }
+        outcome
+    }
+
+    /// Serves a read that has missed, once it no longer does or its time is up.
+    async fn serve_after(
+        &self,
+        mut wait: Wait,
+        request: &Request<'_>,
+        wire: &mut Wire,
+        counted: &mut Counted<'_>,
+        entry: &mut Entry<'_>,
+    ) -> S3Result<Reply> {
+        loop {
+            let is_last = counted.waiting(wait.next(&self.ends_waits)).await?;
+            // Boxed, so that a request does not carry the room for it while it waits.
+            let outcome = Box::pin(self.serve(request, wire, entry)).await;
+            if is_last || !waiting::is_miss(request, &outcome) {
+                return outcome;
+            }
+        }
+    }
+
+    /// Authorises a request, and carries it out.
+    async fn serve(
+        &self,
+        request: &Request<'_>,
+        wire: &mut Wire,
+        entry: &mut Entry<'_>,
+    ) -> S3Result<Reply> {
+        let (service, head) = (&*self.service, request.head);
         let Identified { caller, claim, .. } = self.admit(request, wire, entry).await?;
         let operation = Operation::of(request)?;
         acl::check_canned(service, request).await?;

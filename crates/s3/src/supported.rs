@@ -74,6 +74,9 @@ pub enum Operation {
     ListLost,
     Keys(KeyOperation),
     Change(Change),
+    /// How long the reads of a bucket wait unasked.
+    GetWait(String),
+    PutWait(String),
     /// One of those in `config`.
     Config,
     /// One of those in `bucket`.
@@ -185,6 +188,8 @@ fn bucket_route(method: &str, bucket: String, query: &Query) -> S3Result<Route> 
         "GET" | "PUT" | "DELETE" if has("lifecycle") => (Operation::Config, &["lifecycle"]),
         "GET" | "PUT" | "DELETE" if has("policy") => (Operation::Config, &["policy"]),
         "GET" | "PUT" if has("acl") => (Operation::Config, &["acl"]),
+        "GET" if has("wait") => (Operation::GetWait(bucket), &["wait"]),
+        "PUT" if has("wait") => (Operation::PutWait(bucket), &["wait"]),
         "PUT" | "HEAD" | "DELETE" => (Operation::Xml, &[]),
         "GET" if has("uploads") => (Operation::ListUploads(bucket), &["uploads"]),
         "GET" if has("location") => (Operation::Xml, &["location"]),

@@ -9,7 +9,7 @@ use shardwright_code::Shape;
 use shardwright_node::Settings;
 
 use crate::Options;
-use crate::check::{self, Auditor};
+use crate::check::{self, Auditor, Waiters};
 use crate::client::{Client, STEADY_BUCKET, Workload};
 use crate::cluster::Cluster;
 use crate::dice::Dice;
@@ -35,6 +35,8 @@ pub struct Scenario {
     menace: Menace,
     duration: Duration,
     ending: Ending,
+    /// Whether reads wait for puts among the faults. They change when followers learn of commits.
+    has_waiters: bool,
 }
 
 /// What follows the faults.
@@ -84,6 +86,7 @@ impl Scenario {
                 (Ending::Forked, if sets == 1 && shape.faults() > 0 { 6 } else { 0 }),
                 (Ending::Recovered, if shape.faults() > 0 { 4 } else { 0 }),
             ]),
+            has_waiters: dice.chance(0.3),
         };
         if options.fill {
             scenario.ending = Ending::Filled;
@@ -110,8 +113,15 @@ impl Scenario {
             |_| cluster.world.launch(Client::new(&cluster).work(self.workload.clone(), until));
         let clients: Vec<_> = (0..self.workload.clients).map(client).collect();
         let operator = cluster.world.launch(self.operator.work(cluster.clone(), until));
+        let mut waiters = Waiters::default();
         let ordeal = async {
-            self.menace.unleash(&cluster, until).await;
+            let faults = self.menace.unleash(&cluster, until);
+            match self.has_waiters {
+                true => {
+                    drop(select(Box::pin(faults), Box::pin(waiters.come_and_go(&cluster))).await)
+                }
+                false => faults.await,
+            }
             operator.await;
             say(format_args!("the faults are over"));
             founded.await;
@@ -134,6 +144,9 @@ impl Scenario {
             doom(&cluster).await;
         }
         join_all(clients).await;
+        if self.ending != Ending::Doomed {
+            waiters.have_been_woken(&cluster).await;
+        }
         // Rot that has yet to be found could cost a voter its index at any moment.
         if self.ending == Ending::Filled && !cluster.members(0).any(|id| cluster.is_harmed(id)) {
             fill_voters(&cluster).await;

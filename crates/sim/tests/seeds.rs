@@ -27,6 +27,8 @@ fn hundreds_of_seeds_pass_and_reach_every_fault_and_recovery() {
         "check: packs rebuilt from the worst survivors",
         "check: values moved by compaction",
         "check: volumes written",
+        "check: waiting reads that have seen the last put",
+        "server: registering the keys of waiting reads again",
         "server: merged old values into a new pack",
         "check: disks repaired without a new incarnation",
         "check: histories kept after a fork",

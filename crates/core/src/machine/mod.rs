@@ -20,6 +20,7 @@ mod writes;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use shardwright_api::Op;
 use shardwright_code::Shape;
 
 use self::buckets::UsageChange;
@@ -62,6 +63,8 @@ pub struct Machine {
     /// What it has done to each bucket's usage, and is not in the draft yet.
     usage_changes: BTreeMap<String, UsageChange>,
     audit_events: Vec<Event>,
+    /// The clients' writes that took effect in the entry that was applied last.
+    last_writes: Vec<Op>,
 }
 
 impl Machine {
@@ -81,6 +84,7 @@ impl Machine {
             freed_extents: 0,
             usage_changes: BTreeMap::new(),
             audit_events: Vec::new(),
+            last_writes: Vec::new(),
         })
     }
 
@@ -93,12 +97,18 @@ impl Machine {
             if let Payload::Record(Record::Lead(nonce)) = payload { Some(nonce) } else { None };
         self.head.lineage.extend(term, nonce);
         self.freed_extents = 0;
+        self.last_writes.clear();
         match payload {
             Payload::Empty => {}
             Payload::Membership(membership) => self.head.membership = Arc::new(membership),
             Payload::Record(record) => self.apply_record(record)?,
         }
         self.save_usage()
+    }
+
+    /// The clients' writes that took effect in the entry that was applied last.
+    pub fn last_writes(&self) -> &[Op] {
+        &self.last_writes
     }
 
     /// Writes what has been applied to the index. Returns the new state, and what changed in the

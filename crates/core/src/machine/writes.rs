@@ -61,6 +61,7 @@ impl Machine {
             "each position that is given out has a line in history"
         );
         self.add_history(&ops);
+        self.last_writes = ops;
         Ok(results)
     }
 

@@ -55,7 +55,7 @@ fn records_and_rows_are_encoded_as_they_always_were() {
     let index: Vec<u8> = rows.into_iter().flat_map(|(key, value)| [key, value].concat()).collect();
     assert_eq!(
         [(log.len(), checksum(&log)), (index.len(), checksum(&index))],
-        [(309, 4079767351), (703, 4177522348)]
+        [(309, 4079767351), (704, 4172858740)]
     );
 }
 
@@ -69,11 +69,12 @@ fn configuration_is_encoded_as_it_always_was() {
         BucketSetting::Lifecycle(lifetimes.map(Some).map(rule).into()),
         BucketSetting::Policy(Some(Policy { document: "d".into(), prefixes: vec!["p".into()] })),
         BucketSetting::Public(true),
+        BucketSetting::Wait(4),
     ];
     let mut config = BucketConfig::default();
     settings.iter().for_each(|setting| config.set(setting.clone()));
     let bytes = postcard::to_extend(&(settings, config), Vec::new()).unwrap();
-    assert_eq!((bytes.len(), checksum(&bytes)), (88, 3183831147));
+    assert_eq!((bytes.len(), checksum(&bytes)), (91, 1226800383));
 }
 
 #[test]

@@ -131,6 +131,11 @@ impl Subscriber {
         self.uplink.relay()
     }
 
+    /// Returns once this voter is not the relay.
+    pub(crate) async fn left(&self, relay: ServerId) {
+        self.uplink.left(relay).await;
+    }
+
     /// How long the relay usually takes to get something done.
     pub(crate) fn usual_wait(&self) -> Duration {
         self.uplink.usual_wait()

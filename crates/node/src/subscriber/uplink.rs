@@ -134,7 +134,7 @@ impl Uplink {
         tokio::select! {
             biased;
             relayed = attempt => relayed,
-            () = self.relay.wait(|&now| (now != relay).then_some(())) => None,
+            () = self.left(relay) => None,
         }
     }
 
@@ -157,6 +157,11 @@ impl Uplink {
 
     pub(super) fn relay(&self) -> ServerId {
         self.relay.get()
+    }
+
+    /// Returns once this voter is not the relay.
+    pub(super) async fn left(&self, relay: ServerId) {
+        self.relay.wait(|&now| (now != relay).then_some(())).await;
     }
 
     pub(super) fn leader(&self) -> Option<ServerId> {

@@ -128,12 +128,14 @@ impl Applier {
     /// Does a round's worth of the work. Says whether it met a snapshot that there is no room for.
     fn round(&mut self) -> Result<bool, Stop> {
         let (mut bytes, mut lacks_room) = (0, false);
+        let mut puts = Vec::new();
         while let Some(apply) = self.work.pop_front_if(|_| bytes < ROUND_BYTES) {
             match apply {
                 Apply::Entries(mut entries) => {
                     while let Some(entry) = entries.pop_front_if(|_| bytes < ROUND_BYTES) {
                         bytes += cost(&entry.data);
                         self.apply(entry)?;
+                        self.voter.watches.collect(self.machine.last_writes(), &mut puts);
                     }
                     if !entries.is_empty() {
                         self.work.push_front(Apply::Entries(entries));
@@ -165,6 +167,7 @@ impl Applier {
         drop(backlist);
         self.briefing.tell(&state, ours)?;
         self.publish(state)?;
+        self.voter.watches.announce(puts);
         self.checkpoint_if_due();
         Ok(lacks_room)
     }
@@ -194,6 +197,7 @@ impl Applier {
         self.dirty = Some((0, self.voter.context.host.now()));
         self.voter.backlist.lock().restart(state.head.applied);
         self.briefing.restart();
+        self.voter.watches.drop_all();
         Ok(())
     }
 

@@ -171,6 +171,9 @@ impl Driver {
                     self.raft.raft.raft_log.maybe_commit(index, term);
                 }
             }
+            Event::WantCommits(follower) => {
+                self.leading.send_commits_to(follower, self.voter.context.host.now())
+            }
             Event::ReadIndex(responder) => self.confirmation.read(responder),
             Event::Lost(peer) => self.election.lost(&mut self.raft.raft, peer),
             Event::Persisted(jobs) => {

@@ -29,6 +29,7 @@ pub(super) enum Event {
     },
     Propose(Proposal),
     Committed(Commit),
+    WantCommits(ServerId),
     ReadIndex(Responder),
     Lost(ServerId),
     /// This many more of the writer's jobs are durable.

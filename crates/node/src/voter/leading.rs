@@ -3,7 +3,8 @@
 //! A round of Raft costs a message to and from every voter, and a sync on each, however little it
 //! carries. So under load the rounds keep to a [`Beat`], and whatever arrives shares the next one.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use bytes::Bytes;
 use raft::eraftpb::{
@@ -33,6 +34,8 @@ const FULL_ROUND_WRITES: usize = 200;
 /// A proposal is dropped while this much is uncommitted, or waiting to enter the log. Its proposer
 /// sends it again, as if the network had lost it.
 const MAX_UNCOMMITTED_BYTES: u64 = 16 << 20;
+/// For how long a follower that has asked for it is told of each commit at once.
+pub(super) const COMMIT_LEASE: Duration = Duration::from_secs(2);
 
 /// A record that is not in the log yet.
 pub(super) struct Proposal {
@@ -62,6 +65,10 @@ pub(super) struct Leading {
     read_beat: Beat,
     /// The commit index that everyone has been told.
     announced: u64,
+    /// The followers that have reads waiting for puts, and until when each is told of every commit.
+    eager: BTreeMap<ServerId, Moment>,
+    /// The commit index that they have been told.
+    announced_to_eager: u64,
     /// Whether a round has begun since the last tick.
     is_busy: bool,
     /// The followers that have been sent entries since the last housekeeping.
@@ -86,6 +93,8 @@ impl Leading {
             write_beat: Beat::new(context.settings.beat_from_requests),
             read_beat: Beat::new(context.settings.beat_from_requests),
             announced: 0,
+            eager: BTreeMap::new(),
+            announced_to_eager: 0,
             is_busy: false,
             fed: BTreeSet::new(),
             probed: BTreeSet::new(),
@@ -117,6 +126,13 @@ impl Leading {
         self.held_back = None;
         self.proposal_bytes = 0;
         self.proposal_writes = 0;
+    }
+
+    pub(super) fn send_commits_to(&mut self, follower: ServerId, now: Moment) {
+        self.eager.retain(|_, until| now < *until);
+        if self.eager.insert(follower, now + COMMIT_LEASE).is_none() {
+            self.announced_to_eager = 0;
+        }
     }
 
     pub(super) fn tick(&mut self) {
@@ -194,13 +210,20 @@ impl Leading {
     }
 
     /// The servers that should hear of the commit index now: those that wait for a round which it
-    /// has reached, or all of them if no entries have followed for a tick, though the beat allowed it.
+    /// has reached, those that want every commit, or all of them if no entries have followed for a
+    /// tick, though the beat allowed it.
     fn take_owed(&mut self, commit: Commit, ticked: bool, voter: &Voter) -> BTreeSet<ServerId> {
         let mut owed = BTreeSet::new();
         while let Some((_, mut waiters)) =
             self.rounds.pop_front_if(|(last, _)| *last <= commit.index)
         {
             owed.append(&mut waiters);
+        }
+        if !self.eager.is_empty() && self.announced_to_eager < commit.index {
+            self.announced_to_eager = commit.index;
+            let now = voter.context.host.now();
+            self.eager.retain(|_, until| now < *until);
+            owed.extend(self.eager.keys());
         }
         if ticked && !std::mem::take(&mut self.is_busy) && self.announced < commit.index {
             owed.extend(voter.context.seat.peers());

@@ -28,6 +28,7 @@ mod room;
 mod snapshot;
 mod unpersisted;
 mod votes;
+mod watches;
 mod wire;
 mod writer;
 
@@ -63,6 +64,10 @@ use self::reads::Reads;
 use self::room::Gauge;
 pub(crate) use self::room::Limits;
 use self::snapshot::source::Exports;
+use self::watches::Watches;
+pub(crate) use self::watches::{
+    KeyHash, MAX_WATCHED_KEYS, POLL_HOLD, WatchAction, WatchReply, WatchRequest,
+};
 pub(crate) use self::wire::RaftMessage;
 use crate::context::{Context, Stop};
 use crate::message::{Commit, Notice, Room};
@@ -157,6 +162,7 @@ pub(crate) struct Voter {
     awaited: Watch<Vec<ServerId>>,
     lookahead: Lookahead,
     reads: Reads,
+    watches: Watches,
     pub(crate) backlist: Mutex<Backlist>,
     exports: Exports,
     /// A leader's latest offer of a snapshot, until the driver has been given one.
@@ -196,6 +202,7 @@ impl Voter {
             awaited: Watch::new(Vec::new()),
             lookahead: Lookahead::default(),
             reads: Reads::default(),
+            watches: Watches::default(),
             exports: Exports::default(),
             offered: Watch::new(None),
             copying: Watch::new(None),
@@ -217,6 +224,7 @@ impl Voter {
         context.host.spawn(room::run(voter.clone()));
         context.host.spawn(lookahead::run(voter.clone()));
         context.host.spawn(reads::run(voter.clone()));
+        context.host.spawn(watches::run(voter.clone()));
         voter
     }
 
@@ -387,6 +395,11 @@ impl Voter {
 
     pub(crate) fn learn(&self, commit: Commit) {
         self.offer(Event::Committed(commit));
+    }
+
+    /// Tells a follower of each commit at once for a while, if this server leads.
+    pub(crate) fn send_commits_to(&self, follower: ServerId) {
+        self.offer(Event::WantCommits(follower));
     }
 
     /// Answers with a read index, if this server leads.

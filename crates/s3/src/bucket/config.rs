@@ -52,6 +52,15 @@ fn shows_object(request: &Parts) -> bool {
     }
 }
 
+/// A bucket's latest configuration. Asking for the buckets brings this server's copy up to date.
+pub async fn current(service: &dyn Service, name: &str) -> S3Result<Arc<BucketConfig>> {
+    let buckets = service.buckets().await.map_err(from_service)?;
+    match buckets.iter().any(|bucket| bucket.name == name) {
+        true => Ok(service.bucket(name).unwrap_or_default()),
+        false => Err(from_service(Refusal::NoSuchBucket.into())),
+    }
+}
+
 pub struct Configs(pub Arc<dyn Service>);
 
 impl Configs {
@@ -65,13 +74,8 @@ impl Configs {
         Ok(S3Response::new(T::default()))
     }
 
-    /// Asking for the buckets brings this server's copy up to date.
     async fn current(&self, name: &str) -> S3Result<Arc<BucketConfig>> {
-        let buckets = self.0.buckets().await.map_err(from_service)?;
-        match buckets.iter().any(|bucket| bucket.name == name) {
-            true => Ok(self.0.bucket(name).unwrap_or_default()),
-            false => Err(from_service(Refusal::NoSuchBucket.into())),
-        }
+        current(&*self.0, name).await
     }
 }
 

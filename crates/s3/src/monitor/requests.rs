@@ -105,6 +105,7 @@ pub struct Requests {
     sent_bytes: IntCounter,
     slow_downs: IntCounter,
     in_flight: IntGauge,
+    waiting: IntGauge,
     connections: IntGauge,
 }
 
@@ -132,6 +133,7 @@ impl Requests {
             sent_bytes: counter("sent_bytes_total", "The lengths of values read."),
             slow_downs: counter("slow_downs_total", "Requests refused for overload."),
             in_flight: gauge("requests_in_flight", "Requests that have no answer yet."),
+            waiting: gauge("waiting_reads", "Reads that are waiting for their key to be put."),
             connections: gauge("client_connections", "Open HTTP connections."),
             registry,
         };
@@ -147,9 +149,8 @@ impl Requests {
         Counted { requests: self, meter, began, kind: Kind::Other, status: ABANDONED }
     }
 
-    pub fn connected(&self) -> Connected {
-        self.connections.inc();
-        Connected(self.connections.clone())
+    pub fn connected(&self) -> Gauged {
+        Gauged::new(&self.connections)
     }
 
     pub(super) fn gather(&self) -> Vec<MetricFamily> {
@@ -173,10 +174,17 @@ fn kept<M: Collector + Clone + 'static>(registry: &Registry, metric: prometheus:
     metric
 }
 
-/// Counts as an open connection until it is dropped.
-pub struct Connected(IntGauge);
+/// Counts in a gauge until it is dropped.
+pub struct Gauged(IntGauge);
 
-impl Drop for Connected {
+impl Gauged {
+    fn new(gauge: &IntGauge) -> Gauged {
+        gauge.inc();
+        Gauged(gauge.clone())
+    }
+}
+
+impl Drop for Gauged {
     fn drop(&mut self) {
         self.0.dec();
     }
@@ -192,6 +200,15 @@ pub struct Counted<'a> {
 }
 
 impl Counted<'_> {
+    /// Counts the request as a waiting read until `wait` ends. Its latency is measured from then on,
+    /// since the time before that is its writer's, and says nothing of this server.
+    pub async fn waiting<T>(&mut self, wait: impl Future<Output = T>) -> T {
+        let _waiting = Gauged::new(&self.requests.waiting);
+        let outcome = wait.await;
+        self.began = Instant::now();
+        outcome
+    }
+
     pub fn refused(&self, failure: &S3Error) {
         if *failure.code() == S3ErrorCode::SlowDown {
             self.requests.slow_downs.inc();

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -45,7 +46,8 @@ impl Memory {
         let mut state = self.state.lock();
         state.failure.clone().map_or(Ok(()), Err)?;
         let outcome = action(&mut state);
-        self.position.send_replace(state.lines.len() as u64);
+        let last = state.lines.len() as u64;
+        self.position.send_if_modified(|position| std::mem::replace(position, last) != last);
         Ok(outcome?)
     }
 }
@@ -156,6 +158,17 @@ impl State {
     }
 }
 
+/// Wakes its reader after a write to any key.
+struct AnyWrite(watch::Receiver<Position>);
+
+#[async_trait]
+impl KeyWatch for AnyWrite {
+    async fn changed(&mut self, limit: Duration) -> Result<()> {
+        let _ = tokio::time::timeout(limit, self.0.changed()).await;
+        Ok(())
+    }
+}
+
 #[async_trait]
 impl Service for Memory {
     async fn upload_as(
@@ -246,6 +259,12 @@ impl Service for Memory {
 
     async fn lost(&self, _: Option<&str>) -> Result<shardwright_api::LostPage> {
         Ok(Default::default())
+    }
+
+    fn watch(&self, _: &Key) -> Result<Box<dyn KeyWatch>> {
+        let mut position = self.position.subscribe();
+        position.mark_changed();
+        Ok(Box::new(AnyWrite(position)))
     }
 
     async fn reached(&self, position: Position) {

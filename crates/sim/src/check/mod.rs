@@ -9,12 +9,14 @@ mod positions;
 mod progress;
 mod registers;
 mod settled;
+mod waiters;
 
 pub use self::aftermath::{put, recovers, refuses, serves, serves_without};
 pub use self::durability::{Auditor, open_shares};
 use self::model::Model;
 pub use self::oracle::Oracle;
 pub use self::progress::{MAJORITY_LIMIT, writes_within};
+pub use self::waiters::Waiters;
 use crate::cluster::Cluster;
 
 /// Checks all that the clients were told.

@@ -27,6 +27,7 @@ mod strain;
 mod unequal_disks;
 mod uploads;
 mod volumes;
+mod waiting;
 
 use std::sync::Arc;
 use std::time::Duration;

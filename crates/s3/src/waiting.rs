@@ -1,0 +1,133 @@
+//! Waiting reads: a GET or HEAD that would get 404 or 304 may wait for its key to be put instead.
+//!
+//! The client asks for that with `Prefer: wait=SECONDS` (RFC 7240), or its bucket does so for all
+//! requests. Only a request that has missed comes here, so an ordinary read pays nothing. After
+//! each wake-up, and once more when its time is up, the request is authorised and answered afresh.
+//! In between it holds its connection and nothing else, so the limit on connections bounds the
+//! waiting reads, and shares them out among clients.
+
+use std::time::Duration;
+
+use hyper::header::IF_NONE_MATCH;
+use hyper::{HeaderMap, StatusCode};
+use s3s::{S3ErrorCode, S3Result, s3_error};
+use shardwright_api::{Author, BucketConfig, BucketSetting, Change, Key, KeyWatch, Name, Service};
+use tokio::sync::watch;
+use tokio::time::Instant;
+
+use crate::bucket::config;
+use crate::query::Query;
+use crate::reply::error::from_service;
+use crate::reply::{self, Reply};
+use crate::request::Request;
+use crate::supported::Operation;
+
+/// Whether a read has found no object, or only the one that its client has.
+pub fn is_miss(request: &Request, outcome: &S3Result<Reply>) -> bool {
+    request.reads()
+        && match outcome {
+            Ok(reply) => {
+                reply.status() == StatusCode::NOT_MODIFIED
+                    && request.head.headers.contains_key(IF_NONE_MATCH)
+            }
+            Err(error) => *error.code() == S3ErrorCode::NoSuchKey,
+        }
+}
+
+pub struct Wait {
+    watch: Box<dyn KeyWatch>,
+    deadline: Instant,
+}
+
+impl Wait {
+    /// Begins the wait of a request that has missed, unless it is not to wait.
+    pub fn begin(service: &dyn Service, request: &Request) -> S3Result<Option<Wait>> {
+        let of_bucket = || Some(service.bucket(request.bucket)?.wait_s);
+        let seconds = preferred_s(&request.head.headers).or_else(of_bucket).unwrap_or(0);
+        if seconds == 0 {
+            return Ok(None);
+        }
+        let Some(key) = object(Operation::of(request)?) else { return Ok(None) };
+        let watch = service.watch(&key).map_err(from_service)?;
+        Ok(Some(Wait { watch, deadline: Instant::now() + Duration::from_secs(seconds.into()) }))
+    }
+
+    /// Waits until the key should be read again. Returns whether that read is the last.
+    ///
+    /// A server that stops answers 503, not an early 404, so that the client asks another.
+    pub async fn next(&mut self, is_closing: &watch::Sender<bool>) -> S3Result<bool> {
+        let mut is_closing = is_closing.subscribe();
+        let left = self.deadline.saturating_duration_since(Instant::now());
+        tokio::select! {
+            biased;
+            changed = self.watch.changed(left) => changed.map_err(from_service)?,
+            _ = is_closing.wait_for(|&is_closing| is_closing) => {
+                return Err(s3_error!(ServiceUnavailable, "this server is stopping"));
+            }
+        }
+        Ok(Instant::now() >= self.deadline)
+    }
+}
+
+fn object(operation: Operation) -> Option<Key> {
+    match operation {
+        Operation::Read(Name::Key(key)) | Operation::ReadPart(key) => Some(key),
+        _ => None,
+    }
+}
+
+/// The seconds that a client is willing to wait. As RFC 7240 says, only the first mention counts,
+/// and one that makes no sense is ignored.
+fn preferred_s(headers: &HeaderMap) -> Option<u32> {
+    let lines = headers.get_all("prefer").iter().filter_map(|line| line.to_str().ok());
+    let (_, value) = lines
+        .flat_map(|line| line.split(','))
+        .filter_map(|preference| preference.split(';').next()?.split_once('='))
+        .find(|(name, _)| name.trim().eq_ignore_ascii_case("wait"))?;
+    let digits = value.trim().trim_matches('"');
+    let is_number = !digits.is_empty() && digits.bytes().all(|byte| byte.is_ascii_digit());
+    is_number.then(|| digits.parse().unwrap_or(u32::MAX).min(BucketConfig::MAX_WAIT_S))
+}
+
+/// Answers `GET /BUCKET?wait`.
+pub async fn get_setting(service: &dyn Service, bucket: &str) -> S3Result<Reply> {
+    let wait_s = config::current(service, bucket).await?.wait_s;
+    Ok(reply::json(&serde_json::json!({ "seconds": wait_s })))
+}
+
+/// Answers `PUT /BUCKET?wait=SECONDS`.
+pub async fn put_setting(
+    service: &dyn Service,
+    author: Author,
+    bucket: String,
+    query: &Query<'_>,
+) -> S3Result<Reply> {
+    let most = BucketConfig::MAX_WAIT_S;
+    let Some(wait_s) = query.parsed("wait")?.filter(|&wait_s| wait_s <= most) else {
+        return Err(s3_error!(InvalidArgument, "a read can wait for {most} seconds at most"));
+    };
+    let change = Change::Configure { bucket, setting: BucketSetting::Wait(wait_s) };
+    service.change(author, change).await.map_err(from_service)?;
+    Ok(reply::empty(StatusCode::NO_CONTENT))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn preferred(lines: &[&str]) -> Option<u32> {
+        let header = |line: &&str| ("prefer".parse().unwrap(), line.parse().unwrap());
+        preferred_s(&lines.iter().map(header).collect())
+    }
+
+    #[test]
+    fn the_wait_is_found_among_other_preferences() {
+        assert_eq!(preferred(&["wait=5"]), Some(5));
+        assert_eq!(preferred(&["respond-async, Wait = \"7\"; x=1", "wait=9"]), Some(7));
+        assert_eq!(preferred(&["handling=lenient", "wait=0"]), Some(0));
+        assert_eq!(preferred(&["wait=99999999999999999999"]), Some(BucketConfig::MAX_WAIT_S));
+        for senseless in ["wait", "wait=", "wait=-1", "wait=1.5", "await=3", "x; wait=3"] {
+            assert_eq!(preferred(&[senseless]), None, "{senseless}");
+        }
+    }
+}
