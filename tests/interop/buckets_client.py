@@ -196,6 +196,9 @@ def lifecycle():
     ]:
         assert refused(rules[0] | fields) == "NotImplemented", fields
     assert refused(rules[0], rules[0]) == refused(rules[0] | {"Expiration": {"Days": 0}}) == "InvalidArgument"
+    older_form = [{"ID": "bare", "Prefix": "a/", "Status": "Enabled", "Expiration": {"Days": 1}}]
+    s3.put_bucket_lifecycle_configuration(**here, LifecycleConfiguration={"Rules": older_form})
+    assert other.get_bucket_lifecycle_configuration(**here)["Rules"] == older_form
     s3.delete_bucket_lifecycle(**here)
     assert refusal(other.get_bucket_lifecycle_configuration, **here) == "NoSuchLifecycleConfiguration"
 

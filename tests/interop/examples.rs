@@ -1,6 +1,7 @@
 //! The programs in `examples/`, run as a reader would run them.
 
 use std::fs;
+use std::os::unix::fs::symlink;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 
@@ -63,8 +64,13 @@ async fn a_transcoder_that_is_killed_goes_on_from_its_last_position() {
         let written = client.put("video", &format!("live/{number}.ts"), segment.clone()).await;
         written.unwrap().position.unwrap()
     };
+    // The example finds the program on the PATH when SHARDWRIGHT is not set.
+    fs::create_dir(site.path("bin")).unwrap();
+    symlink(binary(), site.path("bin/shardwright")).unwrap();
+    let path = format!("{}:{}", site.path("bin").display(), std::env::var("PATH").unwrap());
     let start = || {
         Example::start(site, "transcoder", |command| {
+            command.env_remove("SHARDWRIGHT").env("PATH", &path);
             command.env("SHARDWRIGHT_CLUSTER", site.dir()).arg(site.path("position"))
         })
     };

@@ -56,6 +56,9 @@ pub struct LifecycleRule {
     pub id: String,
     /// It concerns the keys that start with this.
     pub prefix: String,
+    /// Whether its author gave the prefix outside a `Filter`, in S3's older form. Tools compare
+    /// what they read back with what they wrote.
+    pub has_bare_prefix: bool,
     /// Otherwise it is kept, and does nothing.
     pub is_enabled: bool,
     /// How long an object lasts once it is written.
@@ -75,13 +78,26 @@ pub enum Lifetime {
     Until(u64),
 }
 
-/// A bucket policy of the one kind that is understood.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// A bucket policy of the one kind that is understood: one that lets anyone read.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Policy {
     /// As its author wrote it.
     pub document: String,
     /// What it comes to: anyone may read the keys that start with one of these.
     pub prefixes: Vec<String>,
+    /// Anyone may list the bucket with a `prefix` that matches one of these.
+    pub listings: Vec<PrefixPattern>,
+    /// Anyone may ask for the bucket's region.
+    pub shows_location: bool,
+}
+
+/// A policy's condition on the `prefix` of a listing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PrefixPattern {
+    /// The prefix is this.
+    Equals(String),
+    /// The prefix starts with this.
+    StartsWith(String),
 }
 
 impl BucketConfig {
@@ -103,6 +119,16 @@ impl BucketConfig {
     pub fn is_open(&self, key: &str) -> bool {
         let mut prefixes = self.policy.iter().flat_map(|policy| &policy.prefixes);
         self.is_public || prefixes.any(|prefix| key.starts_with(prefix))
+    }
+
+    /// Whether anyone may list the keys under a prefix.
+    pub fn is_listable(&self, prefix: &str) -> bool {
+        let mut patterns = self.policy.iter().flat_map(|policy| &policy.listings);
+        self.is_public
+            || patterns.any(|pattern| match pattern {
+                PrefixPattern::Equals(allowed) => prefix == allowed,
+                PrefixPattern::StartsWith(allowed) => prefix.starts_with(allowed),
+            })
     }
 
     /// The lifecycle rules that are in force for a key.

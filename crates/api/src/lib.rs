@@ -25,7 +25,9 @@ pub use access::{
     ListedCredential, MOST_CREDENTIALS, NewCredential, Proof, Right, Secret, WriteClass,
 };
 pub use command::{Attributes, Change, Command, Condition, Etag, Key, Likeness, Position};
-pub use config::{BucketConfig, BucketSetting, CorsRule, LifecycleRule, Lifetime, Policy};
+pub use config::{
+    BucketConfig, BucketSetting, CorsRule, LifecycleRule, Lifetime, Policy, PrefixPattern,
+};
 pub use error::{Error, Refusal, Result};
 pub use fair::Client;
 pub use loss::{Loss, LostPage, LostValue, ValueName};

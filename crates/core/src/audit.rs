@@ -65,7 +65,9 @@ fn describe_setting(bucket: &str, setting: &BucketSetting) -> String {
         BucketSetting::Wait(wait_s) => format!("have reads of {bucket} wait for up to {wait_s} s"),
         BucketSetting::Policy(None) => format!("remove the policy of {bucket}"),
         BucketSetting::Policy(Some(policy)) => {
-            format!("set the policy of {bucket} to open these prefixes {}", list(&policy.prefixes))
+            let listing = if policy.listings.is_empty() { "" } else { "allow listing and " };
+            let prefixes = list(&policy.prefixes);
+            format!("set the policy of {bucket} to {listing}open these prefixes {prefixes}")
         }
         BucketSetting::Cors(rules) => {
             let origins = list(rules.iter().flat_map(|rule| &rule.origins));

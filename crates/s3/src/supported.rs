@@ -137,6 +137,7 @@ impl Operation {
             "x-amz-storage-class" => value == b"STANDARD",
             "x-amz-object-ownership" => value == b"BucketOwnerEnforced",
             "x-amz-bucket-object-lock-enabled" => value.eq_ignore_ascii_case(b"false"),
+            "x-amz-tagging" => value.is_empty(),
             "x-amz-checksum-type" => value == b"FULL_OBJECT",
             "x-amz-checksum-mode" | "x-amz-tagging-directive" => true,
             _ if !header.starts_with("x-amz-") || checksum::is_verified(header) => true,

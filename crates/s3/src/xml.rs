@@ -69,9 +69,10 @@ fn content_of(element: &str) -> Content {
             "MaxAgeSeconds",
         ],
 
-        "CreateBucketConfiguration" => &["Bucket", "Location", "LocationConstraint"],
+        "CreateBucketConfiguration" => &["Bucket", "Location", "LocationConstraint", "Tags"],
         "Bucket" => &["DataRedundancy", "Type"],
         "Location" => &["Name", "Type"],
+        "Tags" => &["Tag"],
 
         "Delete" => &["Object", "Quiet"],
         "Object" => &["ETag", "Key", "LastModifiedTime", "Size", "VersionId"],
@@ -114,10 +115,15 @@ fn content_of(element: &str) -> Content {
 
 /// The same document with only elements, escaped text and plain integers. An empty body stays empty.
 pub fn canonical(document: &[u8]) -> S3Result<Bytes> {
-    rewrite(document).map(Bytes::from).map_err(|why| {
+    let canonical = rewrite(document).map_err(|why| {
         let why: String = why.to_string().chars().take(MAX_MESSAGE_CHARS).collect();
         s3_error!(MalformedXML, "{why}")
-    })
+    })?;
+    // `s3s` does not know of a new bucket's tags, so CreateBucket cannot see them to refuse them.
+    if canonical.contains("<Tags><Tag>") {
+        return Err(s3_error!(NotImplemented, "buckets cannot have tags"));
+    }
+    Ok(canonical.into())
 }
 
 fn rewrite(document: &[u8]) -> Result<String, Malformed> {

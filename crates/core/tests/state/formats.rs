@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use shardwright_api::{
-    BucketConfig, BucketSetting, Command, CorsRule, LifecycleRule, Lifetime, Policy,
+    BucketConfig, BucketSetting, Command, CorsRule, LifecycleRule, Lifetime, Policy, PrefixPattern,
 };
 use shardwright_core::expiry::Duty;
 use shardwright_core::ids::{BatchId, Incarnation, Owner, PackId, ServerId, SessionId, SetId};
@@ -55,7 +55,7 @@ fn records_and_rows_are_encoded_as_they_always_were() {
     let index: Vec<u8> = rows.into_iter().flat_map(|(key, value)| [key, value].concat()).collect();
     assert_eq!(
         [(log.len(), checksum(&log)), (index.len(), checksum(&index))],
-        [(309, 4079767351), (704, 4172858740)]
+        [(309, 4079767351), (705, 3346102779)]
     );
 }
 
@@ -67,14 +67,22 @@ fn configuration_is_encoded_as_it_always_was() {
     let settings = [
         BucketSetting::Cors(vec![CorsRule { origins, max_age_s, ..CorsRule::default() }]),
         BucketSetting::Lifecycle(lifetimes.map(Some).map(rule).into()),
-        BucketSetting::Policy(Some(Policy { document: "d".into(), prefixes: vec!["p".into()] })),
+        BucketSetting::Policy(Some(Policy {
+            document: "d".into(),
+            prefixes: vec!["p".into()],
+            listings: vec![
+                PrefixPattern::Equals("e".into()),
+                PrefixPattern::StartsWith("s".into()),
+            ],
+            shows_location: true,
+        })),
         BucketSetting::Public(true),
         BucketSetting::Wait(4),
     ];
     let mut config = BucketConfig::default();
     settings.iter().for_each(|setting| config.set(setting.clone()));
     let bytes = postcard::to_extend(&(settings, config), Vec::new()).unwrap();
-    assert_eq!((bytes.len(), checksum(&bytes)), (91, 1226800383));
+    assert_eq!((bytes.len(), checksum(&bytes)), (113, 684688388));
 }
 
 #[test]

@@ -182,7 +182,7 @@ fn keys_that_are_not_due_are_read_once() {
 fn configuration_is_bounded_and_goes_with_its_bucket() {
     let policy = |kib: usize| {
         let document = " ".repeat(kib << 10);
-        BucketSetting::Policy(Some(Policy { document, prefixes: Vec::new() }))
+        BucketSetting::Policy(Some(Policy { document, ..Policy::default() }))
     };
     let mut story = Story::new();
     assert_eq!(story.configure("none", policy(1)), Err(Refusal::NoSuchBucket));
@@ -193,7 +193,7 @@ fn configuration_is_bounded_and_goes_with_its_bucket() {
     }
     // Less room is left than a public bucket's configuration takes, so no bucket is made.
     let fills = |bytes| {
-        let policy = Policy { document: " ".repeat(bytes), prefixes: Vec::new() };
+        let policy = Policy { document: " ".repeat(bytes), ..Policy::default() };
         story.configure("b", BucketSetting::Policy(Some(policy))).is_ok()
     };
     assert!((16_000..16_384).rev().any(fills));

@@ -60,7 +60,12 @@ impl<'a> Need<'a> {
                 service.bucket(bucket).is_some_and(|config| config.is_open(key))
             }
             Need::Bucket(Right::Read, bucket) if has_only(&["list-type"]) => {
-                service.bucket(bucket).is_some_and(|config| config.is_public)
+                let prefix = query.get("prefix").unwrap_or_default();
+                service.bucket(bucket).is_some_and(|config| config.is_listable(prefix))
+            }
+            Need::Bucket(Right::Read, bucket) if has_only(&["location"]) => {
+                let config = service.bucket(bucket);
+                config.is_some_and(|config| config.policy.iter().any(|p| p.shows_location))
             }
             _ => false,
         }

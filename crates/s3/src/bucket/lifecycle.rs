@@ -68,6 +68,7 @@ fn rule_from_xml((rule, number): (dto::LifecycleRule, u32)) -> S3Result<Lifecycl
         ExpirationStatus::DISABLED => false,
         _ => return Err(s3_error!(MalformedXML, "a rule's Status is Enabled or Disabled")),
     };
+    let has_bare_prefix = rule.prefix.is_some();
     let prefix = match (rule.prefix, rule.filter) {
         (Some(prefix), None) => prefix,
         (None, Some(filter)) => prefix_of(filter)?,
@@ -79,7 +80,7 @@ fn rule_from_xml((rule, number): (dto::LifecycleRule, u32)) -> S3Result<Lifecycl
     if objects.is_none() && uploads.is_none() {
         return Err(s3_error!(InvalidRequest, "the rule {id:?} does nothing"));
     }
-    Ok(LifecycleRule { id, prefix, is_enabled, objects, uploads })
+    Ok(LifecycleRule { id, prefix, has_bare_prefix, is_enabled, objects, uploads })
 }
 
 fn prefix_of(filter: LifecycleRuleFilter) -> S3Result<String> {
@@ -148,7 +149,8 @@ pub fn to_xml(rule: &LifecycleRule) -> dto::LifecycleRule {
     dto::LifecycleRule {
         id: Some(rule.id.clone()),
         status: ExpirationStatus::from_static(status),
-        filter: Some(LifecycleRuleFilter {
+        prefix: rule.has_bare_prefix.then(|| rule.prefix.clone()),
+        filter: (!rule.has_bare_prefix).then(|| LifecycleRuleFilter {
             prefix: Some(rule.prefix.clone()),
             ..Default::default()
         }),
@@ -159,7 +161,6 @@ pub fn to_xml(rule: &LifecycleRule) -> dto::LifecycleRule {
         }),
         abort_incomplete_multipart_upload: (rule.uploads.map(split))
             .map(|(days, _)| AbortIncompleteMultipartUpload { days_after_initiation: days }),
-        prefix: None,
         transitions: None,
         noncurrent_version_expiration: None,
         noncurrent_version_transitions: None,

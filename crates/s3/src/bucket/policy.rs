@@ -10,7 +10,7 @@ use s3s::dto::{Grant, Grantee, Owner, Permission, Type};
 use s3s::{S3Error, S3Result, s3_error};
 use serde::de::{self, Deserialize, Deserializer, MapAccess, SeqAccess, Visitor};
 use serde_json::{Map, Value, json};
-use shardwright_api::Policy;
+use shardwright_api::{Policy, PrefixPattern};
 
 const MAX_POLICY_BYTES: usize = 20 << 10;
 const EVERYONE: &str = "http://acs.amazonaws.com/groups/global/AllUsers";
@@ -19,24 +19,71 @@ pub fn parse(bucket: &str, document: String) -> S3Result<Policy> {
     if document.len() > MAX_POLICY_BYTES {
         return Err(s3_error!(MalformedPolicy, "the limit is {MAX_POLICY_BYTES} bytes"));
     }
-    let policy = serde_json::from_str(&document)
+    let json = serde_json::from_str(&document)
         .and_then(|DistinctFields| serde_json::from_str(&document))
         .map_err(|error| s3_error!(MalformedPolicy, "it is not valid JSON: {error}"))?;
-    let mut prefixes = Vec::new();
-    for statement in list(fields(&policy, &["Version", "Id", "Statement"])?, "Statement")? {
-        let statement = fields(statement, &["Sid", "Effect", "Principal", "Action", "Resource"])?;
-        let everyone = [json!("*"), json!({ "AWS": "*" }), json!({ "AWS": ["*"] })];
-        if list(statement, "Effect")? != ["Allow"]
-            || !list(statement, "Principal")?.iter().all(|who| everyone.contains(who))
-            || !list(statement, "Action")?.iter().all(|action| action == "s3:GetObject")
-        {
-            return Err(unsupported());
-        }
-        for resource in list(statement, "Resource")? {
-            prefixes.push(prefix_of(bucket, resource.as_str().unwrap_or_default())?);
+    let mut policy = Policy { document, ..Policy::default() };
+    for statement in list(fields(&json, &["Version", "Id", "Statement"])?, "Statement")? {
+        add_statement(&mut policy, bucket, statement)?;
+    }
+    Ok(policy)
+}
+
+fn add_statement(policy: &mut Policy, bucket: &str, statement: &Value) -> S3Result<()> {
+    let known = ["Sid", "Effect", "Principal", "Action", "Resource", "Condition"];
+    let statement = fields(statement, &known)?;
+    let everyone = [json!("*"), json!({ "AWS": "*" }), json!({ "AWS": ["*"] })];
+    if list(statement, "Effect")? != ["Allow"]
+        || !list(statement, "Principal")?.iter().all(|who| everyone.contains(who))
+    {
+        return Err(unsupported());
+    }
+
+    let bucket_arn = format!("arn:aws:s3:::{bucket}");
+    let (of_bucket, of_objects): (Vec<_>, Vec<_>) =
+        list(statement, "Resource")?.iter().partition(|resource| **resource == bucket_arn);
+    let prefixes = of_objects.iter().map(|resource| prefix_of(&bucket_arn, resource));
+    let prefixes: Vec<_> = prefixes.collect::<S3Result<_>>()?;
+
+    // An action that is named twice must not add its prefixes twice.
+    let actions: BTreeSet<_> = list(statement, "Action")?.iter().map(Value::as_str).collect();
+    for action in actions {
+        let has_resource = match (action, statement.get("Condition")) {
+            (Some("s3:GetObject"), None) => {
+                policy.prefixes.extend_from_slice(&prefixes);
+                !of_objects.is_empty()
+            }
+            (Some("s3:ListBucket"), condition) => {
+                policy.listings.extend(listings_of(condition)?);
+                !of_bucket.is_empty()
+            }
+            (Some("s3:GetBucketLocation"), None) => {
+                policy.shows_location = true;
+                !of_bucket.is_empty()
+            }
+            _ => return Err(unsupported()),
+        };
+        if !has_resource {
+            return Err(s3_error!(MalformedPolicy, "an Action applies to none of its Resources"));
         }
     }
-    Ok(Policy { document, prefixes })
+    Ok(())
+}
+
+/// The listings that a statement allows. Its condition, if any, must be one test of `s3:prefix`.
+fn listings_of(condition: Option<&Value>) -> S3Result<Vec<PrefixPattern>> {
+    let Some(condition) = condition else {
+        return Ok(vec![PrefixPattern::StartsWith(String::new())]);
+    };
+    let operators = Vec::from_iter(fields(condition, &["StringEquals", "StringLike"])?);
+    let [(operator, test)] = operators[..] else { return Err(unsupported()) };
+    let pattern = |value: &Value| match value.as_str()? {
+        text if is_literal(text) => Some(PrefixPattern::Equals(text.into())),
+        text if operator == "StringLike" => before_wildcard(text).map(PrefixPattern::StartsWith),
+        _ => None,
+    };
+    let values = list(fields(test, &["s3:prefix"])?, "s3:prefix")?;
+    values.iter().map(|value| pattern(value).ok_or_else(unsupported)).collect()
 }
 
 /// Deserializes from JSON in which no object has a field twice. A [`Value`] silently keeps the last
@@ -99,18 +146,29 @@ fn list<'a>(fields: &'a Map<String, Value>, name: &str) -> S3Result<&'a [Value]>
     }
 }
 
-fn prefix_of(bucket: &str, resource: &str) -> S3Result<String> {
-    let Some(pattern) = resource.strip_prefix(&format!("arn:aws:s3:::{bucket}/")) else {
-        return Err(s3_error!(MalformedPolicy, "{resource:?} names no objects of this bucket"));
+fn prefix_of(bucket_arn: &str, resource: &Value) -> S3Result<String> {
+    let pattern = resource.as_str().and_then(|arn| arn.strip_prefix(bucket_arn)?.strip_prefix('/'));
+    let Some(pattern) = pattern else {
+        return Err(s3_error!(MalformedPolicy, "{resource} names nothing in this bucket"));
     };
-    let prefix = pattern.strip_suffix('*').filter(|p| !p.contains(['*', '?']) && !p.contains("${"));
-    prefix.map(str::to_owned).ok_or_else(unsupported)
+    before_wildcard(pattern).ok_or_else(unsupported)
+}
+
+/// The `PREFIX` of a pattern of the form `PREFIX*`.
+fn before_wildcard(pattern: &str) -> Option<String> {
+    pattern.strip_suffix('*').filter(|prefix| is_literal(prefix)).map(str::to_owned)
+}
+
+/// Whether a pattern has neither wildcards nor variables.
+fn is_literal(pattern: &str) -> bool {
+    !pattern.contains(['*', '?']) && !pattern.contains("${")
 }
 
 fn unsupported() -> S3Error {
     s3_error!(
         NotImplemented,
-        "a policy can only Allow the Principal * to s3:GetObject on arn:aws:s3:::BUCKET/PREFIX*"
+        "a policy can only Allow the Principal * to s3:GetObject on arn:aws:s3:::BUCKET/PREFIX*, \
+         to s3:ListBucket (with at most a condition on s3:prefix), and to s3:GetBucketLocation"
     )
 }
 

@@ -231,3 +231,69 @@ fn only_an_unknown_id_asks_for_the_current_keyring_and_only_once() {
         assert_eq!(reads_for(put.clone().signed().header("authorization", unknown), 403), 1);
     }
 }
+
+/// A request to give `pail` a policy that lets anyone list it, with these fields changed.
+fn listing_policy(changes: serde_json::Value) -> Request {
+    let mut statement = json!({
+        "Effect": "Allow",
+        "Principal": "*",
+        "Action": "s3:ListBucket",
+        "Resource": "arn:aws:s3:::pail",
+    });
+    statement.as_object_mut().unwrap().extend(changes.as_object().unwrap().clone());
+    request("PUT /pail?policy").body(json!({ "Statement": statement }).to_string())
+}
+
+#[test]
+fn a_policy_opens_only_the_listings_that_it_names() {
+    let server = Server::start();
+    for key in ["a", "live/a", "live/b/c", "secret"] {
+        server.send(request(&format!("PUT /pail/{key}"))).expect(200);
+    }
+    let get = |target: &str| server.send(request(&format!("GET /pail{target}")).anonymous());
+    let targets = ["", "?prefix=live", "?prefix=live/", "?list-type=2&prefix=live/b/"];
+    for (changes, statuses) in [
+        (json!({}), [200, 200, 200, 200]),
+        (json!({ "Condition": { "StringLike": { "s3:prefix": "live/*" } } }), [403, 403, 200, 200]),
+        (
+            json!({ "Condition": { "StringEquals": { "s3:prefix": ["live/"] } } }),
+            [403, 403, 200, 403],
+        ),
+    ] {
+        server.send(listing_policy(changes)).expect(204);
+        assert_eq!(targets.map(|target| get(target).status), statuses);
+        for closed in ["/live/a", "?location", "?prefix=live/&versions", "?prefix=live/&uploads"] {
+            get(closed).expect_error(403, "AccessDenied");
+        }
+        assert_eq!(get("?prefix=live/&marker=0").elements("Key"), ["live/a", "live/b/c"]);
+    }
+    get("?prefix=live/&prefix=s").expect_error(400, "InvalidArgument");
+
+    server.send(listing_policy(json!({ "Action": "s3:GetBucketLocation" }))).expect(204);
+    assert_eq!(["?location", "", "?location&acl"].map(|t| get(t).status), [200, 403, 403]);
+}
+
+#[test]
+fn no_part_of_a_listings_condition_is_ignored() {
+    let server = Server::start();
+    let live = json!({ "s3:prefix": "live/" });
+    for condition in [
+        json!({}),
+        json!({ "StringNotEquals": live }),
+        json!({ "StringEquals": live, "StringLike": { "s3:prefix": "a*" } }),
+        json!({ "StringEquals": { "s3:prefix": "live/", "s3:delimiter": "/" } }),
+        json!({ "StringEquals": { "s3:prefix": "live/*" } }),
+        json!({ "StringLike": { "s3:prefix": "*/live" } }),
+    ] {
+        server.refuses(listing_policy(json!({ "Condition": condition })), 501, "NotImplemented");
+    }
+    let on_objects = json!({
+        "Action": ["s3:ListBucket", "s3:GetObject"],
+        "Resource": ["arn:aws:s3:::pail", "arn:aws:s3:::pail/*"],
+        "Condition": { "StringEquals": live },
+    });
+    server.refuses(listing_policy(on_objects), 501, "NotImplemented");
+    for resource in ["arn:aws:s3:::pail/*", "arn:aws:s3:::pail2", "arn:aws:s3:::tub"] {
+        server.refuses(listing_policy(json!({ "Resource": resource })), 400, "MalformedPolicy");
+    }
+}

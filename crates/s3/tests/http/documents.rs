@@ -214,3 +214,15 @@ fn numbers_and_dates_in_queries_and_headers_are_read_whole_or_refused() {
         }
     }
 }
+
+#[test]
+fn a_new_buckets_tags_are_refused_and_not_dropped() {
+    let server = Server::start();
+    let create = |tags: &str| {
+        let tags = format!("<Tags>\n{tags}</Tags>");
+        let document = format!("<CreateBucketConfiguration>{tags}</CreateBucketConfiguration>");
+        request("PUT /tub").body(document)
+    };
+    server.refuses(create("<Tag><Key>k</Key><Value>v</Value></Tag>"), 501, "NotImplemented");
+    server.send(create("")).expect(200);
+}
