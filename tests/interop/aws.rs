@@ -13,6 +13,16 @@ pub fn require(what: &str, program: &str, arguments: &[&str]) {
     assert!(works, "this test needs {what}; `scripts/test install` installs it");
 }
 
+/// The path of something that `scripts/test install` puts in Cargo's target directory.
+pub fn installed(name: &str) -> String {
+    let path = format!("{}/../{name}", env!("CARGO_TARGET_TMPDIR"));
+    assert!(
+        fs::exists(&path).unwrap(),
+        "this test needs {path}; `scripts/test install` installs it"
+    );
+    path
+}
+
 /// A program that finds the cluster, and nothing of its user's own AWS settings.
 pub fn configured(cluster: &Cluster, program: &str) -> Command {
     configured_at(&cluster.site, cluster.credentials(), program)

@@ -32,7 +32,7 @@ fn tree(root: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
 }
 
 /// `send` mirrors the directory `up` to the bucket `video`, and `fetch` mirrors that to `down`.
-async fn mirror(
+pub async fn mirror(
     cluster: &Cluster,
     send: impl AsyncFn() -> String,
     fetch: impl AsyncFn() -> String,

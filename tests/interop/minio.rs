@@ -1,0 +1,110 @@
+//! MinIO's client, `mc`, with the commands of `docs/from-minio.md`.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::process::Command;
+
+use anyhow::ensure;
+use serde_json::{Value, json};
+
+use crate::aws::{configured, installed, url};
+use crate::harness::{BUCKET, Cluster, Request, eventually, fails, succeeds};
+use crate::sync::mirror;
+
+/// An `mc` command, for which the aliases `s0`, `s1` and `s2` are the servers.
+fn mc(cluster: &Cluster, arguments: &str) -> Command {
+    let key = cluster.credentials();
+    let mut command = configured(cluster, &installed("go/mc"));
+    for id in 0..3 {
+        let host = format!("http://{}:{}@{}", key.access_key, key.secret_key, cluster.endpoint(id));
+        command.env(format!("MC_HOST_s{id}"), host);
+    }
+    command.env("MC_CONFIG_DIR", cluster.site.path("mc")).args(arguments.split(' '));
+    command
+}
+
+#[tokio::test]
+async fn mc_mirrors_with_attributes() {
+    let cluster = Cluster::new(3).await;
+    let run = async |arguments: &str| succeeds(&mut mc(&cluster, arguments)).await;
+    run("mb s0/video s0/copy").await;
+    let send = async || run("mirror -a --overwrite --remove up s0/video").await;
+    let fetch = async || run("mirror -a --overwrite --remove s1/video down").await;
+    mirror(&cluster, send, fetch).await;
+
+    // Between two aliases `mc` reads and writes each object, as it does when it moves a store.
+    let script = cluster.site.path("up/script");
+    fs::write(&script, "#!/bin/sh").unwrap();
+    fs::set_permissions(script, fs::Permissions::from_mode(0o751)).unwrap();
+    run("mirror -a up s0/video").await;
+    run("mirror -a s1/video s2/copy").await;
+    assert_eq!(run("diff s1/video s2/copy").await, "");
+    run("cp -a s0/copy/script fetched").await;
+    let fetched = fs::metadata(cluster.site.path("fetched")).unwrap();
+    assert_eq!(fetched.permissions().mode() & 0o777, 0o751);
+}
+
+#[tokio::test]
+async fn mc_opens_a_prefix_or_a_bucket_for_download_and_closes_it() {
+    let cluster = Cluster::new(3).await;
+    let run = async |arguments: String| succeeds(&mut mc(&cluster, &arguments)).await;
+    for key in ["live/a", "secret"] {
+        cluster.client().put(BUCKET, key, "value").await.unwrap();
+    }
+    let bucket = format!("{}/{BUCKET}", url(&cluster, 2));
+    let strangers_get = async |expected: [u16; 4]| {
+        eventually("the policy to reach another server", async || {
+            let targets = ["/live/a", "?list-type=2&prefix=live/", "/secret", "?list-type=2"];
+            for (target, expected) in targets.into_iter().zip(expected) {
+                let (status, _) = Request::get(&format!("{bucket}{target}")).send().await;
+                ensure!(status == expected, "{target} got {status}");
+            }
+            Ok(())
+        })
+        .await
+    };
+
+    run(format!("anonymous set download s0/{BUCKET}/live/")).await;
+    strangers_get([200, 200, 403, 403]).await;
+
+    run(format!("anonymous set download s0/{BUCKET}")).await;
+    strangers_get([200; 4]).await;
+    assert!(run(format!("anonymous get s1/{BUCKET}")).await.contains("is `download`"));
+    let mut stranger = mc(&cluster, &format!("ls --recursive stranger/{BUCKET}"));
+    assert!(succeeds(stranger.env("MC_HOST_stranger", url(&cluster, 2))).await.contains("live/a"));
+
+    let writable = fails(&mut mc(&cluster, &format!("anonymous set public s0/{BUCKET}"))).await;
+    assert!(writable.contains("a policy can only"), "{writable}");
+
+    run(format!("anonymous set none s0/{BUCKET}/live/")).await;
+    run(format!("anonymous set none s0/{BUCKET}")).await;
+    strangers_get([403; 4]).await;
+}
+
+#[tokio::test]
+async fn mc_manages_lifecycle_rules() {
+    let cluster = Cluster::new(3).await;
+    let rule = async |arguments: &str| {
+        succeeds(&mut mc(&cluster, &format!("ilm rule {arguments} s0/{BUCKET}"))).await
+    };
+    let export = async || serde_json::from_str::<Value>(&rule("export").await).unwrap();
+
+    rule("add --expire-days 3 --prefix live/").await;
+    rule("add --expire-days 30").await;
+    let id = export().await["Rules"][0]["ID"].as_str().unwrap().to_owned();
+    rule(&format!("edit --id {id} --expire-days 7")).await;
+    assert!(rule("ls").await.contains(&id));
+    let exported = export().await;
+    let (filter, expiration) = (json!({ "Prefix": "live/" }), json!({ "Days": 7 }));
+    let first =
+        json!({ "ID": id, "Status": "Enabled", "Filter": filter, "Expiration": expiration });
+    assert_eq!(exported["Rules"][0], first);
+    assert_eq!(exported["Rules"][1]["Expiration"]["Days"], 30);
+
+    rule("rm --all --force").await;
+    fails(&mut mc(&cluster, &format!("ilm rule export s1/{BUCKET}"))).await;
+    fs::write(cluster.site.path("rules.json"), exported.to_string()).unwrap();
+    let rules = fs::File::open(cluster.site.path("rules.json")).unwrap();
+    succeeds(mc(&cluster, &format!("ilm rule import s1/{BUCKET}")).stdin(rules)).await;
+    assert_eq!(export().await, exported);
+}
