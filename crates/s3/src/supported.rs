@@ -31,7 +31,6 @@ const DEMANDS: &[&str] = &[
     "x-amz-grant-",
     "x-amz-if-",
     "x-amz-mfa",
-    "x-amz-mp-object-size",
     "x-amz-object-",
     "x-amz-rename-source",
     "x-amz-security-token",
@@ -112,16 +111,16 @@ impl Operation {
     }
 
     fn honours(&self, header: &str, value: &[u8]) -> bool {
-        use Operation::{Append, Attributes, Delete, Put, Read, ReadPart};
-        match self {
-            Operation::Multipart(verb, _) if verb.honours(header) => return true,
-            Operation::Copy(copy) if copy.honours(header) => return true,
-            _ => {}
+        use Operation::{Append, Attributes, Delete, Multipart, Put, Read, ReadPart};
+        if matches!(self, Operation::Copy(copy) if copy.honours(header)) {
+            return true;
         }
+        let completes_upload = matches!(self, Multipart(Verb::Complete, _));
         match header {
             "if-match" | "if-none-match" => {
-                matches!(self, Put(_) | Read(_) | ReadPart(_) | Delete(_))
+                completes_upload || matches!(self, Put(_) | Read(_) | ReadPart(_) | Delete(_))
             }
+            "x-amz-mp-object-size" => completes_upload,
             "x-amz-if-match-size" | "x-amz-if-match-last-modified-time" => {
                 matches!(self, Delete(_))
             }
@@ -138,8 +137,10 @@ impl Operation {
             "x-amz-object-ownership" => value == b"BucketOwnerEnforced",
             "x-amz-bucket-object-lock-enabled" => value.eq_ignore_ascii_case(b"false"),
             "x-amz-tagging" => value.is_empty(),
-            "x-amz-checksum-type" => value == b"FULL_OBJECT",
-            "x-amz-checksum-mode" | "x-amz-tagging-directive" => true,
+            // The operations that these apply to judge their values. MinIO's SDK also sends the
+            // first two with a body, where they only describe the checksum that comes with it.
+            "x-amz-checksum-algorithm" | "x-amz-checksum-type" | "x-amz-checksum-mode" => true,
+            "x-amz-tagging-directive" => true,
             _ if !header.starts_with("x-amz-") || checksum::is_verified(header) => true,
             _ => !DEMANDS.iter().any(|demand| header.starts_with(demand)),
         }

@@ -41,20 +41,6 @@ pub enum Verb {
     ListParts,
 }
 
-impl Verb {
-    /// Whether this is a header that few operations understand, and that this one does.
-    pub fn honours(self, header: &str) -> bool {
-        match self {
-            Verb::Begin => matches!(header, "x-amz-checksum-algorithm" | scheme::TYPE),
-            Verb::Complete => matches!(
-                header,
-                "if-match" | "if-none-match" | "x-amz-mp-object-size" | scheme::TYPE
-            ),
-            Verb::Abort | Verb::ListParts => false,
-        }
-    }
-}
-
 pub async fn answer(
     service: &dyn Service,
     verb: Verb,

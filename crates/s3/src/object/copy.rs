@@ -67,8 +67,7 @@ impl Copy {
             Some("") => true,
             Some("-range") => self.is_part,
             Some(rest) => rest.strip_prefix('-').is_some_and(|rest| CONDITIONS.contains(&rest)),
-            None if self.is_part => false,
-            None => matches!(header, "if-match" | "if-none-match" | "x-amz-checksum-algorithm"),
+            None => !self.is_part && matches!(header, "if-match" | "if-none-match"),
         }
     }
 

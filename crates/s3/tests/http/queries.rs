@@ -71,7 +71,10 @@ fn headers_that_mean_nothing_to_s3_are_ignored() {
         server.send(sent.header("x-amz-cf-id", "added-on-the-way")).expect(200);
     }
     server.send(read.header("x-amz-meta-unused", "1")).expect(200);
-    server.send(write.header("x-amz-unheard-of", "1")).expect(200);
+    server.send(write.clone().header("x-amz-unheard-of", "1")).expect(200);
+    // MinIO's SDK names the algorithm beside the checksum.
+    let named = write.body("123456789").header("x-amz-checksum-algorithm", "CRC32");
+    server.send(named.header("x-amz-checksum-crc32", "y/Q5Jg==")).expect(200);
 }
 
 #[test]
