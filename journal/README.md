@@ -59,6 +59,7 @@ The baseline is commit `d21590e`. Later versions are compared with [its figures]
 - [The S3 front end](s3-front-end.md) and [everyday S3](everyday-s3.md)
 - [Multipart uploads and copies](multipart.md)
 - [Keys, tokens and revocation](keys.md), and [administration in the replicated order](administration.md)
+- [Ignoring what S3 ignores](ignoring-parameters.md)
 - [Reading XML strictly](strict-xml.md)
 - [Expiry, open buckets and encoders](lifecycle.md)
 - [What the client retries](client-retries.md)

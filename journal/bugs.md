@@ -593,6 +593,20 @@ needed random bytes aborted the process. No data was at risk, but a replaced or 
 again aborted once in 385 starts, and 20 times in 57 when a preloaded destructor made the exit last 0.3 s. A server now ends with `_exit`, which runs no
 destructor, and aborted in none of 166 such starts. The audit's `replacement` check found it. No test reproduces it reliably.
 
+## Found with players, SDKs and MinIO's tools
+
+- **Parameters and headers that S3 ignores were refused,** so CMCD, CDNs' tokens, `mc mirror -a`, `mc ilm` and the renaming of a large
+  file by s3fs all failed. See [the decision](ignoring-parameters.md). Tests: `a_read_ignores_parameters_that_mean_nothing_to_s3`,
+  `mc_mirrors_with_attributes`, `mc_manages_lifecycle_rules`, `s3fs_renames_a_file_of_40_mb`.
+- **The default presigned URLs of the JavaScript and Go SDKs got 501,** because they carry headers in the query. Tests:
+  `urls_that_the_javascript_sdk_presigns_work`, `urls_that_the_go_sdk_presigns_work`.
+- **`mc anonymous set download` got 501,** because its policy also allows listing. Test: `mc_opens_a_prefix_or_a_bucket_for_download_and_closes_it`.
+- **CreateBucket dropped its tags,** and once XML was read strictly it called them malformed. They now get 501. Test:
+  `a_new_buckets_tags_are_refused_and_not_dropped`.
+- **A lifecycle rule's `Prefix` read back as a `Filter`.** Test: `boto3_configures_buckets_through_servers_of_any_set`.
+- **`examples/transcoder` called itself for ever** unless `SHARDWRIGHT` was set, since a shell function had the program's name. Its test
+  always set that variable, and now does not: `a_transcoder_that_is_killed_goes_on_from_its_last_position`.
+
 ## Seen and not yet fixed
 
 **With expiry, one simulated run in 3,000 never becomes `settled`** (seed 1995 of the story in `ordinary_runs_keep_every_promise_while_objects_expire`, at f30a9ed). The leader reads keys for expiry
