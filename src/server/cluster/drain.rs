@@ -50,16 +50,13 @@ pub async fn run(Args { set, cancel, no_wait, connect }: Args) -> Result<()> {
         let status = survey(&endpoints, &config).await.ok()?;
         status.sets.into_iter().find(|it| it.id == set)
     };
-    match client.drain_set(set).await {
-        Ok(()) if no_wait => {
-            say!("Set {set} is draining. Without --no-wait, this command follows it.");
-            return Ok(());
-        }
-        Ok(()) => follow(set, look).await?,
-        // An earlier drain has ended while nobody was watching.
-        Err(_) if look().await.is_some_and(|it| it.phase == Phase::Removed) => {}
-        Err(error) => return Err(error).with_context(|| format!("cannot drain set {set}")),
+    client.drain_set(set).await.with_context(|| format!("cannot drain set {set}"))?;
+    // An earlier drain may have ended while nobody was watching.
+    if no_wait && look().await.is_none_or(|it| it.phase != Phase::Removed) {
+        say!("Set {set} is draining. Without --no-wait, this command follows it.");
+        return Ok(());
     }
+    follow(set, look).await?;
     if SetId(set) == SetId::FIRST {
         say!("Set {set} holds no values. Its servers keep the order and the index, and must stay.");
         return Ok(());

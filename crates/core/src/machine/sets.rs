@@ -37,6 +37,8 @@ impl Machine {
 
     pub(super) fn change(&mut self, change: Change) -> Result<(), Refusal> {
         match change {
+            // An empty set is removed within seconds, so a client that repeats its request may find it gone.
+            Change::Drain { set } if self.head.catalog.is(SetId(set), Phase::Removed) => Ok(()),
             Change::Drain { set } if !self.has_active_set_besides(SetId(set)) => {
                 Err(Refusal::LastSet)
             }
