@@ -2,24 +2,49 @@
 
 use std::fs;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use serde_json::{Value, json};
 
 use crate::harness::monitoring::token;
 use crate::harness::{Cluster, KIB, Values, eventually};
 
-/// Waits for a line that has all these fields. Every whole line must be JSON.
+/// Every whole line of a log, each of which must be JSON.
+fn lines(log: &str) -> impl Iterator<Item = Value> {
+    let whole = log.split_inclusive('\n').filter(|line| line.ends_with('\n'));
+    whole.map(|line| serde_json::from_str(line).expect(line))
+}
+
+/// Waits for a line that has all these fields.
 async fn logged(cluster: &Cluster, id: usize, fields: Value) -> Value {
     let has_fields = |line: &Value| fields.as_object().unwrap().iter().all(|(k, v)| line[k] == *v);
     eventually(&format!("server {id} to log {fields}"), async || {
         let log = cluster.log(id);
-        let lines = log.split_inclusive('\n').filter(|line| line.ends_with('\n'));
-        lines
-            .map(|line| serde_json::from_str(line).expect(line))
-            .find(has_fields)
-            .context(log.clone())
+        lines(&log).find(has_fields).context(log.clone())
     })
     .await
+}
+
+/// Waits until a voter's latest line about each voter says whether that is running, and checks the last
+/// of those lines. Earlier ones prove nothing, since a server that is slow for a moment counts as down.
+async fn logged_states(cluster: &Cluster, id: usize, spare_failures: i16) {
+    let last = eventually(&format!("server {id} to log who is up"), async || {
+        let log = cluster.log(id);
+        let changes: Vec<_> = lines(&log).filter(|line| line["servers"].is_string()).collect();
+        for voter in cluster.set(0) {
+            let names_it = |line: &&Value| {
+                line["servers"].as_str().unwrap().split(',').any(|it| it == voter.to_string())
+            };
+            let latest = changes.iter().rfind(names_it).context(log.clone())?;
+            let (event, level) = match cluster.running().contains(&voter) {
+                true => ("servers_up", "INFO"),
+                false => ("servers_down", "WARN"),
+            };
+            ensure!(latest["event"] == event && latest["level"] == level, "{log}");
+        }
+        Ok(changes.last().unwrap().clone())
+    })
+    .await;
+    assert_eq!(last["spare_failures"], spare_failures);
 }
 
 #[tokio::test]
@@ -38,10 +63,9 @@ async fn a_json_log_tells_of_leaders_failures_repairs_and_sets_but_not_of_reques
 
     let old = cluster.leader().await;
     let witness = (old + 1) % 3;
-    logged(&cluster, witness, json!({"event": "servers_up", "spare_failures": 1})).await;
+    logged_states(&cluster, witness, 1).await;
     cluster.kill(&[old]);
-    let down = json!({"event": "servers_down", "level": "WARN", "servers": old.to_string()});
-    assert_eq!(logged(&cluster, witness, down).await["spare_failures"], 0);
+    logged_states(&cluster, witness, 0).await;
     let new = cluster.leader().await;
     logged(&cluster, witness, json!({"event": "leader", "leader": new})).await;
 
@@ -55,6 +79,8 @@ async fn a_json_log_tells_of_leaders_failures_repairs_and_sets_but_not_of_reques
     let _leaving = cluster.release(&cluster.set(1));
     cluster.client().drain_set(1).await.unwrap();
     logged(&cluster, witness, json!({"event": "set_phase", "set": 1, "phase": "removed"})).await;
+    // A client whose first attempt got no answer sends its request again, and may be this late.
+    cluster.client().drain_set(1).await.unwrap();
 
     for log in cluster.all().into_iter().map(|id| cluster.log(id)) {
         assert!(log.lines().count() < 200, "{log}");
