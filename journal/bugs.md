@@ -556,7 +556,7 @@ they filled what a key's URLs may have. A URL is now held to its equal share onc
 nearly alone no longer lowers the limit. Test: `a_late_request_that_was_alone_is_not_taken_for_overload`.
 
 **A full set freed its dead bytes at one small volume a second,** and in one run of ten was still doing so when writers had given up. After each round the compactor found no room yet, and slept for a second.
-Its waits now begin at 125 ms. Test: `so_do_two_such_sets`, whose ten runs now refill to 97.6% or more, where one reached 93.4%. We did not measure the speed itself.
+Its waits now begin at 125 ms. Test: `so_do_two_such_sets`, whose ten runs now refill to 97.6% or more, where one reached 93.4%. A simulated full set of five with quotas of 1 MiB settles 4.5 s after a seventh of its values is deleted, where it took 9.6 s (means of ten seeds).
 
 **The simulator could fill a halted cluster for ever,** with `--garble`, because it took puts without an answer for growth. It now counts only those that were answered.
 
@@ -607,11 +607,23 @@ destructor, and aborted in none of 166 such starts. The audit's `replacement` ch
 - **`examples/transcoder` called itself for ever** unless `SHARDWRIGHT` was set, since a shell function had the program's name. Its test
   always set that variable, and now does not: `a_transcoder_that_is_killed_goes_on_from_its_last_position`.
 
+## Found by tests that failed once
+
+**A full set said `settled` between two steps of compaction,** and the next step then filled its disks again, so a write could get 507 just after the status had shown room.
+The compactor had found no room for the next volume, and its verdict that nothing was due stood for up to a second after the old shares had been freed.
+That verdict [now counts only](compaction.md#when-compaction-is-over) if every server had finished freeing. We came to this from one failure of
+`a_full_cluster_recovers_though_its_sparse_packs_are_volumes`, whose message was lost. That failure did not recur in about 300 starved or paused runs, but
+the status was wrong in this way in 10 runs of 12. Test: `a_full_set_is_not_settled_between_two_steps_of_compaction`.
+
+**Keys from a clock that was far ahead kept a cluster from ever being `settled`,** in one simulated run of 3,000 with expiry. Their runs are read once in each lifetime, each
+reading is a record, and `settled` required that no record come at all. It now overlooks records that only move times in expiry's schedule.
+Test: `a_cluster_stays_settled_while_keys_from_a_fast_clock_wait_to_expire`.
+
+**A repeated request to drain a set could get 404 although the drain had succeeded.** An empty set is removed within about two seconds, which is sooner than a
+client gives up on a slow server and asks another. Draining a removed set now succeeds. This would explain the one failure of
+`a_json_log_tells_of_leaders_failures_repairs_and_sets_but_not_of_requests_or_secrets`, which now repeats its request. With its servers paused at random, that test also
+failed twice by its own fault: it took a line about a slow server for the line about the killed one. It now reads the latest line about each server.
+
 ## Seen and not yet fixed
-
-**With expiry, one simulated run in 3,000 never becomes `settled`** (seed 1995 of the story in `ordinary_runs_keep_every_promise_while_objects_expire`, at f30a9ed). The leader reads keys for expiry
-twice a second for good, after clocks have jumped. We suspect keys that were stamped in the future, whose schedule is rewritten once in each lifetime of 2 s, so that the log never rests. No answer was wrong.
-
-**`a_json_log_tells_of_leaders_failures_repairs_and_sets_but_not_of_requests_or_secrets` failed once,** apparently when it drained a set, and its message was lost. It passed 21 further runs, so the cause is unknown.
 
 **A stalled upload behind a paced link keeps a batch open from its first byte,** which lengthens its gateway's records. This was found by reading, and its cost has not been measured.

@@ -77,3 +77,14 @@ The moves account for about 0.6 of what is written. The store's own copying cost
   bytes: packs that are still losing values wait, and each store tolerates four more segments.
 - Compaction counts bytes. Small packs that are wholly live are left to [merging](merging.md).
 - [Full and unequal disks](unequal-disks.md) have limits of their own.
+
+## When compaction is over
+
+A server is settled only if its compactor has found nothing to do *after* every server of the set reported that it had no share left to add or to free. Each
+ping carries the Raft index at which that is so, together with the server's room. The price is up to one more second before `settled`, or two in a set of subscribers.
+
+Which packs can be moved, by whom, and how many dead bytes are tolerated all depend on the servers' room. The compactor's verdict used to be tied to the Raft index alone, but freeing
+shares changes the room without any record. So a full set [looked settled](bugs.md#found-by-tests-that-failed-once) whenever it was waiting for room. We weighed two other ways, and built neither:
+
+- **Count the packs that lack room as due.** A set with a disk that stays full, or with servers away, would then never settle.
+- **Have each server forget its verdict when its view of the room changes.** The status joins reports from different moments, so it could still pair one server's old verdict with another's new room.

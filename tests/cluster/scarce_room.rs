@@ -39,7 +39,9 @@ async fn write_mixed(client: &Client, values: &mut Values) {
         let (key, value) =
             (format!("{prefix}{}", rand::random::<u64>()), Value::fresh(VALUE_BYTES));
         let written = client.put(BUCKET, &key, value.bytes()).await;
-        assert!(written.as_ref().err().is_none_or(|error| error.status() == Some(507)));
+        if let Err(error) = &written {
+            assert_eq!(error.status(), Some(507), "cannot write {key}: {error}");
+        }
         (key, written.ok().map(|_| value))
     };
     for (key, value) in join_all(PREFIXES.iter().cycle().take(32).map(put)).await {

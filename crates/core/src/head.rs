@@ -42,6 +42,9 @@ pub struct Head {
     pub retained: Retained,
     /// The nonce of the last record of expiry that was applied, for its proposer to wait on.
     pub last_expiry: u64,
+    /// The last Raft entry that did more than move the times in expiry's schedule. Such entries may
+    /// never cease, and they leave the servers no work, so `settled` is judged at this index.
+    pub changed_at: u64,
 }
 
 /// The bounds of what the index remembers of the log.
@@ -110,6 +113,7 @@ impl Head {
             membership: Arc::new(Membership { voters: voters.collect(), ..Membership::default() }),
             position: 0,
             last_expiry: 0,
+            changed_at: 0,
             last_upload: 0,
             catalog: Arc::new(Catalog { phases, ..Catalog::default() }),
             sets: [(SetId::FIRST, Arc::new(Set::founded(shape)))].into(),
@@ -129,16 +133,16 @@ impl Head {
 
     /// What the servers of a set need of this, if there is such a set.
     pub fn excerpt(&self, set: SetId) -> Option<Excerpt> {
-        let (&Head { shape, applied, position, retained, .. }, catalog) =
-            (self, self.catalog.clone());
+        let &Head { shape, applied, changed_at, position, retained, .. } = self;
         Some(Excerpt {
             shape,
             applied,
+            changed_at,
             epoch: self.lineage.current(),
             position,
             retained,
             set: self.sets.get(&set)?.clone(),
-            catalog,
+            catalog: self.catalog.clone(),
         })
     }
 

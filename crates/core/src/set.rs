@@ -122,7 +122,9 @@ pub struct Excerpt {
     pub shape: Shape,
     /// The last Raft entry applied.
     pub applied: u64,
-    /// That entry's epoch.
+    /// See [`Head::changed_at`](crate::head::Head::changed_at).
+    pub changed_at: u64,
+    /// The epoch of the last entry applied.
     pub epoch: Epoch,
     /// The last position given out.
     pub position: Position,

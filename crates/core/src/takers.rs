@@ -39,6 +39,8 @@ pub struct Ability {
     pub has_refused: bool,
     /// Its room for shares.
     pub headroom: Headroom,
+    /// The Raft index at which it has no share left to add or to free, if there is one.
+    pub balanced_at: Option<u64>,
 }
 
 impl Ability {
@@ -205,6 +207,12 @@ impl Takers {
         let mut workers = self.workers();
         workers.truncate((self.affordable_with(&rooms) / volume_bytes).max(1) as usize);
         workers
+    }
+
+    /// Whether every server's room in this view is what it will stay while the order rests at
+    /// `changed_at`. Until then a pack that cannot be moved may only be waiting for room.
+    pub fn is_final_at(&self, changed_at: u64) -> bool {
+        self.count(|server| server.is_serving && server.balanced_at != Some(changed_at)) == 0
     }
 
     /// The recipients of a move that frees nothing, or not soon. It gets only the room that repair does.

@@ -91,7 +91,7 @@ pub(crate) struct Report {
     pub(crate) is_seated: bool,
     /// The leader that a voter follows.
     pub(crate) leader: Option<ServerId>,
-    /// The other voters that a voter cannot reach.
+    /// The servers of its set that it cannot reach.
     pub(crate) unheard: Vec<ServerId>,
     /// It is about to stop, and should be given no work that another can do.
     pub(crate) leaving: bool,
@@ -108,7 +108,10 @@ pub(crate) struct Report {
     pub(crate) is_lagging: bool,
     /// How long it makes others wait: its typical round trip, or its disk's delay if that is more.
     pub(crate) lag_us: u32,
-    /// The Raft index at which it has nothing to repair, prune or reclaim, if there is one.
+    /// The Raft index at which it has nothing to repair, prune or reclaim, if there is one. Its
+    /// `headroom` then stays as it is until something more is ordered.
+    pub(crate) balanced_at: Option<u64>,
+    /// The same index, if it has nothing to compact either.
     pub(crate) settled_at: Option<u64>,
     /// The classes of write that its clients have made lately.
     pub(crate) writing: Writing,

@@ -62,7 +62,7 @@ pub(crate) async fn survey(server: &Server) -> Status {
             problem,
         });
         if let Some(roll) = roll {
-            status.settled &= phase != Phase::Draining && roll.is_settled_at(excerpt.applied);
+            status.settled &= phase != Phase::Draining && roll.is_settled_at(excerpt.changed_at);
             status.spare_failures = status.spare_failures.min(roll.spare_failures(seat.shape));
             tally = tally.plus(*roll.tally);
             status.nodes.extend(roll.nodes);

@@ -96,6 +96,9 @@ impl Machine {
         let nonce =
             if let Payload::Record(Record::Lead(nonce)) = payload { Some(nonce) } else { None };
         self.head.lineage.extend(term, nonce);
+        if !matches!(&payload, Payload::Record(Record::Expire(expiry)) if expiry.keys.is_empty()) {
+            self.head.changed_at = index;
+        }
         self.freed_extents = 0;
         self.last_writes.clear();
         match payload {

@@ -20,6 +20,7 @@ impl Machine {
         let generations = plan.generation.0 - head.generation().0;
         let lost_from = head.position + 1;
         head.applied = skip_ahead(head.applied, generations);
+        head.changed_at = head.applied;
         head.position = skip_ahead(head.position, generations);
         head.last_upload = skip_ahead(head.last_upload, generations);
         head.term += 1;

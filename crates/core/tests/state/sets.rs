@@ -68,11 +68,13 @@ fn a_set_is_removed_only_when_draining_and_empty_and_then_for_good() {
 
     let late = story.batch(1, [put("late")]);
     assert_eq!(remove(&mut story), Phase::Removed);
+    story.apply(Record::Enlist(SECOND));
+    assert_eq!((story.outcome(&late), story.state.head.excerpt(SECOND)), (None, None));
+
+    (story.set, story.session) = (SetId::FIRST, SessionId(1));
     assert_eq!(change(&mut story, Change::Drain { set: 1 }), Ok(()), "a drain may be repeated");
     assert_eq!(change(&mut story, Change::Keep { set: 1 }), Err(Refusal::NoSuchSet));
     assert_eq!(remove(&mut story), Phase::Removed);
-    story.apply(Record::Enlist(SECOND));
-    assert_eq!((story.outcome(&late), story.state.head.excerpt(SECOND)), (None, None));
 }
 
 #[test]

@@ -44,8 +44,9 @@ struct Compactor {
     search: Search,
     /// Where the next round of compaction begins.
     scan: Scan,
-    /// The Raft index at which that scan began, and the most dead bytes that it has found worth freeing.
-    scanned: (u64, u64),
+    /// The Raft index at which that scan began, unless some server's room was still changing then; and
+    /// the most dead bytes that it has found worth freeing.
+    scanned: (Option<u64>, u64),
     /// Where the next round of draining begins.
     drain_from: Serial,
     /// Since when some packs have been due for merging, but too few for a full round.
@@ -59,7 +60,7 @@ pub(crate) async fn run(server: Arc<Server>) {
         server,
         search: Search::default(),
         scan: Scan::default(),
-        scanned: (0, 0),
+        scanned: (None, 0),
         drain_from: 0,
         short_since: None,
     };

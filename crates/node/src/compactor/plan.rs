@@ -56,7 +56,7 @@ impl Compactor {
         let slack_bytes = context.settings.compaction_slack_bytes;
 
         let tolerated_bytes = allowed_bytes.saturating_add(slack_bytes);
-        let Census { applied, mut emptiest, changing } =
+        let Census { changed_at, mut emptiest, changing } =
             server.holder.census(&partitions, self.scan, tolerated_bytes, ROUND_PACKS);
         let page_end = emptiest.packs.get(ROUND_PACKS - 1).copied();
         let passed = emptiest.extract(|sparse| takers.recipients_of(sparse, &set).is_none());
@@ -71,8 +71,9 @@ impl Compactor {
         victims.truncate(fitting(victims.iter().map(|sparse| &sparse.pack)));
         let recipients = takers.plan_round(&mut victims, &set, workers.len());
 
+        let census_at = takers.is_final_at(changed_at).then_some(changed_at);
         let (since, found_bytes) =
-            if self.scan.is_under_way() { self.scanned } else { (applied, 0) };
+            if self.scan.is_under_way() { self.scanned } else { (census_at, 0) };
         self.scanned = (since, found_bytes.max(due_bytes));
         self.scan.advance(page_end, &passed, &victims);
         // Only a whole scan can show that nothing is due.
@@ -87,7 +88,7 @@ impl Compactor {
     /// The next packs after those of the last round. Any that stay behind are met on the next pass.
     pub(super) fn plan_draining(&mut self) -> Round {
         // The first set goes on draining once it is empty, and must then count as settled.
-        self.server.holder.set_compaction_due(self.server.order.excerpt().applied, 0);
+        self.server.holder.set_compaction_due(Some(self.server.order.excerpt().changed_at), 0);
         let takers = self.server.context.peers.takers();
         let partitions = self.partitions(&takers.workers());
         let mut packs = self.server.holder.packs_from(self.drain_from, DRAIN_LOOKS);

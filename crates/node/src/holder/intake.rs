@@ -40,14 +40,21 @@ pub(super) const REFUSAL_MEMORY: Duration = Duration::from_secs(15);
 pub(super) struct Intake {
     ordinary: Queue,
     volumes: Queue,
-    /// The file system, as it was last measured.
-    disk: Mutex<Limit>,
+    disk: Mutex<Measurement>,
     /// When the file system last refused shares, unless it has taken some since.
     refused_at: Mutex<Option<Moment>>,
     /// When the write that is under way began.
     writing_since: Mutex<Option<Moment>>,
     /// A moving average of the time that a write takes.
     usual_write: Mutex<Duration>,
+}
+
+/// The file system, as it was last measured.
+#[derive(Default)]
+struct Measurement {
+    limit: Limit,
+    /// What the share store took of it then.
+    store_bytes: u64,
 }
 
 struct Queue {
@@ -122,7 +129,7 @@ impl Holder {
 
     /// This server's room for shares.
     pub(super) fn headroom(&self) -> Headroom {
-        let (settings, mut disk) = (&self.context.settings, *self.intake.disk.lock());
+        let (settings, mut disk) = (&self.context.settings, self.intake.disk.lock().limit);
         // A disk that has refused a write is full, whatever it says of its free space. And new shares
         // would use up whatever room a voter gains while it waits for a snapshot.
         let is_saving_room = self.context.room_waits.gravest() == Some(RoomFor::Snapshot);
@@ -138,6 +145,11 @@ impl Holder {
             },
         };
         Headroom { disk, quota }
+    }
+
+    /// Whether the file system was last measured with a share store of this size.
+    pub(super) fn is_measured_with(&self, store_bytes: u64) -> bool {
+        self.intake.disk.lock().store_bytes == store_bytes
     }
 
     pub(super) fn has_refused_within(&self, time: Duration) -> bool {
@@ -182,10 +194,12 @@ impl Holder {
         if !deliveries.is_empty() {
             *self.intake.refused_at.lock() = (!stored).then(|| self.host().now());
         }
+        let store_bytes = self.shares.usage().disk_bytes;
         let Space { total_bytes, free_bytes } = self.context.disk.space()?;
         let used_bytes = total_bytes.saturating_sub(free_bytes);
         let reserve_bytes = self.context.settings.reserve(total_bytes);
-        *self.intake.disk.lock() = Limit { total_bytes, used_bytes, reserve_bytes };
+        let limit = Limit { total_bytes, used_bytes, reserve_bytes };
+        *self.intake.disk.lock() = Measurement { limit, store_bytes };
         Ok(())
     }
 }

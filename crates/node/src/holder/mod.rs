@@ -185,15 +185,18 @@ impl Holder {
     }
 
     pub(crate) fn report(&self) -> Report {
-        let (usage, repair_level, headroom) =
-            (self.shares.usage(), self.repair_level(), self.headroom());
-        let compaction = self.compaction.lock().progress;
+        let (repair_level, compaction) = (self.repair_level(), self.compaction.lock().progress);
+        // The store is looked at under this lock, so that a share which the ledger has just dropped
+        // shows as space to reclaim.
+        let ledger = self.ledger.lock();
+        let usage = self.shares.usage();
+        let is_measured = self.is_measured_with(usage.disk_bytes);
+        let headroom = self.headroom();
         let limits =
             [headroom.disk, headroom.quota].into_iter().filter(|&it| it != Limit::default());
         let tightest = limits.min_by_key(|limit| limit.free_bytes());
         // Every server holds 1/K of what is due here, and N/K is about 2.
         let due_on_disk = 2 * compaction.due_bytes;
-        let ledger = self.ledger.lock();
         let recovering = !self.caught_up.load(Ordering::Relaxed) || ledger.is_recovering();
         let mut status = NodeStatus {
             state: if recovering { NodeState::Recovering } else { NodeState::Up },
@@ -223,14 +226,24 @@ impl Holder {
             status.repaired_bytes,
             status.repair_bytes,
         );
-        let settled = !recovering
-            && status.reclaim_bytes == 0
-            && compaction.census_at == ledger.excerpt().applied
+        let is_balanced = !recovering
+            && usage.reclaim_bytes == 0
+            && is_measured
             && ledger.is_balanced()
             && self.unannounced(&ledger).is_none();
-        let settled_at = settled.then(|| ledger.excerpt().applied);
+        let balanced_at = is_balanced.then(|| ledger.excerpt().changed_at);
+        let settled_at =
+            balanced_at.filter(|&at| compaction.census_at == Some(at) && compaction.due_bytes == 0);
         let has_refused = self.has_refused_within(intake::REFUSAL_MEMORY);
-        Report { status, serving: true, headroom, has_refused, settled_at, ..Report::default() }
+        Report {
+            status,
+            serving: true,
+            headroom,
+            has_refused,
+            balanced_at,
+            settled_at,
+            ..Report::default()
+        }
     }
 
     fn repair_level(&self) -> Level {

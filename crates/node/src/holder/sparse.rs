@@ -15,7 +15,7 @@ use crate::order::Changes;
 
 /// The emptiest packs of some partitions, at one Raft index.
 pub(crate) struct Census {
-    pub(crate) applied: u64,
+    pub(crate) changed_at: u64,
     pub(crate) emptiest: Emptiest,
     /// Those of them that have lost a value lately, and so may be about to die by themselves.
     pub(crate) changing: BTreeSet<PackId>,
@@ -30,8 +30,9 @@ pub(super) struct Compaction {
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct Progress {
-    /// The Raft index of the last census, and the dead bytes that it found worth compacting.
-    pub(super) census_at: u64,
+    /// The Raft index of the last census, unless some server's room was still changing then.
+    pub(super) census_at: Option<u64>,
+    /// The dead bytes that it found worth compacting.
     pub(super) due_bytes: u64,
     pub(super) compacted_bytes: u64,
 }
@@ -47,7 +48,7 @@ impl Holder {
         limit: usize,
     ) -> Census {
         let ledger = self.ledger.lock();
-        let applied = ledger.excerpt().applied;
+        let changed_at = ledger.excerpt().changed_at;
         let dead_bytes =
             ledger.candidates().dead_bytes(partitions).saturating_sub(scan.passed_bytes);
         let limit = if dead_bytes > tolerated_bytes { limit } else { 0 };
@@ -58,7 +59,11 @@ impl Holder {
         let (shrunk, now) = (&mut self.compaction.lock().shrunk, self.host().now());
         shrunk.retain(|_, at| now < *at + calm_after);
         let changing = packs.iter().map(|pack| pack.id).filter(|id| shrunk.contains_key(id));
-        Census { applied, changing: changing.collect(), emptiest: Emptiest { packs, dead_bytes } }
+        Census {
+            changed_at,
+            changing: changing.collect(),
+            emptiest: Emptiest { packs, dead_bytes },
+        }
     }
 
     /// Up to `limit` packs that are due to be merged, with their floors; and whether younger ones will follow.
@@ -87,9 +92,9 @@ impl Holder {
     }
 
     /// Keeps this server from calling itself settled while there is compacting to do.
-    pub(crate) fn set_compaction_due(&self, applied: u64, dead_bytes: u64) {
+    pub(crate) fn set_compaction_due(&self, census_at: Option<u64>, dead_bytes: u64) {
         let progress = &mut self.compaction.lock().progress;
-        (progress.census_at, progress.due_bytes) = (applied, dead_bytes);
+        (progress.census_at, progress.due_bytes) = (census_at, dead_bytes);
     }
 
     pub(crate) fn compaction_due_bytes(&self) -> u64 {

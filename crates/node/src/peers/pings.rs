@@ -128,6 +128,7 @@ impl Peers {
             is_stranded: report.status.waits_for_room == Some(RoomFor::Snapshot),
             has_refused: report.has_refused,
             headroom: report.headroom,
+            balanced_at: report.balanced_at,
         };
         self.look(server, ability).unwrap_or_default()
     }
@@ -201,14 +202,7 @@ impl Peers {
 
     /// How many voters this one cannot reach, although a peer that it can reach says that they are alive.
     pub(crate) fn heard_only_by_others(&self) -> usize {
-        let hears = |peer, voter| {
-            self.look(peer, |report, alive| {
-                alive && report.serving && !report.unheard.contains(&voter)
-            })
-        };
-        let is_heard =
-            |&voter: &ServerId| self.seat.peers().any(|peer| hears(peer, voter) == Some(true));
-        self.unheard().into_iter().filter(is_heard).count()
+        self.seat.peers().filter(|&voter| self.is_heard_only_by_others(voter)).count()
     }
 
     /// Says in every ping from now on how far this server has got, and pings at once if that is news.

@@ -6,13 +6,15 @@ use std::time::Duration;
 use shardwright_api::{
     BucketSetting, Change, Command, Condition, Key, LifecycleRule, Lifetime, Name, Refusal, Service,
 };
+use shardwright_node::Settings;
 
+use super::lasting::tell_of_sets;
 use super::{tell, until};
 use crate::client::{Client, STEADY_BUCKET};
 use crate::cluster::{Cluster, End};
 use crate::history::{Answer, Request, Value};
 use crate::trace::counted;
-use crate::{Options, simulate};
+use crate::{Options, check, simulate};
 
 /// About a third of the keys that the workloads use.
 const PREFIX: &str = "k1";
@@ -133,5 +135,33 @@ fn a_new_leader_carries_on_with_the_schedule_and_removes_it_with_its_rule() {
         let removals = counted(REMOVALS);
         make_rule_for(cluster.clone(), lifetime * 3).await;
         until(&cluster, || counted(REMOVALS) > removals || !has_schedule).await;
+    });
+}
+
+/// The keys' runs are read in every lifetime, and each reading is a record that moves their times.
+#[test]
+fn a_cluster_stays_settled_while_keys_from_a_fast_clock_wait_to_expire() {
+    let settings = Settings { expiry_run_keys: 1, ..Settings::default() };
+    tell_of_sets(2, 3, settings, |cluster| async move {
+        check::recovers(&cluster).await;
+        let gateway = 3;
+        cluster.server(gateway).timing.lock().wall_origin_ms += 3_600_000;
+        let mut client = Client::new(&cluster);
+        for number in 0..KEYS {
+            client.insist(gateway, || put(&cluster, &format!("{PREFIX}/{number}"))).await;
+        }
+        make_rule(cluster.clone()).await;
+        cluster.sleep(Duration::from_secs(30)).await;
+
+        let applied = || cluster.head().expect("a voter runs").applied;
+        let before = applied();
+        for _ in 0..100 {
+            for id in cluster.ids() {
+                let status = cluster.process(id).expect("it runs").1.status();
+                assert!(status.settled, "server {id} says {status:?}");
+            }
+            cluster.sleep(LIFETIME / 20).await;
+        }
+        assert!(applied() > before, "the schedule was never rewritten");
     });
 }

@@ -1,14 +1,18 @@
-//! Stories of a volume whose shares are slow to arrive.
+//! Stories of volumes whose shares are slow to arrive, or larger than a server's free space.
 
 use std::time::Duration;
 
+use futures::future::join_all;
+use shardwright_api::{Command, Condition, Key, NodeStatus, Service};
 use shardwright_host::Lane;
 use shardwright_node::Settings;
 
 use super::admission::put;
-use super::lasting::tell;
+use super::lasting::{tell, tell_of_sizes};
 use super::until;
 use crate::check;
+use crate::client::STEADY_BUCKET;
+use crate::cluster::End;
 use crate::history::Value;
 use crate::network::Link;
 use crate::trace::{self, counted};
@@ -46,5 +50,46 @@ fn a_volume_that_is_slowly_written_is_not_fenced_and_holds_up_no_client() {
         cluster.wires.stall(&[]);
         until(&cluster, || merged() == 1).await;
         assert_eq!(begun(), 1, "the volume was written twice");
+    });
+}
+
+/// There is room to move only one or two volumes at a time. After each such step the set waits for the
+/// old shares to be freed, and then the next step fills its disks again.
+#[test]
+fn a_full_set_is_not_settled_between_two_steps_of_compaction() {
+    const VALUES: u64 = 384;
+    const VALUE_BYTES: u64 = 256 << 10;
+    let settings = Settings {
+        merge_after_ms: 5000,
+        compaction_calm_ms: 0,
+        compaction_slack_bytes: 0,
+        ..Settings::default()
+    };
+    tell_of_sizes(&[(5, 3)], settings, |cluster| async move {
+        let node = || cluster.process(0).expect("it runs").1;
+        for first in (0..VALUES).step_by(16) {
+            let write = |seed| put(&cluster, 0, Value { seed, size: VALUE_BYTES }, false);
+            assert!(join_all((first..first + 16).map(write)).await.iter().all(Result::is_ok));
+        }
+        cluster.sleep(Duration::from_secs(30)).await;
+        let quota_bytes = node().status().nodes[0].disk_bytes * 9 / 8;
+        for id in cluster.ids() {
+            cluster.stop(id, End::Kill);
+            cluster.server(id).quota_bytes = Some(quota_bytes);
+            cluster.start(id);
+        }
+        until(&cluster, || node().status().settled).await;
+        let delete = |seed: u64| {
+            let key = Key { bucket: STEADY_BUCKET.into(), key: seed.to_string() };
+            Command::Delete { key, condition: Condition::Always }
+        };
+        node().execute_all((0..VALUES).step_by(7).map(delete).collect()).await.unwrap();
+
+        until(&cluster, || node().status().settled).await;
+        let total = |of: fn(&NodeStatus) -> u64| node().status().nodes.iter().map(of).sum::<u64>();
+        let compacted_bytes = total(|node| node.compacted_bytes);
+        assert_eq!(total(|node| node.full.into()), 0, "it is settled, but still full");
+        cluster.sleep(Duration::from_secs(10)).await;
+        assert_eq!(total(|node| node.compacted_bytes), compacted_bytes, "compaction went on");
     });
 }
