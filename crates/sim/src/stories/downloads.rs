@@ -52,8 +52,9 @@ async fn put_in_parts(node: &Arc<Node>, bytes: &[u8]) {
         part.finish(command(Step::Part { upload, number, attributes })).await.unwrap();
     }
     let layout = Layout::new(upload, (1..).zip(bytes.iter().map(|_| 1)));
-    let (attributes, condition) = (Attributes::default(), Condition::Always);
-    let complete = Step::Complete { layout, replaced: 0, attributes, condition };
+    // The oracle learns an object's size from its ETag.
+    let attributes = Value { seed: 0, size: bytes.len() as u64 }.attributes();
+    let complete = Step::Complete { layout, replaced: 0, attributes, condition: Condition::Always };
     node.execute(command(complete)).await.unwrap();
 }
 
