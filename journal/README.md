@@ -62,6 +62,7 @@ The baseline is commit `d21590e`. Later versions are compared with [its figures]
 - [Ignoring what S3 ignores](ignoring-parameters.md)
 - [Reading XML strictly](strict-xml.md)
 - [Expiry, open buckets and encoders](lifecycle.md)
+- [Load balancers, and routing by key](load-balancers.md)
 - [What the client retries](client-retries.md)
 
 ## Operations

@@ -71,7 +71,7 @@ impl Connect {
         if is_dir { given.join(ClusterFile::NAME) } else { given.to_owned() }
     }
 
-    fn cluster_file(&self) -> Result<ClusterFile> {
+    pub fn cluster_file(&self) -> Result<ClusterFile> {
         let path = self.path();
         ClusterFile::load(&path).with_context(|| {
             format!(

@@ -12,7 +12,7 @@ use shardwright_code::Shape;
 use shardwright_core::ids::{Generation, ServerId, SetId};
 use shardwright_net::Credentials;
 use shardwright_node::{Seat, Settings};
-use shardwright_s3::{AccessLog, Https, Monitor};
+use shardwright_s3::{AccessLog, Https, Monitor, TrustedProxies};
 
 use super::logging::{LogFormat, LogLevel};
 use crate::files::read_text;
@@ -46,6 +46,9 @@ pub struct Config {
     /// A request to the host `BUCKET.DOMAIN`, for one of these domains, is for that bucket.
     #[serde(default = "default_domains")]
     pub domains: Vec<String>,
+    /// The addresses or networks of the proxies that may say who their clients are.
+    #[serde(default)]
+    pub trusted_proxies: Vec<String>,
     /// An artificial round trip between servers.
     #[serde(default)]
     pub delay_ms: f64,
@@ -122,6 +125,7 @@ impl Config {
     pub fn check(&self) -> Result<()> {
         self.seat()?;
         self.settings()?;
+        self.trusted_proxies()?;
         check_address(&self.s3_listen).context("s3_listen")?;
         check_address(&self.peer_listen).context("peer_listen")?;
         let all = [&self.peers[..], &self.voters].concat();
@@ -183,6 +187,11 @@ impl Config {
         Ok(settings)
     }
 
+    fn trusted_proxies(&self) -> Result<TrustedProxies> {
+        TrustedProxies::parse(&self.trusted_proxies)
+            .map_err(|why| anyhow!("trusted_proxies: {why}"))
+    }
+
     /// The keys in `[tuning]` that [`Config::settings`] ignores, because they no longer exist.
     pub fn retired_keys(&self) -> Vec<&str> {
         Settings::RETIRED_KEYS
@@ -222,6 +231,7 @@ impl Config {
             secret_key: self.secret_key.clone(),
             region: self.region.clone(),
             domains: self.domains.clone(),
+            trusted_proxies: self.trusted_proxies()?,
             monitor: Monitor {
                 token: self.monitor_token.clone(),
                 is_open_on_loopback: self.monitor_open_on_loopback,
@@ -310,6 +320,7 @@ pub(super) mod tests {
             ("id = 2", "id = 2\ntuning.pack_bytes = 1", "tuning: pack_bytes is 1"),
             ("id = 2", "id = 2\nmonitor_token = ''", "monitor_token: must"),
             ("id = 2", "id = 2\nlog_format = 'xml'", "expected `text` or `json`"),
+            ("id = 2", "id = 2\ntrusted_proxies = ['lb']", "trusted_proxies: \"lb\" is"),
             ("ff00", "xyz", "cluster: must"),
             (r#""a:9003", "#, "", "odd number"),
             ("a:9003", "b:9003", "listed twice"),

@@ -9,6 +9,7 @@
 mod harness;
 
 mod aws;
+mod balancers;
 mod encoders;
 mod examples;
 mod minio;

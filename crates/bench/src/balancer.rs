@@ -5,6 +5,7 @@
 //!
 //! Where there are many servers, they are dealt into groups and a thread keeps to one. Otherwise
 //! the connections would number threads times servers, and each would be too seldom used to be warm.
+//! With `--route-by-key` there are no groups, since every thread must reach each key's server.
 
 use std::cell::Cell;
 use std::sync::Arc;
@@ -14,7 +15,7 @@ use std::time::Duration;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
-use shardwright_client::{Config, Result, SingleClient};
+use shardwright_client::{Config, KeyRouter, Result, Routed, SingleClient};
 
 use crate::options::Part;
 
@@ -26,6 +27,7 @@ pub struct Balancer {
     servers: Vec<(SingleClient, Arc<AtomicBool>)>,
     bucket: String,
     cursor: Cell<usize>,
+    router: Option<KeyRouter>,
 }
 
 impl Balancer {
@@ -36,6 +38,20 @@ impl Balancer {
             servers: endpoints.iter().map(server).collect::<Result<_>>()?,
             bucket: bucket.to_owned(),
             cursor: Cell::new(rand::random_range(0..endpoints.len())),
+            router: None,
+        })
+    }
+
+    pub fn by_key(self) -> Balancer {
+        let router = KeyRouter::new(self.servers.iter().map(|(client, _)| client.address()));
+        Balancer { router: Some(router), ..self }
+    }
+
+    /// The server for a key, other than one at which the request has `failed`. There is none if
+    /// requests are not routed by key, or if no server is usable.
+    pub fn route(&self, key: &str, failed: Option<usize>) -> Option<Routed> {
+        self.router.as_ref()?.route(key, |server| {
+            Some(server) != failed && !self.servers[server].1.load(Ordering::Relaxed)
         })
     }
 

@@ -197,6 +197,9 @@ pub struct Common {
     /// Give up on a request that is answered with 503 SlowDown.
     #[arg(long)]
     pub no_retry_slowdown: bool,
+    /// Choose each request's server by its key, as `cluster balancer` does, and not at random.
+    #[arg(long)]
+    pub route_by_key: bool,
     /// Sign the SHA-256 of each body instead of UNSIGNED-PAYLOAD.
     #[arg(long)]
     pub sign_payloads: bool,

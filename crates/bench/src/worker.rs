@@ -60,8 +60,12 @@ impl Worker {
         books: Arc<Mutex<Books>>,
     ) -> anyhow::Result<Worker> {
         let config = bench.target.config.clone().with_timeout(plan.attempt_timeout);
-        let endpoints = balancer::group(&bench.target.endpoints, bench.shard, thread);
-        let balancer = Balancer::new(&endpoints, &config, &bench.common.bucket)?;
+        let (endpoints, bucket) = (&bench.target.endpoints, &bench.common.bucket);
+        let balancer = if bench.common.route_by_key {
+            Balancer::new(endpoints, &config, bucket)?.by_key()
+        } else {
+            Balancer::new(&balancer::group(endpoints, bench.shard, thread), &config, bucket)?
+        };
         let place_count = plan.max_in_flight.div_ceil(thread.count).min(Semaphore::MAX_PERMITS);
         let places = Semaphore::new(place_count);
         Ok(Worker { bench, plan, thread, balancer, places, place_count, books })
@@ -93,11 +97,11 @@ impl Worker {
         self.write(Class::Delete, object, Change::Delete, due).await;
     }
 
-    /// Reads and verifies, if possible through a server other than `avoid`.
+    /// Reads and verifies, if possible through a server other than `avoid`, unless the key decides.
     pub async fn get(&self, class: Class, object: &Object, due: Instant, avoid: Option<usize>) {
         let read = async {
             let _place = self.admit(0, due).await?;
-            self.persist(due, avoid, async |client| self.read(client, object).await).await
+            self.persist(object, due, avoid, async |client| self.read(client, object).await).await
         };
         match read.await {
             Ok((_, Ok(bytes))) => self.record(class, object, due, Ok(bytes)),
@@ -138,7 +142,7 @@ impl Worker {
             result
         };
         let outcome = match self.admit(bytes, due).await {
-            Ok(_place) => self.persist(due, None, attempt).await,
+            Ok(_place) => self.persist(object, due, None, attempt).await,
             Err(loss) => Err(loss),
         };
         if let Some((version, _)) = unspent {
@@ -194,18 +198,26 @@ impl Worker {
     /// Makes attempts, each at another server, until one succeeds or patience runs out.
     async fn persist<T>(
         &self,
+        object: &Object,
         due: Instant,
-        mut avoid: Option<usize>,
+        avoid: Option<usize>,
         mut attempt: impl AsyncFnMut(&SingleClient) -> Result<T, Error>,
     ) -> Result<(usize, T), Loss> {
         let mut backoff = Duration::ZERO;
+        let mut failed = None;
         loop {
-            let (server, sent) = (self.balancer.pick(avoid), Instant::now());
+            let routed = self.balancer.route(&object.key, failed);
+            let server = match &routed {
+                Some(routed) => routed.server,
+                None => self.balancer.pick(failed.or(avoid)),
+            };
+            let sent = Instant::now();
             let error = match attempt(self.balancer.client(server)).await {
                 Ok(answer) => return Ok((server, answer)),
                 Err(error) if error.is_transient() => error,
                 Err(error) => return Err(Loss::Failed(error.to_string())),
             };
+            drop(routed);
             if error == Error::Overloaded {
                 self.enter(self.plan.measures(due), |tally| {
                     tally.slow_downs += 1;
@@ -224,7 +236,7 @@ impl Worker {
             }
             sleep(backoff.mul_f64(rand::random_range(0.5..1.0))).await;
             backoff = (backoff * 2).clamp(FIRST_BACKOFF, MAX_BACKOFF);
-            avoid = Some(server);
+            failed = Some(server);
         }
     }
 

@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
 use crate::endpoint::{Connection, Endpoint};
-use crate::{Error, Position, Result};
+use crate::{Error, Position, Result, Routed};
 
 pub struct Answer {
     pub(crate) status: u16,
@@ -20,6 +20,8 @@ pub struct Answer {
     body: Incoming,
     connection: Option<Connection>,
     endpoint: Endpoint,
+    /// A download counts towards its server's load for as long as it lasts.
+    pub(crate) routed: Option<Routed>,
 }
 
 impl Answer {
@@ -32,6 +34,7 @@ impl Answer {
             body,
             connection: Some(on),
             endpoint: from,
+            routed: None,
         }
     }
 

@@ -1,7 +1,8 @@
 //! Trying one server after another, without ever making a write happen twice behind the
 //! caller's back.
 
-use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use hyper::Method;
@@ -11,7 +12,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::answer::Answer;
 use crate::request::{Effect, Request, Route};
-use crate::{Endpoint, Error, Result};
+use crate::{Endpoint, Error, KeyRouter, Result, Routed};
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
@@ -20,7 +21,8 @@ const MAX_ROUND: usize = 25;
 /// How long a success vouches for a server, and how long it gets to answer a health check.
 const TRUST: Duration = Duration::from_secs(1);
 
-/// The route to whichever server works. It stays with one until that fails.
+/// The route to whichever server works. It stays with one until that fails, unless it
+/// [routes by key](crate::Client::routing_by_key).
 ///
 /// A request that no server received, or that was turned away with `503 SlowDown`, is always
 /// tried again, with backoff. After an attempt whose outcome is unknown:
@@ -39,8 +41,10 @@ const TRUST: Duration = Duration::from_secs(1);
 /// within the last second, if need be a health check.
 #[derive(Clone)]
 pub struct Failover {
-    endpoints: Arc<[Endpoint]>,
-    current: Arc<Mutex<Current>>,
+    servers: Arc<[Server]>,
+    /// The server for requests that are not routed by key.
+    current: Arc<Mutex<usize>>,
+    router: Option<Arc<KeyRouter>>,
     retries: Retries,
 }
 
@@ -60,10 +64,12 @@ impl Default for Retries {
     }
 }
 
-#[derive(Clone, Copy)]
-struct Current {
-    index: usize,
-    answered: Option<Instant>,
+struct Server {
+    endpoint: Endpoint,
+    /// When it last answered, unless it has failed since.
+    answered: Mutex<Option<Instant>>,
+    /// It is given no keys, because it has failed and has not passed a health check since.
+    is_suspected: AtomicBool,
 }
 
 impl Route for Failover {
@@ -86,7 +92,7 @@ impl Route for Failover {
                 return Err(doubt.unwrap_or(error));
             }
             failures += 1;
-            if error == Error::Overloaded || failures % self.endpoints.len().min(MAX_ROUND) == 0 {
+            if error == Error::Overloaded || failures % self.servers.len().min(MAX_ROUND) == 0 {
                 sleep(backoff.mul_f64(rand::random_range(0.5..1.0))).await;
                 backoff = MAX_BACKOFF.min(backoff * 2);
             }
@@ -101,13 +107,20 @@ impl Failover {
         }
         // Neighbours in the list are of one set, and may well fail together.
         endpoints.shuffle(&mut rand::rng());
-        let current = Current { index: 0, answered: None };
-        Ok(Failover { endpoints: endpoints.into(), current: Arc::new(current.into()), retries })
+        let server =
+            |endpoint| Server { endpoint, answered: None.into(), is_suspected: false.into() };
+        let servers = endpoints.into_iter().map(server).collect();
+        Ok(Failover { servers, current: Arc::default(), router: None, retries })
+    }
+
+    pub(crate) fn by_key(self) -> Failover {
+        let router = KeyRouter::new(self.servers.iter().map(|server| server.endpoint.address()));
+        Failover { router: Some(Arc::new(router)), ..self }
     }
 
     /// Moves on from a server that failed partway through a streamed answer.
     pub(crate) fn move_on(&self) {
-        let index = self.current.lock().index;
+        let index = *self.current.lock();
         self.leave(index);
     }
 
@@ -120,25 +133,52 @@ impl Failover {
     }
 
     async fn attempt(&self, request: &Request) -> Result<Answer> {
-        let Current { index, answered } = *self.current.lock();
-        let endpoint = &self.endpoints[index];
-        let trusted = answered.is_some_and(|answered| answered.elapsed() < TRUST);
+        let routed = self.route_by_key(request);
+        let index = routed.as_ref().map_or_else(|| *self.current.lock(), |routed| routed.server);
+        let Server { endpoint, answered, .. } = &self.servers[index];
+        let trusted = answered.lock().is_some_and(|answered| answered.elapsed() < TRUST);
         if !trusted && !self.may_repeat(request) {
             check_health(endpoint).await.inspect_err(|_| self.leave(index))?;
         }
-        let result = endpoint.exchange(request).await;
+        let mut result = endpoint.exchange(request).await;
         match &result {
             Err(error) if error.is_transient() => self.leave(index),
-            _ => *self.current.lock() = Current { index, answered: Some(Instant::now()) },
+            _ => *answered.lock() = Some(Instant::now()),
+        }
+        if let Ok(answer) = &mut result {
+            answer.routed = routed;
         }
         result
     }
 
+    /// Chooses nothing if all servers are suspected. They are then tried in turn.
+    fn route_by_key(&self, request: &Request) -> Option<Routed> {
+        let router = self.router.as_ref().filter(|_| request.is_for_object)?;
+        router
+            .route(&request.path, |index| !self.servers[index].is_suspected.load(Ordering::Relaxed))
+    }
+
     /// Concurrent requests that all fail at one server move on by one, not by one each.
     fn leave(&self, index: usize) {
+        let server = &self.servers[index];
+        *server.answered.lock() = None;
+        if self.router.is_some() && !server.is_suspected.swap(true, Ordering::Relaxed) {
+            tokio::spawn(await_recovery(Arc::downgrade(&self.servers), index));
+        }
         let mut current = self.current.lock();
-        if current.index == index {
-            *current = Current { index: (index + 1) % self.endpoints.len(), answered: None };
+        if *current == index {
+            *current = (index + 1) % self.servers.len();
+        }
+    }
+}
+
+/// Checks a suspected server's health until it passes, or the client has been dropped.
+async fn await_recovery(servers: Weak<[Server]>, index: usize) {
+    loop {
+        sleep(TRUST).await;
+        let Some(servers) = servers.upgrade() else { return };
+        if check_health(&servers[index].endpoint).await.is_ok() {
+            return servers[index].is_suspected.store(false, Ordering::Relaxed);
         }
     }
 }

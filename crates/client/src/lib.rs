@@ -38,6 +38,7 @@ mod objects;
 mod payload;
 mod request;
 mod resume;
+mod routing;
 mod sets;
 mod sign;
 mod trust;
@@ -61,6 +62,7 @@ pub use objects::{Condition, Download, Info, Object, PutOptions, Written};
 pub use payload::Payload;
 pub use request::Route;
 pub use resume::{Reader, Tail};
+pub use routing::{KeyRouter, Routed};
 pub use trust::Trust;
 
 /// The operations on objects and the log. Clones share their connections.
@@ -77,6 +79,12 @@ impl Client {
     /// `http://` or `https://`.
     pub fn new(addresses: &[impl AsRef<str>], config: &Config) -> Result<Client> {
         Client::with_retries(addresses, config, Retries::default())
+    }
+
+    /// The same client, but it sends each request for an object to a server that it chooses [by the
+    /// object's key](KeyRouter). A GET then usually reaches the server that has the value in memory.
+    pub fn routing_by_key(self) -> Client {
+        Client { route: self.route.by_key() }
     }
 
     /// Like [`Client::new`], with a say in how hard it tries.

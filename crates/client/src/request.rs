@@ -34,6 +34,7 @@ pub(crate) enum Effect {
 pub struct Request {
     pub(crate) method: Method,
     pub(crate) path: String,
+    pub(crate) is_for_object: bool,
     params: Vec<(&'static str, String)>,
     pub(crate) headers: Vec<(&'static str, String)>,
     pub(crate) payload: Payload,
@@ -48,6 +49,7 @@ impl Request {
             effect: if method.is_safe() { Effect::Read } else { Effect::Conditional },
             method,
             path: utf8_percent_encode(path, IN_PATH).to_string(),
+            is_for_object: false,
             params: Vec::new(),
             headers: Vec::new(),
             payload: Bytes::new().into(),
@@ -66,7 +68,7 @@ impl Request {
             // It would be taken for a request about the bucket, and could delete that.
             return Err(Error::Invalid("the key is empty".into()));
         }
-        Ok(Request::new(method, &format!("/{bucket}/{key}")))
+        Ok(Request { is_for_object: true, ..Request::new(method, &format!("/{bucket}/{key}")) })
     }
 
     pub(crate) fn param(mut self, name: &'static str, value: impl ToString) -> Request {

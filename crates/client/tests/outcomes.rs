@@ -239,3 +239,33 @@ async fn awkward_keys_are_escaped_on_the_way_out_and_restored_on_the_way_back() 
     assert_eq!(listing.prefixes, ["c /"]);
     assert!(matches!(servers.client().delete("b", "").await, Err(Error::Invalid(_))));
 }
+
+#[tokio::test]
+async fn a_key_has_one_server_for_all_clients_and_another_while_that_one_fails() {
+    let servers = Servers::start([]).await;
+    let server_of = async |client: &Client, key: &str| {
+        servers.script.lock().push_back(answer(200, ""));
+        client.get("b", key).await.unwrap();
+        servers.seen.lock().last().unwrap().server
+    };
+    let [writer, reader] = [(); 2].map(|()| servers.client().routing_by_key());
+    let mut used = [false; 2];
+    for key in (0..40).map(|number| number.to_string()) {
+        servers.script.lock().push_back(answer(200, ""));
+        writer.put("b", &key, "value").await.unwrap();
+        let written_at = servers.seen.lock().last().unwrap().server;
+        assert_eq!(server_of(&reader, &key).await, written_at);
+        used[written_at] = true;
+    }
+    assert_eq!(used, [true; 2]);
+
+    let usual = server_of(&reader, "k").await;
+    servers.script.lock().push_back(hang_up());
+    assert_eq!(server_of(&reader, "k").await, 1 - usual);
+    let returns = async {
+        while server_of(&reader, "k").await != usual {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(120), returns).await.unwrap();
+}

@@ -27,6 +27,7 @@ mod log;
 mod monitor;
 mod multipart;
 mod object;
+mod proxies;
 mod query;
 mod reply;
 mod request;
@@ -45,6 +46,7 @@ use tokio::net::TcpListener;
 
 pub use crate::https::Https;
 pub use crate::monitor::{AccessLog, Monitor};
+pub use crate::proxies::TrustedProxies;
 
 /// Who may send requests.
 #[derive(Clone)]
@@ -57,6 +59,8 @@ pub struct Options {
     pub region: String,
     /// The domains under which a host's name begins with a bucket's: `BUCKET.DOMAIN`.
     pub domains: Vec<String>,
+    /// The proxies that may say who their clients are.
+    pub trusted_proxies: TrustedProxies,
     /// The metrics, and who may see them without a key.
     pub monitor: Monitor,
     /// If given, only HTTPS is served.

@@ -32,7 +32,7 @@ use crate::reply::{self, Reply};
 use crate::request::{self, Request};
 use crate::supported::Operation;
 use crate::waiting::{self, Wait};
-use crate::{Limits, Options, hoisted, hosts, query};
+use crate::{Limits, Options, TrustedProxies, hoisted, hosts, query};
 
 pub struct Router {
     service: Arc<dyn Service>,
@@ -41,6 +41,7 @@ pub struct Router {
     dispatcher: Dispatcher,
     encoders: Encoders,
     monitor: Monitor,
+    pub trusted_proxies: TrustedProxies,
     pub requests: Requests,
     request_log: RequestLog,
     is_closing: Arc<AtomicBool>,
@@ -63,6 +64,7 @@ impl Router {
             encoders: Encoders::default(),
             request_log: RequestLog::new(options.monitor.access_log.clone()),
             monitor: options.monitor,
+            trusted_proxies: options.trusted_proxies,
             requests: Requests::new(),
             is_closing,
             ends_waits: watch::Sender::new(false),
@@ -94,7 +96,8 @@ impl Router {
         let mut wire = Wire::new(&head.headers, body, connection.clone(), self.limits);
         let began = Instant::now();
         let mut counted = self.requests.begin(self.service.meter(), began);
-        let mut entry = self.request_log.begin(connection.peer, &head.method, &head.uri, began);
+        let mut entry =
+            self.request_log.begin(connection.client_address(), &head.method, &head.uri, began);
         let outcome = self.route(&mut head, &mut wire, &mut counted, &mut entry).await;
         let mut reply = outcome.unwrap_or_else(|failure| {
             counted.refused(&failure);
@@ -218,7 +221,7 @@ impl Router {
         wire: &mut Wire,
         entry: &mut Entry<'_>,
     ) -> S3Result<Reply> {
-        if !self.monitor.admits(wire.connection.peer, &request.head.headers) {
+        if !self.monitor.admits(wire.connection.direct_address(), &request.head.headers) {
             if let Some(challenge) = monitor::challenge(request) {
                 return Ok(challenge);
             }

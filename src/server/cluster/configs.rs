@@ -25,6 +25,7 @@ pub fn for_cluster(placements: &[Placement], shape: Shape, data_base: &Path) -> 
         secret_key: Alphanumeric.sample_string(&mut rand::rng(), 40),
         region: default_region(),
         domains: default_domains(),
+        trusted_proxies: Vec::new(),
         delay_ms: 0.0,
         threads: None,
         monitor_token: Some(Alphanumeric.sample_string(&mut rand::rng(), 40)),

@@ -1,6 +1,7 @@
 //! `shardwright cluster`: the commands that deal with all of a cluster's servers at once.
 
 mod add_set;
+mod balancer;
 mod configs;
 mod directory;
 mod drain;
@@ -37,6 +38,8 @@ pub enum Command {
     Up(up::Args),
     /// Write the configuration, keys and certificates of a cluster on other machines.
     Init(init::Args),
+    /// Print the configuration of a load balancer for this cluster.
+    Balancer(balancer::Args),
     /// Add a set of servers to a running cluster. No data moves.
     AddSet(add_set::Args),
     /// Move a set's values to the other sets, and remove it.
@@ -53,6 +56,7 @@ pub fn run(command: Command) -> Result<()> {
     match command {
         Command::Up(args) => up::run(args),
         Command::Init(args) => init::run(args),
+        Command::Balancer(args) => block_on(balancer::run(args)),
         Command::AddSet(args) => block_on(add_set::run(args)),
         Command::Drain(args) => block_on(drain::run(args)),
         Command::Replace(args) => replace::run(args),

@@ -20,6 +20,10 @@ pub struct Overrides {
     /// Serve HTTPS only, with certificates from a new authority, which cluster.json names.
     #[arg(long)]
     pub https: bool,
+    /// Take a client's address from the PROXY protocol or X-Forwarded-For, if it comes from one of
+    /// these addresses or networks.
+    #[arg(long, value_name = "NETWORK,…", value_delimiter = ',')]
+    trusted_proxies: Option<Vec<String>>,
 }
 
 /// What can be chosen only when a cluster is born.
@@ -59,6 +63,9 @@ impl Overrides {
         config.delay_ms = self.delay.unwrap_or(config.delay_ms);
         if self.https {
             config.https.get_or_insert(https::usual_files(config.id));
+        }
+        if let Some(proxies) = &self.trusted_proxies {
+            config.trusted_proxies = proxies.clone();
         }
         for tuning in &self.tune {
             merge(&mut config.tuning, tuning);

@@ -32,6 +32,8 @@ pub enum Manner {
     Forgetful,
     /// Answers 404 to a read of a key that was written through it.
     ForgetsItsOwn,
+    /// Answers 404 to a read of a key that was not written through it.
+    KnowsOnlyItsOwn,
     /// Acknowledges deletes without doing them.
     Hoarding,
     /// Gives every write the same position.
@@ -141,6 +143,7 @@ async fn answer(
     let is_large = request_bytes >= LARGE_BYTES;
     let manner = match manner {
         Manner::ForgetsItsOwn if is_own => Manner::Forgetful,
+        Manner::KnowsOnlyItsOwn if !is_own => Manner::Forgetful,
         Manner::RefusesLarge if is_large && rand::random() => Manner::Overloaded,
         _ => manner,
     };

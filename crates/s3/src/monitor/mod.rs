@@ -86,10 +86,10 @@ impl View {
 }
 
 impl Monitor {
-    /// Whether a request may watch without a key.
-    pub(crate) fn admits(&self, peer: IpAddr, headers: &HeaderMap) -> bool {
+    /// Whether a request may watch without a key. It has no `peer` if a proxy has named its client.
+    pub(crate) fn admits(&self, peer: Option<IpAddr>, headers: &HeaderMap) -> bool {
         let shown = self.token.as_ref().zip(token::presented(headers));
-        (self.is_open_on_loopback && is_local(peer, headers))
+        (self.is_open_on_loopback && peer.is_some_and(|peer| is_local(peer, headers)))
             || shown.is_some_and(|(ours, theirs)| ours.as_bytes().ct_eq(theirs.as_bytes()).into())
     }
 
@@ -164,7 +164,7 @@ mod tests {
             is_open_on_loopback: true,
             ..Monitor::default()
         };
-        monitor.admits(peer.parse().unwrap(), &headers.collect())
+        monitor.admits(Some(peer.parse().unwrap()), &headers.collect())
     }
 
     #[test]

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use hmac::{Hmac, KeyInit, Mac};
 use sha2::{Digest, Sha256};
-use shardwright_s3::{Limits, Options, serve};
+use shardwright_s3::{Limits, Options, TrustedProxies, serve};
 use time::OffsetDateTime;
 use time::macros::format_description;
 use tokio::runtime::{Builder, Runtime};
@@ -28,6 +28,10 @@ impl Server {
     }
 
     pub fn within(limits: Limits) -> Server {
+        Server::behind(&[], limits)
+    }
+
+    pub fn behind(proxies: &[String], limits: Limits) -> Server {
         let runtime = Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
         let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
         let (address, memory) = (listener.local_addr().unwrap(), Memory::default());
@@ -37,6 +41,7 @@ impl Server {
             secret_key,
             region,
             domains: vec!["localhost".into()],
+            trusted_proxies: TrustedProxies::parse(proxies).unwrap(),
             monitor: Default::default(),
             https: None,
         };

@@ -80,6 +80,39 @@ fn strangers_take_each_others_connections_and_not_those_of_a_key() {
     ask();
 }
 
+/// Whether a viewer keeps its connection while a stranger opens many. Each begins a connection with
+/// what `opening` makes of its address, and the server trusts `proxy`.
+fn viewer_outlasts_stranger(proxy: &str, opening: fn(&str) -> String) -> bool {
+    let server = Server::behind(&[proxy.into()], Limits { connections: 8, ..Limits::default() });
+    let visit = |address| {
+        let mut connection = server.connect();
+        connection.write(opening(address).as_bytes());
+        connection.answer(false).expect(200);
+        connection
+    };
+    let mut viewer = visit("192.0.2.1");
+    let _stranger: Vec<_> = (0..40).map(|_| visit("192.0.2.66")).collect();
+    let last = b"GET /shardwright/health HTTP/1.1\r\nconnection: close\r\n\r\n";
+    viewer.0.get_mut().write_all(last).is_ok() && viewer.rest().starts_with(b"HTTP/1.1 200")
+}
+
+#[test]
+fn only_a_trusted_proxy_can_tell_its_clients_apart() {
+    const HEAD: &str = "GET /shardwright/health HTTP/1.1\r\n";
+    let forwarded = |address: &str| format!("{HEAD}x-forwarded-for: {address}\r\n\r\n");
+    assert!(viewer_outlasts_stranger("127.0.0.0/8", forwarded));
+    assert!(!viewer_outlasts_stranger("10.0.0.0/8", forwarded));
+
+    // A proxy that passes bytes on unread does not vouch for the headers among them.
+    assert!(viewer_outlasts_stranger("127.0.0.1", |address| {
+        format!("PROXY TCP4 {address} 127.0.0.1 1 2\r\n{HEAD}x-forwarded-for: 192.0.2.1\r\n\r\n")
+    }));
+    let untrusted = Server::start();
+    let mut connection = untrusted.connect();
+    connection.write(format!("PROXY TCP4 192.0.2.1 127.0.0.1 1 2\r\n{HEAD}\r\n").as_bytes());
+    assert!(connection.rest().starts_with(b"HTTP/1.1 400"));
+}
+
 #[test]
 fn requests_that_never_end_do_not_keep_a_new_client_out() {
     let server = Server::within(Limits { connections: 4, ..Limits::default() });

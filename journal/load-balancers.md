@@ -1,0 +1,30 @@
+# Load balancers, and routing by key
+
+`cluster balancer` prints a configuration for HAProxy or nginx that hashes by path, bounds each server's load, and sends a failed
+request again only if it is a read or an encoder's write. Our client can route by key too. A server takes a client's address from the
+PROXY protocol or `X-Forwarded-For`, from configured proxies only. [The guide](../docs/load-balancers.md) says what users get.
+
+## The problem
+
+The documents recommended a balancer, but none had been tried. Through a default nginx, 0 of ffmpeg's 40 segments were stored, because ffmpeg
+hangs up before the answer and nginx then drops the request. Through a round-robin HAProxy, 14 to 16 of 40 were listed while they still
+got 404, because the playlist overtook its segment on another server.
+
+## Choices
+
+- **Hash by path, not by directory.** Hashing by directory would keep a stream's writes on one server, and so in order. But it puts a whole flat
+  bucket on one server, and the order is lost anyway when that server fails. With a bucket whose reads wait, only the versions of one playlist need an order.
+- **Encoders' writes are hashed without the bound.** Under a light load HAProxy's bound is one request, so a viewer's GET of a playlist would push
+  its PUT to another server, where it could overtake the previous version. Both programs therefore list the servers again without a bound, on the same ring.
+- **Only encoders' writes are repeated.** nginx repeats any PUT or DELETE by default. A write that lands twice can undo a later one, and a repeated
+  conditional write can get 412 after it has succeeded. nginx cannot be told to retry only failed connections, so its configuration looks at
+  how many bytes were sent.
+- **HAProxy's buffers are 2 MiB.** It can repeat only a request that fits in one, and ffmpeg's DASH muxer opens each request when its segment begins,
+  so a dying server nearly always has one. The size applies to every transfer. In front of five overloaded servers, with up to 4,096 requests of `live` in flight,
+  HAProxy reached 6.2 GB, so we did not make room for segments of 4 MB.
+- **If no server is healthy, any that runs is used.** All fail their health checks during an election, and a refusal by the balancer would lose segments.
+- **The client uses rendezvous hashing.** It needs no ring, and takes one hash for each server. Its bound is never under 8 requests, for the same reason as above.
+  It does not imitate either balancer's hash, since those differ from each other.
+- **One setting covers both ways to name a client.** A trusted proxy's connection may begin with a PROXY header, which neither HTTP nor TLS resembles. After one,
+  `X-Forwarded-For` counts only if the named source is itself trusted, since a proxy that passes bytes through has not checked it.
+  Other connections pay one look at the list, when they open.

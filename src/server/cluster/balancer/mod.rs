@@ -1,0 +1,156 @@
+//! `shardwright cluster balancer`: the configuration of a load balancer for this cluster.
+//!
+//! The two templates beside this file explain their own choices. In them, `{name}` stands for a
+//! value, and a line with `{endpoint}` is repeated for each server.
+
+use std::io::{self, Write};
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use shardwright_client::{ClusterFile, ClusterNode, Phase};
+use shardwright_core::ids::SetId;
+
+use crate::client::connect::Connect;
+use crate::client::survey::survey;
+use crate::server::config::Config;
+
+const DEFAULT_PORT: u16 = 8080;
+/// Where Debian and its relatives keep the authorities that the system trusts.
+const SYSTEM_AUTHORITIES: &str = "/etc/ssl/certs/ca-certificates.crt";
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Program {
+    Haproxy,
+    Nginx,
+}
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The load balancer to configure.
+    program: Program,
+    /// Where it listens [default: port 8080; on loopback only, if all the servers are]
+    #[arg(long, value_name = "ADDRESS:PORT")]
+    listen: Option<SocketAddr>,
+    /// Serve HTTPS with this PEM file, which holds the certificates and then the private key.
+    #[arg(long, value_name = "FILE")]
+    cert: Option<PathBuf>,
+    /// If the servers speak HTTPS, a name that all their certificates have: one of their `domains`.
+    #[arg(long, value_name = "NAME", default_value = "localhost")]
+    server_name: String,
+    #[command(flatten)]
+    connect: Connect,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    ensure!(args.connect.cluster_file_path().is_some(), "this needs --cluster, not --endpoints");
+    let mut cluster = args.connect.cluster_file()?;
+    ensure!(
+        args.cert.is_some() || !cluster.https,
+        "the cluster serves only HTTPS, so its balancer should too: give it a certificate with --cert"
+    );
+    if has_dedicated_voters(&cluster).await {
+        cluster.nodes.retain(|node| SetId(node.set) != SetId::FIRST);
+    }
+    ensure!(!cluster.nodes.is_empty(), "cluster.json lists no server that holds values");
+    Ok(io::stdout().write_all(render(&args, &cluster)?.as_bytes())?)
+}
+
+/// Whether the first set takes no values. Only a running cluster knows of a drain, so for one that
+/// does not answer this is how it was born.
+async fn has_dedicated_voters(cluster: &ClusterFile) -> bool {
+    if cluster.nodes.iter().all(|node| SetId(node.set) == SetId::FIRST) {
+        return false;
+    }
+    let status = survey(&cluster.endpoints(), &cluster.into()).await;
+    if let Some(status) = status.ok().filter(|status| status.leader.is_some())
+        && let Some(first) = status.sets.first()
+    {
+        return first.phase != Phase::Active;
+    }
+    eprintln!("The cluster does not answer. If set 0 has been drained, run this again later.");
+    let settings = Config::read(&cluster.nodes[0].config).and_then(|config| config.settings());
+    settings.is_ok_and(|settings| !settings.first_set_holds_values)
+}
+
+fn render(args: &Args, cluster: &ClusterFile) -> Result<String> {
+    let cert = args.cert.as_deref().map(quoted).transpose()?;
+    let authority = cluster.ca.as_deref().unwrap_or(Path::new(SYSTEM_AUTHORITIES));
+    let authority = cluster.https.then(|| quoted(authority)).transpose()?;
+    let name = &args.server_name;
+    let (template, certificate, tls) = match args.program {
+        Program::Haproxy => (
+            include_str!("haproxy.cfg"),
+            cert.map(|cert| format!(" ssl crt {cert}")),
+            authority.map(|ca| format!(" ssl verify required ca-file {ca} verifyhost {name}")),
+        ),
+        Program::Nginx => (
+            include_str!("nginx.conf"),
+            cert.map(|cert| {
+                format!(
+                    " ssl;
+        ssl_protocols TLSv1.2 TLSv1.3;
+        ssl_certificate {cert};
+        ssl_certificate_key {cert}"
+                )
+            }),
+            authority.map(|ca| {
+                format!(
+                    "
+        proxy_ssl_protocols TLSv1.2 TLSv1.3;
+        proxy_ssl_verify on;
+        proxy_ssl_verify_depth 4;
+        proxy_ssl_trusted_certificate {ca};
+        proxy_ssl_name {name};"
+                )
+            }),
+        ),
+    };
+    let listen = args.listen.unwrap_or_else(|| default_address(&cluster.nodes));
+    // nginx keeps each server's state in shared memory, with a TLS session if there is one.
+    let zone_kib = 256 + 8 * cluster.nodes.len();
+    Ok(repeat_for_servers(template, &cluster.nodes)
+        .replace("{listen}", &listen.to_string())
+        .replace("{zone_kib}", &zone_kib.to_string())
+        .replace("{s}", if cluster.https { "s" } else { "" })
+        .replace("{certificate}", &certificate.unwrap_or_default())
+        .replace("{tls}", &tls.unwrap_or_default()))
+}
+
+fn repeat_for_servers(template: &str, servers: &[ClusterNode]) -> String {
+    let mut text = String::new();
+    for line in template.split_inclusive('\n') {
+        if !line.contains("{endpoint}") {
+            text += line;
+            continue;
+        }
+        for ClusterNode { id, endpoint, .. } in servers {
+            // HAProxy numbers its servers from 1.
+            let number = u32::from(*id) + 1;
+            text += &line
+                .replace("{id}", &id.to_string())
+                .replace("{number}", &number.to_string())
+                .replace("{endpoint}", endpoint);
+        }
+    }
+    text
+}
+
+/// A cluster that only this machine can reach must not be opened to others by default.
+fn default_address(servers: &[ClusterNode]) -> SocketAddr {
+    let is_local = |server: &ClusterNode| {
+        server.endpoint.starts_with("localhost:")
+            || server.endpoint.parse().is_ok_and(|address: SocketAddr| address.ip().is_loopback())
+    };
+    let host =
+        if servers.iter().all(is_local) { Ipv4Addr::LOCALHOST } else { Ipv4Addr::UNSPECIFIED };
+    (host, DEFAULT_PORT).into()
+}
+
+/// A path in a form that both programs read, from whatever directory they run in.
+fn quoted(path: &Path) -> Result<String> {
+    let path = std::path::absolute(path)?;
+    let text = path.to_str().filter(|text| !text.contains(['"', '\\', '$', '\n']));
+    let text = text.with_context(|| format!("a configuration cannot name {}", path.display()))?;
+    Ok(format!("\"{text}\""))
+}

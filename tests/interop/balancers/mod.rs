@@ -1,0 +1,106 @@
+//! HAProxy and nginx, with the configurations that `cluster balancer` prints.
+
+mod cluster;
+mod scripted;
+
+use std::fs;
+use std::process::Command;
+
+use rustix::process::Signal;
+use tokio::net::TcpStream;
+
+use crate::aws::require;
+use crate::harness::{Process, Site, eventually, shardwright, succeeds};
+
+#[derive(Clone, Copy, PartialEq)]
+enum Program {
+    Haproxy,
+    Nginx,
+}
+
+/// Makes two tests of each of these functions, one for each program.
+macro_rules! with_each_program {
+    ($($name:ident),* $(,)?) => {$(
+        mod $name {
+            #[tokio::test]
+            async fn haproxy() {
+                super::$name(super::Program::Haproxy).await
+            }
+
+            #[tokio::test]
+            async fn nginx() {
+                super::$name(super::Program::Nginx).await
+            }
+        }
+    )*};
+}
+use with_each_program;
+
+struct Balancer {
+    address: String,
+    process: Process,
+}
+
+impl Balancer {
+    /// Starts one for the `cluster.json` in a site, on the port after those of its servers.
+    async fn start(program: Program, site: &Site, servers: usize, options: &str) -> Balancer {
+        let address = format!("127.0.0.1:{}", site.more_ports(2 * servers, 1));
+        let name = if program == Program::Haproxy { "haproxy" } else { "nginx" };
+        let mut print = shardwright(&format!("cluster balancer {name} --listen {address}"));
+        print.args(options.split_whitespace()).arg("--cluster").arg(site.dir());
+        Balancer::run(program, site, address, succeeds(&mut print).await).await
+    }
+
+    async fn run(program: Program, site: &Site, address: String, config: String) -> Balancer {
+        let path = site.path("balancer.conf");
+        let mut command = match program {
+            Program::Haproxy => {
+                require("HAProxy", "haproxy", &["-v"]);
+                fs::write(&path, config).unwrap();
+                let mut command = Command::new("haproxy");
+                command.args(["-db", "-n", "1000", "-f"]).arg(&path);
+                command
+            }
+            Program::Nginx => {
+                require("nginx", "nginx", &["-v"]);
+                fs::write(&path, confined(&config)).unwrap();
+                let mut command = Command::new("nginx");
+                let directives = "daemon off; pid nginx.pid; user root;";
+                command.args(["-e", "stderr", "-g", directives, "-p"]).arg(site.dir());
+                command.arg("-c").arg(&path);
+                command
+            }
+        };
+        let mut process = Process::logged(&mut command, &site.path("balancer.log"));
+        eventually("the balancer", async || {
+            assert_eq!(process.ended(), None, "the balancer refuses its configuration");
+            Ok(TcpStream::connect(&address).await?)
+        })
+        .await;
+        Balancer { address, process }
+    }
+
+    fn url(&self, path: &str) -> String {
+        format!("http://{}{path}", self.address)
+    }
+}
+
+/// Keeps nginx to two workers, and its files to the test's directory.
+fn confined(config: &str) -> String {
+    let paths = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"]
+        .map(|kind| format!("{kind}_temp_path nginx-{kind};"));
+    (config.replace("worker_processes auto", "worker_processes 2"))
+        .replace("\nhttp {", &format!("\nhttp {{ {}", paths.concat()))
+}
+
+impl Drop for Balancer {
+    /// nginx's workers would outlive a master that was killed outright.
+    fn drop(&mut self) {
+        if self.process.ended().is_none() {
+            self.process.signal(Signal::TERM);
+        }
+        while self.process.ended().is_none() {
+            std::thread::sleep(std::time::Duration::from_millis(10));
+        }
+    }
+}

@@ -1,0 +1,241 @@
+//! Where a balancer sends requests, and which it sends twice. The servers here are stand-ins that
+//! record each request and fail on cue, which real ones cannot be made to do at an exact moment.
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex};
+
+use anyhow::ensure;
+use serde_json::json;
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::JoinSet;
+
+use super::{Balancer, Program, with_each_program};
+use crate::harness::{KIB, Request, Site, eventually};
+
+const SERVERS: usize = 5;
+const TOKEN: &str = "Authorization: Bearer token";
+const SIGNATURE: &str = "Authorization: AWS4-HMAC-SHA256 Credential=key";
+
+with_each_program!(
+    a_key_has_one_server_and_a_crowd_is_spread,
+    only_reads_and_encoders_writes_are_sent_twice,
+    a_write_that_no_server_has_received_goes_to_another,
+    a_server_that_cannot_serve_is_left_out,
+);
+
+#[derive(Default)]
+struct Record {
+    /// Each request's server and head, apart from health checks.
+    requests: Vec<(usize, String)>,
+    /// These servers answer everything with 503.
+    unhealthy: BTreeSet<usize>,
+}
+
+/// A server answers with its id. But it never answers a GET of `/b/popular`, and it hangs up on the
+/// first request for any path under `/b/fatal/`.
+async fn converse(id: usize, stream: TcpStream, record: Arc<Mutex<Record>>) -> Option<()> {
+    let mut stream = BufReader::new(stream);
+    loop {
+        let mut head = String::new();
+        while !head.ends_with("\r\n\r\n") {
+            stream.read_line(&mut head).await.ok().filter(|&read| read > 0)?;
+        }
+        let head = head.to_lowercase();
+        if let Some(length) = head.lines().find_map(|line| line.strip_prefix("content-length: ")) {
+            stream.read_exact(&mut vec![0; length.parse().unwrap()]).await.ok()?;
+        } else if head.contains("chunked") {
+            let mut body = String::new();
+            while !body.ends_with("0\r\n\r\n") {
+                stream.read_line(&mut body).await.ok().filter(|&read| read > 0)?;
+            }
+        }
+        let path = head.split(' ').nth(1)?;
+        let status = {
+            let mut record = record.lock().unwrap();
+            if path != "/shardwright/health" {
+                record.requests.push((id, head.clone()));
+            }
+            if path.starts_with("/b/fatal/") && record.servers_of(path).len() == 1 {
+                return None;
+            }
+            if record.unhealthy.contains(&id) { 503 } else { 200 }
+        };
+        if head.starts_with("get /b/popular ") {
+            std::future::pending::<()>().await;
+        }
+        let answer = format!("HTTP/1.1 {status} -\r\ncontent-length: 1\r\n\r\n{id}");
+        stream.write_all(answer.as_bytes()).await.ok()?;
+    }
+}
+
+impl Record {
+    fn servers_of(&self, path: &str) -> Vec<usize> {
+        let is_for_path = |head: &str| head.split(' ').nth(1) == Some(path);
+        self.requests.iter().filter(|(_, head)| is_for_path(head)).map(|(id, _)| *id).collect()
+    }
+}
+
+struct Stage {
+    balancer: Balancer,
+    record: Arc<Mutex<Record>>,
+    _site: Site,
+}
+
+impl Stage {
+    async fn new(program: Program, dead: &[usize]) -> Stage {
+        let (site, record) = (Site::new(SERVERS).await, Arc::<Mutex<Record>>::default());
+        let mut nodes = Vec::new();
+        for id in 0..SERVERS {
+            let endpoint = format!("127.0.0.1:{}", site.port() + id as u16);
+            if !dead.contains(&id) {
+                let (listener, record) =
+                    (TcpListener::bind(&endpoint).await.unwrap(), record.clone());
+                tokio::spawn(async move {
+                    while let Ok((stream, _)) = listener.accept().await {
+                        tokio::spawn(converse(id, stream, record.clone()));
+                    }
+                });
+            }
+            nodes.push(json!({ "id": id, "endpoint": endpoint }));
+        }
+        let file = json!({ "access_key": "", "secret_key": "", "nodes": nodes });
+        std::fs::write(site.path("cluster.json"), file.to_string()).unwrap();
+        let balancer = Balancer::start(program, &site, SERVERS, "").await;
+        Stage { balancer, record, _site: site }
+    }
+
+    fn request(&self, method: &str, path: &str) -> Request {
+        Request::new(method, &self.balancer.url(path))
+    }
+
+    fn servers_of(&self, path: &str) -> Vec<usize> {
+        self.record.lock().unwrap().servers_of(path)
+    }
+}
+
+async fn a_key_has_one_server_and_a_crowd_is_spread(program: Program) {
+    let stage = Stage::new(program, &[]).await;
+    let (mut used, mut kept_together) = (BTreeSet::new(), 0);
+    for path in (0..100).map(|number| format!("/b/{number}.ts")) {
+        let written = stage.request("PUT", &path).header(TOKEN).chunked("value").send().await;
+        let signed = stage.request("PUT", &path).header(SIGNATURE).send().await;
+        let read = stage.request("GET", &format!("{path}?CMCD=bl%3D0")).send().await;
+        kept_together += usize::from(signed == written && read == written);
+        used.insert(written.1);
+    }
+    assert_eq!(used.len(), SERVERS);
+    // HAProxy may still count a request that it has just answered, and so send the next elsewhere.
+    // By chance alone, 4 keys would be kept together.
+    assert!(kept_together >= 60, "{kept_together}");
+
+    let write = async || stage.request("PUT", "/b/popular").header(TOKEN).send().await;
+    let usual = write().await;
+    let mut crowd = JoinSet::new();
+    for count in 1..=200 {
+        crowd.spawn(stage.request("GET", "/b/popular").send());
+        while stage.servers_of("/b/popular").len() <= count {
+            assert!(crowd.try_join_next().is_none(), "a request of the crowd was refused");
+            tokio::task::yield_now().await;
+        }
+    }
+    let servers = stage.servers_of("/b/popular");
+    let load = |id| servers[1..].iter().filter(|&&server| server == id).count();
+    let loads: Vec<_> = (0..SERVERS).map(load).collect();
+    assert!(loads.iter().all(|&load| load <= 200 / SERVERS * 3 / 2 + 1), "{loads:?}");
+    assert_eq!(write().await, usual, "the crowd has moved the encoder's writes");
+
+    stage.request("GET", "/b/who").header("X-Forwarded-For: 192.0.2.1").send().await;
+    let (_, head) = stage.record.lock().unwrap().requests.pop().unwrap();
+    let last = head.lines().rfind(|line| line.starts_with("x-forwarded-for")).unwrap();
+    assert!(last.ends_with(" 127.0.0.1"), "{head}");
+}
+
+async fn only_reads_and_encoders_writes_are_sent_twice(program: Program) {
+    let stage = Stage::new(program, &[]).await;
+    let cases = [
+        ("PUT", &[SIGNATURE][..], 1),
+        ("DELETE", &[SIGNATURE], 1),
+        ("POST", &[SIGNATURE], 1),
+        ("PUT", &[], 1),
+        ("PUT", &[TOKEN, "If-None-Match: *"], 1),
+        ("PUT", &[TOKEN, "If-Match: \"etag\""], 1),
+        ("PUT", &[TOKEN], 2),
+        ("PUT", &["Authorization: Basic OnRva2Vu"], 2),
+        ("DELETE", &[TOKEN], 2),
+        ("GET", &[], 2),
+    ];
+    for (number, (method, headers, attempts)) in cases.into_iter().enumerate() {
+        let path = format!("/b/fatal/{number}");
+        let mut request = stage.request(method, &path);
+        if method == "PUT" {
+            request = request.chunked(vec![b'x'; 1500 * KIB]);
+        }
+        let (status, _) = headers.iter().fold(request, |it, line| it.header(line)).send().await;
+        let case = format!("{method} with {headers:?} got {status}");
+        assert_eq!(stage.servers_of(&path).len(), attempts, "{case}");
+        assert!(if attempts == 2 { status == 200 } else { status >= 500 }, "{case}");
+        // nginx leaves out a server that has failed. Let all be back before the next one fails.
+        let mut answering = BTreeSet::new();
+        eventually("all servers", async || {
+            for number in 0..100 {
+                answering.insert(stage.request("GET", &format!("/b/{number}")).send().await);
+            }
+            ensure!(answering.len() == SERVERS);
+            Ok(())
+        })
+        .await;
+    }
+
+    // Like ffmpeg, this encoder has gone before its first server fails.
+    let request = stage.request("PUT", "/b/fatal/unattended").header(TOKEN).head(1) + "x";
+    let mut encoder = TcpStream::connect(&stage.balancer.address).await.unwrap();
+    encoder.write_all(request.as_bytes()).await.unwrap();
+    drop(encoder);
+    eventually("a second attempt", async || {
+        ensure!(stage.servers_of("/b/fatal/unattended").len() == 2);
+        Ok(())
+    })
+    .await;
+}
+
+async fn a_write_that_no_server_has_received_goes_to_another(program: Program) {
+    let stage = Stage::new(program, &[1, 2]).await;
+    for number in 0..40 {
+        let (path, credential) = (format!("/b/{number}"), [SIGNATURE, TOKEN][number % 2]);
+        let (status, _) = stage.request("PUT", &path).header(credential).chunked("x").send().await;
+        assert_eq!((status, stage.servers_of(&path).len()), (200, 1));
+    }
+}
+
+async fn a_server_that_cannot_serve_is_left_out(program: Program) {
+    let stage = Stage::new(program, &[]).await;
+    let (_, usual) = stage.request("GET", "/b/key").send().await;
+    let is_asked = async |id: usize| {
+        stage.record.lock().unwrap().requests.clear();
+        assert_eq!(stage.request("GET", "/b/key").send().await.0, 200);
+        stage.servers_of("/b/key").contains(&id)
+    };
+    let usual = usual.parse().unwrap();
+    stage.record.lock().unwrap().unhealthy.insert(usual);
+    eventually("it to be left out", async || {
+        ensure!(!is_asked(usual).await);
+        Ok(())
+    })
+    .await;
+    stage.record.lock().unwrap().unhealthy.clear();
+    eventually("it to be taken back", async || {
+        ensure!(is_asked(usual).await);
+        Ok(())
+    })
+    .await;
+
+    // In an election all servers fail their health checks. They must still be given requests.
+    stage.record.lock().unwrap().unhealthy.extend(0..SERVERS);
+    tokio::time::sleep(std::time::Duration::from_secs(5)).await;
+    for number in 0..3 {
+        let path = format!("/b/election-{number}");
+        stage.request("PUT", &path).header(TOKEN).send().await;
+        assert!(!stage.servers_of(&path).is_empty());
+    }
+}
