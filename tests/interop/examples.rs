@@ -4,12 +4,14 @@ use std::fs;
 use std::os::unix::fs::symlink;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
+use std::time::Duration;
 
 use anyhow::ensure;
 use rustix::process::{Pid, Signal, kill_process_group};
+use tokio::time::{sleep, timeout};
 
 use crate::aws::require;
-use crate::harness::{Cluster, Process, Site, binary, eventually, succeeds};
+use crate::harness::{Cluster, PATIENCE, Process, Site, binary, eventually, succeeds};
 
 /// An example and all that it starts, which are killed together when this is dropped.
 struct Example(Process);
@@ -47,6 +49,28 @@ async fn live_video_loses_no_frame_when_the_leader_is_killed() {
     let (status, output) = (example.0.exit().await, output(&site));
     assert!(status.success(), "{output}");
     for said in ["h264,640,360", "mpegurl cache-control: max-age=1", "all 600 frames"] {
+        assert!(output.contains(said), "no `{said}` in:\n{output}");
+    }
+}
+
+#[tokio::test]
+async fn a_browser_plays_without_a_stall_while_its_server_and_the_leader_are_killed() {
+    let site = Site::new(5).await;
+    let hls_js =
+        concat!(env!("CARGO_TARGET_TMPDIR"), "/../hls/node_modules/hls.js/dist/hls.min.js");
+    let mut example = Example::start(&site, "browser/run", |command| {
+        command.env("PORT", site.port().to_string()).env("TMPDIR", site.dir()).env("HLS_JS", hls_js)
+    });
+    // It plays for most of a minute, and has a deadline of its own for each step.
+    let ends = async {
+        while example.0.ended().is_none() {
+            sleep(Duration::from_millis(200)).await;
+        }
+    };
+    timeout(5 * PATIENCE, ends).await.expect("the example hangs");
+    let (status, output) = (example.0.exit().await, output(&site));
+    assert!(status.success(), "{output}");
+    for said in ["and no stall", "live/init-stream0.m4s", "live/master.m3u8"] {
         assert!(output.contains(said), "no `{said}` in:\n{output}");
     }
 }

@@ -1,14 +1,96 @@
 //! A real cluster behind a balancer.
 
+use std::collections::BTreeSet;
 use std::fs;
+use std::process::Command;
+use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
+use rustix::process::Signal;
 use shardwright_client::Client;
 
 use super::{Balancer, Program, with_each_program};
-use crate::harness::{BUCKET, MIB, Request, Up, eventually, fails, shardwright, succeeds};
+use crate::aws::require;
+use crate::harness::{BUCKET, MIB, Process, Request, Up, eventually, fails, shardwright, succeeds};
 
-with_each_program!(signed_requests_pass_unchanged_over_https,);
+const SEGMENTS: usize = 40;
+
+with_each_program!(
+    ffmpeg_loses_no_segment_and_lists_none_early_although_the_leader_dies,
+    signed_requests_pass_unchanged_over_https,
+);
+
+async fn ffmpeg_loses_no_segment_and_lists_none_early_although_the_leader_dies(program: Program) {
+    require("ffmpeg", "ffmpeg", &["-version"]);
+    let up = Up::new(1, "--trusted-proxies 127.0.0.1").await;
+    let balancer = Balancer::start(program, &up.site, 3, "").await;
+    for command in ["create video", "open video --prefix live/", "wait video 20s"] {
+        succeeds(&mut up.command(&format!("bucket {command}"))).await;
+    }
+    let token = up.create_token("--bucket video --prefix live/").await;
+    let input = up.site.path("input.ts");
+    let film = format!("-f lavfi -i testsrc2=size=320x180 -t {SEGMENTS} -preset ultrafast -g 25");
+    succeeds(Command::new("ffmpeg").args(film.split(' ')).args(["-c:v", "libx264"]).arg(&input))
+        .await;
+
+    // The command in examples/README.md, but faster, and with a playlist that keeps all segments.
+    let live = balancer.url("/video/live");
+    let mut publish = Command::new("ffmpeg");
+    publish
+        .args(["-readrate", "8", "-i"])
+        .arg(&input)
+        .args("-c copy -hls_time 1 -hls_list_size 0 -f hls -hls_flags delete_segments".split(' '))
+        .args(["-hls_start_number_source", "epoch", "-method", "PUT"])
+        .args(["-hls_segment_filename", &format!("{live}/segment-%d.ts")])
+        .args(["-headers", &format!("Authorization: Bearer {token}\r\n")])
+        .arg(format!("{live}/index.m3u8"));
+    let mut encoder = Process::logged(publish.env("no_proxy", "*"), &up.site.path("ffmpeg.log"));
+
+    let client = Client::new(&up.file.endpoints(), &up.founder()).unwrap();
+    let mut seen = BTreeSet::new();
+    let watch = eventually("the stream to end", async || {
+        let (_, playlist) = Request::get(&format!("{live}/index.m3u8")).send().await;
+        for name in playlist.lines().filter(|line| line.ends_with(".ts")).rev() {
+            if seen.insert(name.to_owned()) {
+                let (status, _) = Request::get(&format!("{live}/{name}")).send().await;
+                assert_eq!(status, 200, "{name} is listed");
+            }
+        }
+        let status = encoder.ended().context("ffmpeg still runs")?;
+        assert!(status.success());
+        ensure!(!seen.is_empty(), "no playlist has been read");
+        Ok(())
+    });
+    // The leader is paused first, so that it dies with requests that it has been sent.
+    let kill_leader = async {
+        let leader = eventually("some segments", async || {
+            ensure!(client.list_all("video", "live/segment-").await?.len() >= SEGMENTS / 4);
+            client.status().await?.leader.context("there is no leader")
+        });
+        let leader = [usize::from(leader.await)];
+        up.signal(&leader, Signal::STOP);
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        up.signal(&leader, Signal::KILL);
+    };
+    tokio::join!(watch, kill_leader);
+    eventually("every segment", async || {
+        let stored = client.list_all("video", "live/segment-").await?.len();
+        ensure!(stored == SEGMENTS, "{stored} are stored");
+        Ok(())
+    })
+    .await;
+
+    // With the token as a password, ffmpeg waits to be challenged for it.
+    let url = live.replace("//", &format!("//encoder:{token}@")) + "/whole.ts";
+    let mut upload = Command::new("ffmpeg");
+    upload.arg("-i").arg(&input).args(["-t", "1", "-c", "copy", "-method", "PUT", &url]);
+    succeeds(upload.env("no_proxy", "*")).await;
+    eventually("the upload", async || {
+        ensure!(client.get("video", "live/whole.ts").await?.is_some());
+        Ok(())
+    })
+    .await;
+}
 
 async fn signed_requests_pass_unchanged_over_https(program: Program) {
     let up = Up::new(1, "--https --trusted-proxies 127.0.0.0/8").await;
