@@ -32,6 +32,9 @@ and `x-amz-checksum-`, and a new family would be ignored until it is added.
 Ignored parameters are set apart when the query is parsed, and only the check of a signature sees them. So authorisation, our routing and that of
 `s3s` cannot disagree about one. Headers in the query are restored before authorisation, so `?x-amz-copy-source=…` needs the right to read its source.
 
+With these changes and those to policies and lifecycle rules, 317 of the 883 tests of ceph/s3-tests pass. Five of them are new, and none was lost.
+The core stayed at 254 of 282, measured before and after in the same way.
+
 ## Surprises
 
 - The JavaScript SDK puts `x-amz-checksum-crc32=AAAAAA==` in every presigned PUT. That is the checksum of an empty body, so treating it as a header
