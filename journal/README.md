@@ -60,6 +60,7 @@ The baseline is commit `d21590e`. Later versions are compared with [its figures]
 - [Multipart uploads and copies](multipart.md)
 - [Keys, tokens and revocation](keys.md), and [administration in the replicated order](administration.md)
 - [Ignoring what S3 ignores](ignoring-parameters.md)
+- [A token for each stream](tokens.md): signed tokens, Basic authentication, imported keys and the share of configuration
 - [Reading XML strictly](strict-xml.md)
 - [Expiry, open buckets and encoders](lifecycle.md)
 - [Load balancers, and routing by key](load-balancers.md)

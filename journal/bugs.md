@@ -624,6 +624,17 @@ client gives up on a slow server and asks another. Draining a removed set now su
 `a_json_log_tells_of_leaders_failures_repairs_and_sets_but_not_of_requests_or_secrets`, which now repeats its request. With its servers paused at random, that test also
 failed twice by its own fault: it took a line about a slow server for the line about the killed one. It now reads the latest line about each server.
 
+## Found by giving each stream a token
+
+**Shaka Packager could not authenticate, and nor could ffmpeg's DASH muxer.** They now give a token as [a password](tokens.md#encoders-that-can-set-no-header).
+Tests: `shaka_packager_publishes_with_a_token_in_its_urls` and `ffmpegs_dash_muxer_publishes_with_a_token_in_its_url`.
+
+**An admin of 16 buckets could use up the whole cluster's configuration.** Such a key now gets [an eighth](tokens.md#one-keys-share-of-the-configuration).
+Test: `a_key_for_some_buckets_leaves_most_of_the_configuration_to_others`.
+
+**A request that changed nothing wrote an audit line on every voter, and had the catalog sent to every server.** A refused revocation had it sent too.
+Tests: `a_request_that_changes_nothing_is_not_audited_and_leaves_the_catalog_alone` and `every_voter_logs_each_change_of_access_with_its_author`.
+
 ## Seen and not yet fixed
 
 **A stalled upload behind a paced link keeps a batch open from its first byte,** which lengthens its gateway's records. This was found by reading, and its cost has not been measured.

@@ -2,7 +2,7 @@
 
 **The problem.** Every server answers every request, and most have no index. A key must work as soon as it is
 made, must stop working when it is revoked, even at a server that is cut off, and must cost a PUT nothing.
-[docs/security.md](../docs/security.md) says what holds.
+[docs/security.md](../docs/security.md) says what holds. Tokens have since [left the keyring](tokens.md), but are revoked through it as described here.
 
 ## How fresh the keys are
 
@@ -22,8 +22,8 @@ send nothing; the next request then waits for one read. An unknown id forces a r
 with 50 ms between them, which is what keeps strangers from flooding the leader.
 
 Checking when a request begins is not enough. A body can be dribbled for hours, and a `follow` never ends, so both
-check again. And a key that is being revoked could use its last seconds to make a successor, so managing keys always
-pays the round trip.
+check again. And a key that is being revoked could use its last seconds to make a successor, so managing keys is
+[checked in the replicated order](administration.md).
 
 The status is the exception. It is wanted most when there is no majority, so it goes by the copy at hand.
 
@@ -52,7 +52,7 @@ A request takes one more read lock, a few reference counts and readings of the c
   who revoke each other at once, one stays.
 - **Secret keys are stored as they are**, since SigV4 needs them. Encrypting them under a key from the configuration
   would protect only a data directory that leaks without its configuration, and that leaks data anyway.
-- **No token in a URL.** ffmpeg can send a header, and it prints its URLs.
+- **No token in a path or a query,** which proxies log. Encoders that can set no header use [Basic authentication](tokens.md#encoders-that-can-set-no-header).
 - **A second authority for HTTPS**, so that what clients are told to trust has no bearing on who may join.
 - **Certificates are reloaded by looking at the files**, not on a signal: a renewal tool needs no hook.
 

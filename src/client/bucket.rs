@@ -102,11 +102,5 @@ fn parse_wait(text: &str) -> Result<u32, String> {
 
 fn parse_expiry(text: &str) -> Result<Expiry, &'static str> {
     let (prefix, age) = text.rsplit_once('=').unwrap_or(("", text));
-    let in_unit = |(unit, unit_s)| age.strip_suffix(unit)?.parse::<u32>().ok()?.checked_mul(unit_s);
-    let after_s = [('s', 1), ('m', 60), ('h', 3600), ('d', 86_400)].into_iter().find_map(in_unit);
-    let after_s = after_s.filter(|&seconds| (1..=i32::MAX as u32).contains(&seconds));
-    Ok(Expiry {
-        prefix: prefix.into(),
-        after_s: after_s.ok_or("an age is like 90s, 5m, 2h or 7d")?,
-    })
+    Ok(Expiry { prefix: prefix.into(), after_s: super::units::parse_seconds(age)? })
 }

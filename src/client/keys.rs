@@ -2,6 +2,7 @@
 //! and only a key can be imported.
 
 use std::io::{self, IsTerminal, Write};
+use std::time::UNIX_EPOCH;
 
 use anyhow::Result;
 use clap::{Args, Subcommand, ValueEnum};
@@ -11,7 +12,7 @@ use shardwright_client::{
 };
 
 use super::connect::{Connect, Connected};
-use super::write_failed;
+use super::{units, write_failed};
 
 pub type Key = Connected<KeyAction>;
 
@@ -76,6 +77,9 @@ pub struct NewToken {
     /// Only on keys that start with this, such as live/.
     #[arg(long, requires = "bucket")]
     prefix: Option<String>,
+    /// It stops working after this long, such as 90s, 30m, 12h or 7d [default: it works until revoked]
+    #[arg(long, value_name = "TIME", value_parser = units::parse_seconds)]
+    expires_in: Option<u32>,
     /// The class of all its writes [default: parts, large copies and values over 16 MiB are bulk,
     /// and the rest are live]
     #[arg(long)]
@@ -135,10 +139,13 @@ impl From<NewKey> for NewCredential {
 }
 
 impl From<NewToken> for NewCredential {
-    fn from(NewToken { right, bucket, prefix, class, label }: NewToken) -> NewCredential {
+    fn from(
+        NewToken { right, bucket, prefix, expires_in, class, label }: NewToken,
+    ) -> NewCredential {
         let grant = Grant { right: right.into(), buckets: bucket.map(|one| [one].into()), prefix };
         let class = class.map(Into::into);
-        NewCredential { label, class, ..NewCredential::new(CredentialKind::Token, grant) }
+        let wanted = NewCredential::new(CredentialKind::Token, grant);
+        NewCredential { label, class, expires_in_s: expires_in, ..wanted }
     }
 }
 
@@ -186,7 +193,10 @@ impl<New: Args + Into<NewCredential>> Action<New> {
                 eprintln!("Its id is {id}. The secret will not be shown again.");
             }
             Action::List { json } => {
-                let mut all = client.credentials().await?;
+                let mut all = match kind {
+                    CredentialKind::Key => client.credentials_page(None).await?,
+                    CredentialKind::Token => client.credentials().await?,
+                };
                 all.retain(|one| one.kind == kind);
                 match json {
                     true => writeln!(out, "{}", serde_json::to_string_pretty(&all)?)?,
@@ -206,7 +216,8 @@ impl<New: Args + Into<NewCredential>> Action<New> {
     }
 }
 
-fn line(ListedCredential { id, label, issuer, grant, class, .. }: &ListedCredential) -> String {
+fn line(listed: &ListedCredential) -> String {
+    let ListedCredential { id, label, issuer, grant, class, expires_ms, .. } = listed;
     let right = format!("{:?}", grant.right).to_lowercase();
     let place = |bucket: &String| match &grant.prefix {
         Some(prefix) => format!("{bucket}/{prefix}*"),
@@ -216,7 +227,16 @@ fn line(ListedCredential { id, label, issuer, grant, class, .. }: &ListedCredent
     let places = places.as_deref().unwrap_or("*");
     let issuer = issuer.as_ref().map(|issuer| format!("issued by {issuer}")).unwrap_or_default();
     let class = class.map_or("", WriteClass::name);
-    format!("{id:<20}  {right:<5}  {places:<24}  {class:<4}  {issuer:<30}  {label}")
-        .trim_end()
-        .into()
+    let expiry = expires_ms.map(describe_expiry).unwrap_or_default();
+    let line =
+        format!("{id:<20}  {right:<5}  {places:<24}  {class:<4}  {issuer:<30}  {expiry}{label}");
+    line.trim_end().into()
+}
+
+fn describe_expiry(expires_ms: u64) -> String {
+    let now_s = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+    match (expires_ms / 1000).saturating_sub(now_s) {
+        0 => "expired  ".into(),
+        left_s => format!("expires in {}  ", units::seconds(left_s)),
+    }
 }

@@ -6,10 +6,10 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Refusal;
+use crate::{Refusal, RevokedTokens};
 
 /// Every server holds the whole keyring, so it must stay small.
-pub const MOST_CREDENTIALS: usize = 2000;
+pub const MOST_KEYS: usize = 2000;
 
 /// What a caller may do. Each right includes those before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -97,19 +97,10 @@ impl fmt::Debug for Secret {
     }
 }
 
-/// What a server needs to recognise a credential's holder.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Proof {
-    /// A secret key. A signature can be checked only by making it again, so it cannot be hashed.
-    Key(Secret),
-    /// A token's SHA-256.
-    Token([u8; 32]),
-}
-
-/// An access key or a token. It never changes; it can only be revoked.
+/// An access key. It never changes; it can only be revoked.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Credential {
-    /// Its public name, which for a key is the access key id.
+    /// Its access key id.
     pub id: String,
     /// What it is for, in its maker's words.
     pub label: String,
@@ -121,8 +112,8 @@ pub struct Credential {
     pub grant: Grant,
     /// The class of all its writes. Without one, each request's kind and size decide.
     pub class: Option<WriteClass>,
-    /// How its holder is recognised.
-    pub proof: Proof,
+    /// Its secret key. A signature can be checked only by making it again, so this cannot be hashed.
+    pub secret: Secret,
 }
 
 /// The key that signed an administrative request, by its id. It travels in the request's record, so
@@ -148,15 +139,20 @@ impl Author {
     }
 }
 
-/// All credentials but the *founding key*, which is in the servers' configuration files.
+/// What every server needs to check credentials, apart from the *founding key*, which is in the
+/// servers' configuration files.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Keyring {
     /// How many times it has changed.
     pub revision: u64,
-    /// By id.
+    /// The access keys, by id.
     pub credentials: BTreeMap<String, Arc<Credential>>,
     /// The ids of founding keys that have been revoked.
     pub retired: BTreeSet<String>,
+    /// The key that signs all tokens. It is made with the first, and dropped when the last is revoked.
+    pub token_key: Option<Secret>,
+    /// The tokens that are refused although they are properly signed.
+    pub revoked_tokens: RevokedTokens,
 }
 
 impl Keyring {
@@ -179,7 +175,7 @@ impl Keyring {
     /// changes nothing, so that an import can be retried.
     pub fn issue(&mut self, credential: Arc<Credential>) -> Result<(), Refusal> {
         if let Some(held) = self.credentials.get(&credential.id) {
-            let is_same = held.proof == credential.proof
+            let is_same = held.secret == credential.secret
                 && held.grant == credential.grant
                 && held.class == credential.class;
             return if is_same { Ok(()) } else { Err(Refusal::CredentialExists) };
@@ -187,7 +183,7 @@ impl Keyring {
         if self.retired.contains(&credential.id) {
             return Err(Refusal::CredentialExists);
         }
-        if self.credentials.len() >= MOST_CREDENTIALS {
+        if self.credentials.len() >= MOST_KEYS {
             return Err(Refusal::TooManyCredentials);
         }
         self.credentials.insert(credential.id.clone(), credential);
@@ -246,6 +242,9 @@ pub struct NewCredential {
     pub grant: Grant,
     #[serde(default)]
     pub class: Option<WriteClass>,
+    /// For how many seconds a token works. Without this, it works until it is revoked.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub expires_in_s: Option<u32>,
     /// The id and secret of an access key that is in use at another store. Without this, both are random.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub import: Option<IssuedCredential>,
@@ -254,7 +253,14 @@ pub struct NewCredential {
 impl NewCredential {
     /// A request that leaves out all that is optional.
     pub fn new(kind: CredentialKind, grant: Grant) -> NewCredential {
-        NewCredential { kind, label: String::new(), grant, class: None, import: None }
+        NewCredential {
+            kind,
+            label: String::new(),
+            grant,
+            class: None,
+            expires_in_s: None,
+            import: None,
+        }
     }
 }
 
@@ -276,6 +282,8 @@ pub struct ListedCredential {
     pub label: String,
     /// The founding key has none.
     pub created_ms: Option<u64>,
+    /// Only a token can have one.
+    pub expires_ms: Option<u64>,
     pub issuer: Option<String>,
     pub grant: Grant,
     pub class: Option<WriteClass>,

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BucketSetting, Credential, Info, Step};
+use crate::{BucketSetting, Credential, Info, Secret, Step, TokenRecord, TokenSerial};
 
 /// A write's place in the one total order: 1, 2, 3… without gaps.
 pub type Position = u64;
@@ -135,10 +135,14 @@ pub enum Change {
     Drain { set: u16 },
     /// Lets a set that is being drained take values again.
     Keep { set: u16 },
-    /// Adds an access key or a token.
+    /// Adds an access key.
     Issue(Arc<Credential>),
     /// Revokes one. `founder` is the founding key's id, which only configuration files hold.
     Revoke { id: String, founder: String },
     /// Replaces one field of a bucket's configuration.
     Configure { bucket: String, setting: BucketSetting },
+    /// Gives a token the next serial number. The random `signing_key` becomes the cluster's if it has none.
+    IssueToken { token: Box<TokenRecord>, signing_key: Secret },
+    /// Revokes a token.
+    RevokeToken(TokenSerial),
 }

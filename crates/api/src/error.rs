@@ -75,7 +75,7 @@ pub enum Refusal {
     NoSuchCredential,
     #[error("that is the last admin key: create another first")]
     LastAdmin,
-    #[error("the cluster has as many keys and tokens as it can hold: revoke some")]
+    #[error("a cluster may have 2,000 access keys and 200,000 tokens: revoke some")]
     TooManyCredentials,
     #[error("a bucket may have 64 KiB of configuration, and all buckets together 1 MiB")]
     TooMuchConfig,
@@ -97,4 +97,6 @@ pub enum Refusal {
         "another key has that id: revoke it first, unless it is a founding key, whose id stays taken"
     )]
     CredentialExists,
+    #[error("the buckets that this key is limited to may have 128 KiB of configuration together")]
+    TooMuchConfigForKey,
 }

@@ -12,6 +12,7 @@ mod loss;
 mod multipart;
 mod read;
 mod status;
+mod token;
 mod traffic;
 
 use std::sync::Arc;
@@ -22,7 +23,7 @@ use bytes::Bytes;
 
 pub use access::{
     Author, Credential, CredentialKind, Grant, HeldKeyring, IssuedCredential, Keyring,
-    ListedCredential, MOST_CREDENTIALS, NewCredential, Proof, Right, Secret, WriteClass,
+    ListedCredential, MOST_KEYS, NewCredential, Right, Secret, WriteClass,
 };
 pub use command::{Attributes, Change, Command, Condition, Etag, Key, Likeness, Position};
 pub use config::{
@@ -39,6 +40,10 @@ pub use read::{Bucket, Download, Info, Line, ListRequest, Listing, LogRequest, N
 pub use status::{
     BucketUsage, IndexSpace, NodeState, NodeStatus, Phase, RoomFor, SetStatus, SnapshotProgress,
     Status,
+};
+pub use token::{
+    MOST_TOKENS, RevokedTokens, TOKENS_PER_PAGE, Terms, TokenRecord, TokenSerial, token_id,
+    token_serial,
 };
 pub use traffic::{Dial, Flow, Meter, Tally, Traffic};
 
@@ -75,7 +80,18 @@ pub trait Service: Send + Sync + 'static {
     /// Changes how the cluster is run, on the same terms.
     async fn change(&self, author: Author, change: Change) -> Result<()>;
 
-    /// This server's copy of the keys and tokens. It asks nobody.
+    /// Orders a [`Change::IssueToken`], on the same terms, and returns the token's serial number.
+    async fn issue_token(
+        &self,
+        author: Author,
+        token: TokenRecord,
+        signing_key: Secret,
+    ) -> Result<TokenSerial>;
+
+    /// The next [`TOKENS_PER_PAGE`] tokens, oldest first. Some may have expired.
+    async fn tokens_after(&self, serial: TokenSerial) -> Result<Vec<(TokenSerial, TokenRecord)>>;
+
+    /// This server's copy of the keyring. It asks nobody.
     fn keyring(&self) -> HeldKeyring;
 
     /// The same, with every change acknowledged before this call. Callers share their round

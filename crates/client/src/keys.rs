@@ -1,7 +1,9 @@
 //! Access keys and tokens. All of this needs an admin key that is not limited to buckets.
 
 use hyper::Method;
-use shardwright_api::{IssuedCredential, ListedCredential, NewCredential};
+use shardwright_api::{
+    CredentialKind, IssuedCredential, ListedCredential, NewCredential, TOKENS_PER_PAGE,
+};
 
 use crate::request::{Request, Route};
 use crate::{Client, Result};
@@ -15,9 +17,24 @@ impl<R: Route> Client<R> {
         self.route.exchange(&Request::new(Method::POST, KEYS).payload(body.into())).await?.json()
     }
 
-    /// All keys and tokens, oldest first, without their secrets.
+    /// All keys and then all tokens, each oldest first, without their secrets.
     pub async fn credentials(&self) -> Result<Vec<ListedCredential>> {
-        self.route.exchange(&Request::new(Method::GET, KEYS)).await?.json()
+        let mut all = Vec::new();
+        let mut after = None;
+        loop {
+            let page = self.credentials_page(after.as_deref()).await?;
+            let tokens = page.iter().filter(|listed| listed.kind == CredentialKind::Token);
+            after = tokens.map(|token| token.id.clone()).nth(TOKENS_PER_PAGE - 1);
+            all.extend(page);
+            if after.is_none() {
+                return Ok(all);
+            }
+        }
+    }
+
+    /// The 1,000 tokens after the one with this id. The first page also has all keys.
+    pub async fn credentials_page(&self, after: Option<&str>) -> Result<Vec<ListedCredential>> {
+        self.route.exchange(&Request::new(Method::GET, KEYS).param_if("after", after)).await?.json()
     }
 
     /// Revokes a key or a token. Within five seconds, no server accepts it for any data.

@@ -5,7 +5,10 @@
 
 use std::collections::BTreeSet;
 
-use shardwright_api::{Author, BucketSetting, Change, Command, Credential, Grant, Proof};
+use shardwright_api::{
+    Author, BucketSetting, Change, Command, Grant, LifecycleRule, Lifetime, Terms, TokenSerial,
+    WriteClass, token_id,
+};
 
 /// A configuration can have 64 KiB, which is too much for a line in every voter's log.
 const MAX_LIST_BYTES: usize = 512;
@@ -32,29 +35,37 @@ pub(crate) fn describe_command(command: &Command) -> String {
     }
 }
 
-pub(crate) fn describe_change(change: &Change) -> String {
+/// `next_token` is the serial number that a new token would get.
+pub(crate) fn describe_change(change: &Change, next_token: TokenSerial) -> String {
     match change {
         Change::Drain { set } => format!("drain set {set}"),
         Change::Keep { set } => format!("stop draining set {set}"),
-        Change::Issue(credential) => describe_issue(credential),
+        Change::Issue(key) => {
+            format!("issue the key {} with {}", key.id, describe_grant(&key.grant, key.class))
+        }
+        Change::IssueToken { token, .. } => {
+            let Terms { grant, class, expires_ms } = &token.terms;
+            let lifetime_s =
+                expires_ms.map(|end_ms| end_ms.saturating_sub(token.created_ms) / 1000);
+            let lifetime =
+                lifetime_s.map(|s| format!(", expiring after {s} s")).unwrap_or_default();
+            let (id, grant) = (token_id(next_token), describe_grant(grant, *class));
+            format!("issue the token {id} with {grant}{lifetime}")
+        }
+        Change::RevokeToken(serial) => format!("revoke the credential {}", token_id(*serial)),
         Change::Revoke { id, .. } => format!("revoke the credential {id}"),
         Change::Configure { bucket, setting } => describe_setting(bucket, setting),
     }
 }
 
-fn describe_issue(Credential { id, grant, class, proof, .. }: &Credential) -> String {
-    let Grant { right, buckets, prefix } = grant;
-    let kind = match proof {
-        Proof::Key(_) => "key",
-        Proof::Token(_) => "token",
-    };
+fn describe_grant(Grant { right, buckets, prefix }: &Grant, class: Option<WriteClass>) -> String {
     let buckets = match buckets {
         Some(buckets) => format!("these buckets {}", list(buckets)),
         None => "all buckets".into(),
     };
     let prefix = prefix.as_ref().map(|prefix| format!(", under {prefix:?}")).unwrap_or_default();
     let class = class.map(|class| format!(", for {} writes", class.name())).unwrap_or_default();
-    format!("issue the {kind} {id} with the right {right:?} over {buckets}{prefix}{class}")
+    format!("the right {right:?} over {buckets}{prefix}{class}")
 }
 
 fn describe_setting(bucket: &str, setting: &BucketSetting) -> String {
@@ -75,21 +86,38 @@ fn describe_setting(bucket: &str, setting: &BucketSetting) -> String {
         }
         BucketSetting::Lifecycle(rules) => {
             let enabled = rules.iter().filter(|rule| rule.is_enabled);
-            let prefixes = list(enabled.map(|rule| &rule.prefix));
-            format!("set the lifecycle rules of {bucket} to apply to these prefixes {prefixes}")
+            let rules = summarize(enabled.map(|rule| (&rule.prefix, describe_rule(rule))));
+            format!("set the lifecycle rules of {bucket} to apply to these prefixes {rules}")
         }
     }
+}
+
+fn describe_rule(rule: &LifecycleRule) -> String {
+    let ends = |what: &str, lifetime| match lifetime {
+        Lifetime::Days(days) => format!(" {what} expire after {days} d"),
+        Lifetime::Seconds(seconds) => format!(" {what} expire after {seconds} s"),
+        Lifetime::Until(end_ms) => format!(" {what} expire at Unix time {}", end_ms / 1000),
+    };
+    let objects = rule.objects.map(|lifetime| ends("objects", lifetime));
+    let uploads = rule.uploads.map(|lifetime| ends("unfinished uploads", lifetime));
+    Vec::from_iter(objects.into_iter().chain(uploads)).join(" and")
 }
 
 fn acl(is_public: bool) -> &'static str {
     if is_public { "public-read" } else { "private" }
 }
 
-/// The number of distinct items, and as many of them as fit. They are quoted, so that a client
-/// cannot forge a line, and sorted, so that the empty prefix (a whole bucket) is never cut off.
 fn list<'a>(items: impl IntoIterator<Item = &'a String>) -> String {
-    let items = Vec::from_iter(BTreeSet::from_iter(items));
-    let mut text = format!("({}): {items:?}", items.len());
+    summarize(items.into_iter().map(|item| (item, String::new())))
+}
+
+/// The number of distinct items, and as many of them as fit, each followed by its note. They are
+/// quoted, so that a client cannot forge a line, and sorted, so that the empty prefix (a whole
+/// bucket) is never cut off.
+fn summarize<'a>(items: impl Iterator<Item = (&'a String, String)>) -> String {
+    let items = BTreeSet::from_iter(items);
+    let items = Vec::from_iter(items.iter().map(|(item, note)| format!("{item:?}{note}")));
+    let mut text = format!("({}): [{}]", items.len(), items.join(", "));
     if text.len() > MAX_LIST_BYTES {
         text.truncate(text.floor_char_boundary(MAX_LIST_BYTES));
         text.push('…');

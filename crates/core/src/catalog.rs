@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use shardwright_api::{Bucket, BucketConfig, BucketSetting, Keyring, Phase, Position, Refusal};
+use shardwright_api::{
+    Author, Bucket, BucketConfig, BucketSetting, Keyring, Phase, Position, Refusal,
+};
 
 use crate::ids::{ServerId, SetId};
 use crate::refounding::Recovery;
@@ -13,6 +15,8 @@ use crate::rows;
 // Every server is sent all of the catalog in one message when it changes.
 const BUCKET_CONFIG_BYTES: usize = 64 << 10;
 const ALL_CONFIG_BYTES: usize = 1 << 20;
+/// The most that a key which is limited to some buckets can take of that, so that it leaves room for others.
+const KEY_CONFIG_BYTES: usize = ALL_CONFIG_BYTES / 8;
 
 /// The buckets, the sets, and where the servers are.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,7 +31,7 @@ pub struct Catalog {
     pub phases: BTreeMap<SetId, Phase>,
     /// Where each server has last said that it is.
     pub addresses: BTreeMap<ServerId, Address>,
-    /// The access keys and tokens.
+    /// The access keys, and what is needed to check tokens.
     pub keyring: Arc<Keyring>,
     /// The recoveries that this history has been through, oldest first.
     pub recoveries: Vec<Recovery>,
@@ -51,25 +55,43 @@ impl Catalog {
         buckets.map(|(name, &created_ms)| Bucket { name: name.clone(), created_ms }).collect()
     }
 
-    /// A bucket's configuration as it would be with this setting, unless there is no room for that.
+    /// A bucket's configuration as it would be with this setting, or `None` if that changes nothing.
+    /// Only a setting that makes it larger can be refused for lack of room.
     pub fn configured(
         &self,
         bucket: &str,
         setting: BucketSetting,
-    ) -> Result<BucketConfig, Refusal> {
+        author: Option<&Author>,
+    ) -> Result<Option<BucketConfig>, Refusal> {
         self.buckets.get(bucket).ok_or(Refusal::NoSuchBucket)?;
-        let mut config = self.configs.get(bucket).map(|old| (**old).clone()).unwrap_or_default();
+        let old = self.configs.get(bucket).cloned().unwrap_or_default();
+        let mut config = BucketConfig::clone(&old);
         config.set(setting);
-        if config == BucketConfig::default() {
-            return Ok(config);
+        if config == *old {
+            return Ok(None);
         }
-        let bytes = rows::encode(&(bucket, &config)).len();
-        let others = self.configs.iter().filter(|(name, _)| *name != bucket);
-        let others_bytes: usize = others.map(|other| rows::encode(&other).len()).sum();
-        if bytes > BUCKET_CONFIG_BYTES || bytes + others_bytes > ALL_CONFIG_BYTES {
+        let bytes = config_bytes(bucket, &config);
+        if bytes <= config_bytes(bucket, &old) {
+            return Ok(Some(config));
+        }
+        if bytes > BUCKET_CONFIG_BYTES
+            || bytes + self.bytes_of_others(bucket, self.configs.keys()) > ALL_CONFIG_BYTES
+        {
             return Err(Refusal::TooMuchConfig);
         }
-        Ok(config)
+        let key = author.and_then(|author| self.keyring.credentials.get(author.id()));
+        if let Some(buckets) = key.and_then(|key| key.grant.buckets.as_ref())
+            && bytes + self.bytes_of_others(bucket, buckets.iter()) > KEY_CONFIG_BYTES
+        {
+            return Err(Refusal::TooMuchConfigForKey);
+        }
+        Ok(Some(config))
+    }
+
+    /// The size of the configuration of some buckets, leaving out `bucket`.
+    fn bytes_of_others<'a>(&self, bucket: &str, names: impl Iterator<Item = &'a String>) -> usize {
+        let others = names.filter(|name| *name != bucket);
+        others.filter_map(|name| Some(config_bytes(name, self.configs.get(name)?))).sum()
     }
 
     /// The recovery that has given up a position, if one has.
@@ -91,4 +113,9 @@ impl Catalog {
     pub fn is(&self, set: SetId, phase: Phase) -> bool {
         self.phases.get(&set) == Some(&phase)
     }
+}
+
+/// What a bucket's configuration adds to the catalog. The default one is not stored.
+fn config_bytes(bucket: &str, config: &BucketConfig) -> usize {
+    if *config == BucketConfig::default() { 0 } else { rows::encode(&(bucket, config)).len() }
 }

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use shardwright_api::{Phase, Position, UploadId};
+use shardwright_api::{Phase, Position, TokenSerial, UploadId};
 use shardwright_code::Shape;
 
 use crate::catalog::Catalog;
@@ -45,6 +45,19 @@ pub struct Head {
     /// The last Raft entry that did more than move the times in expiry's schedule. Such entries may
     /// never cease, and they leave the servers no work, so `settled` is judged at this index.
     pub changed_at: u64,
+    /// The counters that go with the rows of tokens.
+    pub tokens: Tokens,
+}
+
+/// The counters that go with the rows of tokens.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tokens {
+    /// The last serial number given out.
+    pub last_serial: TokenSerial,
+    /// How many tokens have rows.
+    pub count: u64,
+    /// None of them expires before this, so a search for expired ones can skip older tombstones.
+    pub expiries_from_ms: u64,
 }
 
 /// The bounds of what the index remembers of the log.
@@ -115,6 +128,7 @@ impl Head {
             last_expiry: 0,
             changed_at: 0,
             last_upload: 0,
+            tokens: Tokens::default(),
             catalog: Arc::new(Catalog { phases, ..Catalog::default() }),
             sets: [(SetId::FIRST, Arc::new(Set::founded(shape)))].into(),
             retained: Retained {

@@ -3,7 +3,10 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use shardwright_api::{BucketUsage, Line, LogRequest, Name, Op, Position, Refusal};
+use shardwright_api::{
+    BucketUsage, Line, LogRequest, Name, Op, Position, Refusal, TOKENS_PER_PAGE, TokenRecord,
+    TokenSerial,
+};
 
 use crate::head::Head;
 use crate::ids::{PackId, SetId};
@@ -98,6 +101,13 @@ impl State {
             Ok(BucketUsage { name: name.clone(), objects, bytes })
         };
         self.head.catalog.buckets.keys().map(of_bucket).collect()
+    }
+
+    /// One page of the tokens, oldest first.
+    pub fn tokens_after(&self, serial: TokenSerial) -> Result<Vec<(TokenSerial, TokenRecord)>> {
+        let (from, to) = (rows::token(serial.saturating_add(1)), rows::token(TokenSerial::MAX));
+        let decode = |(key, row): Row| Ok((rows::token_in(&key)?, rows::decode(&row)?));
+        self.view.scan(&from, &to).take(TOKENS_PER_PAGE).map(|row| decode(row?)).collect()
     }
 
     /// One set's part of the pack table.

@@ -8,7 +8,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shardwright_api::{
     BucketUsage, Line, ListRequest, Listing, LogRequest, Name, ObjectParts, ObjectPartsRequest,
-    PartListing, PartsRequest, UploadId, UploadListing, UploadsRequest,
+    PartListing, PartsRequest, TokenRecord, TokenSerial, UploadId, UploadListing, UploadsRequest,
 };
 
 use crate::contents::{Entry, Survivor, Survivors};
@@ -77,6 +77,10 @@ pub struct PartValues {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AllUsage;
 
+/// One page of the tokens with higher serial numbers than this.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TokensAfter(pub TokenSerial);
+
 macro_rules! questions {
     ($($question:ident -> $found:ty, $reach:ident: $answer:expr;)*) => {
         /// Any question, on the wire.
@@ -129,4 +133,5 @@ questions! {
     PartValues -> Vec<Value>, Page: |state, asked| state.part_values(asked.upload, &asked.numbers);
     ValuesIn -> Suspects, Page: |state, asked| state.values_in(&asked.packs, &asked.from).map(Ok);
     AllUsage -> Vec<BucketUsage>, Page: |state, _| state.usage().map(Ok);
+    TokensAfter -> Vec<(TokenSerial, TokenRecord)>, Page: |state, asked| state.tokens_after(asked.0).map(Ok);
 }

@@ -162,12 +162,13 @@ pub enum Action {
 }
 
 impl Action {
-    /// Whether it may add rows to the index for good. A change does not: the catalog is bounded, and
-    /// a lifecycle rule is a way to delete.
+    /// Whether it may add rows to the index for good. Of the changes, only a new token does: the
+    /// catalog is bounded, and a lifecycle rule is a way to delete.
     pub fn adds_rows(&self) -> bool {
         match self {
             Action::Client(command) => command.adds_rows(),
             Action::Administer(_, command) => command.adds_rows(),
+            Action::Change(_, Change::IssueToken { .. }) => true,
             Action::Move { .. } | Action::Change(..) | Action::NoRoom => false,
         }
     }

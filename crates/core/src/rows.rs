@@ -13,14 +13,18 @@
 //! | `o` bucket, 0, key | an object's [`Value`] |
 //! | `p` set, pack | a live [`Pack`], and what it leaves [`Unlisted`]: the pack table |
 //! | `s` number | a [`Sweep`] |
+//! | `t` serial number | a [`TokenRecord`] |
 //! | `u` bucket, 0, key, 0, upload | a [`Pending`] upload |
+//! | `x` time of expiry, serial number | nothing: the tokens that expire, by time |
 //! | `z` | a version and the [`Head`], as of the last checkpoint |
 //!
 //! Numbers in keys are big-endian, so that rows sort by them. Values are postcard.
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use shardwright_api::{Etag, Info, Key, Layout, Name, Op, Pending, Position, UploadId};
+use shardwright_api::{
+    Etag, Info, Key, Layout, Name, Op, Pending, Position, TokenRecord, TokenSerial, UploadId,
+};
 use shardwright_code::{Level, Shape};
 
 use crate::contents::Unlisted;
@@ -249,6 +253,24 @@ pub(crate) fn sweep(number: u64) -> Vec<u8> {
     [b"s", &number.to_be_bytes()[..]].concat()
 }
 
+pub(crate) fn token(serial: TokenSerial) -> Vec<u8> {
+    [b"t", &serial.to_be_bytes()[..]].concat()
+}
+
+pub(crate) fn token_in(key: &[u8]) -> Result<TokenSerial> {
+    Ok(TokenSerial::from_be_bytes(tail(key)?))
+}
+
+pub(crate) fn token_expiry(expires_ms: u64, serial: TokenSerial) -> Vec<u8> {
+    [b"x", &expires_ms.to_be_bytes()[..], &serial.to_be_bytes()].concat()
+}
+
+/// The reverse of [`token_expiry`].
+pub(crate) fn token_expiry_in(key: &[u8]) -> Result<(u64, TokenSerial)> {
+    let both = u128::from_be_bytes(tail(key)?);
+    Ok(((both >> 64) as u64, both as TokenSerial))
+}
+
 /// The front of a value's row. The rest can be long, and is not decoded.
 pub(crate) fn info_in(row: &[u8]) -> Result<Info> {
     decode(row)
@@ -327,6 +349,8 @@ pub(crate) fn is_well_formed(key: &[u8], row: &[u8]) -> bool {
             is_named && exactly::<(Pack, Unlisted)>(row).is_some_and(|(pack, _)| adds_up(pack))
         }
         b's' => is_number && exactly::<Sweep>(row).is_some(),
+        b't' => is_number && exactly::<TokenRecord>(row).is_some(),
+        b'x' => name.len() == 2 * size_of::<u64>() && row.is_empty(),
         b'u' => name.len() >= 2 + size_of::<UploadId>() && exactly::<Pending>(row).is_some(),
         _ => false,
     }

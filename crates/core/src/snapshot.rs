@@ -175,7 +175,7 @@ fn is_possible(head: &Head, shape: Shape) -> bool {
         && head.catalog.sets(Phase::Voting).next().is_none()
         && phases.keys().all(|set| set.exists_in(shape))
         && head.sets.values().all(|set| set.is_sound(shape, head.applied))
-        && head.position.max(head.last_upload) < COUNTER_LIMIT
+        && head.position.max(head.last_upload).max(head.tokens.last_serial) < COUNTER_LIMIT
         && head.retained.is_sound(head.position)
         && is_configuration(&head.membership)
 }

@@ -8,9 +8,10 @@ use async_trait::async_trait;
 use shardwright_api::{
     Author, Bucket, BucketConfig, Change, Client, Command, Download, Error, HeldKeyring, Info, Key,
     KeyWatch, Keyring, Line, ListRequest, Listing, LogRequest, LostPage, Meter, Name, ObjectParts,
-    ObjectPartsRequest, PartListing, PartsRequest, Position, Refusal, Result, Service, Span,
-    Status, Upload, UploadListing, UploadsRequest, WriteClass,
+    ObjectPartsRequest, PartListing, PartsRequest, Position, Refusal, Result, Secret, Service,
+    Span, Status, TokenRecord, TokenSerial, Upload, UploadListing, UploadsRequest, WriteClass,
 };
+use shardwright_core::question::TokensAfter;
 use shardwright_core::record::Action;
 
 use crate::context::Context;
@@ -75,13 +76,31 @@ impl Service for Node {
     }
 
     async fn change(&self, author: Author, change: Change) -> Result<()> {
-        // Every voter would write a setting to its log before refusing it, however large it is.
-        // A refusal from a current catalog is as linearizable as one from the state machine.
+        // Every voter would write a setting to its log, however large it is, before finding that it is
+        // refused or changes nothing. A current catalog's answer is as linearizable as the state machine's.
         if let Change::Configure { bucket, setting } = &change {
             let catalog = self.serve(async |server| Ok(server.order.current().await.catalog));
-            catalog.await?.configured(bucket, setting.clone())?;
+            let catalog = catalog.await?;
+            catalog.keyring.check(&author)?;
+            if catalog.configured(bucket, setting.clone(), Some(&author))?.is_none() {
+                return Ok(());
+            }
         }
         self.commit_and_catch_up(Action::Change(author, change)).await.map(drop)
+    }
+
+    async fn issue_token(
+        &self,
+        author: Author,
+        token: TokenRecord,
+        signing_key: Secret,
+    ) -> Result<TokenSerial> {
+        let change = Change::IssueToken { token: Box::new(token), signing_key };
+        self.commit_and_catch_up(Action::Change(author, change)).await
+    }
+
+    async fn tokens_after(&self, serial: TokenSerial) -> Result<Vec<(TokenSerial, TokenRecord)>> {
+        self.serve(async |server| server.order.ask(TokensAfter(serial)).await).await
     }
 
     fn keyring(&self) -> HeldKeyring {

@@ -148,7 +148,8 @@ impl Dispatcher {
             }
             Operation::Keys(operation) => {
                 let author = caller.author()?;
-                Box::pin(keys::answer(service, &self.founder, author, operation, &document)).await
+                Box::pin(keys::answer(service, &self.founder, author, operation, query, &document))
+                    .await
             }
         }
     }

@@ -214,7 +214,7 @@ fn own_route(method: &str, path: &str) -> S3Result<Route> {
         ("GET", "status", _) => (Operation::Status, &[]),
         ("GET", "lost", _) => (Operation::ListLost, &["after"]),
         ("POST", "keys", _) => (Operation::Keys(KeyOperation::Create), &[]),
-        ("GET", "keys", _) => (Operation::Keys(KeyOperation::List), &[]),
+        ("GET", "keys", _) => (Operation::Keys(KeyOperation::List), &["after"]),
         ("DELETE", ..) if let Some(id) = path.strip_prefix("keys/") => {
             (Operation::Keys(KeyOperation::Revoke(id.into())), &[])
         }

@@ -127,7 +127,11 @@ async fn every_voter_logs_each_change_of_access_with_its_author() {
     let admin = up.at(4, &key);
     admin.create_bucket("audited").await.unwrap();
     admin.open_bucket("audited", &["live/".into()]).await.unwrap();
+    admin.open_bucket("audited", &["live/".into()]).await.unwrap();
     admin.close_bucket("audited").await.unwrap();
+    admin.close_bucket("audited").await.unwrap();
+    let rules = [Expiry { prefix: "live/".into(), after_s: 600 }];
+    admin.set_expiries("audited", &rules).await.unwrap();
     admin.delete_bucket("audited").await.unwrap();
     let made = admin.create_credential(&key_for(Grant::everywhere(Right::Read))).await.unwrap();
     admin.revoke_credential(&made.id).await.unwrap();
@@ -136,7 +140,7 @@ async fn every_voter_logs_each_change_of_access_with_its_author() {
         "create the bucket audited with the ACL private",
         "set the policy of audited to open these prefixes (1): [\"live/\"]",
         "remove the policy of audited",
-        "set the ACL of audited to private",
+        "(1): [\"live/\" objects expire after 600 s",
         "delete the bucket audited",
         &format!("issue the key {} with the right Read over all buckets", made.id),
         &format!("revoke the credential {}", made.id),

@@ -5,6 +5,7 @@ mod https;
 mod keys;
 mod secrets;
 mod strangers;
+mod tokens;
 
 use crate::harness::Up;
 

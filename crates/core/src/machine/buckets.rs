@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use shardwright_api::{BucketConfig, BucketSetting, Op, Refusal};
+use shardwright_api::{Author, BucketConfig, BucketSetting, Op, Refusal};
 
 use super::Machine;
 use super::writes::Verdict;
@@ -39,7 +39,7 @@ impl Machine {
         }
         self.catalog().buckets.insert(bucket.clone(), time_ms);
         if is_public
-            && let Err(refusal) = self.configure(bucket.clone(), BucketSetting::Public(true))
+            && let Err(refusal) = self.configure(bucket.clone(), BucketSetting::Public(true), None)
         {
             self.catalog().buckets.remove(&bucket);
             return Verdict::Refused(refusal);
@@ -101,17 +101,21 @@ impl Machine {
         Ok(())
     }
 
+    /// Says whether the configuration changed.
     pub(super) fn configure(
         &mut self,
         bucket: String,
         setting: BucketSetting,
-    ) -> std::result::Result<(), Refusal> {
-        let config = self.head.catalog.configured(&bucket, setting)?;
+        author: Option<&Author>,
+    ) -> std::result::Result<bool, Refusal> {
+        let Some(config) = self.head.catalog.configured(&bucket, setting, author)? else {
+            return Ok(false);
+        };
         if config == BucketConfig::default() {
             self.catalog().configs.remove(&bucket);
         } else {
             self.catalog().configs.insert(bucket, Arc::new(config));
         }
-        Ok(())
+        Ok(true)
     }
 }

@@ -14,6 +14,7 @@ mod refounding;
 mod sessions;
 mod sets;
 mod tidy;
+mod tokens;
 mod uploads;
 mod writes;
 

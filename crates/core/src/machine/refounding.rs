@@ -44,6 +44,7 @@ impl Machine {
         head.membership = Arc::new(Membership { voters, ..Membership::default() });
 
         let (shape, position) = (head.shape, head.position);
+        self.revoke_lost_tokens(generations);
         let catalog = self.catalog();
         catalog.recoveries.push(Recovery { generation: plan.generation, lost_from, position });
         // A new machine cannot announce its address until there is a leader, so the voters must find

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use shardwright_api::{Change, Phase, Refusal};
+use shardwright_api::{Phase, Refusal};
 
 use super::Machine;
 use crate::catalog::Address;
@@ -35,29 +35,29 @@ impl Machine {
         self.head.catalog.sets(Phase::Active).any(|other| other != set)
     }
 
-    pub(super) fn change(&mut self, change: Change) -> Result<(), Refusal> {
-        match change {
-            // An empty set is removed within seconds, so a client that repeats its request may find it gone.
-            Change::Drain { set } if self.head.catalog.is(SetId(set), Phase::Removed) => Ok(()),
-            Change::Drain { set } if !self.has_active_set_besides(SetId(set)) => {
-                Err(Refusal::LastSet)
-            }
-            Change::Drain { set } => self.enter(SetId(set), Phase::Draining),
-            Change::Keep { set } => self.enter(SetId(set), Phase::Active),
-            Change::Issue(credential) => {
-                Arc::make_mut(&mut self.catalog().keyring).issue(credential)
-            }
-            Change::Revoke { id, founder } => {
-                Arc::make_mut(&mut self.catalog().keyring).revoke(&id, &founder)
-            }
-            Change::Configure { bucket, setting } => self.configure(bucket, setting),
+    pub(super) fn drain(&mut self, set: u16) -> Result<bool, Refusal> {
+        // An empty set is removed within seconds, so a client that repeats its request may find it gone.
+        if self.head.catalog.is(SetId(set), Phase::Removed) {
+            return Ok(false);
         }
+        if !self.has_active_set_besides(SetId(set)) {
+            return Err(Refusal::LastSet);
+        }
+        self.enter(SetId(set), Phase::Draining)
     }
 
-    fn enter(&mut self, set: SetId, phase: Phase) -> Result<(), Refusal> {
+    pub(super) fn stop_draining(&mut self, set: u16) -> Result<bool, Refusal> {
+        self.enter(SetId(set), Phase::Active)
+    }
+
+    /// Says whether the set was in another phase.
+    fn enter(&mut self, set: SetId, phase: Phase) -> Result<bool, Refusal> {
         self.head.sets.get(&set).ok_or(Refusal::NoSuchSet)?;
-        self.catalog().phases.insert(set, phase);
-        Ok(())
+        let is_new = !self.head.catalog.is(set, phase);
+        if is_new {
+            self.catalog().phases.insert(set, phase);
+        }
+        Ok(is_new)
     }
 
     /// Its sessions go with it, so no pack that is still on its way can commit there.

@@ -19,7 +19,7 @@ pub(super) enum Verdict {
     /// It takes the next position.
     New(Op),
     /// It takes no position, and is answered with this number: the position of the write that it
-    /// repeats, moves or follows, or the id of the upload that it begins.
+    /// repeats, moves or follows, the id of the upload that it begins, or the serial number of its token.
     Done(u64),
     Refused(Refusal),
 }

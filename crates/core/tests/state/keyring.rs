@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use shardwright_api::{
-    Author, BucketSetting, Change, Command, CorsRule, Credential, Grant, MOST_CREDENTIALS, Proof,
-    Refusal, Right, Secret,
+    Author, BucketSetting, Change, Command, CorsRule, Credential, Grant, LifecycleRule, Lifetime,
+    MOST_KEYS, Policy, Refusal, Right, Secret,
 };
 use shardwright_core::ids::SetId;
 use shardwright_core::record::{Action, Record};
@@ -13,7 +13,7 @@ use crate::sets::{act, change};
 use crate::story::Story;
 
 fn issue(id: &str, grant: Grant) -> Change {
-    let (id, label, proof) = (id.into(), "l".into(), Proof::Key(Secret("hush".into())));
+    let (id, label, secret) = (id.into(), "l".into(), Secret("hush".into()));
     Change::Issue(Arc::new(Credential {
         id,
         label,
@@ -21,7 +21,7 @@ fn issue(id: &str, grant: Grant) -> Change {
         issuer: Some("f".into()),
         grant,
         class: None,
-        proof,
+        secret,
     }))
 }
 
@@ -143,19 +143,83 @@ fn the_audit_trail_has_one_short_line_for_each_change_and_no_secret() {
 }
 
 #[test]
+fn a_request_that_changes_nothing_is_not_audited_and_leaves_the_catalog_alone() {
+    let mut story = Story::new();
+    story.apply(Record::Enlist(SetId(1)));
+    let by = |change| Action::Change(Author::Founder("f".into()), change);
+    for action in [
+        by(Change::Configure { bucket: "b".into(), setting: BucketSetting::Public(true) }),
+        by(Change::Configure { bucket: "b".into(), setting: BucketSetting::Public(false) }),
+        by(issue("imported", Grant::everywhere(Right::Read))),
+        by(revoke("imported")),
+        by(Change::Drain { set: 1 }),
+        by(Change::Keep { set: 1 }),
+        Action::Administer(Author::Founder("f".into()), Box::new(Command::Trim { before: 2 })),
+    ] {
+        act(&mut story, action.clone()).unwrap();
+        assert_eq!(story.machine.take_audit_events().len(), 1, "{action:?}");
+        let catalog = story.state.head.catalog.clone();
+        let _succeeds_or_is_refused = act(&mut story, action.clone());
+        assert_eq!(story.machine.take_audit_events(), [], "{action:?}");
+        assert_eq!(story.state.head.catalog, catalog, "{action:?}");
+    }
+}
+
+#[test]
+fn a_lifecycle_rules_line_gives_its_lifetimes() {
+    let rule = |prefix: &str, objects, uploads| {
+        let (prefix, objects) = (prefix.into(), Some(objects));
+        LifecycleRule { prefix, is_enabled: true, objects, uploads, ..LifecycleRule::default() }
+    };
+    let rules = vec![
+        rule("live/", Lifetime::Seconds(600), None),
+        rule("", Lifetime::Until(5000), Some(Lifetime::Days(7))),
+    ];
+    let mut story = Story::new();
+    story.configure("b", BucketSetting::Lifecycle(rules)).unwrap();
+    assert_eq!(
+        story.machine.take_audit_events()[0].description,
+        "set the lifecycle rules of b to apply to these prefixes (2): \
+         [\"\" objects expire at Unix time 5 and unfinished uploads expire after 7 d, \
+         \"live/\" objects expire after 600 s]"
+    );
+}
+
+#[test]
+fn a_key_for_some_buckets_leaves_most_of_the_configuration_to_others() {
+    let mut story = Story::new();
+    let names = Vec::from_iter((0..32).map(|number| format!("tenant{number}")));
+    story.write(names.iter().map(|name| *create(name, false)));
+    let buckets = Some(names.iter().cloned().collect());
+    change(&mut story, issue("a", Grant { right: Right::Admin, buckets, prefix: None })).unwrap();
+    let policy = |bucket: &str, kib: usize| {
+        let policy = Policy { document: " ".repeat(kib << 10), ..Policy::default() };
+        Change::Configure { bucket: bucket.into(), setting: BucketSetting::Policy(Some(policy)) }
+    };
+    for (number, name) in names.iter().enumerate() {
+        let outcome = act(&mut story, Action::Change(holder("a"), policy(name, 63)));
+        assert_eq!(outcome, if number < 2 { Ok(()) } else { Err(Refusal::TooMuchConfigForKey) });
+    }
+    assert_eq!(change(&mut story, policy("b", 63)), Ok(()));
+
+    // The cluster's administrator may exceed that share, and the key can still reduce it.
+    assert_eq!(change(&mut story, policy(&names[2], 63)), Ok(()));
+    assert_eq!(act(&mut story, Action::Change(holder("a"), policy(&names[2], 60))), Ok(()));
+}
+
+#[test]
 fn credentials_are_encoded_as_they_always_were() {
     let grant =
         Grant { right: Right::Write, buckets: Some(["b".into()].into()), prefix: Some("p".into()) };
     assert_eq!(
         encode(&issue("i", grant)),
-        b"\x02\x01i\x01l\x01\x01\x01f\x02\x01\x01\x01b\x01\x01p\x00\x00\x04hush"
+        b"\x02\x01i\x01l\x01\x01\x01f\x02\x01\x01\x01b\x01\x01p\x00\x04hush"
     );
     assert_eq!(encode(&revoke("i")), b"\x03\x01i\x07founder");
     let by_holder = Action::Change(holder("a"), Change::Keep { set: 7 });
     assert_eq!(encode(&by_holder), b"\x02\x01\x01a\x01\x01\x07");
     let by_founder = Action::Administer(Author::Founder("f".into()), create("b", true));
     assert_eq!(encode(&by_founder), b"\x03\x00\x01f\x00\x01b\x01");
-    assert_eq!(encode(&Proof::Token([1; 32])), [1; 33]);
 }
 
 #[test]
@@ -163,6 +227,6 @@ fn the_keyring_is_bounded() {
     let mut story = Story::new();
     let mut add =
         |id: usize| change(&mut story, issue(&id.to_string(), Grant::everywhere(Right::Read)));
-    (0..MOST_CREDENTIALS).try_for_each(&mut add).unwrap();
-    assert_eq!(add(MOST_CREDENTIALS), Err(Refusal::TooManyCredentials));
+    (0..MOST_KEYS).try_for_each(&mut add).unwrap();
+    assert_eq!(add(MOST_KEYS), Err(Refusal::TooManyCredentials));
 }

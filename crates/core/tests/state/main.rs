@@ -11,4 +11,5 @@ mod records;
 mod schedule;
 mod sets;
 mod story;
+mod tokens;
 mod uploads;

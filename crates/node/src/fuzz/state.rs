@@ -7,7 +7,7 @@ use rand::{Rng, SeedableRng};
 use shardwright_api::{
     Attributes, Author, BucketSetting, Change, Command, Condition, Credential, Grant, Key, Layout,
     LifecycleRule, Lifetime, ListRequest, LogRequest, Name, ObjectPartsRequest, PartsRequest,
-    Proof, Right, Step, UploadsRequest,
+    Right, Secret, Step, Terms, TokenRecord, UploadsRequest,
 };
 use shardwright_code::Shape;
 use shardwright_core::expiry::Duty;
@@ -88,7 +88,17 @@ fn any_key_change(random: &mut StdRng) -> Change {
         return Change::Revoke { id, founder: "0".into() };
     }
     let grant = Grant::everywhere(if random.random() { Right::Admin } else { Right::Read });
-    let proof = Proof::Token(random.random());
+    let secret = Secret(id.clone());
+    match random.random_range(0..4) {
+        0 => return Change::RevokeToken(random.random_range(0..9)),
+        1 => {
+            let (created_ms, expires_ms) = (random.random_range(0..9), random.random_range(0..9));
+            let terms = Terms { grant, class: None, expires_ms: Some(expires_ms) };
+            let token = TokenRecord { label: String::new(), created_ms, issuer: id, terms };
+            return Change::IssueToken { token: Box::new(token), signing_key: secret };
+        }
+        _ => {}
+    }
     Change::Issue(Arc::new(Credential {
         id,
         label: String::new(),
@@ -96,7 +106,7 @@ fn any_key_change(random: &mut StdRng) -> Change {
         issuer: None,
         grant,
         class: None,
-        proof,
+        secret,
     }))
 }
 
@@ -219,6 +229,7 @@ fn read_all(state: &State) -> bool {
     let parts = PartsRequest { key: key(0), upload: state.head.last_upload, after: 0, limit: 2 };
     sound.extend([
         state.parts(&parts).is_ok(),
+        state.tokens_after(0).is_ok(),
         state.object_parts(&ObjectPartsRequest { key: key(0), after: 0, limit: 9 }).is_ok(),
         state.uploads(&UploadsRequest { keys: list, after_upload: None }).is_ok(),
     ]);

@@ -27,6 +27,8 @@ enum Need<'a> {
     ValueAt(Position),
     /// Status and metrics, which tell of all buckets together.
     Watch,
+    /// As `Cluster`, for the routes that check their author against the current keyring themselves.
+    Keys,
     Cluster,
 }
 
@@ -40,6 +42,7 @@ impl<'a> Need<'a> {
             (RESERVED, "status" | "metrics" | "") if reads => Need::Watch,
             (RESERVED, "log") if reads => Need::Filtered,
             (RESERVED, "log") if posts => Need::Bucket(Right::Write, RESERVED),
+            (RESERVED, route) if route == "keys" || route.starts_with("keys/") => Need::Keys,
             (RESERVED, route) => match route.strip_prefix("log/").map(str::parse) {
                 Some(Ok(position)) if reads => Need::ValueAt(position),
                 _ => Need::Cluster,
@@ -82,7 +85,7 @@ impl<'a> Need<'a> {
                 reads_buckets(grant) && Box::pin(may_read_at(service, caller, position)).await?
             }
             Need::Watch => grant.allows_everywhere(Right::Watch),
-            Need::Cluster => grant.allows_everywhere(Right::Admin),
+            Need::Keys | Need::Cluster => grant.allows_everywhere(Right::Admin),
         })
     }
 }

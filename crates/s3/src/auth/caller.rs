@@ -1,26 +1,22 @@
 //! Who sent a request: the holder of a key, the holder of a token, or just anyone.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use s3s::{S3Error, S3Request, S3Result, s3_error};
-use sha2::{Digest, Sha256};
 use shardwright_api::{
-    Author, Credential, Grant, HeldKeyring, Keyring, Proof, Right, Secret, Service, WriteClass,
+    Author, Credential, Grant, HeldKeyring, Keyring, Right, Secret, Service, WriteClass,
 };
-use subtle::ConstantTimeEq;
 
 use crate::Options;
 use crate::auth::sigv4::{Claim, Signature, Verifier};
-use crate::auth::token;
+use crate::auth::token::{self, Token};
 use crate::body::wire::Wire;
 use crate::reply::error::from_service;
 use crate::request::Request;
 
 /// How often a request that goes on for long checks that its credential still stands.
 pub const RECHECK: Duration = Duration::from_secs(1);
-/// A token is this, its id, an underscore and its secret. Scanners for leaks look for such marks.
-pub const TOKEN_MARK: &str = "swt_";
 
 #[derive(Clone)]
 pub enum Caller {
@@ -28,7 +24,10 @@ pub enum Caller {
     Anyone,
     /// It is signed with the key in the configuration file.
     Founder(Arc<Credential>),
+    /// It is signed with a key in the keyring.
     Holder(Arc<Credential>),
+    /// It presents a token.
+    Bearer(Arc<Token>),
 }
 
 impl Caller {
@@ -36,13 +35,16 @@ impl Caller {
         match self {
             Caller::Anyone => None,
             Caller::Founder(credential) | Caller::Holder(credential) => Some(&credential.grant),
+            Caller::Bearer(token) => Some(&token.terms.grant),
         }
     }
 
     /// The caller, as an administrative request's record names it.
     pub fn author(&self) -> S3Result<Author> {
         match self {
-            Caller::Anyone => Err(s3_error!(AccessDenied, "the request must be signed")),
+            Caller::Anyone | Caller::Bearer(_) => {
+                Err(s3_error!(AccessDenied, "the request must be signed"))
+            }
             Caller::Founder(founder) => Ok(Author::Founder(founder.id.clone())),
             Caller::Holder(key) => {
                 Ok(Author::Holder { id: key.id.clone(), created_ms: key.created_ms })
@@ -60,6 +62,7 @@ impl Caller {
         match self {
             Caller::Anyone => None,
             Caller::Founder(credential) | Caller::Holder(credential) => Some(&credential.id),
+            Caller::Bearer(token) => Some(&token.id),
         }
     }
 
@@ -68,6 +71,7 @@ impl Caller {
         match self {
             Caller::Anyone => None,
             Caller::Founder(credential) | Caller::Holder(credential) => credential.class,
+            Caller::Bearer(token) => token.terms.class,
         }
     }
 
@@ -79,11 +83,18 @@ impl Caller {
         self.grant().is_some_and(|grant| grant.allows_everywhere(Right::Read))
     }
 
+    /// Fails if the credential has expired, or if this keyring shows that it has been revoked.
     pub fn check_in(&self, keyring: &Keyring) -> S3Result<()> {
         let stands = match self {
             Caller::Anyone => true,
             Caller::Founder(founder) => !keyring.retired.contains(&founder.id),
             Caller::Holder(key) => keyring.holds(&key.id, key.created_ms),
+            Caller::Bearer(token) => {
+                if token.terms.expires_ms.is_some_and(|expires_ms| expires_ms <= now_ms()) {
+                    return Err(s3_error!(AccessDenied, "the token has expired"));
+                }
+                !keyring.revoked_tokens.contains(token.serial)
+            }
         };
         stands.then_some(()).ok_or_else(unknown)
     }
@@ -124,7 +135,7 @@ impl Identifier {
             issuer: None,
             grant: Grant::everywhere(Right::Admin),
             class: None,
-            proof: Proof::Key(Secret(options.secret_key.clone())),
+            secret: Secret(options.secret_key.clone()),
         });
         Identifier { founder, verifier: Verifier::default() }
     }
@@ -140,23 +151,16 @@ impl Identifier {
         wire: &mut Wire,
     ) -> S3Result<Identified> {
         let head = request.head;
-        if let Some(token) = token::presented(&head.headers) {
-            let id = token.strip_prefix(TOKEN_MARK).and_then(|rest| rest.split_once('_'));
-            let (credential, held) = self.find(service, id.ok_or_else(unknown)?.0).await?;
-            match &credential.proof {
-                Proof::Token(hash) if bool::from(hash.ct_eq(&hash_token(&token))) => {}
-                _ => return Err(unknown()),
-            }
-            let (caller, claim) = (Caller::Holder(credential), Claim::unsigned(head)?);
-            return Ok(Identified { caller, claim, is_confirmed: held.is_recent });
+        if let Some(text) = token::presented(&head.headers) {
+            let (caller, is_confirmed) = find_bearer(service, &text).await?;
+            return Ok(Identified { caller, claim: Claim::unsigned(head)?, is_confirmed });
         }
         let Some(signature) = Signature::find(head, &request.query)? else {
             let (caller, claim) = (Caller::Anyone, Claim::unsigned(head)?);
             return Ok(Identified { caller, claim, is_confirmed: true });
         };
         let (credential, held) = self.find(service, signature.access_key).await?;
-        let Proof::Key(secret) = &credential.proof else { return Err(unknown()) };
-        let key = self.verifier.key(&signature, secret, held.keyring.revision);
+        let key = self.verifier.key(&signature, &credential.secret, held.keyring.revision);
         let claim = self.verifier.verify(&signature, key, request, wire).await?;
         let caller = match Arc::ptr_eq(&credential, &self.founder) {
             true => Caller::Founder(credential),
@@ -185,9 +189,24 @@ impl Identifier {
     }
 }
 
-/// A token is random and long, so a slow hash would add nothing.
-pub fn hash_token(token: &str) -> [u8; 32] {
-    Sha256::digest(token).into()
+/// Checks a token, and says whether the keyring that it was checked against was recent.
+async fn find_bearer(service: &dyn Service, text: &str) -> S3Result<(Caller, bool)> {
+    let mut held = service.keyring();
+    let mut token = token::verify(text, &held.keyring);
+    // The key that signed it may have been made a moment ago, elsewhere.
+    if token.is_none() && text.starts_with(token::MARK) {
+        let keyring = service.current_keyring().await.map_err(from_service)?;
+        token = token::verify(text, &keyring);
+        held = HeldKeyring { keyring, is_recent: true };
+    }
+    let caller = Caller::Bearer(Arc::new(token.ok_or_else(unknown)?));
+    caller.check_in(&held.keyring)?;
+    Ok((caller, held.is_recent))
+}
+
+/// This machine's clock, in milliseconds since 1970.
+pub fn now_ms() -> u64 {
+    UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }
 
 fn unknown() -> S3Error {

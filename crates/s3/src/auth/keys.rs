@@ -1,7 +1,6 @@
 //! The routes that create, list and revoke access keys and tokens.
 
 use std::sync::Arc;
-use std::time::UNIX_EPOCH;
 
 use hyper::StatusCode;
 use hyper::header::{CACHE_CONTROL, HeaderValue};
@@ -10,10 +9,13 @@ use s3s::path::check_bucket_name;
 use s3s::{S3Result, s3_error};
 use shardwright_api::{
     Author, Change, Credential, CredentialKind, Grant, IssuedCredential, ListedCredential,
-    NewCredential, Proof, Refusal, Right, Secret, Service,
+    NewCredential, Refusal, Right, Secret, Service, Terms, TokenRecord, TokenSerial, token_id,
+    token_serial,
 };
 
-use crate::auth::caller::{TOKEN_MARK, hash_token};
+use crate::auth::caller::now_ms;
+use crate::auth::token;
+use crate::query::Query;
 use crate::reply::error::from_service;
 use crate::reply::{self, Reply};
 
@@ -35,13 +37,17 @@ pub async fn answer(
     founder: &Credential,
     author: Author,
     operation: KeyOperation,
+    query: &Query<'_>,
     document: &[u8],
 ) -> S3Result<Reply> {
     match operation {
         KeyOperation::Create => create(service, founder, author, document).await,
-        KeyOperation::List => list(service, founder, &author).await,
+        KeyOperation::List => list(service, founder, &author, query.get("after")).await,
         KeyOperation::Revoke(id) => {
-            let change = Change::Revoke { id, founder: founder.id.clone() };
+            let change = match token_serial(&id) {
+                Some(serial) => Change::RevokeToken(serial),
+                None => Change::Revoke { id, founder: founder.id.clone() },
+            };
             service.change(author, change).await.map_err(from_service)?;
             Ok(reply::empty(StatusCode::NO_CONTENT))
         }
@@ -57,31 +63,55 @@ async fn create(
     let asked = serde_json::from_slice(document);
     let asked: NewCredential = asked.map_err(|error| s3_error!(InvalidArgument, "{error}"))?;
     check(&asked).map_err(|why| s3_error!(InvalidArgument, "{why}"))?;
-    let NewCredential { kind, label, grant, class, import } = asked;
-
-    let random = |length| Alphanumeric.sample_string(&mut rand::rng(), length);
-    let (id, secret) = match import {
-        Some(IssuedCredential { id, secret }) => (id, secret.0),
-        None => (random(ID_CHARACTERS).to_uppercase(), random(SECRET_CHARACTERS)),
+    let issued = match asked.kind {
+        CredentialKind::Key => issue_key(service, founder, author, asked).await,
+        CredentialKind::Token => issue_token(service, author, asked).await,
     };
-    if id == founder.id {
-        return Err(from_service(Refusal::CredentialExists.into()));
-    }
-    let (proof, secret) = match kind {
-        CredentialKind::Key => (Proof::Key(Secret(secret.clone())), secret),
-        CredentialKind::Token => {
-            let token = format!("{TOKEN_MARK}{id}_{secret}");
-            (Proof::Token(hash_token(&token)), token)
-        }
-    };
-    let created_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-    let issuer = Some(author.id().to_owned());
-    let credential = Credential { id: id.clone(), label, created_ms, issuer, grant, class, proof };
-    service.change(author, Change::Issue(Arc::new(credential))).await.map_err(from_service)?;
-
-    let mut reply = reply::json(&IssuedCredential { id, secret: Secret(secret) });
+    let mut reply = reply::json(&issued.map_err(from_service)?);
     reply.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
     Ok(reply)
+}
+
+async fn issue_key(
+    service: &dyn Service,
+    founder: &Credential,
+    author: Author,
+    NewCredential { label, grant, class, import, .. }: NewCredential,
+) -> shardwright_api::Result<IssuedCredential> {
+    let issued = import.unwrap_or_else(|| IssuedCredential {
+        id: random_text(ID_CHARACTERS).to_uppercase(),
+        secret: Secret(random_text(SECRET_CHARACTERS)),
+    });
+    if issued.id == founder.id {
+        return Err(Refusal::CredentialExists.into());
+    }
+    let IssuedCredential { id, secret } = issued.clone();
+    let issuer = Some(author.id().to_owned());
+    let key = Credential { id, label, created_ms: now_ms(), issuer, grant, class, secret };
+    service.change(author, Change::Issue(Arc::new(key))).await?;
+    Ok(issued)
+}
+
+async fn issue_token(
+    service: &dyn Service,
+    author: Author,
+    NewCredential { label, grant, class, expires_in_s, .. }: NewCredential,
+) -> shardwright_api::Result<IssuedCredential> {
+    let created_ms = now_ms();
+    let expires_ms = expires_in_s.map(|seconds| created_ms + 1000 * u64::from(seconds));
+    let terms = Terms { grant, class, expires_ms };
+    let record =
+        TokenRecord { label, created_ms, issuer: author.id().into(), terms: terms.clone() };
+    let offered_key = Secret(random_text(SECRET_CHARACTERS));
+    let serial = service.issue_token(author, record, offered_key).await?;
+    // There is no key only if this token and all others have been revoked meanwhile.
+    let keyring = service.keyring().keyring;
+    let key = keyring.token_key.as_ref().ok_or(Refusal::NoSuchCredential)?;
+    Ok(IssuedCredential { id: token_id(serial), secret: Secret(token::sign(serial, &terms, key)) })
+}
+
+fn random_text(characters: usize) -> String {
+    Alphanumeric.sample_string(&mut rand::rng(), characters)
 }
 
 /// An id appears unquoted in signatures, URLs and logs. The lower bounds are MinIO's.
@@ -90,6 +120,9 @@ fn check_import(IssuedCredential { id, secret }: &IssuedCredential) -> Result<()
     if !(3..=128).contains(&id.len()) || !id.bytes().all(is_plain) {
         return Err("an access key's id has 3 to 128 letters, digits, or characters out of -_.@+");
     }
+    if token_serial(id).is_some() {
+        return Err("that id has the form of a token's");
+    }
     if !(8..=128).contains(&secret.0.len()) || secret.0.contains(char::is_control) {
         return Err("a secret key is one line of 8 to 128 bytes");
     }
@@ -97,12 +130,17 @@ fn check_import(IssuedCredential { id, secret }: &IssuedCredential) -> Result<()
 }
 
 fn check(
-    NewCredential { kind, label, grant, class, import }: &NewCredential,
+    NewCredential { kind, label, grant, class, expires_in_s, import }: &NewCredential,
 ) -> Result<(), String> {
     match (kind, import) {
         (CredentialKind::Key, Some(import)) => check_import(import)?,
         (CredentialKind::Token, Some(_)) => return Err("a token cannot be imported".into()),
         (_, None) => {}
+    }
+    match (kind, expires_in_s) {
+        (CredentialKind::Key, Some(_)) => return Err("only a token can expire".into()),
+        (_, Some(0)) => return Err("a token works for at least a second".into()),
+        _ => {}
     }
     let Grant { right, buckets, prefix } = grant;
     if label.len() > MAX_LABEL_BYTES || label.contains(char::is_control) {
@@ -132,24 +170,55 @@ fn check(
     }
 }
 
-async fn list(service: &dyn Service, founder: &Credential, author: &Author) -> S3Result<Reply> {
+/// The first page has all keys and the oldest tokens. Later pages have only tokens.
+async fn list(
+    service: &dyn Service,
+    founder: &Credential,
+    author: &Author,
+    after: Option<&str>,
+) -> S3Result<Reply> {
+    let after = after.map(|id| {
+        token_serial(id).ok_or_else(|| s3_error!(InvalidArgument, "`after` must be a token's id"))
+    });
+    let after = after.transpose()?;
+    let tokens = service.tokens_after(after.unwrap_or(0)).await.map_err(from_service)?;
+    // This comes second, so that a revoked key is shown nothing from after its revocation.
     let keyring = service.current_keyring().await.map_err(from_service)?;
     keyring.check(author).map_err(|refusal| from_service(refusal.into()))?;
-    let describe = |credential: &Credential, created_ms| ListedCredential {
-        id: credential.id.clone(),
-        kind: match credential.proof {
-            Proof::Key(_) => CredentialKind::Key,
-            Proof::Token(_) => CredentialKind::Token,
-        },
-        label: credential.label.clone(),
-        created_ms,
-        issuer: credential.issuer.clone(),
-        grant: credential.grant.clone(),
-        class: credential.class,
-    };
-    let issued = keyring.credentials.values().map(|one| describe(one, Some(one.created_ms)));
-    let founder = (!keyring.retired.contains(&founder.id)).then(|| describe(founder, None));
-    let mut all: Vec<_> = issued.chain(founder).collect();
-    all.sort_by_key(|listed| listed.created_ms);
-    Ok(reply::json(&all))
+
+    let mut listed = Vec::new();
+    if after.is_none() {
+        listed.extend((!keyring.retired.contains(&founder.id)).then(|| listed_key(founder)));
+        listed.extend(keyring.credentials.values().map(|key| listed_key(key)));
+        listed.sort_by_key(|key| key.created_ms);
+    }
+    listed.extend(tokens.into_iter().map(listed_token));
+    Ok(reply::json(&listed))
+}
+
+fn listed_key(key: &Credential) -> ListedCredential {
+    ListedCredential {
+        id: key.id.clone(),
+        kind: CredentialKind::Key,
+        label: key.label.clone(),
+        // Nobody issued the founding key, and its age is not known.
+        created_ms: key.issuer.is_some().then_some(key.created_ms),
+        expires_ms: None,
+        issuer: key.issuer.clone(),
+        grant: key.grant.clone(),
+        class: key.class,
+    }
+}
+
+fn listed_token((serial, token): (TokenSerial, TokenRecord)) -> ListedCredential {
+    ListedCredential {
+        id: token_id(serial),
+        kind: CredentialKind::Token,
+        label: token.label,
+        created_ms: Some(token.created_ms),
+        expires_ms: token.terms.expires_ms,
+        issuer: Some(token.issuer),
+        grant: token.terms.grant,
+        class: token.terms.class,
+    }
 }

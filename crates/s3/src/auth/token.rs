@@ -1,14 +1,62 @@
-//! How a client that cannot sign presents a token: as a bearer token, or as the password of Basic
+//! The text of a token, and how a client presents it: as a bearer token, or as the password of Basic
 //! authentication. An encoder that can set no header makes the latter from `http://user:TOKEN@host/`.
+//!
+//! The text is `swt_ID_TERMS_MAC`. TERMS is postcard, and MAC is the HMAC-SHA256 of all that comes
+//! before it. Both are in hexadecimal, so a token is one word that needs no escaping anywhere.
+//! Encoders keep tokens for years, so this format is a promise.
 
 use std::borrow::Cow;
 
+use hmac::{Hmac, KeyInit, Mac};
 use hyper::header::{AUTHORIZATION, EXPECT, HeaderValue, TRANSFER_ENCODING, WWW_AUTHENTICATE};
 use hyper::http::request::Parts;
 use hyper::{HeaderMap, StatusCode};
+use sha2::Sha256;
+use shardwright_api::{Keyring, Secret, Terms, TokenSerial, token_id, token_serial};
+use subtle::ConstantTimeEq;
 
 use crate::reply::Reply;
 use crate::request::credentials;
+
+/// Every token starts with this. Scanners for leaked secrets look for such marks.
+pub const MARK: &str = "swt_";
+const MAC_BYTES: usize = 20;
+
+/// A token that this cluster has signed. It may since have expired, or been revoked.
+pub struct Token {
+    pub id: String,
+    pub serial: TokenSerial,
+    pub terms: Terms,
+}
+
+/// The text that a token's holder is given.
+pub fn sign(serial: TokenSerial, terms: &Terms, key: &Secret) -> String {
+    let terms = postcard::to_extend(terms, Vec::new()).expect("terms serialize");
+    let signed = format!("{MARK}{}_{}", token_id(serial), hex(&terms));
+    format!("{signed}_{}", mac(&signed, key))
+}
+
+/// The reverse of [`sign`]. Nothing is decoded until the signature has been checked.
+pub fn verify(text: &str, keyring: &Keyring) -> Option<Token> {
+    let (signed, given) = text.rsplit_once('_')?;
+    let expected = mac(signed, keyring.token_key.as_ref()?);
+    if !bool::from(expected.as_bytes().ct_eq(given.as_bytes())) {
+        return None;
+    }
+    let (id, terms) = signed.strip_prefix(MARK)?.split_once('_')?;
+    let terms = postcard::from_bytes(&hex_simd::decode_to_vec(terms).ok()?).ok()?;
+    Some(Token { id: id.into(), serial: token_serial(id)?, terms })
+}
+
+fn mac(signed: &str, key: &Secret) -> String {
+    let mac = Hmac::<Sha256>::new_from_slice(key.0.as_bytes()).expect("HMAC takes any key");
+    let mac = mac.chain_update(signed).finalize().into_bytes();
+    hex(&mac[..MAC_BYTES])
+}
+
+fn hex(bytes: &[u8]) -> String {
+    hex_simd::encode_to_string(bytes, hex_simd::AsciiCase::Lower)
+}
 
 /// The token that a request presents, genuine or not.
 pub fn presented(headers: &HeaderMap) -> Option<Cow<'_, str>> {
@@ -39,5 +87,37 @@ pub fn challenge(head: &Parts, reply: &mut Reply) {
         *reply.status_mut() = StatusCode::UNAUTHORIZED;
         let scheme = HeaderValue::from_static("Basic realm=\"Shardwright token\"");
         reply.headers_mut().insert(WWW_AUTHENTICATE, scheme);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shardwright_api::{Grant, Right};
+
+    use super::*;
+
+    #[test]
+    fn a_tokens_text_is_as_it_always_was_and_no_character_of_it_can_be_changed() {
+        let (buckets, prefix) = (Some(["b".into()].into()), Some("p".into()));
+        let grant = Grant { right: Right::Write, buckets, prefix };
+        let terms = Terms { grant, class: None, expires_ms: Some(9) };
+        let text = sign(7, &terms, &Secret("key".into()));
+        assert_eq!(
+            text,
+            "swt_TOKEN000000000000007_0201010162010170000109_ef63e31938b9f06ea55822ec3f3421fec9b67e2e"
+        );
+
+        let with =
+            |key: &str| Keyring { token_key: Some(Secret(key.into())), ..Keyring::default() };
+        let token = verify(&text, &with("key")).unwrap();
+        assert_eq!((token.serial, token.terms), (7, terms));
+        assert!(verify(&text, &with("other")).is_none());
+        assert!(verify(&text, &Keyring::default()).is_none());
+        for at in 0..text.len() {
+            let mut altered = text.clone().into_bytes();
+            altered[at] ^= 1;
+            assert!(verify(str::from_utf8(&altered).unwrap(), &with("key")).is_none());
+            assert!(verify(&text[..at], &with("key")).is_none());
+        }
     }
 }

@@ -18,7 +18,8 @@ use tokio::time::Instant;
 
 use super::requests::{ABANDONED, declared_bytes};
 use super::{AccessLog, Kind};
-use crate::auth::caller::{Caller, TOKEN_MARK};
+use crate::auth::caller::Caller;
+use crate::auth::token;
 use crate::reply::{self, Reply};
 use crate::request;
 
@@ -27,7 +28,7 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_TEXT_BYTES: usize = 1100;
 const MAX_METHOD_BYTES: usize = 16;
 /// A client that escapes a whole URL puts its secrets in the path. Text is cut off after these.
-const SECRET_MARKS: [&str; 2] = ["Signature=", TOKEN_MARK];
+const SECRET_MARKS: [&str; 2] = ["Signature=", token::MARK];
 
 pub struct RequestLog {
     file: Option<AccessLog>,

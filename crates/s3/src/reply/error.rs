@@ -56,7 +56,9 @@ fn from_refusal(refusal: Refusal, message: String) -> S3Error {
         Refusal::CredentialExists => custom(StatusCode::CONFLICT, "CredentialExists"),
         Refusal::LastAdmin => custom(StatusCode::CONFLICT, "LastAdmin"),
         Refusal::TooManyCredentials => custom(StatusCode::CONFLICT, "TooManyCredentials"),
-        Refusal::TooMuchConfig => standard(S3ErrorCode::InvalidRequest),
+        Refusal::TooMuchConfig | Refusal::TooMuchConfigForKey => {
+            standard(S3ErrorCode::InvalidRequest)
+        }
         Refusal::BadCursor => standard(S3ErrorCode::InvalidArgument),
         Refusal::TooManyBuckets => standard(S3ErrorCode::TooManyBuckets),
         Refusal::Revoked => standard(S3ErrorCode::InvalidAccessKeyId),

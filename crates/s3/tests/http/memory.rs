@@ -29,6 +29,7 @@ pub struct State {
     pub log_reads: usize,
     pub keyring_reads: usize,
     pub keyring: Arc<Keyring>,
+    pub tokens: Vec<TokenRecord>,
     pub configs: BTreeMap<String, Arc<BucketConfig>>,
 }
 
@@ -306,6 +307,24 @@ impl Service for Memory {
             }
             _ => Ok(()),
         })
+    }
+
+    async fn issue_token(
+        &self,
+        author: Author,
+        token: TokenRecord,
+        signing_key: Secret,
+    ) -> Result<TokenSerial> {
+        self.with(|state| {
+            state.keyring.check(&author)?;
+            Arc::make_mut(&mut state.keyring).token_key.get_or_insert(signing_key);
+            state.tokens.push(token);
+            Ok(state.tokens.len() as TokenSerial)
+        })
+    }
+
+    async fn tokens_after(&self, serial: TokenSerial) -> Result<Vec<(TokenSerial, TokenRecord)>> {
+        self.with(|state| Ok((1..).zip(state.tokens.clone()).skip(serial as usize).collect()))
     }
 
     async fn health(&self) -> Result<()> {

@@ -1,0 +1,122 @@
+//! Tokens: credentials for clients that cannot sign. They are replicated, so this is a stored format.
+//!
+//! A token carries its own [`Terms`] and serial number, signed with a key that all servers have. So
+//! a server checks one without holding or looking up anything about it, except whether its number is
+//! among the [`RevokedTokens`]. The voters keep a [`TokenRecord`] of each only so that it can be listed.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Grant, WriteClass};
+
+/// The most tokens that may exist at once. This bounds [`RevokedTokens`], which every server holds.
+pub const MOST_TOKENS: u64 = 200_000;
+/// The most tokens in one page of a listing.
+pub const TOKENS_PER_PAGE: usize = 1000;
+const ID_PREFIX: &str = "TOKEN";
+
+/// Tokens are numbered 1, 2, 3… as they are issued. No number is used twice.
+pub type TokenSerial = u64;
+
+/// The public name of a token. It is as long as an access key's id.
+pub fn token_id(serial: TokenSerial) -> String {
+    format!("{ID_PREFIX}{serial:015}")
+}
+
+/// The reverse of [`token_id`]. It is `None` for the id of any access key.
+pub fn token_serial(id: &str) -> Option<TokenSerial> {
+    let digits = id.strip_prefix(ID_PREFIX).filter(|digits| digits.len() >= 15)?;
+    digits.parse().ok()
+}
+
+/// What a token allows, and until when.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Terms {
+    /// What it allows.
+    pub grant: Grant,
+    /// The class of all its writes. Without one, each request's kind and size decide.
+    pub class: Option<WriteClass>,
+    /// When it stops working, in milliseconds since 1970.
+    pub expires_ms: Option<u64>,
+}
+
+/// What the voters keep of a token.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TokenRecord {
+    /// What it is for, in its maker's words.
+    pub label: String,
+    /// When it was made, in milliseconds since 1970.
+    pub created_ms: u64,
+    /// The id of the key that issued it.
+    pub issuer: String,
+    /// What it allows.
+    pub terms: Terms,
+}
+
+/// A set of serial numbers, as ranges. It has every token that was revoked, and may have expired ones.
+///
+/// Two ranges are joined once no token lies between them. So there is at most one range more than
+/// there are tokens, however many have been revoked.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "Vec<u64>", into = "Vec<u64>")]
+pub struct RevokedTokens {
+    /// The start and the end of each range in turn, strictly increasing.
+    bounds: Vec<TokenSerial>,
+}
+
+impl RevokedTokens {
+    /// Whether the set has this number.
+    pub fn contains(&self, serial: TokenSerial) -> bool {
+        self.bounds.partition_point(|&bound| bound <= serial) % 2 == 1
+    }
+
+    /// Adds a range of numbers, which must not be empty.
+    pub fn insert(&mut self, Range { start, end }: Range<TokenSerial>) {
+        assert!(start < end, "only a range with some number in it is revoked");
+        let first = self.bounds.partition_point(|&bound| bound < start);
+        let last = self.bounds.partition_point(|&bound| bound <= end);
+        // An odd count of earlier bounds means that an existing range already reaches that far.
+        let new = [(first % 2 == 0).then_some(start), (last % 2 == 0).then_some(end)];
+        self.bounds.splice(first..last, new.into_iter().flatten());
+    }
+
+    /// The numbers between two neighbouring ranges, if `serial` is one of them.
+    pub fn gap_around(&self, serial: TokenSerial) -> Option<Range<TokenSerial>> {
+        let next = self.bounds.partition_point(|&bound| bound <= serial);
+        let gap = self.bounds[next.checked_sub(1)?]..*self.bounds.get(next)?;
+        (next % 2 == 0).then_some(gap)
+    }
+
+    /// How many ranges it has.
+    pub fn ranges(&self) -> usize {
+        self.bounds.len() / 2
+    }
+}
+
+/// The set is encoded as the distances between its bounds, most of which take one byte.
+impl From<RevokedTokens> for Vec<u64> {
+    fn from(RevokedTokens { mut bounds }: RevokedTokens) -> Vec<u64> {
+        let mut previous = 0;
+        for bound in &mut bounds {
+            let distance = *bound - previous;
+            previous = *bound;
+            *bound = distance;
+        }
+        bounds
+    }
+}
+
+impl TryFrom<Vec<u64>> for RevokedTokens {
+    type Error = &'static str;
+
+    fn try_from(mut bounds: Vec<u64>) -> Result<RevokedTokens, &'static str> {
+        let mut previous = 0u64;
+        for bound in &mut bounds {
+            previous = previous.checked_add(*bound).ok_or("a serial number is too large")?;
+            *bound = previous;
+        }
+        let is_sound = bounds.len().is_multiple_of(2) && bounds.is_sorted_by(|a, b| a < b);
+        is_sound.then_some(RevokedTokens { bounds }).ok_or("these are not the bounds of ranges")
+    }
+}

@@ -1,0 +1,134 @@
+//! Tokens are rows of the index, and the catalog holds only the ranges of those that were revoked.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use shardwright_api::{
+    Author, Change, Command, Grant, MOST_TOKENS, Refusal, RevokedTokens, Right, Secret, Terms,
+    TokenRecord,
+};
+use shardwright_core::ids::{Generation, Incarnation, ServerId};
+use shardwright_core::record::Action;
+use shardwright_core::refounding::Plan;
+use shardwright_core::rows;
+
+use crate::sets::change;
+use crate::story::Story;
+
+fn new_token(created_ms: u64, expires_ms: Option<u64>) -> Change {
+    let terms = Terms { grant: Grant::everywhere(Right::Watch), class: None, expires_ms };
+    let token = Box::new(TokenRecord { label: "l".into(), created_ms, issuer: "f".into(), terms });
+    Change::IssueToken { token, signing_key: Secret(format!("key {created_ms}")) }
+}
+
+fn issue(story: &mut Story, created_ms: u64, expires_ms: Option<u64>) -> u64 {
+    change(story, new_token(created_ms, expires_ms)).unwrap();
+    story.state.head.tokens.last_serial
+}
+
+fn listed(story: &Story) -> Vec<u64> {
+    story.state.tokens_after(0).unwrap().into_iter().map(|(serial, _)| serial).collect()
+}
+
+#[test]
+fn issuing_tokens_and_forgetting_expired_ones_leaves_the_catalog_alone() {
+    let mut story = Story::new();
+    let lasting = issue(&mut story, 0, None);
+    let catalog = story.state.head.catalog.clone();
+    let serials = Vec::from_iter((1..100).map(|now| issue(&mut story, now, Some(now + 1))));
+    assert_eq!(story.state.head.catalog, catalog);
+    assert_eq!(listed(&story), [lasting, serials[97], serials[98]]);
+}
+
+#[test]
+fn whatever_is_issued_revoked_or_expires_the_ranges_are_exact_and_fewer_than_the_tokens() {
+    for seed in 0..20 {
+        let (mut story, mut random) = (Story::new(), StdRng::seed_from_u64(seed));
+        let (mut expiries, mut revoked) = (BTreeMap::new(), BTreeSet::new());
+        for now in 1..300 {
+            let recent = expiries.len().saturating_sub(random.random_range(0..20)) as u64 + 1;
+            if random.random() {
+                let expires_ms =
+                    random.random_ratio(9, 10).then(|| now + random.random_range(1..50));
+                expiries.insert(issue(&mut story, now, expires_ms), expires_ms);
+            } else if change(&mut story, Change::RevokeToken(recent)).is_ok() {
+                assert!(expiries.contains_key(&recent) && revoked.insert(recent));
+            }
+
+            let (ranges, listed) =
+                (&story.state.head.catalog.keyring.revoked_tokens, listed(&story));
+            for (serial, expires_ms) in &expiries {
+                if revoked.contains(serial) {
+                    assert!(ranges.contains(*serial) && !listed.contains(serial));
+                } else if expires_ms.is_none_or(|end_ms| end_ms >= now) {
+                    assert!(!ranges.contains(*serial) && listed.contains(serial));
+                }
+            }
+            assert!(!ranges.contains(expiries.len() as u64 + 1));
+            assert_eq!(story.state.head.tokens.count, listed.len() as u64);
+            assert!(ranges.ranges() <= listed.len() + 1, "{ranges:?} for {listed:?}");
+            assert_eq!(postcard::from_bytes(&rows::encode(ranges)).as_ref(), Ok(ranges));
+        }
+    }
+}
+
+#[test]
+fn the_signing_key_is_replaced_only_once_every_token_is_revoked() {
+    let mut story = Story::new();
+    let key = |story: &Story| story.state.head.catalog.keyring.token_key.clone().unwrap().0;
+    for serial in [issue(&mut story, 1, None), issue(&mut story, 2, None)] {
+        assert_eq!(key(&story), "key 1");
+        change(&mut story, Change::RevokeToken(serial)).unwrap();
+        assert_eq!(change(&mut story, Change::RevokeToken(serial)), Err(Refusal::NoSuchCredential));
+    }
+    issue(&mut story, 3, None);
+    assert_eq!(key(&story), "key 3");
+}
+
+#[test]
+fn a_token_that_a_fast_clock_had_forgotten_can_still_be_revoked() {
+    let mut story = Story::new();
+    let forgotten = issue(&mut story, 1, Some(100));
+    let other = issue(&mut story, 1000, None);
+    assert_eq!(listed(&story), [other]);
+    change(&mut story, Change::RevokeToken(forgotten)).unwrap();
+    assert!(story.state.head.catalog.keyring.revoked_tokens.contains(forgotten));
+}
+
+#[test]
+fn a_recovery_revokes_the_tokens_of_the_lost_history() {
+    let mut story = Story::new();
+    let kept = issue(&mut story, 1, None);
+    let (generation, incarnation) = (Generation(1), Incarnation(2));
+    let source = ServerId(0);
+    story.machine.refound(&Plan { cluster: 1, generation, incarnation, source, source_index: 3 });
+    let head = story.machine.publish().0.head;
+    let revoked = &head.catalog.keyring.revoked_tokens;
+    assert!(revoked.contains(kept + 1) && revoked.contains(kept + 1_000_000_000));
+    assert!(!revoked.contains(kept) && !revoked.contains(head.tokens.last_serial + 1));
+}
+
+#[test]
+fn the_number_of_tokens_is_bounded_but_expired_ones_make_room() {
+    let mut story = Story::new();
+    let mut batch = story.batch(0, [Command::Trim { before: 0 }]);
+    batch.writes[0].action = Action::Change(Author::Founder("f".into()), new_token(0, Some(5)));
+    batch.writes = vec![batch.writes[0].clone(); MOST_TOKENS as usize];
+    story.outcome(&batch).unwrap();
+    assert_eq!(change(&mut story, new_token(0, None)), Err(Refusal::TooManyCredentials));
+    assert_eq!(change(&mut story, new_token(6, None)), Ok(()));
+}
+
+#[test]
+fn tokens_are_encoded_as_they_always_were() {
+    let issued = b"\x05\x01l\x01\x01f\x00\x00\x00\x00\x01\x02\x05key 1";
+    assert_eq!(rows::encode(&new_token(1, Some(2))), issued);
+    assert_eq!(rows::encode(&Change::RevokeToken(7)), [6, 7]);
+    let mut revoked = RevokedTokens::default();
+    [9..10, 2..4].into_iter().for_each(|range| revoked.insert(range));
+    assert_eq!(rows::encode(&revoked), [4, 2, 2, 5, 1]);
+    for unsound in [&[1, 2][..], &[2, 2, 0]] {
+        assert!(postcard::from_bytes::<RevokedTokens>(unsound).is_err());
+    }
+}
