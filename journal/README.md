@@ -69,7 +69,8 @@ The baseline is commit `d21590e`. Later versions are compared with [its figures]
 ## Operations
 
 - [The commands for many sets](cluster-commands.md)
-- [Monitoring](monitoring.md)
+- [Monitoring](monitoring.md), and [buckets' sizes and the access log](usage-and-access-log.md)
+- [The mirror](mirror.md)
 - [Going on after the first set is lost](losing-the-first-set.md)
 - [Replacing a machine](replacing.md) and [stopping a server](stopping.md)
 

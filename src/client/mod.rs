@@ -6,6 +6,7 @@ pub mod connect;
 mod keys;
 mod log;
 mod lost;
+mod mirror;
 mod objects;
 mod status;
 mod streams;
@@ -40,6 +41,8 @@ pub enum Command {
     Key(keys::Key),
     /// Create, list or revoke tokens, for clients that cannot sign.
     Token(keys::Token),
+    /// Keep buckets copied in another S3 store, by following the log.
+    Mirror(mirror::Mirror),
     /// Put load on any S3 endpoints, verifying every answer.
     Bench(Box<bench::Bench>),
 }
@@ -57,6 +60,7 @@ impl Command {
             Command::Log(log) => block_on(log.run()),
             Command::Key(key) => block_on(key.run()),
             Command::Token(token) => block_on(token.run()),
+            Command::Mirror(mirror) => return mirror.run(),
             Command::Bench(bench) => return bench.run(),
         };
         // As in `shardwright ls video | head`: the reader has all that it wants.

@@ -8,6 +8,6 @@ mod logging;
 mod metrics;
 pub mod node;
 mod port;
-mod process;
+pub mod process;
 #[cfg(test)]
 mod reference;

@@ -30,6 +30,7 @@ mod lookahead;
 mod lost_disks;
 mod lost_shares;
 mod lost_values;
+mod mirror;
 mod monitoring;
 mod multipart;
 mod objects;

@@ -9,6 +9,7 @@ mod cluster;
 pub mod files;
 mod http;
 mod load;
+pub mod mirror;
 pub mod monitoring;
 mod process;
 #[cfg(target_os = "linux")]

@@ -13,6 +13,7 @@ mod balancers;
 mod encoders;
 mod examples;
 mod minio;
+mod mirror;
 mod monitoring;
 mod presign;
 mod s3fs;

@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
 use crate::endpoint::{Connection, Endpoint};
-use crate::{Error, Position, Result, Routed};
+use crate::{Error, Metadata, Position, Result, Routed};
 
 pub struct Answer {
     pub(crate) status: u16,
@@ -65,6 +65,10 @@ impl Answer {
 
     pub(crate) fn header<T: FromStr>(&self, name: &str) -> Option<T> {
         self.headers.get(name)?.to_str().ok()?.parse().ok()
+    }
+
+    pub(crate) fn metadata(&self) -> Metadata {
+        Metadata::of(&self.headers)
     }
 
     pub(crate) fn position(&self) -> Option<Position> {

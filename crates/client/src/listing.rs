@@ -14,6 +14,8 @@ pub struct ListOptions {
     pub prefix: String,
     /// Roll keys that have this after the prefix up into common prefixes.
     pub delimiter: Option<String>,
+    /// Only keys that come after this one.
+    pub start_after: Option<String>,
     /// The [`Listing::next`] of the previous page.
     pub page: Option<String>,
     /// At most this many keys and prefixes in the page.
@@ -88,6 +90,7 @@ impl<R: Route> Client<R> {
             .param("encoding-type", "url")
             .param("prefix", &options.prefix)
             .param_if("delimiter", options.delimiter.as_ref())
+            .param_if("start-after", options.start_after.as_ref())
             .param_if("continuation-token", options.page.as_ref())
             .param_if("max-keys", options.limit);
         let xml: KeysXml = self.route.exchange(&request).await?.xml()?;

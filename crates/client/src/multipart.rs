@@ -109,8 +109,12 @@ impl<R: Route> Client<R> {
         key: &str,
         content_type: Option<String>,
     ) -> Result<Upload> {
-        let request = Request::object(Method::POST, bucket, key)?.param("uploads", "");
-        let request = request.header_if("content-type", content_type).effect(Effect::Idempotent);
+        let request = Request::object(Method::POST, bucket, key)?;
+        self.begin(request.header_if("content-type", content_type), key).await
+    }
+
+    pub(crate) async fn begin(&self, request: Request, key: &str) -> Result<Upload> {
+        let request = request.param("uploads", "").effect(Effect::Idempotent);
         let begun: Upload = self.route.exchange(&request).await?.xml()?;
         // XML cannot carry every key as it is.
         Ok(Upload { key: key.into(), ..begun })

@@ -5,7 +5,7 @@ use hyper::Method;
 
 use crate::answer::Answer;
 use crate::request::{Effect, Request, Route};
-use crate::{Client, Error, Payload, Position, Result, Span};
+use crate::{Client, Error, Metadata, Payload, Position, Result, Span};
 
 /// What must be true of a key for a write to take effect. Otherwise it is refused with 412, or
 /// with 404 if it needed a value and there is none.
@@ -70,6 +70,20 @@ pub struct Download {
 }
 
 impl Download {
+    pub(crate) fn new(answer: Answer) -> Result<Download> {
+        Ok(Download { info: describe(&answer)?, answer })
+    }
+
+    /// The headers that are kept with the value.
+    pub fn metadata(&self) -> Metadata {
+        self.answer.metadata()
+    }
+
+    /// How many bytes it brings, which for a range or a part is less than the value's size.
+    pub fn body_bytes(&self) -> Option<u64> {
+        self.answer.header("content-length")
+    }
+
     /// The next bytes, or `None` at the end. A body that is cut short is an error.
     pub async fn chunk(&mut self) -> Result<Option<Bytes>> {
         self.answer.chunk().await
@@ -165,10 +179,10 @@ impl<R: Route> Client<R> {
         span: Option<Span>,
     ) -> Result<Option<Download>> {
         let answer = self.find(&reading(bucket, key, span)?.streamed()).await?;
-        answer.map(|answer| Ok(Download { info: describe(&answer)?, answer })).transpose()
+        answer.map(Download::new).transpose()
     }
 
-    async fn find(&self, request: &Request) -> Result<Option<Answer>> {
+    pub(crate) async fn find(&self, request: &Request) -> Result<Option<Answer>> {
         match self.route.exchange(request).await {
             Err(error) if error.status() == Some(404) && !error.has_code("NoSuchBucket") => {
                 Ok(None)
@@ -196,7 +210,7 @@ fn reading(bucket: &str, key: &str, span: Option<Span>) -> Result<Request> {
     Ok(Request::object(Method::GET, bucket, key)?.header_if("range", range))
 }
 
-fn describe(answer: &Answer) -> Result<Info> {
+pub(crate) fn describe(answer: &Answer) -> Result<Info> {
     let size = match answer.header::<String>("content-range") {
         Some(range) => range.rsplit('/').next().and_then(|size| size.parse().ok()),
         None => answer.header("content-length"),

@@ -1,5 +1,7 @@
 //! A request before it is addressed and signed, and the routes that can carry one.
 
+use std::borrow::Cow;
+
 use bytes::Bytes;
 use hyper::Method;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
@@ -36,7 +38,7 @@ pub struct Request {
     pub(crate) path: String,
     pub(crate) is_for_object: bool,
     params: Vec<(&'static str, String)>,
-    pub(crate) headers: Vec<(&'static str, String)>,
+    pub(crate) headers: Vec<(Cow<'static, str>, String)>,
     pub(crate) payload: Payload,
     pub(crate) effect: Effect,
     /// The caller reads the answer's body as it comes. Otherwise that is part of the attempt.
@@ -82,7 +84,7 @@ impl Request {
     }
 
     pub(crate) fn header_if(mut self, name: &'static str, value: Option<impl ToString>) -> Request {
-        self.headers.extend(value.map(|value| (name, value.to_string())));
+        self.headers.extend(value.map(|value| (name.into(), value.to_string())));
         self
     }
 

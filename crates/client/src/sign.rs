@@ -24,13 +24,19 @@ impl Signer {
     }
 
     /// All the headers to send with `request`, its own included.
-    pub fn headers(&self, request: &Request, host: &str, now: Timestamp) -> Vec<(&str, String)> {
+    pub fn headers<'a>(
+        &self,
+        request: &'a Request,
+        host: &str,
+        now: Timestamp,
+    ) -> Vec<(&'a str, String)> {
         let time = now.strftime("%Y%m%dT%H%M%SZ").to_string();
         let payload = match self.config.sign_payloads {
             true => hex::encode(request.payload.sha256()),
             false => "UNSIGNED-PAYLOAD".to_owned(),
         };
-        let mut headers = request.headers.clone();
+        let mut headers: Vec<_> =
+            request.headers.iter().map(|(name, value)| (&**name, value.clone())).collect();
         headers.push(("host", host.to_owned()));
         headers.push(("x-amz-content-sha256", payload.clone()));
         headers.push(("x-amz-date", time.clone()));

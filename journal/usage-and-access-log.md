@@ -1,0 +1,32 @@
+# Buckets' sizes, and the access log
+
+**What holds now.** The state machine keeps one row for each bucket with its objects and bytes. `status` shows them on any server, and only the
+leader exports them as metrics. The access log is a file of JSON lines that a thread of its own writes. Failed uploads are warnings in the ordinary log.
+
+## Counting
+
+An operator could not tell which bucket was filling the cluster without listing it.
+
+| where the counts live | why not, or why |
+|---|---|
+| Nowhere: scan the bucket. | A bucket may have 10^11 keys. |
+| In the catalog, which every server has. | It is sent whole to 1,000 servers whenever it changes, and this would change it with every write. |
+| In the head, in memory. | Readers get a copy after every round of applying, so each round would copy 10,000 buckets. |
+| **In the index row that already counted a bucket's objects.** | Chosen. It is written at most once for each record and bucket. It costs a status one lookup for each bucket. |
+
+A voter reads those rows as they are, so its status still needs no majority. A subscriber asks its relay, and leaves the buckets out if that takes over a second.
+If every server exported them, 10,000 buckets and 1,000 servers would make twenty million series, so only the leader does.
+
+The parts of unfinished uploads are left out, because they are freed later by sweeps, which do not know their bucket.
+
+The simulator adds up its model's objects at every checkpoint and compares the rows, and does the same with the status at the end of each run.
+
+## Logging
+
+With default settings, an encoder with a wrong token left no trace but a counter.
+
+- **The access log does not go through the server's own log,** which writes to standard error in the caller's thread, so a stuck reader would stop requests.
+  Requests put their lines in a bounded queue, and lines that do not fit are dropped and counted.
+- **It names what is logged, instead of what is hidden.** Headers and queries are never logged. A caller's id is logged only once it is verified, since a client
+  that has swapped its id and its secret sends the secret as its id.
+- **Warnings have two allowances,** of one a second each. With a single one, a stranger's flood would hide a real encoder's failures.

@@ -1,0 +1,140 @@
+//! `mirror`: keeping buckets copied in another S3 store.
+
+use std::env;
+use std::io::{self, IsTerminal, Write};
+use std::num::NonZero;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use clap::Args;
+use shardwright_client::{ClusterFile, Config, Trust};
+use shardwright_mirror::{Options, Report, Store};
+
+use super::connect::Connect;
+use super::units::bytes;
+use crate::server::process::{StopSignals, raise_open_file_limit};
+
+const REPORT_INTERVAL: Duration = Duration::from_secs(10);
+/// The destination may be far away, and giving up on a write holds the mirror's position back.
+const DESTINATION_TIMEOUT: Duration = Duration::from_secs(30);
+
+#[derive(Args)]
+pub struct Mirror {
+    /// The buckets to copy, each perhaps with another name for its copy [default: all of them].
+    #[arg(value_name = "BUCKET[=COPY]")]
+    buckets: Vec<String>,
+    /// The other store, such as https://s3.eu-west-1.amazonaws.com. Its key is taken from
+    /// MIRROR_ACCESS_KEY_ID and MIRROR_SECRET_ACCESS_KEY; MIRROR_REGION and MIRROR_CA_BUNDLE are optional.
+    #[arg(
+        long,
+        value_name = "URL,…",
+        value_delimiter = ',',
+        required_unless_present = "to_cluster"
+    )]
+    to: Vec<String>,
+    /// Copy to another Shardwright cluster instead, given its cluster.json or its directory.
+    #[arg(long, value_name = "FILE", conflicts_with = "to")]
+    to_cluster: Option<PathBuf>,
+    /// Where the mirror keeps its progress, so that it can resume.
+    #[arg(long, value_name = "DIR", default_value = "shardwright-mirror")]
+    state: PathBuf,
+    /// Exit once the copy has caught up, instead of following the log.
+    #[arg(long)]
+    once: bool,
+    /// Delete objects that only the copy has, even if they were there before the mirror or were
+    /// lost from the source in `cluster recover`.
+    #[arg(long)]
+    delete_extra: bool,
+    /// How many keys are copied at once. A distant store needs more.
+    #[arg(long, value_name = "N", default_value = "128")]
+    parallel: NonZero<u16>,
+    #[command(flatten)]
+    connect: Connect,
+}
+
+impl Mirror {
+    pub fn run(self) -> Result<()> {
+        let is_terminal = io::stderr().is_terminal();
+        tracing_subscriber::fmt()
+            .with_writer(io::stderr)
+            .with_ansi(is_terminal)
+            .with_target(false)
+            .init();
+        raise_open_file_limit();
+        let mirror = shardwright_mirror::Mirror::open(self.options()?)?;
+        tokio::runtime::Runtime::new()?.block_on(async {
+            let mut signals = StopSignals::catch()?;
+            // A mirror goes on if nobody reads what it prints.
+            let print = || _ = writeln!(io::stdout(), "{}", describe(&mirror.report()));
+            let keep_printing = async {
+                loop {
+                    tokio::time::sleep(REPORT_INTERVAL).await;
+                    print();
+                }
+            };
+            let outcome = tokio::select! {
+                outcome = mirror.run(signals.next()) => outcome,
+                never = keep_printing => never,
+            };
+            print();
+            outcome
+        })
+    }
+
+    fn options(&self) -> Result<Options> {
+        let (endpoints, config) = self.connect.resolve()?;
+        let names = |word: &String| {
+            let (bucket, copy) = word.split_once('=').unwrap_or((word, word));
+            (bucket.to_owned(), copy.to_owned())
+        };
+        Ok(Options {
+            source: Store { endpoints, config },
+            destination: self.destination()?,
+            buckets: self.buckets.iter().map(names).collect(),
+            state_dir: self.state.clone(),
+            workers: self.parallel.get().into(),
+            once: self.once,
+            delete_extra: self.delete_extra,
+        })
+    }
+
+    fn destination(&self) -> Result<Store> {
+        let (endpoints, mut config) = match &self.to_cluster {
+            Some(path) => {
+                let path = if path.is_dir() { &path.join(ClusterFile::NAME) } else { path };
+                let cluster = ClusterFile::load(path);
+                let cluster = cluster.with_context(|| format!("cannot read {}", path.display()))?;
+                (cluster.endpoints(), Config::from(&cluster))
+            }
+            None => {
+                let variable = |name| env::var(name).with_context(|| format!("--to needs {name}"));
+                let id = variable("MIRROR_ACCESS_KEY_ID")?;
+                (self.to.clone(), Config::new(id, variable("MIRROR_SECRET_ACCESS_KEY")?))
+            }
+        };
+        if let Ok(region) = env::var("MIRROR_REGION") {
+            config.region = region;
+        }
+        if let Some(authorities) = env::var_os("MIRROR_CA_BUNDLE") {
+            config.trust = Trust::only(authorities);
+        }
+        Ok(Store { endpoints, config: config.with_timeout(DESTINATION_TIMEOUT) })
+    }
+}
+
+fn describe(Report { complete, lag, listing, pending_keys, totals }: &Report) -> String {
+    let state = match complete {
+        Some(position) => format!("complete up to position {position}"),
+        None => "not complete yet".to_owned(),
+    };
+    let lag = lag.map(|lag| format!(", {:.1} s behind", lag.as_secs_f64())).unwrap_or_default();
+    let listing = listing.as_ref().map(|at| format!(", listing from {at:?}")).unwrap_or_default();
+    format!(
+        "{state}{lag}{listing}; {pending_keys} keys pending; {} copied ({}), {} deleted, {} failed attempts",
+        totals.copied_objects,
+        bytes(totals.copied_bytes),
+        totals.deleted_objects,
+        totals.failures
+    )
+}

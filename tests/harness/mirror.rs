@@ -1,0 +1,105 @@
+//! Running `shardwright mirror`, and judging the copy that it makes.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::process::Command;
+
+use anyhow::{Context, ensure};
+use shardwright_client::{Client, Condition, Config, Position};
+
+use super::{BUCKET, Cluster, KIB, MIB, Process, Request, Value, eventually, shardwright};
+
+/// The command that copies `source` to a store. Its state is in the source's site.
+pub fn command(source: &Cluster, (endpoints, key): (&str, &Config), options: &str) -> Command {
+    let mut command = shardwright(&format!("mirror --to {endpoints} {options}"));
+    command.arg("--cluster").arg(source.site.dir()).arg("--state").arg(source.site.path("mirror"));
+    command.env("MIRROR_ACCESS_KEY_ID", &key.access_key);
+    command.env("MIRROR_SECRET_ACCESS_KEY", &key.secret_key).env("TOKIO_WORKER_THREADS", "2");
+    command
+}
+
+pub fn start(source: &Cluster, command: &mut Command) -> Process {
+    Process::logged(command, &source.site.path("mirror.log"))
+}
+
+/// The mirror's `progress.json`.
+pub fn progress(source: &Cluster) -> anyhow::Result<serde_json::Value> {
+    Ok(serde_json::from_slice(&fs::read(source.site.path("mirror/progress.json"))?)?)
+}
+
+/// Waits until the mirror says that the copy has all that has been written so far.
+pub async fn caught_up(source: &Cluster) -> Position {
+    let position = source.client().append("").await.unwrap();
+    eventually("the mirror to catch up", async || {
+        let (progress, log) =
+            (progress(source)?, fs::read_to_string(source.site.path("mirror.log"))?);
+        let complete = progress["complete"].as_u64().context(log.clone())?;
+        ensure!(complete >= position, "{progress} is short of {position}:\n{log}");
+        Ok(complete)
+    })
+    .await
+}
+
+/// The ETag of each key.
+pub async fn tags(store: &Client, bucket: &str) -> BTreeMap<String, String> {
+    let listed = store.list_all(bucket, "").await.unwrap();
+    listed.into_iter().map(|object| (object.key, object.etag)).collect()
+}
+
+/// Panics unless two buckets have the same keys, with the same ETags, bytes and headers.
+pub async fn assert_same(one: (&Client, &str), other: (&Client, &str)) {
+    let keys = tags(one.0, one.1).await;
+    assert_eq!(keys, tags(other.0, other.1).await);
+    assert_same_contents(one, other).await;
+}
+
+/// The same for the keys of the first bucket, whatever their ETags.
+pub async fn assert_same_contents(one: (&Client, &str), other: (&Client, &str)) {
+    for key in tags(one.0, one.1).await.keys() {
+        let read = async |(store, bucket): (&Client, &str)| {
+            let mut download = store.download(bucket, key, None).await.unwrap().expect(key);
+            let mut bytes = Vec::new();
+            while let Some(chunk) = download.chunk().await.unwrap() {
+                bytes.extend_from_slice(&chunk);
+            }
+            (download.metadata(), bytes)
+        };
+        let (one, other) = tokio::join!(read(one), read(other));
+        assert_eq!(one.0, other.0, "the headers of {key}");
+        assert!(one.1 == other.1, "the bytes of {key} differ");
+    }
+}
+
+/// Writes the same short value each time, with headers of which one is `x-amz-meta-take`.
+pub async fn put_with_headers(source: &Cluster, key: &str, take: &str) {
+    let url = format!("http://{}/{BUCKET}/{key}", source.endpoint(source.running()[0]));
+    let request = Request::new("PUT", &url)
+        .header("Content-Type: video/mp2t")
+        .header("Cache-Control: max-age=5")
+        .header("Content-Disposition: inline")
+        .header("Content-Language: en")
+        .header(&format!("x-amz-meta-take: {take}"));
+    assert_eq!(request.signed(&source.credentials()).chunked("frames").send().await.0, 200);
+}
+
+/// Writes an object of each kind that the mirror treats in a way of its own.
+pub async fn write_every_kind(source: &Cluster, prefix: &str) {
+    let client = source.client();
+    for (name, size) in
+        [("empty", 0), ("é + & 100%?.ts", KIB), ("a/b/c", 500 * KIB), ("large", 9 * MIB)]
+    {
+        client.put(BUCKET, &format!("{prefix}{name}"), Value::fresh(size).bytes()).await.unwrap();
+    }
+    put_with_headers(source, &format!("{prefix}headers"), "1").await;
+    // The largest part is more than the mirror keeps in memory.
+    for (name, sizes) in [("film", &[5 * MIB, 33 * MIB, 0][..]), ("one-part", &[KIB])] {
+        let media_type = Some("video/mp4".into());
+        let upload =
+            client.begin_upload(BUCKET, &format!("{prefix}{name}"), media_type).await.unwrap();
+        let mut parts = Vec::new();
+        for (&size, number) in sizes.iter().zip([2, 3, 7]) {
+            parts.push(client.put_part(&upload, number, Value::fresh(size).bytes()).await.unwrap());
+        }
+        client.complete_upload(&upload, &parts, Condition::Always).await.unwrap();
+    }
+}

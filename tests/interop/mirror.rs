@@ -1,0 +1,69 @@
+//! `shardwright mirror` to a store that is not ours, and a restore from there with rclone.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use shardwright_client::{Client, Config};
+
+use crate::aws::{configured, require, url};
+use crate::harness::mirror::{
+    assert_same, caught_up, command, put_with_headers, start, write_every_kind,
+};
+use crate::harness::{BUCKET, Cluster, Load, PATIENCE, Process, eventually, succeeds};
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_copy_in_moto_outlives_a_killed_mirror_and_restores_a_new_cluster() {
+    require("rclone", "rclone", &["version"]);
+    let source = Cluster::new(3).await;
+    let port = source.site.more_ports(6, 1);
+    let moto = Path::new(env!("CARGO_TARGET_TMPDIR")).join("../moto/bin/moto_server");
+    let mut moto = Command::new(moto);
+    let _moto =
+        Process::logged(moto.args(["--port", &port.to_string()]), &source.site.path("moto.log"));
+    let (endpoint, key) =
+        (format!("http://127.0.0.1:{port}"), Config::new("any", "any").with_timeout(PATIENCE));
+    let copy = Client::new(&[&endpoint], &key).unwrap();
+    eventually("moto to listen", async || Ok(copy.buckets().await?)).await;
+
+    write_every_kind(&source, "before/").await;
+    let mut command = command(&source, (&endpoint, &key), "--parallel 8");
+    let mirror = start(&source, &mut command);
+    caught_up(&source).await;
+    let mut load = Load::start(&source).await;
+    drop(mirror);
+    load.advance(100).await;
+    let _mirror = start(&source, &mut command);
+    load.finish().await;
+    write_every_kind(&source, "after/").await;
+    put_with_headers(&source, "before/headers", "2").await;
+    source.client().delete(BUCKET, "before/film").await.unwrap();
+    caught_up(&source).await;
+    assert_same((&source.client(), BUCKET), (&copy, BUCKET)).await;
+
+    // These are the steps of the runbook in docs/mirror.md.
+    let restored = Cluster::new(3).await;
+    let remotes = format!(
+        "[copy]\ntype = s3\nprovider = Other\nenv_auth = true\nendpoint = {endpoint}\n\
+         [new]\ntype = s3\nprovider = Other\nenv_auth = true\nendpoint = {}\n",
+        url(&restored, 0)
+    );
+    fs::write(restored.site.path("rclone.conf"), remotes).unwrap();
+    for verb in ["copy --metadata --checksum", "check --download"] {
+        let arguments = format!("--config=rclone.conf {verb} copy:{BUCKET} new:{BUCKET}");
+        succeeds(configured(&restored, "rclone").args(arguments.split(' '))).await;
+    }
+    let client = restored.client();
+    for key in ["after/film", "before/headers"] {
+        let original = source.client().get(BUCKET, key).await.unwrap().unwrap();
+        let found = client.get(BUCKET, key).await.unwrap().unwrap();
+        assert!(
+            found.bytes == original.bytes && found.info.content_type == original.info.content_type
+        );
+    }
+    let (_, headers) = client.head_with_metadata(BUCKET, "before/headers").await.unwrap().unwrap();
+    assert_eq!(
+        ["x-amz-meta-take", "cache-control"].map(|it| headers.get(it)),
+        [Some("2"), Some("max-age=5")]
+    );
+}
