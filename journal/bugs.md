@@ -635,6 +635,15 @@ Test: `a_key_for_some_buckets_leaves_most_of_the_configuration_to_others`.
 **A request that changed nothing wrote an audit line on every voter, and had the catalog sent to every server.** A refused revocation had it sent too.
 Tests: `a_request_that_changes_nothing_is_not_audited_and_leaves_the_catalog_alone` and `every_voter_logs_each_change_of_access_with_its_author`.
 
+## Found behind a load balancer
+
+- **The documented ffmpeg command lost its segments behind a default nginx, and listed them early behind HAProxy.** `cluster balancer` now prints
+  [configurations that suit it](load-balancers.md). Test: `ffmpeg_loses_no_segment_and_lists_none_early_although_the_leader_dies`.
+- **Behind a proxy, a stranger's connections displaced other anonymous viewers,** since all had the proxy's address. Test:
+  `only_a_trusted_proxy_can_tell_its_clients_apart`.
+- **The example's expiry rule deleted a running stream's init segment and master playlist,** which are written only once. It now covers only
+  segments. Test: `a_browser_plays_without_a_stall_while_its_server_and_the_leader_are_killed`.
+
 ## Seen and not yet fixed
 
 **A stalled upload behind a paced link keeps a batch open from its first byte,** which lengthens its gateway's records. This was found by reading, and its cost has not been measured.

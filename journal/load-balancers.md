@@ -28,3 +28,30 @@ got 404, because the playlist overtook its segment on another server.
 - **One setting covers both ways to name a client.** A trusted proxy's connection may begin with a PROXY header, which neither HTTP nor TLS resembles. After one,
   `X-Forwarded-For` counts only if the named source is itself trusted, since a proxy that passes bytes through has not checked it.
   Other connections pay one look at the list, when they open.
+
+## Measurements
+
+All were taken with five servers on one machine of 32 cores, which other work kept busy (load average 29 to 64), in the test profile.
+They show that nothing is broken, and say little about separate machines.
+
+| `mix --rate 300`, three runs each, alternating | GET p99, ms | PUT p99, ms | servers' processor time, s |
+|---|---|---|---|
+| random servers | 5.2, 5.7, 4.9 | 42, 32, 34 | 32.3, 32.2, 32.3 |
+| `--route-by-key` | 2.6, 3.0, 6.7 | 47, 187, 38 | 30.8, 30.2, 25.3 |
+
+| `live --rate 50`, two runs each | PUT p99, ms | GET p99, ms |
+|---|---|---|
+| no balancer | 91, 64 | 38, 27 |
+| HAProxy, which took at most 296 MB | 163, 71 | 161, 61 |
+| nginx | 219, 60 | 117, 14 |
+
+In `examples/browser/run` the player, 12 s behind the encoder, never had less than 10.4 s buffered through both kills. That test and those of the
+balancers also passed twice when all ran at once on three cores, beside 18 busy loops.
+
+The tests can fail. Without HAProxy's retries and its wait for the body, the player stalled. Without `proxy_ignore_client_abort`, nginx stored
+no segment. Without the bounds, both programs sent all 200 requests of a crowd to one server. Without the bucket's wait, a listed segment got 404 through HAProxy.
+
+## Not solved
+
+- The free nginx cannot notice a frozen server from reads, because they may rightly wait for five minutes, and a client that gives up is not counted as a failure.
+- When a playlist's server fails or returns, two versions can be on their way through different servers, and the older may land last.
