@@ -9,6 +9,7 @@
 //! 3. `body` yields its content, and ends without an error only if that was whole and right.
 //! 4. `dispatch` hands it to `object`, `multipart`, `bucket` or `log`, which call the service and
 //!    make a `reply`. `bucket` holds the operations that the `s3s` library parses and answers.
+//! 5. A read that has found nothing new may be `waiting` for a put, with its connection in `suspension`.
 //!
 //! The service is asked to write only after every check has passed, so a 4xx answer means that
 //! nothing was written. `docs/http.md` describes the routes.
@@ -34,6 +35,7 @@ mod request;
 mod router;
 mod server;
 mod supported;
+mod suspension;
 mod waiting;
 mod xml;
 

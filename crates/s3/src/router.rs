@@ -1,6 +1,6 @@
 //! One request, from its head to its answer.
 //!
-//! [`Router::route`] is the order in which it is judged. [`Router::answer`] is what happens to every
+//! [`Router::route`] is the order in which it is judged. [`Router::conclude`] is what happens to every
 //! request whatever the verdict: it is counted and logged, gets its bucket's headers, and has its body drained.
 
 use std::sync::Arc;
@@ -31,6 +31,7 @@ use crate::reply::error;
 use crate::reply::{self, Reply};
 use crate::request::{self, Request};
 use crate::supported::Operation;
+use crate::suspension::{self, WaitingRead};
 use crate::waiting::{self, Wait};
 use crate::{Limits, Options, TrustedProxies, hoisted, hosts, query};
 
@@ -48,6 +49,19 @@ pub struct Router {
     /// Tells the waiting reads the same.
     ends_waits: watch::Sender<bool>,
     limits: Limits,
+}
+
+pub enum Answered<'a> {
+    Now(Reply),
+    Later(WaitingRead<'a>),
+}
+
+/// A request, and the records that are kept of it until it is answered.
+struct Exchange<'a> {
+    head: Parts,
+    wire: Wire,
+    counted: Counted<'a>,
+    entry: Entry<'a>,
 }
 
 impl Router {
@@ -84,21 +98,65 @@ impl Router {
         connection: &Arc<Connection>,
         request: hyper::Request<Incoming>,
     ) -> Reply {
-        self.encoders.write(request, |request| self.answer(connection, request)).await
+        let answer = async |request| match self.answer(connection, request).await {
+            Answered::Now(reply) => reply,
+            Answered::Later(_) => unreachable!("only a GET or a HEAD waits"),
+        };
+        self.encoders.write(request, answer).await
     }
 
     pub async fn answer(
         &self,
         connection: &Arc<Connection>,
         request: hyper::Request<Incoming>,
-    ) -> Reply {
+    ) -> Answered<'_> {
         let (mut head, body) = request.into_parts();
         let mut wire = Wire::new(&head.headers, body, connection.clone(), self.limits);
         let began = Instant::now();
         let mut counted = self.requests.begin(self.service.meter(), began);
         let mut entry =
             self.request_log.begin(connection.client_address(), &head.method, &head.uri, began);
-        let outcome = self.route(&mut head, &mut wire, &mut counted, &mut entry).await;
+        let mut outcome = self.route(&mut head, &mut wire, &mut counted.kind, &mut entry).await;
+        let mut exchange = Exchange { head, wire, counted, entry };
+        if waiting::is_miss(&exchange.head, &outcome) {
+            match Wait::begin(&*self.service, &exchange.head) {
+                Ok(None) => {}
+                Ok(Some(wait)) => {
+                    suspension::detach(&mut exchange.head);
+                    exchange.entry.routed(exchange.counted.kind, &exchange.head.uri);
+                    let stand_in = suspension::stand_in(&exchange.head);
+                    let reply = Box::pin(self.answer_after(wait, Box::new(exchange)));
+                    return Answered::Later(WaitingRead { stand_in, reply });
+                }
+                Err(failure) => outcome = Err(failure),
+            }
+        }
+        Answered::Now(self.conclude(exchange, outcome).await)
+    }
+
+    /// Answers a read that has missed, once it no longer does or its time is up. All but the wait
+    /// itself is boxed, so that the read does not carry the room for it while it waits.
+    async fn answer_after(&self, mut wait: Wait, mut exchange: Box<Exchange<'_>>) -> Reply {
+        loop {
+            let (outcome, is_last) =
+                match exchange.counted.waiting(wait.next(&self.ends_waits)).await {
+                    Ok(is_last) => (Box::pin(self.serve_again(&mut exchange)).await, is_last),
+                    Err(failure) => (Err(failure), true),
+                };
+            if is_last || !waiting::is_miss(&exchange.head, &outcome) {
+                return Box::pin(self.conclude(*exchange, outcome)).await;
+            }
+        }
+    }
+
+    async fn serve_again(&self, exchange: &mut Exchange<'_>) -> S3Result<Reply> {
+        let Exchange { head, wire, entry, .. } = exchange;
+        let path = query::decode(head.uri.path())?;
+        self.serve(&Request::new(head, &path)?, wire, entry).await
+    }
+
+    async fn conclude(&self, exchange: Exchange<'_>, outcome: S3Result<Reply>) -> Reply {
+        let Exchange { head, wire, counted, mut entry } = exchange;
         let mut reply = outcome.unwrap_or_else(|failure| {
             counted.refused(&failure);
             entry.refused(&failure);
@@ -117,12 +175,12 @@ impl Router {
         reply
     }
 
-    /// Sets the kind as soon as that is known, so that a request that is abandoned has one.
+    /// Sets `kind` as soon as that is known, so that a request that is abandoned has one.
     async fn route(
         &self,
         head: &mut Parts,
         wire: &mut Wire,
-        counted: &mut Counted<'_>,
+        kind: &mut Kind,
         entry: &mut Entry<'_>,
     ) -> S3Result<Reply> {
         let service = &*self.service;
@@ -132,47 +190,21 @@ impl Router {
 
         // Load balancers and browsers ask these without any credential.
         if path == "/shardwright/health" && request::reads(head) {
-            counted.kind = Kind::Watch;
-            entry.routed(counted.kind, &head.uri);
+            *kind = Kind::Watch;
+            entry.routed(*kind, &head.uri);
             return health(service).await;
         }
         if head.method == Method::OPTIONS {
             return config::preflight(service, head, &path);
         }
         let request = &Request::new(head, &path)?;
-        counted.kind = Kind::of(request);
-        entry.routed(counted.kind, &head.uri);
+        *kind = Kind::of(request);
+        entry.routed(*kind, &head.uri);
         if let Some(view) = View::of(request) {
             return Box::pin(self.watch(view, request, wire, entry)).await;
         }
 
-        let outcome = self.serve(request, wire, entry).await;
-        if waiting::is_miss(request, &outcome)
-            && let Some(wait) = Wait::begin(service, request)?
-        {
-            drop(outcome);
-            return Box::pin(self.serve_after(wait, request, wire, counted, entry)).await;
-        }
-        outcome
-    }
-
-    /// Serves a read that has missed, once it no longer does or its time is up.
-    async fn serve_after(
-        &self,
-        mut wait: Wait,
-        request: &Request<'_>,
-        wire: &mut Wire,
-        counted: &mut Counted<'_>,
-        entry: &mut Entry<'_>,
-    ) -> S3Result<Reply> {
-        loop {
-            let is_last = counted.waiting(wait.next(&self.ends_waits)).await?;
-            // Boxed, so that a request does not carry the room for it while it waits.
-            let outcome = Box::pin(self.serve(request, wire, entry)).await;
-            if is_last || !waiting::is_miss(request, &outcome) {
-                return outcome;
-            }
-        }
+        self.serve(request, wire, entry).await
     }
 
     /// Authorises a request, and carries it out.

@@ -9,6 +9,7 @@
 use std::time::Duration;
 
 use hyper::header::IF_NONE_MATCH;
+use hyper::http::request::Parts;
 use hyper::{HeaderMap, StatusCode};
 use s3s::{S3ErrorCode, S3Result, s3_error};
 use shardwright_api::{Author, BucketConfig, BucketSetting, Change, Key, KeyWatch, Name, Service};
@@ -16,19 +17,19 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 use crate::bucket::config;
-use crate::query::Query;
+use crate::query::{self, Query};
 use crate::reply::error::from_service;
 use crate::reply::{self, Reply};
-use crate::request::Request;
+use crate::request::{self, Request};
 use crate::supported::Operation;
 
 /// Whether a read has found no object, or only the one that its client has.
-pub fn is_miss(request: &Request, outcome: &S3Result<Reply>) -> bool {
-    request.reads()
+pub fn is_miss(head: &Parts, outcome: &S3Result<Reply>) -> bool {
+    request::reads(head)
         && match outcome {
             Ok(reply) => {
                 reply.status() == StatusCode::NOT_MODIFIED
-                    && request.head.headers.contains_key(IF_NONE_MATCH)
+                    && head.headers.contains_key(IF_NONE_MATCH)
             }
             Err(error) => *error.code() == S3ErrorCode::NoSuchKey,
         }
@@ -41,13 +42,16 @@ pub struct Wait {
 
 impl Wait {
     /// Begins the wait of a request that has missed, unless it is not to wait.
-    pub fn begin(service: &dyn Service, request: &Request) -> S3Result<Option<Wait>> {
-        let of_bucket = || Some(service.bucket(request.bucket)?.wait_s);
-        let seconds = preferred_s(&request.head.headers).or_else(of_bucket).unwrap_or(0);
+    pub fn begin(service: &dyn Service, head: &Parts) -> S3Result<Option<Wait>> {
+        let of_bucket = || Some(service.bucket(request::split(head.uri.path()).0)?.wait_s);
+        let seconds = preferred_s(&head.headers).or_else(of_bucket).unwrap_or(0);
         if seconds == 0 {
             return Ok(None);
         }
-        let Some(key) = object(Operation::of(request)?) else { return Ok(None) };
+        let path = query::decode(head.uri.path())?;
+        let Some(key) = object(Operation::of(&Request::new(head, &path)?)?) else {
+            return Ok(None);
+        };
         let watch = service.watch(&key).map_err(from_service)?;
         Ok(Some(Wait { watch, deadline: Instant::now() + Duration::from_secs(seconds.into()) }))
     }

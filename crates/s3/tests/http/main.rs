@@ -12,3 +12,4 @@ mod log;
 mod memory;
 mod objects;
 mod queries;
+mod waiting;
