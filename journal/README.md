@@ -63,6 +63,7 @@ The baseline is commit `d21590e`. Later versions are compared with [its figures]
 - [A token for each stream](tokens.md): signed tokens, Basic authentication, imported keys and the share of configuration
 - [Reading XML strictly](strict-xml.md)
 - [Expiry, open buckets and encoders](lifecycle.md)
+- [Reads that wait for a put](waiting-reads.md)
 - [Load balancers, and routing by key](load-balancers.md)
 - [What the client retries](client-retries.md)
 

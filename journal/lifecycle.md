@@ -79,6 +79,7 @@ has gone. That is right for a client that has given up, and it is how an overloa
 with a token, which exists for such encoders, are carried through.
 
 Not waiting has a second effect: the small playlist can overtake its segment, and during an election several playlists
-wait together and could be ordered either way. A playlist now waits for what its token began earlier. Content types are
+wait together and could be ordered either way. A token's writes to one key now keep their order, and a
+[waiting read](waiting-reads.md#playlists) covers for a late segment. Content types are
 guessed from names for those writes alone, so S3 clients get exactly what they stored. The example then delivered 600 of
 600 frames through a killed leader, in each of its first three runs.

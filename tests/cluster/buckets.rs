@@ -83,7 +83,7 @@ async fn a_server_that_slept_while_a_bucket_was_closed_gives_nothing_away() {
 }
 
 #[tokio::test]
-async fn an_encoder_need_not_wait_for_answers_and_its_playlist_follows_its_segment() {
+async fn an_encoder_need_not_wait_for_answers_and_its_writes_to_one_key_keep_their_order() {
     let cluster = Cluster::new(3).await;
     run(&cluster, "bucket open test --prefix live/").await;
     let token = run(&cluster, "token create --bucket test --prefix live/").await;
@@ -95,20 +95,28 @@ async fn an_encoder_need_not_wait_for_answers_and_its_playlist_follows_its_segme
         )
     };
     drop(send(&cluster, 0, &put("cut.ts", "\r\n3\r\ncut\r\n")).await);
-    let mut segment = send(&cluster, 0, &put("0.ts", "expect: 100-continue\r\n\r\n")).await;
-    // Only a request that has begun is told to continue.
-    segment.read_exact(&mut [0; "HTTP/1.1 100 Continue\r\n\r\n".len()]).await.unwrap();
-    drop(send(&cluster, 0, &put("index.m3u8", "\r\n4\r\n0.ts\r\n0\r\n\r\n")).await);
-    drop(send(&cluster, 0, &put("other/index.m3u8", "\r\n0\r\n\r\n")).await);
-    fetched(&cluster, 1, "live/other/index.m3u8", 200).await;
-    fetched(&cluster, 1, "live/index.m3u8", 404).await;
+    for (name, media_type) in [("index.m3u8", "mpegurl\r\n"), ("index.mpd", "dash+xml\r\n")] {
+        let key = format!("live/{name}");
+        let mut older = send(&cluster, 0, &put(name, "expect: 100-continue\r\n\r\n")).await;
+        // Only a request that has begun is told to continue.
+        older.read_exact(&mut [0; "HTTP/1.1 100 Continue\r\n\r\n".len()]).await.unwrap();
+        drop(send(&cluster, 0, &put(name, "\r\n5\r\nnewer\r\n0\r\n\r\n")).await);
+        let segment = put(&format!("{name}.ts"), "\r\n6\r\nframes\r\n0\r\n\r\n");
+        drop(send(&cluster, 0, &segment).await);
+        let segment = fetched(&cluster, 1, &format!("{key}.ts"), 200).await;
+        assert!(segment.contains("video/mp2t") && segment.ends_with("frames"), "{segment}");
+        fetched(&cluster, 1, &key, 404).await;
 
-    segment.write_all(b"6\r\nframes\r\n0\r\n\r\n").await.unwrap();
-    drop(segment);
-    let playlist = fetched(&cluster, 1, "live/index.m3u8", 200).await;
-    assert!(playlist.contains("mpegurl\r\n") && playlist.contains("max-age=1\r\n"), "{playlist}");
-    let segment = fetch(&cluster, 1, "live/0.ts").await;
-    assert!(segment.contains("video/mp2t") && segment.ends_with("frames"), "{segment}");
+        older.write_all(b"5\r\nolder\r\n0\r\n\r\n").await.unwrap();
+        older.read_exact(&mut [0; "HTTP/1.1 200".len()]).await.unwrap();
+        let playlist = eventually("the newer playlist", async || {
+            let playlist = fetch(&cluster, 1, &key).await;
+            ensure!(playlist.ends_with("newer"), "{playlist}");
+            Ok(playlist)
+        });
+        let playlist = playlist.await;
+        assert!(playlist.contains(media_type) && playlist.contains("max-age=1\r\n"), "{playlist}");
+    }
     fetched(&cluster, 1, "live/cut.ts", 404).await;
 }
 

@@ -5,11 +5,12 @@
 //!
 //! - is carried through, if its body was whole, although its sender has gone;
 //! - gets a media type and a cache lifetime from its name, unless it brings a type of its own;
-//! - if it is a playlist, waits for the writes beside it that the same token began earlier on this
-//!   server. Or it could name a segment that is not there yet, or be replaced by an older playlist.
+//! - waits for the writes to the same key that the same token began earlier on this server. Or an
+//!   older playlist that was held up could replace a newer one.
 
-use std::collections::BTreeMap;
+use std::collections::HashMap;
 use std::future::poll_fn;
+use std::sync::Arc;
 use std::task::{Poll, ready};
 use std::time::Duration;
 
@@ -19,7 +20,6 @@ use hyper::header::{AUTHORIZATION, CACHE_CONTROL, CONTENT_TYPE, HeaderValue};
 use hyper::{Method, Request};
 use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
-use tokio::sync::watch;
 use tokio::time::timeout;
 
 use crate::auth::token;
@@ -31,17 +31,13 @@ const CHANGING: &str = "max-age=1";
 const LASTING: &str = "max-age=3600";
 /// Shaka Packager gives this type to everything that it sends.
 const UNLABELLED: &str = "application/octet-stream";
-const HLS: &str = "application/vnd.apple.mpegurl";
-/// The longest that a playlist is held up. It outlasts an election.
+/// The longest that a write waits for earlier ones. It outlasts an election.
 const PATIENCE: Duration = Duration::from_secs(15);
-/// The token has not been checked yet, so a stranger must not be able to cause much work.
-const MOST_SEARCHED: usize = 1024;
-const MOST_AWAITED: usize = 32;
 
 /// The media type and cache lifetime that a name implies.
 fn media(path: &str) -> Option<(&'static str, &'static str)> {
     Some(match path.rsplit_once('.')?.1 {
-        "m3u8" => (HLS, CHANGING),
+        "m3u8" => ("application/vnd.apple.mpegurl", CHANGING),
         "mpd" => ("application/dash+xml", CHANGING),
         "ts" => ("video/mp2t", LASTING),
         "m4s" => ("video/iso.segment", LASTING),
@@ -59,18 +55,35 @@ pub fn is_writing<B>(request: &Request<B>) -> bool {
         && token::presented(request.headers()).is_some()
 }
 
-/// A token's hash, and the number of one of its writes.
-type Ticket = ([u8; 32], u64);
+/// The hash of a token and a path.
+type Target = [u8; 32];
 
-/// The writes with tokens that are under way. There is at most one for each connection.
+/// The targets that have writes under way. There is at most one for each connection.
 #[derive(Default)]
-pub struct Encoders(Mutex<BTreeMap<Ticket, (String, watch::Sender<()>)>>);
+pub struct Encoders(Mutex<HashMap<Target, Queue>>);
 
-struct Place<'a>(&'a Encoders, Ticket);
+#[derive(Default)]
+struct Queue {
+    writes: usize,
+    /// The writes get it in the order in which they ask.
+    lock: Arc<tokio::sync::Mutex<()>>,
+}
+
+/// A write's place in its queue. The last to leave removes the queue.
+struct Place<'a> {
+    encoders: &'a Encoders,
+    target: Target,
+    lock: Arc<tokio::sync::Mutex<()>>,
+}
 
 impl Drop for Place<'_> {
     fn drop(&mut self) {
-        self.0.0.lock().remove(&self.1);
+        let mut queues = self.encoders.0.lock();
+        let queue = queues.get_mut(&self.target).expect("a queue is kept while it has writes");
+        queue.writes -= 1;
+        if queue.writes == 0 {
+            queues.remove(&self.target);
+        }
     }
 }
 
@@ -81,13 +94,8 @@ impl Encoders {
         mut request: Request<B>,
         answer: impl FnOnce(Request<B>) -> F,
     ) -> Reply {
-        let (_place, mut earlier) = self.enter(&request);
-        let ended = async {
-            for write in &mut earlier {
-                let _closed = write.changed().await;
-            }
-        };
-        let _ = timeout(PATIENCE, ended).await;
+        let place = self.enter(&request);
+        let _turn = timeout(PATIENCE, place.lock.lock()).await;
         if let Some((media_type, lifetime)) = media(request.uri().path())
             && request.headers().get(CONTENT_TYPE).is_none_or(|given| given == UNLABELLED)
         {
@@ -98,24 +106,13 @@ impl Encoders {
         answer(request).await
     }
 
-    /// Returns a write's place, and the writes that it must wait for.
-    fn enter<B>(&self, request: &Request<B>) -> (Place<'_>, Vec<watch::Receiver<()>>) {
-        let (token, path) =
-            (Sha256::digest(&request.headers()[AUTHORIZATION]).into(), request.uri().path());
-        let mut writes = self.0.lock();
-        let own = writes.range((token, 0)..=(token, u64::MAX));
-        let ticket = (token, own.clone().next_back().map_or(0, |((_, last), _)| last + 1));
-        let mut earlier = Vec::new();
-        if media(path).is_some_and(|(media_type, _)| media_type == HLS) {
-            let directory = &path[..path.rfind('/').map_or(0, |slash| slash + 1)];
-            let beside = own
-                .rev()
-                .take(MOST_SEARCHED)
-                .filter(|(_, (other, _))| other.starts_with(directory));
-            earlier.extend(beside.take(MOST_AWAITED).map(|(_, (_, ended))| ended.subscribe()));
-        }
-        writes.insert(ticket, (path.to_owned(), watch::Sender::new(())));
-        (Place(self, ticket), earlier)
+    fn enter<B>(&self, request: &Request<B>) -> Place<'_> {
+        let token = Sha256::new_with_prefix(&request.headers()[AUTHORIZATION]);
+        let target = token.chain_update(request.uri().path()).finalize().into();
+        let mut queues = self.0.lock();
+        let queue = queues.entry(target).or_default();
+        queue.writes += 1;
+        Place { encoders: self, target, lock: queue.lock.clone() }
     }
 }
 

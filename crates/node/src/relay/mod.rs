@@ -1,7 +1,8 @@
 //! A voter's work for the servers outside the first set.
 //!
 //! A relay keeps nothing about them. Every errand says all that is needed to do it, and may be
-//! repeated, so a subscriber can turn to another voter at any moment.
+//! repeated, so a subscriber can turn to another voter at any moment. The keys that its reads wait
+//! for are registered apart from all this, in `voter/watches.rs`.
 
 mod backlist;
 mod message;
