@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use hyper::Method;
-use hyper::body::Incoming;
+use hyper::body::{Body, Incoming};
 use hyper::header::{AUTHORIZATION, CONNECTION, HeaderValue, X_CONTENT_TYPE_OPTIONS};
 use hyper::http::request::Parts;
 use s3s::{S3Result, s3_error};
@@ -56,6 +56,15 @@ pub enum Answered<'a> {
     Later(WaitingRead<'a>),
 }
 
+impl Answered<'_> {
+    async fn reply(self) -> Reply {
+        match self {
+            Answered::Now(reply) => reply,
+            Answered::Later(read) => read.reply.await,
+        }
+    }
+}
+
 /// A request, and the records that are kept of it until it is answered.
 struct Exchange<'a> {
     head: Parts,
@@ -98,10 +107,7 @@ impl Router {
         connection: &Arc<Connection>,
         request: hyper::Request<Incoming>,
     ) -> Reply {
-        let answer = async |request| match self.answer(connection, request).await {
-            Answered::Now(reply) => reply,
-            Answered::Later(_) => unreachable!("only a GET or a HEAD waits"),
-        };
+        let answer = async |request| self.answer(connection, request).await.reply().await;
         self.encoders.write(request, answer).await
     }
 
@@ -111,6 +117,28 @@ impl Router {
         request: hyper::Request<Incoming>,
     ) -> Answered<'_> {
         let (mut head, body) = request.into_parts();
+        if !waiting::is_asked_for(&head) || !body.is_end_stream() {
+            return self.try_answer(connection, head, body).await;
+        }
+        // Such a read will probably wait. It is suspended before its first lookup, or a crowd that
+        // arrives at once would hold all its buffers at the same time.
+        suspension::detach(&mut head);
+        let (stand_in, connection) = (suspension::stand_in(&head), connection.clone());
+        let request = Box::new((head, body));
+        let reply = async move {
+            let (head, body) = *request;
+            let answered = Box::pin(self.try_answer(&connection, head, body)).await;
+            answered.reply().await
+        };
+        Answered::Later(WaitingRead { stand_in, reply: Box::pin(reply) })
+    }
+
+    async fn try_answer(
+        &self,
+        connection: &Arc<Connection>,
+        mut head: Parts,
+        body: Incoming,
+    ) -> Answered<'_> {
         let mut wire = Wire::new(&head.headers, body, connection.clone(), self.limits);
         let began = Instant::now();
         let mut counted = self.requests.begin(self.service.meter(), began);

@@ -1,14 +1,14 @@
 //! Waiting reads: a GET or HEAD that would get 404 or 304 may wait for its key to be put instead.
 //!
 //! The client asks for that with `Prefer: wait=SECONDS` (RFC 7240), or its bucket does so for all
-//! requests. Only a request that has missed comes here, so an ordinary read pays nothing. After
+//! requests. A key is watched only once a read has missed it, so an ordinary read pays nothing. After
 //! each wake-up, and once more when its time is up, the request is authorised and answered afresh.
 //! In between it holds its connection and nothing else, so the limit on connections bounds the
 //! waiting reads, and shares them out among clients.
 
 use std::time::Duration;
 
-use hyper::header::IF_NONE_MATCH;
+use hyper::header::{HeaderName, IF_NONE_MATCH};
 use hyper::http::request::Parts;
 use hyper::{HeaderMap, StatusCode};
 use s3s::{S3ErrorCode, S3Result, s3_error};
@@ -22,6 +22,13 @@ use crate::reply::error::from_service;
 use crate::reply::{self, Reply};
 use crate::request::{self, Request};
 use crate::supported::Operation;
+
+const PREFER: HeaderName = HeaderName::from_static("prefer");
+
+/// Whether a request is a read that asks to wait if it misses.
+pub fn is_asked_for(head: &Parts) -> bool {
+    request::reads(head) && preferred_s(&head.headers).is_some_and(|seconds| seconds > 0)
+}
 
 /// Whether a read has found no object, or only the one that its client has.
 pub fn is_miss(head: &Parts, outcome: &S3Result<Reply>) -> bool {
@@ -83,7 +90,7 @@ fn object(operation: Operation) -> Option<Key> {
 /// The seconds that a client is willing to wait. As RFC 7240 says, only the first mention counts,
 /// and one that makes no sense is ignored.
 fn preferred_s(headers: &HeaderMap) -> Option<u32> {
-    let lines = headers.get_all("prefer").iter().filter_map(|line| line.to_str().ok());
+    let lines = headers.get_all(PREFER).iter().filter_map(|line| line.to_str().ok());
     let (_, value) = lines
         .flat_map(|line| line.split(','))
         .filter_map(|preference| preference.split(';').next()?.split_once('='))
