@@ -39,6 +39,7 @@ whole future. So the library is dropped for the length of the wait, and a new in
 
 The allocator keeps what a burst has used, so the peak counts too. When 10,000 signed reads arrived within 0.1 s they added
 about 300 to 380 MiB, since all made their first lookups at once. A read that asks to wait is now suspended before that lookup.
+Rare paths, such as the TLS handshake, were boxed, since every connection's task carried the room for them.
 Letting only a few new connections begin at a time would bound the rest, but a stranger could then delay everybody's, so it was not built.
 
 ## Playlists
@@ -60,9 +61,9 @@ The delay runs from the put's acknowledgement to the answer's last byte, with tw
 
 | 10,000 reads of different keys at one server, with two sets of 3 | added resident memory, MiB |
 |---|---|
-| anonymous, one connection after another (the benchmark) | 70 and 72 |
-| signed, with nine headers, arriving within about 1.3 s | 86 to 112 |
-| the same, arriving within 0.1 s | 172 and 176 |
+| anonymous, one connection after another (the benchmark) | 52 and 63 |
+| signed, with nine headers, arriving within about 1.3 s | 71 to 84 |
+| the same, arriving within 0.1 s | 82 and 154 |
 
-While they wait, the server uses as much CPU as when it is idle: under 2% of a core. One put to a key that all 10,000 waited for
+While they wait, the server uses as much CPU as when it is idle: 2% of a core or less. One put to a key that all 10,000 waited for
 served them all within 0.9 s, as seen by a single Python client. HTTPS was not measured.

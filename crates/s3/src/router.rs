@@ -6,6 +6,8 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use futures::FutureExt;
+use futures::future::{self, BoxFuture};
 use hyper::Method;
 use hyper::body::{Body, Incoming};
 use hyper::header::{AUTHORIZATION, CONNECTION, HeaderValue, X_CONTENT_TYPE_OPTIONS};
@@ -56,11 +58,11 @@ pub enum Answered<'a> {
     Later(WaitingRead<'a>),
 }
 
-impl Answered<'_> {
-    async fn reply(self) -> Reply {
+impl<'a> Answered<'a> {
+    fn reply(self) -> BoxFuture<'a, Reply> {
         match self {
-            Answered::Now(reply) => reply,
-            Answered::Later(read) => read.reply.await,
+            Answered::Now(reply) => Box::pin(future::ready(reply)),
+            Answered::Later(read) => read.reply,
         }
     }
 }
@@ -124,12 +126,8 @@ impl Router {
         // arrives at once would hold all its buffers at the same time.
         suspension::detach(&mut head);
         let (stand_in, connection) = (suspension::stand_in(&head), connection.clone());
-        let request = Box::new((head, body));
-        let reply = async move {
-            let (head, body) = *request;
-            let answered = Box::pin(self.try_answer(&connection, head, body)).await;
-            answered.reply().await
-        };
+        let attempt = Box::pin(async move { self.try_answer(&connection, head, body).await });
+        let reply = attempt.then(Answered::reply);
         Answered::Later(WaitingRead { stand_in, reply: Box::pin(reply) })
     }
 
