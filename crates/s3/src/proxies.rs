@@ -14,7 +14,9 @@ use ipnet::IpNet;
 use ppp::{v1, v2};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
-const V1_SIGNATURE: &[u8] = b"PROXY ";
+/// How a header of version 1 begins. The first word is not enough, since a stranger can send a
+/// request with that method through a proxy, which then blames the server for hanging up.
+const V1_SIGNATURES: [&[u8]; 2] = [b"PROXY TCP", b"PROXY UNKNOWN"];
 /// The protocol's own limit on a line of version 1.
 const MAX_V1_BYTES: usize = 107;
 const READ_BYTES: usize = 512;
@@ -68,7 +70,7 @@ pub struct Opening {
 }
 
 /// Reads a PROXY protocol header of either version, if the connection begins with one. Neither an
-/// HTTP request nor a TLS handshake can be mistaken for it.
+/// HTTP request for a path nor a TLS handshake can be mistaken for it.
 pub async fn read_opening(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<Opening> {
     let mut bytes = Vec::new();
     loop {
@@ -96,7 +98,7 @@ fn parse_header(bytes: &[u8]) -> io::Result<Option<(Option<IpAddr>, usize)>> {
             _ => None,
         };
         Ok(Some((source, header.len())))
-    } else if may_begin_with(V1_SIGNATURE) {
+    } else if V1_SIGNATURES.into_iter().any(may_begin_with) {
         if !bytes.contains(&b'\n') && bytes.len() < MAX_V1_BYTES {
             return Ok(None);
         }
@@ -149,7 +151,7 @@ mod tests {
             (v2(&[0x20, 0, 0, 0]), None),
             (Vec::new(), None),
         ] {
-            let request = b"PUT / HTTP/1.1\r\n\r\n\xff";
+            let request = b"PROXY / HTTP/1.1\r\n\r\n\xff";
             let bytes = [&header[..], request].concat();
             for split in 0..bytes.len() {
                 let mut stream = bytes[..split].chain(&bytes[split..]);
@@ -164,7 +166,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_malformed_header_ends_the_connection() {
-        let endless = [V1_SIGNATURE, &[b'x'; 200]].concat();
+        let endless = [V1_SIGNATURES[0], &[b'x'; 200]].concat();
         let unknown_version = [v2::PROTOCOL_PREFIX, &[0x31, 0, 0, 0]].concat();
         for bytes in [&b"PROXY TCP4 nowhere\r\n"[..], &endless, &unknown_version] {
             let error = read_opening(&mut &*bytes).await.unwrap_err();

@@ -18,6 +18,7 @@ const SEGMENTS: usize = 40;
 with_each_program!(
     ffmpeg_loses_no_segment_and_lists_none_early_although_the_leader_dies,
     signed_requests_pass_unchanged_over_https,
+    a_stranger_cannot_make_the_servers_look_dead,
 );
 
 async fn ffmpeg_loses_no_segment_and_lists_none_early_although_the_leader_dies(program: Program) {
@@ -116,6 +117,17 @@ async fn signed_requests_pass_unchanged_over_https(program: Program) {
     let position = client.append("first").await.unwrap();
     let mut tail = client.tail(position, false);
     assert_eq!(tail.next().await.unwrap().position, position);
+}
+
+/// A request whose method is `PROXY` begins like a header of the PROXY protocol. If a server hung up
+/// on it, nginx would count that server as failed, and a few such requests would leave it with none.
+async fn a_stranger_cannot_make_the_servers_look_dead(program: Program) {
+    let up = Up::new(1, "--trusted-proxies 127.0.0.1").await;
+    let balancer = Balancer::start(program, &up.site, 3, "").await;
+    for number in 0..20 {
+        let url = balancer.url(&format!("/{BUCKET}/{number}"));
+        assert_eq!(Request::new("PROXY", &url).send().await.0, 403);
+    }
 }
 
 #[tokio::test]
