@@ -279,11 +279,10 @@ impl Router {
         wire: &mut Wire,
         entry: &mut Entry<'_>,
     ) -> S3Result<Reply> {
-        if !self.monitor.admits(wire.connection.direct_address(), &request.head.headers) {
-            if let Some(challenge) = monitor::challenge(request) {
-                return Ok(challenge);
-            }
-            self.admit(request, wire, entry).await?;
+        if !self.monitor.admits(wire.connection.direct_address(), &request.head.headers)
+            && let Err(refusal) = self.admit(request, wire, entry).await
+        {
+            return monitor::challenge(request).ok_or(refusal);
         }
         let reservation = wire.connection.budgets.monitoring.open(&wire.connection);
         reservation.grow(STATUS_BYTES).await?;

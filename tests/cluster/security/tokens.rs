@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::ensure;
+use base64::prelude::{BASE64_STANDARD, Engine};
 use futures::{StreamExt, stream};
 use shardwright_client::{CredentialKind, Grant, NewCredential, Right};
 use tokio::time::sleep;
@@ -36,6 +37,19 @@ async fn a_token_works_at_once_through_every_server_and_stops_when_it_expires() 
     create("12h").await;
     let listed = succeeds(&mut up.command("token list")).await;
     assert!(listed.lines().count() == 2 && !listed.contains("expired"), "{listed}");
+}
+
+#[tokio::test]
+async fn a_token_that_may_watch_opens_the_metrics_as_a_password_too() {
+    let up = Up::new(1, "").await;
+    let watcher = up.create_token("--right watch").await;
+    let writer = up.create_token(&format!("--bucket {BUCKET} --prefix live/")).await;
+    for (token, status) in [(watcher, 200), (writer, 401)] {
+        let pair = BASE64_STANDARD.encode(format!("user:{token}"));
+        // A request from this machine would need no token.
+        let request = up.request("GET", 0, "/shardwright/metrics").header("Via: 1.1 proxy");
+        assert_eq!(request.header(&format!("Authorization: Basic {pair}")).send().await.0, status);
+    }
 }
 
 #[tokio::test]
