@@ -644,6 +644,17 @@ Tests: `a_request_that_changes_nothing_is_not_audited_and_leaves_the_catalog_alo
 - **The example's expiry rule deleted a running stream's init segment and master playlist,** which are written only once. It now covers only
   segments. Test: `a_browser_plays_without_a_stall_while_its_server_and_the_leader_are_killed`.
 
+## Found by a review of the balancers and the mirror
+
+- **A stranger could make nginx refuse everybody.** A request with the method `PROXY` was taken for a broken PROXY protocol header, and the server hung up.
+  nginx counted that as a failure, and after six such requests it had none of three servers left. Test: `a_stranger_cannot_make_the_servers_look_dead`.
+- **The mirror deleted the copies of its pending keys if an empty cluster took the source's address,** since they were absent there. It now checks before each
+  delete that the source's log reaches as far as it did. Test: `an_empty_cluster_in_the_sources_place_does_not_have_pending_keys_deleted`.
+- **Pointed at another cluster whose log was trimmed, the mirror emptied the copy.** Test: `another_cluster_whose_log_cannot_be_compared_does_not_empty_the_copy`.
+- **Resumed with a key for only some buckets, the mirror called the copy complete without the others.** Test:
+  `a_mirror_does_not_go_on_with_a_key_from_which_part_of_the_log_is_hidden`.
+- **A token that may watch was refused at the metrics as a Basic password.** Test: `a_token_that_may_watch_opens_the_metrics_as_a_password_too`.
+
 ## Seen and not yet fixed
 
 **A stalled upload behind a paced link keeps a batch open from its first byte,** which lengthens its gateway's records. This was found by reading, and its cost has not been measured.

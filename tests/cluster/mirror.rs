@@ -9,7 +9,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use anyhow::{Context, ensure};
 use futures::future::join_all;
 use rustix::process::Signal;
-use shardwright_api::BucketConfig;
+use shardwright_api::{
+    BucketConfig, CredentialKind, Grant, IssuedCredential, NewCredential, Right, Secret,
+};
 use shardwright_client::{Expiry, LogOp, LogQuery, Status};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -314,6 +316,99 @@ async fn after_a_recovery_a_mirror_goes_on_and_keeps_the_objects_that_the_source
     succeeds(&mut command(&source, &copy, "--once --delete-extra")).await;
     assert_copied(&source, &copy).await;
     values.check(&copy.client()).await;
+}
+
+#[tokio::test]
+async fn a_mirror_does_not_go_on_with_a_key_from_which_part_of_the_log_is_hidden() {
+    let (source, copy) = (Cluster::new(1).await, Cluster::new(1).await);
+    let client = source.client();
+    client.create_bucket("hidden").await.unwrap();
+    client.put(BUCKET, "key", "1").await.unwrap();
+    succeeds(&mut command(&source, &copy, "--once")).await;
+    client.put("hidden", "key", "1").await.unwrap();
+    client.put(BUCKET, "key", "2").await.unwrap();
+
+    let grant = Grant { buckets: Some([BUCKET.into()].into()), ..Grant::everywhere(Right::Read) };
+    let key = client.create_credential(&NewCredential::new(CredentialKind::Key, grant)).await;
+    let key = key.unwrap();
+    let (from, to, credentials) = (source.endpoint(0), copy.endpoint(0), copy.credentials());
+    let mut limited = shardwright(&format!("mirror --once --endpoints {from} --to {to} --state"));
+    limited.arg(source.site.path("mirror"));
+    limited.env("AWS_ACCESS_KEY_ID", key.id).env("AWS_SECRET_ACCESS_KEY", key.secret.0);
+    limited.env("MIRROR_ACCESS_KEY_ID", credentials.access_key);
+    limited.env("MIRROR_SECRET_ACCESS_KEY", credentials.secret_key);
+    let complaint = fails(&mut limited).await;
+    assert!(complaint.contains("all buckets"), "{complaint}");
+}
+
+#[tokio::test]
+async fn another_cluster_whose_log_cannot_be_compared_does_not_empty_the_copy() {
+    let (source, copy, other) =
+        (Cluster::new(1).await, Cluster::new(1).await, Cluster::new(1).await);
+    let values = Values::write(&source.client(), [KIB; 3]).await;
+    succeeds(&mut command(&source, &copy, "--once")).await;
+
+    for _ in 0..10 {
+        other.client().append("").await.unwrap();
+    }
+    other.client().trim(10).await.unwrap();
+    fs::rename(source.site.path("mirror"), other.site.path("mirror")).unwrap();
+    succeeds(&mut command(&other, &copy, "--once")).await;
+    values.check(&copy.client()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_empty_cluster_in_the_sources_place_does_not_have_pending_keys_deleted() {
+    let (source, copy, empty) =
+        (Cluster::new(1).await, Cluster::new(1).await, Cluster::new(1).await);
+    source.client().put(BUCKET, "key", "1").await.unwrap();
+    succeeds(&mut command(&source, &copy, "--once")).await;
+    source.client().put(BUCKET, "key", "2").await.unwrap();
+
+    // The source is replaced between the mirror's reading of the log and its reading of the key.
+    let key = source.credentials();
+    let import = IssuedCredential { id: key.access_key, secret: Secret(key.secret_key) };
+    let wanted = NewCredential::new(CredentialKind::Key, Grant::everywhere(Right::Read));
+    let wanted = NewCredential { import: Some(import.clone()), ..wanted };
+    // It is refused if the harness has given both clusters the same founding key.
+    _ = empty.client().create_credential(&wanted).await;
+    let (from, to) = (replaced_at_first_get(&source, &empty).await, copy.endpoint(0));
+    let mut mirror = shardwright(&format!("mirror --endpoints {from} --to {to} --state"));
+    mirror.arg(source.site.path("mirror"));
+    mirror.env("AWS_ACCESS_KEY_ID", import.id).env("AWS_SECRET_ACCESS_KEY", import.secret.0);
+    mirror.env("MIRROR_ACCESS_KEY_ID", copy.credentials().access_key);
+    mirror.env("MIRROR_SECRET_ACCESS_KEY", copy.credentials().secret_key);
+    let complaint = fails(&mut mirror).await;
+    assert!(complaint.contains("not the cluster that this copy was made from"), "{complaint}");
+    assert!(copy.client().head(BUCKET, "key").await.unwrap().is_some(), "the copy was deleted");
+}
+
+/// The address of a proxy that leads to `old` until it is asked for an object, and then to `new`.
+async fn replaced_at_first_get(old: &Cluster, new: &Cluster) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let proxy = listener.local_addr().unwrap().to_string();
+    let (servers, is_replaced) =
+        ([old, new].map(|it| it.endpoint(0).to_owned()), Arc::<AtomicBool>::default());
+    let pass_on = async |mut client: TcpStream,
+                         servers: [String; 2],
+                         is_replaced: Arc<AtomicBool>| {
+        let mut head = Vec::new();
+        while !head.ends_with(b"\r\n\r\n") {
+            head.push(client.read_u8().await?);
+        }
+        let head = String::from_utf8(head).unwrap();
+        is_replaced.fetch_or(head.starts_with(&format!("GET /{BUCKET}/")), Ordering::Relaxed);
+        let server = &servers[usize::from(is_replaced.load(Ordering::Relaxed))];
+        let mut server = TcpStream::connect(server).await?;
+        server.write_all(head.replacen("\r\n", "\r\nconnection: close\r\n", 1).as_bytes()).await?;
+        tokio::io::copy_bidirectional(&mut client, &mut server).await
+    };
+    tokio::spawn(async move {
+        while let Ok((client, _)) = listener.accept().await {
+            tokio::spawn(pass_on(client, servers.clone(), is_replaced.clone()));
+        }
+    });
+    proxy
 }
 
 #[tokio::test]

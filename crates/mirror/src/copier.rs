@@ -9,12 +9,15 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use bytes::BytesMut;
 use futures::{StreamExt, TryStreamExt, stream};
-use shardwright_client::{Client, Condition, Download, Info, Metadata, Part, Payload, Upload};
+use shardwright_client::{
+    Client, Condition, Download, Error, Info, LogQuery, Metadata, Part, Payload, Position, Refusal,
+    Upload,
+};
 use tokio::io::AsyncWriteExt;
 use tokio::sync::Semaphore;
 
 use crate::destination::Destination;
-use crate::schedule::Key;
+use crate::schedule::{Key, Task};
 
 /// Any worker may hold an object of this size. A larger one waits for its turn as a large transfer.
 pub const SMALL_BYTES: u64 = 8 << 20;
@@ -42,14 +45,22 @@ pub struct Copier {
 
 impl Copier {
     /// Gives a key in `copy_bucket` a state that the source has had at some time during this call.
-    pub async fn update(&self, key: &Key, copy_bucket: &str, may_match: bool) -> Result<Copied> {
-        if may_match && self.matches(key, copy_bucket).await? {
+    /// `followed` is a position that the source is known to have reached.
+    pub async fn update(
+        &self,
+        task: &Task,
+        copy_bucket: &str,
+        followed: Position,
+    ) -> Result<Copied> {
+        let key = &task.key;
+        if task.may_match && self.matches(key, copy_bucket).await? {
             return Ok(Copied::Nothing);
         }
         let mut turn = None;
         loop {
             let download = self.source.download_part(&key.bucket, &key.key, None).await;
             let Some(download) = download.context(SOURCE)? else {
+                self.check_source_has_reached(followed).await?;
                 return self.delete(key, copy_bucket).await;
             };
             let (info, metadata) = (download.info.clone(), download.metadata());
@@ -103,6 +114,20 @@ impl Copier {
             found => found,
         };
         found.context("reading the copy")
+    }
+
+    /// Every key is absent from a new cluster that has taken a lost source's address. That must not
+    /// delete the copies of the keys that were pending, in the time before the feed notices.
+    async fn check_source_has_reached(&self, position: Position) -> Result<()> {
+        let query = LogQuery { from: position.max(1), limit: Some(1), appends_only: false };
+        match self.source.read_log(query).await {
+            Err(Error::Refused(Refusal { oldest: Some(_), .. })) => {}
+            lines => ensure!(
+                position == 0 || !lines.context(SOURCE)?.is_empty(),
+                "the source's log no longer reaches position {position}, so nothing is deleted"
+            ),
+        }
+        Ok(())
     }
 
     async fn delete(&self, key: &Key, copy_bucket: &str) -> Result<Copied> {

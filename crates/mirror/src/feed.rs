@@ -51,6 +51,8 @@ pub struct Feed<'a> {
     crash_settles_at: Option<Instant>,
     /// A bucket has been noted or changed, and that is not on disk yet.
     has_unsaved_buckets: bool,
+    /// Whether the source has shown, in this run, that it hides no bucket from the mirror's key.
+    has_checked_key: bool,
 }
 
 impl<'a> Feed<'a> {
@@ -72,6 +74,7 @@ impl<'a> Feed<'a> {
             is_replaying: true,
             crash_settles_at: mirror.state.late_writes_until(),
             has_unsaved_buckets: false,
+            has_checked_key: false,
         })
     }
 
@@ -97,6 +100,12 @@ impl<'a> Feed<'a> {
     /// Schedules a page of the log and a page of the listing, as far as there is room. Returns whether
     /// both have reached their ends.
     async fn step(&mut self) -> Result<bool> {
+        if !self.has_checked_key {
+            // A key for only some buckets is shown the log without the others' lines, and no error.
+            let status = self.source.status().await;
+            status.context("asking for the source's status, which needs a key for all buckets")?;
+            self.has_checked_key = true;
+        }
         if self.mirror.schedule.lock().pending() >= MOST_PENDING_KEYS {
             sleep(POLL_INTERVAL).await;
             return Ok(false);

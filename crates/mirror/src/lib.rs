@@ -211,11 +211,12 @@ impl Mirror {
     /// Hands keys to idle workers. It returns only with an error.
     async fn dispatch(&self, workers: &mut Workers) -> Result<()> {
         loop {
+            let followed = self.schedule.lock().latest().followed.unwrap_or(0);
             while !workers.idle.is_empty()
                 && let Some(task) = self.schedule.lock().start(Instant::now())
             {
                 let copy = self.options.copy_of(&task.key.bucket).expect("the feed checked that");
-                workers.start(task.clone(), copy.to_owned());
+                workers.start(task.clone(), copy.to_owned(), followed);
             }
             tokio::select! {
                 Some(ended) = workers.busy.join_next() => {
@@ -316,10 +317,10 @@ impl Workers {
         Ok(Workers { idle, busy: JoinSet::new() })
     }
 
-    fn start(&mut self, task: Task, copy_bucket: String) {
+    fn start(&mut self, task: Task, copy_bucket: String, followed: Position) {
         let copier = self.idle.pop().expect("the caller has seen an idle worker");
         self.busy.spawn(async move {
-            let outcome = copier.update(&task.key, &copy_bucket, task.may_match).await;
+            let outcome = copier.update(&task, &copy_bucket, followed).await;
             Ended { copier, task, outcome }
         });
     }

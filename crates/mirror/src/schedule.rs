@@ -71,6 +71,11 @@ impl<C> Schedule<C> {
         self.batches.first_key_value().map_or(&self.latest, |(_, oldest)| &oldest.previous)
     }
 
+    /// The checkpoint of the last batch, which need not be done.
+    pub fn latest(&self) -> &C {
+        &self.latest
+    }
+
     /// The tasks that are queued, running or delayed.
     pub fn pending(&self) -> usize {
         self.waiting.len() + self.running.len() + self.delayed.len()

@@ -52,8 +52,8 @@ impl Progress {
 /// What the mirror knows of a bucket that it has begun to copy.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Bucket {
-    /// The copy may hold objects that exist nowhere else: it was not empty at first, or a recovery
-    /// has given up writes since. A listing then deletes nothing from it.
+    /// The copy may hold objects that exist nowhere else: it was not empty at first, a recovery has
+    /// given up writes since, or the source may be another. A listing then deletes nothing from it.
     pub keeps_extra: bool,
 }
 
@@ -75,12 +75,15 @@ struct Contents {
     totals: Totals,
     /// The mirror stopped with no write to the copy unanswered.
     is_stopped: bool,
+    /// The source's endpoints.
+    source: Vec<String>,
     target: Target,
     buckets: BTreeMap<String, Bucket>,
 }
 
 pub struct StateFile {
     dir: PathBuf,
+    source: Vec<String>,
     target: Target,
     /// A change to these holds from the next save, however far the keys have got.
     pub buckets: Mutex<BTreeMap<String, Bucket>>,
@@ -107,9 +110,20 @@ impl StateFile {
         if saved.take_if(|saved| !saved.target.is_same_as(&target)).is_some() {
             warn!("the destination or the buckets have changed, so the mirror starts afresh");
         }
+        let source = options.source.endpoints.clone();
+        if let Some(saved) = &mut saved
+            && !saved.source.iter().any(|endpoint| source.contains(endpoint))
+        {
+            // The feed cannot tell another cluster by its log if that has been trimmed.
+            warn!(
+                "the source has other addresses; without --delete-extra, listings will delete nothing"
+            );
+            saved.buckets.values_mut().for_each(|bucket| bucket.keeps_extra = true);
+        }
         let (progress, buckets) = saved.map(|it| (it.progress, it.buckets)).unwrap_or_default();
         let state = StateFile {
             dir,
+            source,
             target,
             buckets: Mutex::new(buckets),
             late_writes_until: Mutex::new(has_crashed.then(|| Instant::now() + LATE_WRITE_WINDOW)),
@@ -143,6 +157,7 @@ impl StateFile {
             pending_keys,
             totals,
             is_stopped,
+            source: self.source.clone(),
             target,
             buckets,
         };
