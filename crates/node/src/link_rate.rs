@@ -49,9 +49,9 @@ pub(crate) fn padding() -> Reply {
     Reply::Probe(Bytes::from_static(&ZEROS))
 }
 
-/// Keeps the link's queue set to its rate.
+/// Keeps the link's queues set to its rate.
 pub(crate) async fn estimate(context: Arc<Context>) {
-    let (host, link) = (&context.host, &context.peers.link);
+    let host = &context.host;
     let mut rates = VecDeque::new();
     for count in 0.. {
         match FIRST_WAITS_MS.get(count) {
@@ -72,13 +72,13 @@ pub(crate) async fn estimate(context: Arc<Context>) {
         let paced = best.filter(|&rate| rate <= FASTEST_BYTES_PER_S);
         let mbit = |rate: Option<u64>| rate.map(|rate| rate * 8 / 1_000_000);
         tracing::info!(measured = mbit(rate), paced = mbit(paced), "probed the link, in Mbit/s");
-        link.set_bytes_per_s(paced);
+        context.peers.set_link_rate(paced);
     }
 }
 
 /// Waits for an interval in which bytes had to wait for the link, or for many in which none did.
 async fn until_next_probe(context: &Context) {
-    let (host, link) = (&context.host, &context.peers.link);
+    let (host, link) = (&context.host, &context.peers.outbound);
     for _ in 0..IDLE_INTERVALS {
         host.sleep(INTERVAL / 2 + INTERVAL.mul_f64((host.random() % 1000) as f64 / 1000.)).await;
         if link.backlog() > context.settings.backlog() / 10 {

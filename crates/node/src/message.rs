@@ -176,9 +176,9 @@ pub(crate) enum Request {
     /// Borrow this pack, and store a share of the level in `loans`. The reply is that of `Store`.
     Borrow { to: Incarnation, purpose: Purpose, pack: PackId, loans: Loans },
     /// The blocks of layer 0 that hold these bytes.
-    Fragment { pack: PackId, start: u32, end: u32 },
+    Fragment { pack: PackId, start: u32, end: u32, priority: Priority },
     /// To a pack's gateway or lender: these bytes of it, if it is still in memory.
-    Recent { pack: PackId, start: u32, end: u32 },
+    Recent { pack: PackId, start: u32, end: u32, priority: Priority },
     /// Of all the layers held, the blocks that are needed to decode these columns of layer 0.
     Share { pack: PackId, pack_len: u32, start: u32, end: u32 },
     /// The receiver's share of this pack may have been miscoded. Nobody waits for the reply.
@@ -192,7 +192,7 @@ pub(crate) enum Request {
     /// To a voter: propose this for a server that has no incarnation.
     Rejoin(Rejoin),
     /// To a server of the extent's set: these bytes of the extent, through its cache.
-    Extent { extent: Extent, start: u32, end: u32 },
+    Extent { extent: Extent, start: u32, end: u32, priority: Priority },
     /// From a subscriber to its relay.
     Relay(Errand),
     /// Some padding, with which the asker measures its link.
@@ -231,7 +231,26 @@ pub(crate) struct LostPacks {
     pub(crate) next: Option<Serial>,
 }
 
+/// The [rank](shardwright_host::Rank) of the read that a request is a part of, without reference to a
+/// clock. The reply takes the same place in its own server's queue, so every link serves reads in one order.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Priority {
+    /// How long ago the read began.
+    pub(crate) age_ms: u16,
+    /// The bytes that it must move in all.
+    pub(crate) bytes: u32,
+}
+
 impl Request {
+    pub(crate) fn priority(&self) -> Priority {
+        match *self {
+            Request::Extent { priority, .. }
+            | Request::Fragment { priority, .. }
+            | Request::Recent { priority, .. } => priority,
+            _ => Priority::default(),
+        }
+    }
+
     /// Whether this asks for bytes of a value or of a share, on behalf of a read.
     pub(crate) fn asks_for_bytes(&self) -> bool {
         use Request::{Extent, Fragment, Recent, Share};

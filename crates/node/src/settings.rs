@@ -17,6 +17,8 @@ const SEGMENTS_IN_RESERVE: u64 = 4;
 /// One record lists all of a value's packs, in some 125 bytes each at worst. It must fit in a frame,
 /// and be quick to apply. This many hold 5 GiB if they have 256 KiB each.
 const PACKS_IN_VALUE: u64 = 20_480;
+/// The most packs in a segment of video.
+pub(crate) const PACKS_IN_SEGMENT: u64 = 4;
 
 /// The `[tuning]` table of a server's configuration.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -283,6 +285,12 @@ impl Settings {
     /// The largest value or part that a server with these settings may be given.
     pub fn max_value_bytes(&self) -> u64 {
         self.pack_bytes * PACKS_IN_VALUE
+    }
+
+    /// The largest value that is treated as a segment of video: its packs are all dispersed at once, and
+    /// are kept in memory for its readers.
+    pub(crate) fn segment_bytes(&self) -> u64 {
+        self.pack_bytes * PACKS_IN_SEGMENT
     }
 
     /// How much of the Raft log is kept in memory.

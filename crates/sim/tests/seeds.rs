@@ -104,7 +104,7 @@ fn hundreds_of_seeds_pass_and_reach_every_fault_and_recovery() {
         "server: shares are damaged, and will be repaired",
         "server: shares have been found again",
         "server: wrote hints of segments",
-        "server: a value was dispersed while it arrived",
+        "server: a download fetched its first packs together",
         "server: a relay is late, so a second voter is asked too",
         "server: a slow download's bytes were reclaimed",
         "server: a slow upload spilled a short pack",

@@ -1,13 +1,14 @@
-//! What a server sends over its network link, as a queue that the server orders by itself.
+//! One direction of a server's network link, as a queue that the server orders by itself.
 //!
 //! Left to the kernel, some fifty connections share a link equally, so in a burst every request
 //! finishes late. A [`LinkQueue`] lets bytes go no faster than the link carries them, which keeps the
-//! kernel's own queue at about 6 ms, and it lets the oldest request's bytes go first.
+//! network's own queue at a few milliseconds, and it lets the oldest request's bytes go first. On the way
+//! out it holds back the bytes themselves, and on the way in the requests for them.
 //!
 //! - Whatever waits has a [`Rank`]. Bulk work goes only when no live work waits, apart from a
 //!   guaranteed tenth of the link.
-//! - Small messages do not wait. They are [charged](LinkQueue::charge)
-//!   to the link, and so delay the rest.
+//! - Small messages do not wait, and nor can bytes that arrive unasked. They are
+//!   [charged](LinkQueue::charge) to the link, and so delay the rest.
 //! - While the link's rate is unknown, nothing waits at all.
 
 mod schedule;
@@ -15,8 +16,10 @@ mod schedule;
 mod tests;
 
 use std::collections::VecDeque;
+use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::task::Poll;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -56,7 +59,7 @@ pub struct Rank {
 /// It is called with the queue locked, so that bytes leave in order, and must not use that queue.
 type Job = Box<dyn FnOnce() -> bool + Send>;
 
-/// The outbound direction of a link.
+/// One direction of a link.
 pub struct LinkQueue {
     host: Host,
     /// The link's rate, or 0 while that is unknown.
@@ -133,15 +136,20 @@ impl LinkQueue {
         }
     }
 
+    /// Takes a place in the queue for `bytes`, and completes when they may begin to cross the link.
+    /// If it is dropped before that, they cost nothing.
+    pub fn turn(&self, rank: Rank, bytes: u64) -> impl Future<Output = ()> + Unpin + use<> {
+        let mut granted = self.is_paced().then(|| self.ask(rank, bytes));
+        std::future::poll_fn(move |cx| match &mut granted {
+            Some(granted) => Pin::new(granted).poll(cx).map(drop),
+            None => Poll::Ready(()),
+        })
+    }
+
     /// Completes when all that has been submitted with this rank has gone. A timeout should start only
     /// then, or a busy link would look like a slow peer.
     pub fn passed(&self, rank: Rank) -> impl Future<Output = ()> + use<> {
-        let turn = self.bytes_per_s().map(|_| self.turn(rank, 0));
-        async move {
-            if let Some(turn) = turn {
-                let _ = turn.await;
-            }
-        }
+        self.turn(rank, 0)
     }
 
     /// Paces a stream of at most `bytes`, such as the body of a response.
@@ -149,7 +157,7 @@ impl LinkQueue {
         Transfer { queue: self.clone(), rank, unasked: bytes, turns: VecDeque::new(), credit: 0 }
     }
 
-    fn turn(&self, rank: Rank, bytes: u64) -> oneshot::Receiver<()> {
+    fn ask(&self, rank: Rank, bytes: u64) -> oneshot::Receiver<()> {
         let (grant, granted) = oneshot::channel();
         self.submit(rank, bytes, move || grant.send(()).is_ok());
         granted
@@ -185,7 +193,7 @@ impl Transfer {
             while self.unasked > 0 && self.turns.len() as u64 <= ahead_turns {
                 let piece = self.unasked.min(QUANTUM_BYTES);
                 self.unasked -= piece;
-                self.turns.push_back((piece, self.queue.turn(self.rank, piece)));
+                self.turns.push_back((piece, self.queue.ask(self.rank, piece)));
             }
             let Some((piece, turn)) = self.turns.front_mut() else { break };
             let _ = turn.await;

@@ -9,7 +9,7 @@ use crate::Moment;
 /// The link's time is given out in pieces of this size, about a millisecond's worth at 1 Gbit/s.
 pub(super) const QUANTUM_BYTES: u64 = 128 << 10;
 /// Bytes go while the link has less than this much work. It must cover a timer that is late.
-const HORIZON: Duration = Duration::from_millis(6);
+const HORIZON: Duration = Duration::from_millis(4);
 /// A request's head start is this many times its own time on the link, since it crosses several links.
 const HEAD_START: u64 = 4;
 /// The timer's resolution. It is also the burst that an idle link has earned.

@@ -199,7 +199,12 @@ fn rare_requests(body: &Body) -> impl Iterator<Item = Body> + use<> {
                 is_urgent: true,
                 stale: Some(Stale { from: *id, as_of: 1, again: Some(1) }),
             })),
-            Request::Extent { extent: pack.extent(Default::default(), *id), start: 0, end: len },
+            Request::Extent {
+                extent: pack.extent(Default::default(), *id),
+                start: 0,
+                end: len,
+                priority: Default::default(),
+            },
             Request::Rebuild { id: *id, pack, first_layer: 0, level: 1 },
             Request::Snapshot { pass: 1, request: SnapshotRequest::Tables { from: 0 } },
             Request::Snapshot {

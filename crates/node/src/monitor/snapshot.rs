@@ -188,7 +188,7 @@ impl Snapshot {
     }
 
     fn of_link(&mut self, context: &Context) {
-        let link = &context.peers.link;
+        let link = &context.peers.outbound;
         let help = "The rate at which this server sends at most, or 0 if it is not paced.";
         self.gauge("link_bytes_per_second", help, link.bytes_per_s().unwrap_or(0));
         let help = "How long a request that began now would wait for the link.";

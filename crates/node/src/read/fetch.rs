@@ -20,7 +20,7 @@ use shardwright_code::Level;
 use shardwright_core::ids::ServerId;
 use shardwright_core::rows::Extent;
 use shardwright_core::seal::{Label, Sealed, checksum_of, whole_blocks};
-use shardwright_host::Lane;
+use shardwright_host::{Class, Lane, Rank};
 
 use super::cache::Cache;
 use super::home::HitRate;
@@ -62,9 +62,9 @@ pub(super) type Fetched = Result<Option<Vec<Bytes>>>;
 /// What an extent is, which decides how best to read it.
 #[derive(Clone, Copy)]
 pub(super) enum Source {
-    /// A whole value, which is worth caching. If it is new, its `gateway` still has it in memory.
+    /// A whole extent of a segment or a smaller value, which is worth caching. If it is new, its `gateway` still has it in memory.
     Value { gateway: Option<ServerId> },
-    /// Anything less.
+    /// Anything else.
     Portion,
 }
 
@@ -99,6 +99,7 @@ impl Reader {
         extent: &Extent,
         range: Range<usize>,
         source: Source,
+        rank: Rank,
     ) -> Result<Option<Claim>> {
         assert!(extent.is_sound(self.context.seat.shape), "an extent is checked before it is read");
         assert!(range.end <= extent.len as usize, "a read stays inside its extent");
@@ -113,7 +114,7 @@ impl Reader {
         }
         self.context.counters.cache_misses.inc();
         // Boxed, so that a hit does not carry this large future around.
-        Box::pin(self.read_uncached(client, extent, range, source, memory)).await
+        Box::pin(self.read_uncached(client, extent, range, source, rank, memory)).await
     }
 
     async fn read_uncached(
@@ -122,18 +123,19 @@ impl Reader {
         extent: &Extent,
         range: Range<usize>,
         source: Source,
+        rank: Rank,
         memory: Reservation,
     ) -> Result<Option<Claim>> {
         let len = range.len();
         let _permit = self.limiter.admit(client, len).await?.start();
         self.context.hedges.earn(len as u64);
         let pieces = match source {
-            Source::Portion => self.fetch_from_set(extent, range).await?,
+            Source::Portion => self.fetch_from_set(extent, range, rank).await?,
             Source::Value { gateway } if self.is_worth_caching(extent, gateway) => {
-                let fetch = self.fetch_value(extent, gateway);
+                let fetch = self.fetch_value(extent, gateway, rank);
                 self.cache.get_or_fetch(extent, fetch).await?.map(|value| vec![value])
             }
-            Source::Value { gateway } => self.fetch_value(extent, gateway).await?,
+            Source::Value { gateway } => self.fetch_value(extent, gateway, rank).await?,
         };
         let Some(pieces) = pieces else { return Ok(None) };
         let read_bytes: usize = pieces.iter().map(Bytes::len).sum();
@@ -147,22 +149,26 @@ impl Reader {
         self.cache.was_missed_lately(extent) || gateway.is_none() && self.is_home_of(extent)
     }
 
-    /// A whole value, by its shortcut if it has one.
-    async fn fetch_value(&self, extent: &Extent, gateway: Option<ServerId>) -> Fetched {
+    /// A whole extent, by its shortcut if it has one.
+    async fn fetch_value(&self, extent: &Extent, gateway: Option<ServerId>, rank: Rank) -> Fetched {
+        let turn = |server| self.context.peers.turn_to_receive(server, rank, extent.len.into());
         if let Some(gateway) = gateway {
-            self.take_shortcut(self.ask_gateway(gateway, extent), extent).await
+            turn(gateway).await;
+            self.take_shortcut(self.ask_gateway(gateway, extent, rank), extent, rank).await
         } else if let Some(home) = self.home(extent) {
-            self.take_shortcut(self.ask_home(home, extent), extent).await
+            turn(home).await;
+            self.take_shortcut(self.ask_home(home, extent, rank), extent, rank).await
         } else {
-            self.fetch_from_set(extent, 0..extent.len as usize).await
+            self.fetch_from_set(extent, 0..extent.len as usize, rank).await
         }
     }
 
     /// The bytes that `shortcut` gives. If it fails, or is late and then slower, the whole extent.
-    pub(super) async fn take_shortcut(
+    async fn take_shortcut(
         &self,
         shortcut: impl Future<Output = Option<Bytes>>,
         extent: &Extent,
+        rank: Rank,
     ) -> Fetched {
         let (host, mut shortcut) = (&self.context.host, pin!(shortcut));
         let (len, started) = (u64::from(extent.len), host.now());
@@ -176,7 +182,7 @@ impl Reader {
             () = is_late => None,
         };
         self.observe(Lane::Read, host.since(started));
-        let long_way = || Box::pin(self.fetch_from_set(extent, 0..extent.len as usize));
+        let long_way = || Box::pin(self.fetch_from_set(extent, 0..extent.len as usize, rank));
         match answer {
             Some(Some(bytes)) => Ok(Some(vec![bytes])),
             Some(None) => long_way().await,
@@ -192,11 +198,16 @@ impl Reader {
     }
 
     /// A range of an extent, from the servers that store it.
-    pub(crate) async fn fetch_from_set(&self, extent: &Extent, range: Range<usize>) -> Fetched {
+    pub(crate) async fn fetch_from_set(
+        &self,
+        extent: &Extent,
+        range: Range<usize>,
+        rank: Rank,
+    ) -> Fetched {
         if extent.set == self.context.seat.set() {
-            Ok(self.fetch(extent, range, Lane::Read).await)
+            Ok(self.fetch(extent, range, rank).await)
         } else {
-            Ok(self.ask_foreign_set(extent, range).await?.map(|bytes| vec![bytes]))
+            Ok(self.ask_foreign_set(extent, range, rank).await?.map(|bytes| vec![bytes]))
         }
     }
 
@@ -210,21 +221,23 @@ impl Reader {
         &self,
         extent: &Extent,
         range: Range<usize>,
-        lane: Lane,
+        rank: Rank,
     ) -> Option<Vec<Bytes>> {
         let cuts = Cut::across(&self.context.code, extent, range.clone());
-        let reads = cuts.iter().map(|cut| self.read_cut(extent, cut, lane));
+        let reads = cuts.iter().map(|cut| self.read_cut(extent, cut, rank));
         let pieces = futures::future::try_join_all(reads).await.ok()?.concat();
         if range.len() == extent.len as usize && checksum_of(&pieces) != extent.checksum {
-            return Some(vec![self.search_shares(extent, lane).await?]);
+            return Some(vec![self.search_shares(extent, lane_of(rank)).await?]);
         }
         Some(pieces)
     }
 
-    async fn read_cut(&self, extent: &Extent, cut: &Cut, lane: Lane) -> Result<Vec<Bytes>, TooFew> {
-        match Strip::new(self, extent, cut, lane).read().await {
+    async fn read_cut(&self, extent: &Extent, cut: &Cut, rank: Rank) -> Result<Vec<Bytes>, TooFew> {
+        match Strip::new(self, extent, cut, rank).read().await {
             Ok(pieces) => Ok(pieces),
-            Err(TooFew) => Ok(vec![self.decode_shares(extent, cut, lane).await.ok_or(TooFew)?]),
+            Err(TooFew) => {
+                Ok(vec![self.decode_shares(extent, cut, lane_of(rank)).await.ok_or(TooFew)?])
+            }
         }
     }
 
@@ -282,6 +295,11 @@ impl Reader {
     fn usual_us(&self, lane: Lane) -> &AtomicU64 {
         if lane == Lane::Background { &self.usual_background_us } else { &self.usual_us }
     }
+}
+
+/// The connection on which a read of this rank gets its bytes.
+pub(super) fn lane_of(rank: Rank) -> Lane {
+    if rank.class == Class::Bulk { Lane::Background } else { Lane::Read }
 }
 
 /// How much longer than usual a reply of this size may take. One piece of a volume can be 4 MiB, and

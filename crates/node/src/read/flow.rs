@@ -1,5 +1,6 @@
 //! A download's bytes, at its client's pace.
 //!
+//! The first pack's worth is fetched at once, though it may lie in several packs.
 //! A client is taken to be brisk, and whole portions are fetched ahead of it, until bytes that it
 //! left lying are reclaimed. From then on a fetch is for half of what it has taken since. So a slow
 //! client holds little, and at most a third of what is fetched for it again is wasted.
@@ -12,17 +13,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, join};
 use futures::stream::BoxStream;
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
-use shardwright_api::{Client, Result};
-use shardwright_host::{Class, LinkQueue, Moment, Rank, Transfer};
+use shardwright_api::{Client, Error, Result};
+use shardwright_host::{LinkQueue, Rank, Transfer};
 
-use super::fetch::Source;
 use super::portions::{Portion, Rest};
 use super::shelf::{Claim, Taken};
 use crate::peers::SMALL_BYTES;
 use crate::server::Server;
+use crate::settings::PACKS_IN_SEGMENT;
 
 /// A download needs no majority to go on with a value, so it waits only this long for one.
 const MOVED_WAIT: Duration = Duration::from_secs(1);
@@ -41,41 +42,71 @@ pub(super) struct Flow {
     streak_bytes: u64,
     /// What it has been promised, and has not taken.
     owed_bytes: u64,
+    /// What it has been promised in all.
+    bytes: u64,
+    /// The request's place in the link's queues.
+    rank: Rank,
 }
 
 impl Flow {
-    pub(super) fn new(
+    /// Fetches the first of a download's `bytes`, or returns `None` if those cannot be had. If its first
+    /// portions are small, the next few are fetched meanwhile, up to a pack's worth in all.
+    pub(super) async fn begin(
         server: Arc<Server>,
         client: Client,
-        first: Option<Fetched>,
-        rest: Rest,
-        owed_bytes: u64,
-    ) -> Flow {
-        Flow {
-            server,
+        mut rest: Rest,
+        bytes: u64,
+        rank: Rank,
+    ) -> Result<Option<Flow>> {
+        let first = match rest.next(&server).await {
+            Err(Error::Refused(_)) => return Ok(None),
+            first => first?,
+        };
+        let mut flow = Flow {
+            server: server.clone(),
             client,
-            current: first,
+            current: None,
             ahead: VecDeque::new(),
             rest,
             streak_bytes: u64::MAX,
-            owed_bytes,
+            owed_bytes: bytes,
+            bytes,
+            rank,
+        };
+        let Some(first) = first else { return Ok(Some(flow)) };
+        let (range, source) = (first.range.clone(), first.source(&first.range));
+        let read = server.reader.read(client, &first.extent, range, source, rank);
+        // The read is polled first, so it comes first in every queue.
+        let (claim, ()) = join(read, async { flow.fetch_ahead_of(&first) }).await;
+        Ok(claim?.map(|claim| Flow { current: Some((first, claim)), ..flow }))
+    }
+
+    fn fetch_ahead_of(&mut self, first: &Portion) {
+        let pack_bytes = self.server.context.settings.pack_bytes as usize;
+        let mut room_bytes = pack_bytes.saturating_sub(first.range.len());
+        for _ in 1..PACKS_IN_SEGMENT {
+            let Some(portion) = self.rest.next_within(room_bytes) else { break };
+            tracing::debug!("a download fetched its first packs together");
+            room_bytes -= portion.range.len();
+            self.ahead.push_back(self.start(portion));
         }
     }
 
-    /// The bytes, each piece when it has had its turn on the link. The request `began` at this time.
-    pub(super) fn into_body(self, began: Moment) -> BoxStream<'static, Result<Bytes>> {
-        let link = self.server.context.peers.link.clone();
-        let batches =
-            stream::try_unfold((self, Some(began)), async |(mut flow, began)| -> Result<_> {
-                let Some(pieces) = flow.next().await? else { return Ok(None) };
-                // Only the first batch is as old as the request, or a long download would always go first.
-                let began = began.unwrap_or_else(|| flow.server.context.host.now());
-                Ok(Some(((pieces, began), (flow, None))))
-            });
-        batches
-            .map_ok(move |(pieces, began)| paced(&link, pieces, began).map(Ok))
-            .try_flatten()
-            .boxed()
+    /// The bytes, each piece when it has had its turn on the link.
+    pub(super) fn into_body(self) -> BoxStream<'static, Result<Bytes>> {
+        let batches = stream::try_unfold(self, async |mut flow| -> Result<_> {
+            let rank = flow.rank();
+            let Some(pieces) = flow.next().await? else { return Ok(None) };
+            Ok(Some((paced(&flow.server.context.peers.outbound, pieces, rank).map(Ok), flow)))
+        });
+        batches.try_flatten().boxed()
+    }
+
+    /// Only the first `pack_bytes` are as old as the request, or a long download would always go first.
+    fn rank(&self) -> Rank {
+        let context = &self.server.context;
+        let is_start = self.bytes - self.owed_bytes < context.settings.pack_bytes;
+        if is_start { self.rank } else { Rank { began: context.host.now(), ..self.rank } }
     }
 
     async fn next(&mut self) -> Result<Option<Vec<Bytes>>> {
@@ -124,7 +155,8 @@ impl Flow {
     fn start(&self, portion: Portion) -> BoxFuture<'static, Result<Fetched>> {
         let earned_bytes = (self.streak_bytes / 2).min(portion.range.len() as u64) as usize;
         let bytes = earned_bytes.max(self.server.reader.shelf.copy_bytes());
-        self.server.apart(fetch(self.server.clone(), self.client, portion, bytes).map(Ok)).boxed()
+        let fetch = fetch(self.server.clone(), self.client, portion, bytes, self.rank());
+        self.server.apart(fetch.map(Ok)).boxed()
     }
 }
 
@@ -132,14 +164,14 @@ impl Flow {
 fn paced(
     link: &Arc<LinkQueue>,
     pieces: Vec<Bytes>,
-    began: Moment,
+    rank: Rank,
 ) -> impl Stream<Item = Bytes> + use<> {
     let bytes = pieces.iter().map(|piece| piece.len() as u64).sum();
     if !link.is_paced() || bytes < SMALL_BYTES {
         link.charge(bytes);
         return stream::iter(pieces).left_stream();
     }
-    let transfer = link.transfer(Rank { class: Class::Live, began, bytes }, bytes);
+    let transfer = link.transfer(rank, bytes);
     let next = async |(mut pieces, mut transfer): (VecDeque<Bytes>, Transfer)| {
         let first = pieces.front_mut()?;
         let piece = match first.len() > Transfer::PIECE_BYTES {
@@ -159,10 +191,12 @@ async fn fetch(
     client: Client,
     mut portion: Portion,
     most_bytes: usize,
+    rank: Rank,
 ) -> Fetched {
     let range = portion.range.start..portion.range.end.min(portion.range.start + most_bytes);
     loop {
-        let read = server.reader.read(client, &portion.extent, range.clone(), Source::Portion);
+        let source = portion.source(&range);
+        let read = server.reader.read(client, &portion.extent, range.clone(), source, rank);
         if let Ok(Some(claim)) = read.await {
             return (portion, claim);
         }

@@ -10,7 +10,7 @@ use shardwright_api::{Error, Result};
 use shardwright_core::ids::ServerId;
 use shardwright_core::rows::Extent;
 use shardwright_core::seal::checksum;
-use shardwright_host::Lane;
+use shardwright_host::{Lane, Rank};
 
 use super::fetch::Reader;
 use crate::message::{Reply, Request};
@@ -37,7 +37,9 @@ impl Reader {
         &self,
         extent: &Extent,
         range: Range<usize>,
+        rank: Rank,
     ) -> Result<Option<Bytes>> {
+        self.context.peers.inbound.turn(rank, range.len() as u64).await;
         let (host, peers, started) =
             (&self.context.host, &self.context.peers, self.context.host.now());
         // A holder of a large part of the value would be asked for that anyway, even if it leads.
@@ -47,6 +49,7 @@ impl Reader {
             extent: *extent,
             start: range.start as u32,
             end: range.end as u32,
+            priority: peers.priority(rank),
         };
         // Whoever is asked may have to hedge first.
         let asked =

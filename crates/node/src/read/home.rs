@@ -16,7 +16,7 @@ use bytes::Bytes;
 use shardwright_core::ids::ServerId;
 use shardwright_core::rows::{Extent, MAX_PACK_BYTES};
 use shardwright_core::seal::checksum;
-use shardwright_host::Lane;
+use shardwright_host::{Lane, Rank};
 
 use super::Reader;
 use crate::message::{Reply, Request};
@@ -68,8 +68,14 @@ impl Reader {
         extent.len <= MOST_BYTES && self.fragments_of(extent) >= LEAST_FRAGMENTS
     }
 
-    pub(super) async fn ask_home(&self, home: ServerId, extent: &Extent) -> Option<Bytes> {
-        let request = Request::Extent { extent: *extent, start: 0, end: extent.len };
+    pub(super) async fn ask_home(
+        &self,
+        home: ServerId,
+        extent: &Extent,
+        rank: Rank,
+    ) -> Option<Bytes> {
+        let priority = self.context.peers.priority(rank);
+        let request = Request::Extent { extent: *extent, start: 0, end: extent.len, priority };
         let reply = self.context.peers.call(home, Lane::Read, request).await;
         let Reply::Extent { bytes, was_cached } = reply else { return None };
         self.homes.note(was_cached);
@@ -95,7 +101,7 @@ impl Reader {
             let (_admitted, context) = ((memory, permit.start()), &reader.context);
             let is_kept = range.len() == extent.len as usize
                 && (reader.is_scattered(&extent) || reader.cache.was_missed_lately(&extent));
-            let fetch = reader.fetch_from_set(&extent, range);
+            let fetch = reader.fetch_from_set(&extent, range, responder.rank());
             let read = async {
                 match is_kept {
                     true => reader.cache.get_or_fetch(&extent, fetch).await.ok()?,

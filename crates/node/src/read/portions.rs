@@ -11,6 +11,7 @@ use shardwright_api::{Layout, Name, Position, Refusal, Result, UploadId};
 use shardwright_core::question::PartValues;
 use shardwright_core::rows::{Extent, Value};
 
+use super::fetch::Source;
 use crate::server::Server;
 use crate::status;
 
@@ -25,6 +26,15 @@ pub(super) struct Portion {
     pub(super) number: usize,
     pub(super) extent: Extent,
     pub(super) range: Range<usize>,
+    /// How to read the extent, if all of it is wanted.
+    source: Source,
+}
+
+impl Portion {
+    /// How to read some `range` of this portion.
+    pub(super) fn source(&self, range: &Range<usize>) -> Source {
+        if range.len() == self.extent.len as usize { self.source } else { Source::Portion }
+    }
 }
 
 /// What is left to fetch.
@@ -43,13 +53,19 @@ struct WantedPart {
 }
 
 impl Rest {
-    pub(super) fn add_portions(&mut self, name: &Name, value: &Value, wanted: &Range<u64>) {
+    pub(super) fn add_portions(
+        &mut self,
+        name: &Name,
+        value: &Value,
+        wanted: &Range<u64>,
+        source: Source,
+    ) {
         let (position, mut start) = (value.info.position, 0);
         for (number, &extent) in value.extents.iter().enumerate() {
             let held = start..start + u64::from(extent.len);
             if let Some(range) = overlap(&held, wanted) {
                 let (name, range) = (name.clone(), range.start as usize..range.end as usize);
-                self.portions.push_back(Portion { name, position, number, extent, range });
+                self.portions.push_back(Portion { name, position, number, extent, range, source });
             }
             start = held.end;
         }
@@ -60,6 +76,11 @@ impl Rest {
             let (size, range) = (held.end - held.start, overlap(&held, wanted)?);
             Some(WantedPart { upload: layout.upload, number, size, range })
         }));
+    }
+
+    /// The next portion, if that needs no lookup and has at most so many bytes.
+    pub(super) fn next_within(&mut self, bytes: usize) -> Option<Portion> {
+        self.portions.pop_front_if(|portion| portion.range.len() <= bytes)
     }
 
     /// The next portion. It is refused if the object has died, and its parts with it.
@@ -75,7 +96,7 @@ impl Rest {
                 }
                 let part = self.parts.pop_front().filter(|part| part.size == value.info.size);
                 let WantedPart { number, range, .. } = part.ok_or(Refusal::Gone)?;
-                self.add_portions(&Name::Part { upload, number }, &value, &range);
+                self.add_portions(&Name::Part { upload, number }, &value, &range, Source::Portion);
             }
         }
         Ok(self.portions.pop_front())

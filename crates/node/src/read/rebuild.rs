@@ -13,7 +13,7 @@ use shardwright_core::contents::MAX_TABLE_BYTES;
 use shardwright_core::ids::PackId;
 use shardwright_core::rows::{Extent, MAX_VOLUME_BYTES, Pack};
 use shardwright_core::seal::{checksum, seal_layers};
-use shardwright_host::{Lane, MAX_FRAME_BYTES};
+use shardwright_host::{Lane, MAX_FRAME_BYTES, Rank};
 
 use super::Reader;
 use super::strip::{Cut, Strip, TooFew};
@@ -35,7 +35,7 @@ impl Reader {
         }
         let cuts = Cut::across(code, extent, 0..len);
         let ([cut], true) = (&cuts[..], self.is_large(extent.len)) else {
-            return Some(self.fetch(extent, 0..len, lane).await?.concat().into());
+            return Some(self.fetch(extent, 0..len, self.background_rank()).await?.concat().into());
         };
         let bytes = match self.read_in_steps(extent, cut).await {
             Ok(bytes) => bytes,
@@ -59,7 +59,11 @@ impl Reader {
             return None;
         }
         let extent = pack.extent(self.context.seat.set(), id);
-        Some(self.fetch(&extent, range, Lane::Background).await?.concat())
+        Some(self.fetch(&extent, range, self.background_rank()).await?.concat())
+    }
+
+    fn background_rank(&self) -> Rank {
+        self.context.peers.rank(Lane::Background, 0)
     }
 
     async fn read_in_steps(&self, extent: &Extent, whole: &Cut) -> Result<Bytes, TooFew> {
@@ -68,7 +72,9 @@ impl Reader {
         let width = (self.context.settings.pack_bytes as usize).div_ceil(whole.pieces.len());
         let steps: Vec<Cut> = whole.narrowed(width.max(fragment_len / MOST_STEPS)).collect();
         let read = |cut: Cut| {
-            Strip::new(self, extent, &cut, Lane::Background).read().map(|pieces| (cut, pieces))
+            Strip::new(self, extent, &cut, self.background_rank())
+                .read()
+                .map(|pieces| (cut, pieces))
         };
         let mut reads = stream::iter(steps).map(read).buffered(STEPS_IN_FLIGHT);
         let mut bytes = vec![0; extent.len as usize];

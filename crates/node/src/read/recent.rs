@@ -10,9 +10,10 @@ use bytes::Bytes;
 use shardwright_core::ids::ServerId;
 use shardwright_core::rows::{Extent, Value};
 use shardwright_core::seal::checksum;
-use shardwright_host::Lane;
+use shardwright_host::{Lane, Rank};
 
 use super::Reader;
+use super::fetch::Source;
 use crate::message::{Reply, Request};
 use crate::peers::Responder;
 use crate::write::RECENT;
@@ -25,8 +26,16 @@ const BUSY: Duration = Duration::from_millis(15);
 const ALWAYS_BYTES: usize = 128 << 10;
 
 impl Reader {
+    /// How to read a value's extents, where the whole of one is wanted.
+    pub(super) fn source_of(&self, value: &Value) -> Source {
+        if value.info.size > self.context.settings.segment_bytes() {
+            return Source::Portion;
+        }
+        Source::Value { gateway: self.is_recent(value).then_some(value.gateway) }
+    }
+
     /// Whether to ask a value's gateway for it. Clocks that disagree only cost time.
-    pub(super) fn is_recent(&self, Value { info, gateway, .. }: &Value) -> bool {
+    fn is_recent(&self, Value { info, gateway, .. }: &Value) -> bool {
         let context = &self.context;
         let is_worth_asking = || {
             info.size <= context.settings.pack_bytes / LARGEST_PART
@@ -37,11 +46,17 @@ impl Reader {
     }
 
     /// A whole value, in one reply.
-    pub(super) async fn ask_gateway(&self, gateway: ServerId, extent: &Extent) -> Option<Bytes> {
+    pub(super) async fn ask_gateway(
+        &self,
+        gateway: ServerId,
+        extent: &Extent,
+        rank: Rank,
+    ) -> Option<Bytes> {
         let request = Request::Recent {
             pack: extent.pack,
             start: extent.offset,
             end: extent.offset + extent.len,
+            priority: self.context.peers.priority(rank),
         };
         let reply = self.context.peers.call(gateway, Lane::Read, request).await;
         let Reply::Recent(bytes) = reply else { return None };
@@ -51,7 +66,7 @@ impl Reader {
     /// Answers such a request with the bytes that this server has, if any.
     pub(crate) fn serve_recent(&self, bytes: Option<Bytes>, responder: Responder) {
         let is_reader = responder.lane == Lane::Read && responder.asker != self.context.seat.me;
-        let is_busy = || is_reader && self.context.peers.link.backlog() > BUSY;
+        let is_busy = || is_reader && self.context.peers.outbound.backlog() > BUSY;
         responder.reply(match bytes {
             Some(bytes) if bytes.len() > ALWAYS_BYTES && is_busy() => Reply::Busy,
             Some(bytes) => Reply::Recent(bytes),

@@ -10,10 +10,10 @@ use futures::{FutureExt, StreamExt};
 use shardwright_code::Code;
 use shardwright_core::ids::ServerId;
 use shardwright_core::rows::Extent;
-use shardwright_host::Lane;
+use shardwright_host::Rank;
 
 use super::Reader;
-use super::fetch::transfer_time;
+use super::fetch::{lane_of, transfer_time};
 use crate::message::{Reply, Request};
 
 /// Fewer than K servers gave these columns.
@@ -57,7 +57,7 @@ impl Cut {
 pub(super) struct Strip<'a> {
     reader: &'a Reader,
     extent: &'a Extent,
-    lane: Lane,
+    rank: Rank,
     columns: Range<usize>,
     wanted: Vec<(Piece, Option<Bytes>)>,
     /// The rows whose whole `columns` have come.
@@ -70,11 +70,11 @@ pub(super) struct Strip<'a> {
 }
 
 impl<'a> Strip<'a> {
-    pub(super) fn new(reader: &'a Reader, extent: &'a Extent, cut: &Cut, lane: Lane) -> Strip<'a> {
+    pub(super) fn new(reader: &'a Reader, extent: &'a Extent, cut: &Cut, rank: Rank) -> Strip<'a> {
         Strip {
             reader,
             extent,
-            lane,
+            rank,
             columns: cut.columns.clone(),
             wanted: cut.pieces.iter().map(|piece| (piece.clone(), None)).collect(),
             rows: Vec::new(),
@@ -86,17 +86,8 @@ impl<'a> Strip<'a> {
 
     pub(super) async fn read(mut self) -> Result<Vec<Bytes>, TooFew> {
         let (reader, host) = (self.reader, &self.reader.context.host);
-        let mut degraded = false;
-        let (lane, transfer) = (self.lane, transfer_time(self.columns.len()));
-        // Going round a strained server is cheap only if most of the K rows are wanted anyway.
-        let sparing = self.wanted.len() * 2 > self.threshold();
-        for piece in self.wanted.iter().map(|(piece, _)| piece.clone()).collect::<Vec<_>>() {
-            if self.is_worth_asking(piece.0, sparing) {
-                self.ask(piece);
-            } else {
-                degraded = true;
-            }
-        }
+        let (lane, transfer) = (lane_of(self.rank), transfer_time(self.columns.len()));
+        let mut degraded = !self.ask_for_wanted().await;
         let started = host.now();
         let observe = || reader.observe(lane, host.since(started).saturating_sub(transfer));
         let mut timer = host.sleep(reader.hedge_after(lane) + transfer);
@@ -136,6 +127,27 @@ impl<'a> Strip<'a> {
         self.finish()
     }
 
+    /// Asks for the wanted pieces, each when the inbound link has time for it. If they were all asked for at
+    /// once, they would arrive at K times the link's rate and overflow the switch's buffer. Returns
+    /// `false` if some of their servers are not worth asking.
+    async fn ask_for_wanted(&mut self) -> bool {
+        // Going round a strained server is cheap only if most of the K rows are wanted anyway.
+        let sparing = self.wanted.len() * 2 > self.threshold();
+        let peers = &self.reader.context.peers;
+        let take_place = |(row, range): Piece| {
+            (peers.turn_to_receive(self.server(row), self.rank, range.len() as u64), (row, range))
+        };
+        let pieces = self.wanted.iter().map(|(piece, _)| piece.clone());
+        let turns: Vec<_> =
+            pieces.filter(|piece| self.is_worth_asking(piece.0, sparing)).map(take_place).collect();
+        let are_all_asked = turns.len() == self.wanted.len();
+        for (turn, piece) in turns {
+            turn.await;
+            self.ask(piece);
+        }
+        are_all_asked
+    }
+
     fn cost_of_hedging(&self) -> u64 {
         (self.threshold().saturating_sub(self.rows.len()) * self.columns.len()) as u64
     }
@@ -151,6 +163,7 @@ impl<'a> Strip<'a> {
             for row in 0..self.asked.len() {
                 let is_needed = self.rows.len() + self.expected < rows;
                 if is_needed && !self.asked[row] && self.is_worth_asking(row, sparing) {
+                    self.reader.context.peers.inbound.charge(self.columns.len() as u64);
                     self.ask((row, self.columns.clone()));
                 }
             }
@@ -167,8 +180,9 @@ impl<'a> Strip<'a> {
             pack: self.extent.pack,
             start: range.start as u32,
             end: range.end as u32,
+            priority: self.reader.context.peers.priority(self.rank),
         };
-        let reply = self.reader.context.peers.call(self.server(*row), self.lane, request);
+        let reply = self.reader.context.peers.call(self.server(*row), lane_of(self.rank), request);
         self.replies.push(reply.map(|reply| (piece, reply)).boxed());
     }
 

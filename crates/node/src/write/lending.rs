@@ -119,7 +119,8 @@ impl Gateway {
         if let Some(bytes) = self.recent(pack, run.clone()) {
             return Ok(bytes);
         }
-        let request = Request::Recent { pack, start: run.start, end: run.end };
+        let request =
+            Request::Recent { pack, start: run.start, end: run.end, priority: Default::default() };
         match self.context.peers.call(lender, Lane::Write, request).await {
             Reply::Recent(bytes) => Ok(bytes),
             _ => Err(()),

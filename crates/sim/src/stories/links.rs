@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::TryStreamExt;
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use shardwright_api::{Command, Condition, Key, Name, Service};
 use shardwright_host::Lane;
 use shardwright_node::Settings;
@@ -95,6 +95,44 @@ fn a_burst_is_served_oldest_first_and_no_share_is_sent_twice() {
     });
 }
 
+/// The reads take the reader's inbound link for a sixth of a second. If it asked for all their fragments at
+/// once, Raft's messages would arrive behind them.
+#[test]
+fn a_burst_of_reads_does_not_hold_up_small_messages_to_the_reader() {
+    tell(9, paced(), |cluster| async move {
+        check::recovers(&cluster).await;
+        let leader = cluster.leader().expect("there is one");
+        let (gateway, reader) = ((leader + 1) % 9, (leader + 2) % 9);
+        let values: Vec<_> = (0..8).map(|seed| Value { seed, size: PACK_BYTES }).collect();
+        join_all(values.iter().map(|&value| put(&cluster, gateway, value))).await;
+        cluster.wires.limit_links(LINK_BYTES_PER_S);
+        let reads = join_all(values.iter().map(|&value| read_back(&cluster, reader, value)));
+        let write = async {
+            cluster.sleep(Duration::from_millis(20)).await;
+            let started = cluster.world.now();
+            put(&cluster, reader, Value { seed: 9, size: 100 }).await - started
+        };
+        let (_, time) = join(reads, write).await;
+        assert!(time < Duration::from_millis(100), "a small write took {time:?}");
+    });
+}
+
+#[test]
+fn a_segment_is_sent_on_while_its_later_packs_are_still_being_fetched() {
+    tell(9, paced(), |cluster| async move {
+        check::recovers(&cluster).await;
+        let value = Value { seed: 1, size: PACK_BYTES };
+        put(&cluster, 0, value).await;
+        cluster.wires.limit_links(LINK_BYTES_PER_S);
+        let started = cluster.world.now();
+        read_back(&cluster, 1, value).await;
+        // One after the other, fetching four fifths of it and sending all would take 1.8 crossings.
+        let crossings = (cluster.world.now() - started).as_secs_f64() * LINK_BYTES_PER_S as f64
+            / PACK_BYTES as f64;
+        assert!(crossings < 1.4, "it took as long as {crossings} crossings of the link");
+    });
+}
+
 #[test]
 fn the_fragments_of_an_abandoned_upload_are_dropped_and_a_short_one_is_still_stored_right() {
     tell(5, paced(), |cluster| async move {
@@ -108,7 +146,7 @@ fn the_fragments_of_an_abandoned_upload_are_dropped_and_a_short_one_is_still_sto
         assert!(cluster.wires.sent_bytes() > sent_bytes + 60_000, "no fragment has left");
         drop(abandoned);
 
-        // Its first fragments are cut for a length that it turns out not to have.
+        // Its packs are cut for a length that it turns out not to have.
         let mut short = node.upload(Default::default(), Some(PACK_BYTES)).await.unwrap();
         short.push(value.bytes()).await.unwrap();
         short.finish(command(value)).await.unwrap();
