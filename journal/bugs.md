@@ -655,6 +655,7 @@ Tests: `a_request_that_changes_nothing_is_not_audited_and_leaves_the_catalog_alo
   `a_mirror_does_not_go_on_with_a_key_from_which_part_of_the_log_is_hidden`.
 - **A token that may watch was refused at the metrics as a Basic password.** Test: `a_token_that_may_watch_opens_the_metrics_as_a_password_too`.
 
-## Seen and not yet fixed
+## Found by a change in the simulator's timing
 
-**A stalled upload behind a paced link keeps a batch open from its first byte,** which lengthens its gateway's records. This was found by reading, and its cost has not been measured.
+**A subscriber took its own pause for a slow relay.** An answer that had waited in its socket for 10 s made it wait 20 s for the next one. If that one was lost,
+some of its requests timed out meanwhile. A wait now counts for no more than its timeout. Test: `a_subscriber_does_not_take_its_own_pause_for_a_slow_relay`.

@@ -24,6 +24,8 @@ pub struct Timing {
     pub disk_drags: u32,
     /// How much longer every request to the disk takes.
     pub disk_delay: Duration,
+    /// The disk is spared its rare stalls of up to half a second, because a story measures shorter delays.
+    pub never_stalls: bool,
 }
 
 pub struct ServerRuntime {
@@ -40,7 +42,7 @@ impl ServerRuntime {
     fn disk_latency(&self, dice: &mut Dice) -> Duration {
         if self.timing.lock().disk_drags > 0 {
             dice.millis(10..=1000)
-        } else if dice.chance(0.002) {
+        } else if dice.chance(0.002) && !self.timing.lock().never_stalls {
             count("fault: disk stall");
             dice.millis(20..=500)
         } else {

@@ -75,7 +75,9 @@ impl Feed {
         let asked_at = host.now();
         let answer = self.uplink.try_once(Lane::Background, errand, &mut self.patience).await;
         let Some(Relayed::Follow(_, news)) = answer else { return Ok(Step::Unanswered) };
-        self.patience = self.uplink.patience().max(host.since(asked_at) * 2);
+        // An answer seems to have come later than it was waited for only if this server was paused.
+        let waited = host.since(asked_at).min(self.patience);
+        self.patience = self.uplink.patience().max(waited * 2);
         match news {
             News::None => return Ok(Step::Unchanged),
             News::Unknown => {

@@ -121,7 +121,7 @@ impl Uplink {
             let reply = host.timeout(*patience, reply).await;
             if let Some(Reply::Relay(relayed)) = reply {
                 self.known.lock().waiting_since.take_if(|_| needs_leader);
-                self.note(relay, lane, &relayed, host.since(sent_at));
+                self.note(relay, lane, &relayed, host.since(sent_at).min(*patience));
                 return Some(relayed);
             }
             self.doubt(relay);

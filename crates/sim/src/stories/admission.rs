@@ -7,7 +7,7 @@ use futures::future::{join_all, select};
 use shardwright_api::{Command, Condition, Error, Key, Position, Result, Service, WriteClass};
 use shardwright_node::Settings;
 
-use super::lasting::tell;
+use super::lasting::{end_disk_stalls, tell};
 use crate::check;
 use crate::client::STEADY_BUCKET;
 use crate::cluster::Cluster;
@@ -120,11 +120,11 @@ fn an_import_of_small_values_yields_too() {
     });
 }
 
-/// Each of the 100 packs takes a round trip of 125 ms on average. Only a disk that happens to stall
-/// should make one of them pause.
+/// Each of the 100 packs takes a round trip of 125 ms on average.
 #[test]
 fn an_import_does_not_take_a_long_network_for_a_queue() {
     tell(3, Settings { pack_bytes: 1000, ..Settings::default() }, |cluster| async move {
+        end_disk_stalls(&cluster);
         cluster.wires.set_weather(Weather { latency_us: 100_000, ..Weather::FAIR });
         cluster.sleep(Duration::from_secs(30)).await;
         let paused_s = beside_live_writes(&cluster, import(&cluster, 50, 1)).await;

@@ -201,6 +201,25 @@ fn a_server_that_wakes_or_starts_refuses_nothing() {
     });
 }
 
+/// On this network an answer from the relay is often on its way when the pause begins. It must not be taken
+/// for an answer that took ten seconds, or the subscriber would wait twice as long for the next, which is lost.
+#[test]
+fn a_subscriber_does_not_take_its_own_pause_for_a_slow_relay() {
+    tell_of_sets(2, 3, Settings::default(), |cluster| async move {
+        cluster.wires.set_weather(Weather { latency_us: 100_000, ..Weather::FAIR });
+        settle(&cluster).await;
+        let (pid, _) = cluster.process(4).expect("it runs");
+        let links = both_ways(&[4], &all_but(&cluster, &[4]));
+        cluster.world.pause(pid);
+        cluster.sleep(10 * SECOND).await;
+        cluster.wires.cut(&links);
+        cluster.world.resume(pid);
+        cluster.sleep(ms(500)).await;
+        cluster.wires.mend(&links);
+        none_refuses_after_absence(&cluster, &[4], SECOND).await;
+    });
+}
+
 #[test]
 fn slow_disks_and_long_queues_are_not_taken_for_a_partition() {
     tell_of_sets(2, 3, Settings::default(), |cluster| async move {

@@ -42,13 +42,24 @@ pub(super) fn tell_of_sizes<F>(
 ) where
     F: Future<Output = ()> + Send + 'static,
 {
+    play_all(1, sizes, settings, story);
+}
+
+fn play_all<F>(
+    sets: usize,
+    sizes: &[(usize, u64)],
+    settings: Settings,
+    story: impl Fn(Arc<Cluster>) -> F + Copy + Send + 'static,
+) where
+    F: Future<Output = ()> + Send + 'static,
+{
     let chosen = std::env::var("STORY").ok();
     let mut failures = Vec::new();
     for (servers, seed) in sizes.iter().flat_map(|&(n, seeds)| (0..seeds).map(move |i| (n, i))) {
         let name = format!("{servers}:{seed}");
         if chosen.as_ref().is_none_or(|chosen| *chosen == name) {
             trace::begin(chosen.is_some());
-            let play = || play(seed, 1, servers, settings.clone(), story);
+            let play = || play(seed, sets, servers, settings.clone(), story);
             if panic::catch_unwind(AssertUnwindSafe(play)).is_err() {
                 failures.push(format!("STORY={name} {}", trace::last_panic()));
             }
@@ -66,7 +77,7 @@ pub(super) fn tell_of_sets<F>(
 ) where
     F: Future<Output = ()> + Send + 'static,
 {
-    (0..10).for_each(|seed| play(seed, sets, servers, settings.clone(), story));
+    play_all(sets, &[(servers, 10)], settings, story);
 }
 
 fn play<F>(
@@ -90,6 +101,10 @@ fn play<F>(
         world.turn();
     }
     cluster.dismantle();
+}
+
+pub(super) fn end_disk_stalls(cluster: &Cluster) {
+    cluster.ids().for_each(|id| cluster.server(id).timing.lock().never_stalls = true);
 }
 
 pub(super) fn follower(cluster: &Cluster) -> usize {

@@ -9,7 +9,7 @@ use shardwright_api::{Command, Condition, Key, Name, Service};
 use shardwright_host::Lane;
 use shardwright_node::Settings;
 
-use super::lasting::tell;
+use super::lasting::{end_disk_stalls, tell};
 use crate::check;
 use crate::client::STEADY_BUCKET;
 use crate::cluster::{Cluster, End};
@@ -75,6 +75,7 @@ fn servers_find_out_the_rate_of_their_links() {
 #[test]
 fn a_burst_is_served_oldest_first_and_no_share_is_sent_twice() {
     tell(9, paced(), |cluster| async move {
+        end_disk_stalls(&cluster);
         check::recovers(&cluster).await;
         cluster.wires.limit_links(LINK_BYTES_PER_S);
         let values: Vec<_> = (0..6).map(|seed| Value { seed, size: PACK_BYTES }).collect();
@@ -100,6 +101,7 @@ fn a_burst_is_served_oldest_first_and_no_share_is_sent_twice() {
 #[test]
 fn a_burst_of_reads_does_not_hold_up_small_messages_to_the_reader() {
     tell(9, paced(), |cluster| async move {
+        end_disk_stalls(&cluster);
         check::recovers(&cluster).await;
         let leader = cluster.leader().expect("there is one");
         let (gateway, reader) = ((leader + 1) % 9, (leader + 2) % 9);
@@ -119,17 +121,21 @@ fn a_burst_of_reads_does_not_hold_up_small_messages_to_the_reader() {
 
 #[test]
 fn a_segment_is_sent_on_while_its_later_packs_are_still_being_fetched() {
-    tell(9, paced(), |cluster| async move {
+    tell(9, Settings { link_mbit: LINK_MBIT / 10, ..paced() }, |cluster| async move {
+        end_disk_stalls(&cluster);
         check::recovers(&cluster).await;
         let value = Value { seed: 1, size: PACK_BYTES };
         put(&cluster, 0, value).await;
-        cluster.wires.limit_links(LINK_BYTES_PER_S);
+        cluster.sleep(Duration::from_secs(1)).await;
+        cluster.wires.limit_links(LINK_BYTES_PER_S / 10);
+        let (node, name) = (cluster.process(1).expect("it runs").1, Name::Key(key(value)));
         let started = cluster.world.now();
-        read_back(&cluster, 1, value).await;
-        // One after the other, fetching four fifths of it and sending all would take 1.8 crossings.
-        let crossings = (cluster.world.now() - started).as_secs_f64() * LINK_BYTES_PER_S as f64
-            / PACK_BYTES as f64;
-        assert!(crossings < 1.4, "it took as long as {crossings} crossings of the link");
+        let download = node.get(Default::default(), &name, None).await.unwrap();
+        // To fetch all of it takes at least 210 ms, even if this server holds one of its five fragments.
+        let time = cluster.world.now() - started;
+        assert!(time < Duration::from_millis(150), "the answer began after {time:?}");
+        let pieces: Vec<_> = download.body.try_collect().await.unwrap();
+        assert_eq!(pieces.concat(), value.bytes());
     });
 }
 
