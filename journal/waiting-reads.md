@@ -44,10 +44,10 @@ Letting only a few new connections begin at a time would bound the rest, but a s
 
 ## Playlists
 
-A playlist written with a token used to wait for the writes beside it, so that it never named a missing segment. That worked
-only if both reached one server, which [a balancer](load-balancers.md) prevents. A waiting read covers for the late segment
-wherever it went, so the rule is gone. Waiting cannot stop an older playlist from replacing a newer one after an election. So a
-token's writes to one key keep their order, whatever the key's name. That now protects DASH manifests too.
+A playlist written with a token waits for the writes beside it, so that it never names a missing segment. That works only if both reach one server, which
+[a balancer](load-balancers.md) prevents. A waiting read covers for the late segment wherever it went, so we removed the rule. We then put it back, because a bucket does not wait by
+default, and a new user who points ffmpeg at one server would have seen 404s again. Waiting also cannot stop an older playlist from replacing a newer one after an election. So a
+token's writes to one key keep their order, whatever the key's name. Both rules now cover DASH manifests.
 
 ## Figures
 

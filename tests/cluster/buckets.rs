@@ -82,18 +82,41 @@ async fn a_server_that_slept_while_a_bucket_was_closed_gives_nothing_away() {
     fetched(&cluster, sleeper, "a", 403).await;
 }
 
+/// The start of a chunked PUT under `live/`, as ffmpeg sends it, and then the `rest`.
+fn put_with_token(token: &str, name: &str, rest: &str) -> String {
+    let head = format!("PUT /{BUCKET}/live/{name} HTTP/1.1\r\nhost: h\r\n");
+    format!("{head}authorization: Bearer {}\r\ntransfer-encoding: chunked\r\n{rest}", token.trim())
+}
+
+#[tokio::test]
+async fn an_encoders_playlist_follows_its_segment() {
+    let cluster = Cluster::new(3).await;
+    run(&cluster, "bucket open test --prefix live/").await;
+    let token = run(&cluster, "token create --bucket test --prefix live/").await;
+    let put = |name: &str, rest: &str| put_with_token(&token, name, rest);
+    let mut segment = send(&cluster, 0, &put("0.ts", "expect: 100-continue\r\n\r\n")).await;
+    // Only a request that has begun is told to continue.
+    segment.read_exact(&mut [0; "HTTP/1.1 100 Continue\r\n\r\n".len()]).await.unwrap();
+    for playlist in ["index.m3u8", "index.mpd", "other/index.m3u8"] {
+        drop(send(&cluster, 0, &put(playlist, "\r\n4\r\n0.ts\r\n0\r\n\r\n")).await);
+    }
+    fetched(&cluster, 1, "live/other/index.m3u8", 200).await;
+    fetched(&cluster, 1, "live/index.m3u8", 404).await;
+    fetched(&cluster, 1, "live/index.mpd", 404).await;
+
+    segment.write_all(b"6\r\nframes\r\n0\r\n\r\n").await.unwrap();
+    drop(segment);
+    fetched(&cluster, 1, "live/index.m3u8", 200).await;
+    fetched(&cluster, 1, "live/index.mpd", 200).await;
+    assert!(fetch(&cluster, 1, "live/0.ts").await.ends_with("frames"));
+}
+
 #[tokio::test]
 async fn an_encoder_need_not_wait_for_answers_and_its_writes_to_one_key_keep_their_order() {
     let cluster = Cluster::new(3).await;
     run(&cluster, "bucket open test --prefix live/").await;
     let token = run(&cluster, "token create --bucket test --prefix live/").await;
-    let put = |name: &str, rest: &str| {
-        let head = format!("PUT /{BUCKET}/live/{name} HTTP/1.1\r\nhost: h\r\n");
-        format!(
-            "{head}authorization: Bearer {}\r\ntransfer-encoding: chunked\r\n{rest}",
-            token.trim()
-        )
-    };
+    let put = |name: &str, rest: &str| put_with_token(&token, name, rest);
     drop(send(&cluster, 0, &put("cut.ts", "\r\n3\r\ncut\r\n")).await);
     for (name, media_type) in [("index.m3u8", "mpegurl\r\n"), ("index.mpd", "dash+xml\r\n")] {
         let key = format!("live/{name}");

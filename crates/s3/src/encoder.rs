@@ -5,12 +5,13 @@
 //!
 //! - is carried through, if its body was whole, although its sender has gone;
 //! - gets a media type and a cache lifetime from its name, unless it brings a type of its own;
-//! - waits for the writes to the same key that the same token began earlier on this server. Or an
-//!   older playlist that was held up could replace a newer one.
+//! - waits for the writes to the same key that the same token began earlier on this server, so that an
+//!   older playlist which was held up does not replace a newer one;
+//! - if it is a playlist, also waits for those in or below its directory, so that it names no segment
+//!   that is still missing. Behind a balancer they go to other servers, and only waiting reads help.
 
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 use std::future::poll_fn;
-use std::sync::Arc;
 use std::task::{Poll, ready};
 use std::time::Duration;
 
@@ -20,6 +21,7 @@ use hyper::header::{AUTHORIZATION, CACHE_CONTROL, CONTENT_TYPE, HeaderValue};
 use hyper::{Method, Request};
 use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
+use tokio::sync::watch;
 use tokio::time::timeout;
 
 use crate::auth::token;
@@ -33,6 +35,9 @@ const LASTING: &str = "max-age=3600";
 const UNLABELLED: &str = "application/octet-stream";
 /// The longest that a write waits for earlier ones. It outlasts an election.
 const PATIENCE: Duration = Duration::from_secs(15);
+/// The token has not been checked yet, so a stranger must not be able to cause much work.
+const MOST_SEARCHED: usize = 1024;
+const MOST_AWAITED: usize = 32;
 
 /// The media type and cache lifetime that a name implies.
 fn media(path: &str) -> Option<(&'static str, &'static str)> {
@@ -55,35 +60,18 @@ pub fn is_writing<B>(request: &Request<B>) -> bool {
         && token::presented(request.headers()).is_some()
 }
 
-/// The hash of a token and a path.
-type Target = [u8; 32];
+/// A token's hash, and the number of one of its writes.
+type Ticket = ([u8; 32], u64);
 
-/// The targets that have writes under way. There is at most one for each connection.
+/// The writes with tokens that are under way. There is at most one for each connection.
 #[derive(Default)]
-pub struct Encoders(Mutex<HashMap<Target, Queue>>);
+pub struct Encoders(Mutex<BTreeMap<Ticket, (String, watch::Sender<()>)>>);
 
-#[derive(Default)]
-struct Queue {
-    writes: usize,
-    /// The writes get it in the order in which they ask.
-    lock: Arc<tokio::sync::Mutex<()>>,
-}
-
-/// A write's place in its queue. The last to leave removes the queue.
-struct Place<'a> {
-    encoders: &'a Encoders,
-    target: Target,
-    lock: Arc<tokio::sync::Mutex<()>>,
-}
+struct Place<'a>(&'a Encoders, Ticket);
 
 impl Drop for Place<'_> {
     fn drop(&mut self) {
-        let mut queues = self.encoders.0.lock();
-        let queue = queues.get_mut(&self.target).expect("a queue is kept while it has writes");
-        queue.writes -= 1;
-        if queue.writes == 0 {
-            queues.remove(&self.target);
-        }
+        self.0.0.lock().remove(&self.1);
     }
 }
 
@@ -94,8 +82,13 @@ impl Encoders {
         mut request: Request<B>,
         answer: impl FnOnce(Request<B>) -> F,
     ) -> Reply {
-        let place = self.enter(&request);
-        let _turn = timeout(PATIENCE, place.lock.lock()).await;
+        let (_place, mut earlier) = self.enter(&request);
+        let ended = async {
+            for write in &mut earlier {
+                let _closed = write.changed().await;
+            }
+        };
+        let _ = timeout(PATIENCE, ended).await;
         if let Some((media_type, lifetime)) = media(request.uri().path())
             && request.headers().get(CONTENT_TYPE).is_none_or(|given| given == UNLABELLED)
         {
@@ -106,13 +99,21 @@ impl Encoders {
         answer(request).await
     }
 
-    fn enter<B>(&self, request: &Request<B>) -> Place<'_> {
-        let token = Sha256::new_with_prefix(&request.headers()[AUTHORIZATION]);
-        let target = token.chain_update(request.uri().path()).finalize().into();
-        let mut queues = self.0.lock();
-        let queue = queues.entry(target).or_default();
-        queue.writes += 1;
-        Place { encoders: self, target, lock: queue.lock.clone() }
+    /// Returns a write's place, and the writes that it must wait for.
+    fn enter<B>(&self, request: &Request<B>) -> (Place<'_>, Vec<watch::Receiver<()>>) {
+        let (token, path) =
+            (Sha256::digest(&request.headers()[AUTHORIZATION]).into(), request.uri().path());
+        let mut writes = self.0.lock();
+        let own = writes.range((token, 0)..=(token, u64::MAX));
+        let ticket = (token, own.clone().next_back().map_or(0, |((_, last), _)| last + 1));
+        let is_playlist = media(path).is_some_and(|(_, lifetime)| lifetime == CHANGING);
+        let directory = &path[..path.rfind('/').map_or(0, |slash| slash + 1)];
+        let must_precede =
+            |other: &str| other == path || is_playlist && other.starts_with(directory);
+        let earlier = own.rev().take(MOST_SEARCHED).filter(|(_, (other, _))| must_precede(other));
+        let earlier = earlier.take(MOST_AWAITED).map(|(_, (_, ended))| ended.subscribe()).collect();
+        writes.insert(ticket, (path.to_owned(), watch::Sender::new(())));
+        (Place(self, ticket), earlier)
     }
 }
 
