@@ -119,7 +119,7 @@ other bytes. The split uses the path that large values had already, so `cut_thro
 
 These were 25 other machines behind links of 1 Gbit/s, with runs of 16 s at 190 MB/s. The switches were temporary. [The raw results](../benchmarks/results/separate-machines.txt) have every run.
 
-| | runs | put p99 | 4 MiB put p99 | its median | 4 MiB get p99 | segments resent |
+| | runs | put p99 | 4 MiB put p99 | its median | 4 MiB get p99 | TCP retransmissions |
 |---|---|---|---|---|---|---|
 | as it is now | 4 | 220 to 243 | 209 to 251 | 136 to 145 | 198 to 219 | 199 to 245 |
 | no inbound queue | 2 | 239 and 255 | 301 and 305 | 147 and 154 | 251 and 281 | 944 and 968 |
