@@ -87,28 +87,28 @@ enum Absence {
 /// The late voter's log is held up halfway, so that the test does not depend on its speed.
 #[cfg(target_os = "linux")]
 async fn lose_the_leader_halfway(absence: Absence) {
-    use crate::faults::stall::{Disks, RAFT_LOG};
+    use crate::harness::{RAFT_LOG, Shim};
 
     let mut cluster = with_short_tail(5).await;
-    let disks = Disks::new(&cluster).await;
+    let shim = Shim::new(&cluster).await;
     let late = cluster.leader_and_others(2).await[1];
     cluster.settled().await;
     cluster.kill(&[late]);
     if let Absence::Paused = absence {
-        disks.start(&mut cluster, &[late]);
+        shim.start_stallable(&mut cluster, &[late]);
         cluster.recovered().await;
         cluster.pause(&[late]);
     }
     let end = lengthen_log(&cluster).await;
     match absence {
         Absence::Paused => cluster.resume(&[late]),
-        Absence::Killed => disks.start(&mut cluster, &[late]),
+        Absence::Killed => shim.start_stallable(&mut cluster, &[late]),
     }
     let client = cluster.at(late);
     while !client.status().await.is_ok_and(|status| status.position > end / 10) {
         tokio::task::yield_now().await;
     }
-    let stall = disks.stall(&[late], RAFT_LOG);
+    let stall = shim.stall(&[late], RAFT_LOG);
 
     let leader = cluster.leader().await;
     let is_counted_out = |status: &shardwright_client::Status| {

@@ -3,13 +3,14 @@
 use std::fs::{self, File};
 use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
+use std::sync::Arc;
 
 use anyhow::ensure;
-use rustix::process::{Pid, Signal, kill_process, test_kill_process};
+use rustix::process::Signal;
 use shardwright_client::{Client, ClusterFile, Config, NodeState, Status};
 
 use crate::harness::{
-    BUCKET, Cluster, KIB, MIB, Process, Site, Value, Values, eventually, fails, shardwright,
+    BUCKET, Cluster, KIB, MIB, Process, Site, Up, Value, Values, eventually, fails, shardwright,
     succeeds,
 };
 
@@ -20,53 +21,16 @@ fn client(cluster: &Cluster, arguments: &str) -> Command {
     command
 }
 
-/// A running `cluster up`.
-struct Up {
-    process: Process,
-    file: ClusterFile,
-}
-
-impl Up {
-    fn command(site: &Site, servers: usize) -> Command {
-        let port = site.port();
-        let mut command = shardwright(&format!("cluster up --nodes {servers} --port {port}"));
-        command.arg("--dir").arg(site.dir());
-        command
-    }
-
-    async fn start(site: &Site, servers: usize) -> Up {
-        let process = Process::logged(&mut Up::command(site, servers), &site.path("up.log"));
-        let load = async || {
-            let file = ClusterFile::load(&site.path(ClusterFile::NAME))?;
-            ensure!(file.nodes.iter().all(|node| is_alive(node.pid)), "it is an old one");
-            Ok(file)
-        };
-        Up { process, file: eventually("cluster.json", load).await }
-    }
-
-    fn client(&self) -> Client {
-        Client::new(&self.file.endpoints(), &Config::from(&self.file)).unwrap()
-    }
-
-    async fn stop(&mut self, signal: Signal) {
-        self.process.signal(signal);
-        assert!(self.process.exit().await.success());
-        assert!(!self.file.nodes.iter().any(|node| is_alive(node.pid)), "a server was left behind");
-    }
-}
-
-fn pid(pid: Option<u32>) -> Pid {
-    Pid::from_raw(pid.unwrap() as i32).unwrap()
-}
-
-fn is_alive(id: Option<u32>) -> bool {
-    id.is_some() && test_kill_process(pid(id)).is_ok()
+async fn stop_cleanly(up: &mut Up, signal: Signal) {
+    assert!(up.stop(signal).await.success());
+    assert!(!up.is_any_server_alive(), "a server was left behind");
 }
 
 #[tokio::test]
 async fn cluster_up_leaves_killed_servers_dead_and_resumes_with_the_same_data() {
-    let site = Site::new(25).await;
-    let mut up = Up::start(&site, 25).await;
+    let site = Arc::new(Site::new(25).await);
+    let options = format!("--nodes 25 --port {}", site.port());
+    let mut up = Up::start(&site, site.dir(), &options).await;
     for endpoint in up.file.endpoints() {
         Client::single(&endpoint, &Config::from(&up.file)).unwrap().health().await.unwrap();
     }
@@ -76,10 +40,10 @@ async fn cluster_up_leaves_killed_servers_dead_and_resumes_with_the_same_data() 
     up.client().create_bucket(BUCKET).await.unwrap();
     let values = Values::write(&up.client(), [0, KIB, MIB, 5 * MIB]).await;
 
-    fails(&mut Up::command(&site, 25)).await;
+    fails(shardwright(&format!("cluster up {options} --dir")).arg(site.dir())).await;
     assert_eq!(ClusterFile::load(&site.path(ClusterFile::NAME)).unwrap(), up.file);
 
-    up.file.nodes[..12].iter().for_each(|node| kill_process(pid(node.pid), Signal::KILL).unwrap());
+    up.signal(&Vec::from_iter(0..12), Signal::KILL);
     values.check(&up.client()).await;
     eventually("13 servers to settle", async || {
         let status = up.client().status().await?;
@@ -88,13 +52,13 @@ async fn cluster_up_leaves_killed_servers_dead_and_resumes_with_the_same_data() 
         Ok(())
     })
     .await;
-    up.stop(Signal::TERM).await;
+    stop_cleanly(&mut up, Signal::TERM).await;
     assert!(fs::read_to_string(site.path("up.log")).unwrap().contains(&up.file.secret_key));
 
-    let mut again = Up::start(&site, 25).await;
+    let mut again = Up::start(&site, site.dir(), &options).await;
     assert_eq!(again.file.secret_key, up.file.secret_key);
     values.check(&again.client()).await;
-    again.stop(Signal::INT).await;
+    stop_cleanly(&mut again, Signal::INT).await;
 }
 
 #[tokio::test]

@@ -8,9 +8,8 @@ use futures::{StreamExt, stream};
 use shardwright_client::{Error, Status};
 
 use crate::faults::allow_open_files;
-use crate::faults::stall::{Disks, RAFT_LOG};
 use crate::harness::{
-    BUCKET, Cluster, KIB, MIB, Shim, Value, Values, eventually, files, long_key, refusal,
+    BUCKET, Cluster, KIB, MIB, RAFT_LOG, Shim, Value, Values, eventually, files, long_key, refusal,
 };
 
 const DISK_BYTES: usize = 32 * MIB;
@@ -230,13 +229,13 @@ async fn the_leaders_log_stays_bounded_while_a_majority_cannot_write() {
     const WAITING: usize = 512;
     allow_open_files(4 * WAITING);
     let mut cluster = Cluster::new(3).await;
-    let (disks, values) = (Disks::new(&cluster).await, Values::write(&cluster.client(), [0]).await);
+    let (shim, values) = (Shim::new(&cluster).await, Values::write(&cluster.client(), [0]).await);
     cluster.kill(&cluster.all());
     // So that each client soon brings another record.
     cluster.tune(&cluster.all(), &[("request_timeout_ms", 100)]);
-    disks.start(&mut cluster, &[0, 1, 2]);
+    shim.start_stallable(&mut cluster, &[0, 1, 2]);
     let leader = cluster.leader().await;
-    let stall = disks.stall(&cluster.all_but(&[leader]), RAFT_LOG);
+    let stall = shim.stall(&cluster.all_but(&[leader]), RAFT_LOG);
 
     let (server, key) = (cluster.at(leader), long_key(KEY_BYTES));
     let delete = async |_| _ = server.delete(BUCKET, &key).await;

@@ -80,6 +80,12 @@ impl Process {
         self.0.try_wait().unwrap()
     }
 
+    /// Sends a signal that should end it, and waits for that.
+    pub async fn stop(&mut self, signal: Signal) -> ExitStatus {
+        self.signal(signal);
+        self.exit().await
+    }
+
     /// Waits for it to end by itself.
     pub async fn exit(&mut self) -> ExitStatus {
         eventually("a process to end", async || self.ended().context("it still runs")).await

@@ -1,6 +1,13 @@
-// Preloaded into a server, this makes its disk fail on demand, with no need for privileges.
+// Preloaded into a server, this makes its disk hang or fail on demand, with no need for privileges.
 //
-// A fault is armed by a symbolic link, which can be made and read in one step. It applies to the
+// Syncs that take long:
+//
+//   $SHIM_GATE        a path prefix. Before fdatasync of a file in a directory named D, the server
+//                     waits while another process holds the lock on the file ${SHIM_GATE}D.
+//   $SHIM_SLOW_SYNCS  every sync takes 1.5 to 2.5 s longer.
+//
+// Errors need $SHIM_ERRORS to be set. The shim then traps reads and writes, which slows them down.
+// Each fault is armed by a symbolic link, which can be made and read in one step. It applies to the
 // files whose paths start with the link's target.
 //
 //   $SHIM_FAIL_SYNC   the next sync fails with EIO. Later ones succeed, as they do on Linux
@@ -13,10 +20,9 @@
 //   $SHIM_HOLD_FREES  removing or shortening a file does not return until the link is gone. Each such
 //                     call first adds the file's path to $SHIM_HELD.
 //
-// Permissions bind the server even if the tests run as root.
-//
-// And from the start, $SHIM_DISK, a directory, can be made a file system of $SHIM_DISK_BYTES. The
-// length of the file $SHIM_OTHER_FILES, if there is one, stands for what other programs keep there.
+// With $SHIM_ERRORS, file permissions also apply to the server even if the tests run as root, and the
+// directory $SHIM_DISK can be made to look like a file system of $SHIM_DISK_BYTES. The length of the
+// file $SHIM_OTHER_FILES, if there is one, stands for the space that other programs use there.
 
 #define _GNU_SOURCE
 #include <errno.h>
@@ -31,16 +37,18 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/file.h>
 #include <sys/prctl.h>
 #include <sys/stat.h>
 #include <sys/statfs.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
+#include <time.h>
 #include <ucontext.h>
 #include <unistd.h>
 
 static const char *fail_sync, *no_space, *fail_reads, *lose_write, *lost, *disk, *other_files;
-static const char *hold_frees, *held;
+static const char *hold_frees, *held, *gate, *slow_syncs;
 static off_t disk_bytes;
 static _Thread_local off_t used_bytes;
 
@@ -81,7 +89,7 @@ static ssize_t path_of(int fd, char path[PATH_MAX]) {
 
 static int is_armed(const char *link, int fd) {
     char prefix[PATH_MAX], path[PATH_MAX];
-    ssize_t length = readlink(link, prefix, sizeof prefix);
+    ssize_t length = link ? readlink(link, prefix, sizeof prefix) : -1;
     if (length < 0) return 0;
     return path_of(fd, path) >= length && memcmp(path, prefix, length) == 0;
 }
@@ -113,7 +121,26 @@ static long read_or_fail(int fd, const struct iovec *parts, long count, off_t of
     return got < 0 ? -errno : got;
 }
 
+static void wait_at_gate(int fd) {
+    char name[PATH_MAX], path[PATH_MAX];
+    if (path_of(fd, path) <= 0) return;
+    *strrchr(path, '/') = 0;
+    snprintf(name, sizeof name, "%s%s", gate, strrchr(path, '/') + 1);
+    int lock = open(name, O_RDONLY | O_CLOEXEC);
+    if (lock < 0) return;
+    while (flock(lock, LOCK_SH) < 0 && errno == EINTR) {}
+    close(lock);
+}
+
+static void delay_sync(void) {
+    long ms = 1500 + random() % 1000;
+    struct timespec left = {ms / 1000, ms % 1000 * 1000000};
+    while (nanosleep(&left, &left) < 0 && errno == EINTR) {}
+}
+
 static int sync_or_fail(long call, int fd) {
+    if (gate && call == SYS_fdatasync) wait_at_gate(fd);
+    if (slow_syncs) delay_sync();
     if (fd == doomed.fd) lose_write_and_die();
     if (is_armed(fail_sync, fd) && unlink(fail_sync) == 0) {
         errno = EIO;
@@ -136,7 +163,7 @@ static void hold_if_armed(int fd) {
 }
 
 int unlink(const char *path) {
-    int fd = open(path, O_PATH | O_NOFOLLOW);
+    int fd = hold_frees ? open(path, O_PATH | O_NOFOLLOW) : -1;
     if (fd >= 0) {
         hold_if_armed(fd);
         close(fd);
@@ -146,7 +173,7 @@ int unlink(const char *path) {
 
 int ftruncate64(int fd, off64_t length) {
     struct stat file;
-    if (fstat(fd, &file) == 0 && length < file.st_size) hold_if_armed(fd);
+    if (hold_frees && fstat(fd, &file) == 0 && length < file.st_size) hold_if_armed(fd);
     return syscall(SYS_ftruncate, fd, length);
 }
 
@@ -200,6 +227,9 @@ static void obey_permissions(void) {
 }
 
 __attribute__((constructor)) static void install(void) {
+    gate = getenv("SHIM_GATE");
+    slow_syncs = getenv("SHIM_SLOW_SYNCS");
+    if (!getenv("SHIM_ERRORS")) return;
     obey_permissions();
     fail_sync = getenv("SHIM_FAIL_SYNC");
     no_space = getenv("SHIM_NO_SPACE");

@@ -1,19 +1,78 @@
-//! Disks that return errors, by way of a library preloaded into the servers: see `shim.c`.
+//! Disks that hang or return errors, by way of a library preloaded into the servers: see `shim.c`.
 
-use std::fs;
+use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, symlink};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use super::{Cluster, UNCACHED, files, succeeds};
 
-/// The switches of a cluster's disks. A server that is started again in the usual way has none.
+/// The parts of a data directory whose syncs [`Shim::stall`] can hold up.
+pub const RAFT_LOG: &str = "raft";
+pub const SHARES: &str = "shares";
+
+/// Injects faults into a cluster's disks. A server that is restarted with [`Cluster::start`] runs
+/// without the shim.
 pub struct Shim {
     library: PathBuf,
     data_dirs: Vec<PathBuf>,
     disk_bytes: Option<usize>,
 }
 
+/// Syncs wait until this is dropped.
+pub struct Stall {
+    _locks: Vec<File>,
+}
+
+impl Shim {
+    /// Compiles the shim, and starts no server.
+    pub async fn new(cluster: &Cluster) -> Shim {
+        let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/harness/shim.c");
+        let library = cluster.site.path("shim.so");
+        succeeds(Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library)).await;
+        let data_dirs = cluster.all().into_iter().map(|id| cluster.data_dir(id).into()).collect();
+        Shim { library, data_dirs, disk_bytes: None }
+    }
+
+    fn command(&self, cluster: &Cluster, id: usize) -> Command {
+        let mut command = cluster.command("node", id);
+        command.env("LD_PRELOAD", &self.library).env("SHIM_GATE", self.gate(id, ""));
+        command
+    }
+}
+
+/// Syncs that hang or are slow, while the rest of the server goes on.
+impl Shim {
+    /// Starts dead servers so that [`Shim::stall`] works on them. Their disks return no errors.
+    pub fn start_stallable(&self, cluster: &mut Cluster, ids: &[usize]) {
+        for &id in ids {
+            cluster.start_with(id, &mut self.command(cluster, id));
+        }
+    }
+
+    /// Starts dead servers whose every sync takes 1.5 to 2.5 s.
+    pub fn start_slow(&self, cluster: &mut Cluster, ids: &[usize]) {
+        for &id in ids {
+            cluster.start_with(id, self.command(cluster, id).env("SHIM_SLOW_SYNCS", "1"));
+        }
+    }
+
+    /// Holds up these servers' syncs of the files in `part` of their data directories.
+    pub fn stall(&self, ids: &[usize], part: &str) -> Stall {
+        let lock = |&id: &usize| {
+            let gate = File::create(self.gate(id, part)).unwrap();
+            gate.lock().unwrap();
+            gate
+        };
+        Stall { _locks: ids.iter().map(lock).collect() }
+    }
+
+    fn gate(&self, id: usize, part: &str) -> PathBuf {
+        self.library.with_file_name(format!("gate-{id}-{part}"))
+    }
+}
+
+/// Disks that return errors, lose writes or fill up.
 impl Shim {
     /// Like [`Cluster::tuned`], with the shim in every server.
     pub async fn cluster(servers: usize, tuning: &[(&str, usize)]) -> (Cluster, Shim) {
@@ -32,12 +91,7 @@ impl Shim {
         disk_bytes: Option<usize>,
     ) -> (Cluster, Shim) {
         cluster.tune(&cluster.all(), &[tuning, &UNCACHED].concat());
-        let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/harness/shim.c");
-        let library = cluster.site.path("shim.so");
-        succeeds(Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library)).await;
-
-        let data_dirs = cluster.all().into_iter().map(|id| cluster.data_dir(id).into()).collect();
-        let shim = Shim { library, data_dirs, disk_bytes };
+        let shim = Shim { disk_bytes, ..Shim::new(&cluster).await };
         cluster.all().into_iter().for_each(|id| shim.start_server(&mut cluster, id));
         cluster.open().await;
         (cluster, shim)
@@ -53,15 +107,15 @@ impl Shim {
 
     /// Has other programs take this much of a small disk.
     pub fn set_other_files(&self, id: usize, bytes: u64) {
-        let mut options = fs::File::options();
+        let mut options = File::options();
         let file = options.create(true).write(true).open(self.link(id, "other-files"));
         file.unwrap().set_len(bytes).unwrap();
     }
 
-    /// Starts a dead server with the shim in it.
+    /// Starts a dead server so that the faults below work on it.
     pub fn start_server(&self, cluster: &mut Cluster, id: usize) {
         let mut command = cluster.command("node", id);
-        command.env("LD_PRELOAD", &self.library);
+        command.env("LD_PRELOAD", &self.library).env("SHIM_ERRORS", "1");
         for (variable, fault) in [
             ("SHIM_FAIL_SYNC", "fail-sync"),
             ("SHIM_NO_SPACE", "no-space"),

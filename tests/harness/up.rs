@@ -1,34 +1,69 @@
 //! A cluster that `cluster up` runs, as a newcomer would start it.
 
-use std::process::Command;
+use std::path::Path;
+use std::process::{Command, ExitStatus};
+use std::sync::Arc;
 
-use anyhow::Context;
-use rustix::process::{Pid, Signal, kill_process};
-use shardwright_client::{ClusterFile, Config, SingleClient};
+use anyhow::{Context, ensure};
+use rustix::process::{Pid, Signal, kill_process, test_kill_process};
+use shardwright_client::{Client, ClusterFile, Config, SingleClient};
 
 use super::{BUCKET, PATIENCE, Process, Request, Site, eventually, shardwright, succeeds};
 
-/// A cluster under `cluster up`, in sets of three, that logs all it can.
+/// A running `cluster up`. Its servers are its own children, and what it prints is in `up.log`.
 pub struct Up {
     pub file: ClusterFile,
-    _process: Process,
-    pub site: Site,
+    process: Process,
+    /// Shared, so that a test can stop the cluster and resume it in the same place.
+    pub site: Arc<Site>,
 }
 
 impl Up {
+    /// Starts sets of three servers that log all they can, and creates [`BUCKET`].
     pub async fn new(sets: usize, options: &str) -> Up {
-        let site = Site::new(3 * sets).await;
+        let site = Arc::new(Site::new(3 * sets).await);
         let port = site.port();
-        let mut up = shardwright(&format!("cluster up --nodes 3 --sets {sets} --port {port}"));
-        up.args(options.split_whitespace()).arg("--dir").arg(site.dir());
-        let _process = Process::logged(up.env("RUST_LOG", "trace"), &site.path("up.log"));
-        let path = site.path(ClusterFile::NAME);
-        let file = eventually("cluster.json", async || Ok(ClusterFile::load(&path)?)).await;
-        let up = Up { file, _process, site };
+        let mut command =
+            shardwright(&format!("cluster up --nodes 3 --sets {sets} --port {port} {options}"));
+        let up = Up::run(&site, site.dir(), command.env("RUST_LOG", "trace")).await;
         up.at(0, &up.founder()).create_bucket(BUCKET).await.unwrap();
         up
     }
 
+    /// Creates or resumes the cluster in `dir`, which may be relative to the site's directory.
+    pub async fn start(site: &Arc<Site>, dir: impl AsRef<Path>, options: &str) -> Up {
+        Up::run(site, dir.as_ref(), &mut shardwright(&format!("cluster up {options}"))).await
+    }
+
+    async fn run(site: &Arc<Site>, dir: &Path, command: &mut Command) -> Up {
+        command.current_dir(site.dir()).arg("--dir").arg(dir);
+        let mut process = Process::logged(command, &site.path("up.log"));
+        let path = site.dir().join(dir).join(ClusterFile::NAME);
+        let file = eventually("cluster.json", async || {
+            assert_eq!(process.ended(), None, "the cluster did not start");
+            let file = ClusterFile::load(&path)?;
+            ensure!(file.nodes.iter().all(|node| is_alive(node.pid)), "it is from an earlier run");
+            Ok(file)
+        })
+        .await;
+        Up { file, process, site: site.clone() }
+    }
+
+    /// Signals `cluster up` itself, and waits for it to end.
+    pub async fn stop(&mut self, signal: Signal) -> ExitStatus {
+        self.process.stop(signal).await
+    }
+
+    pub fn is_any_server_alive(&self) -> bool {
+        self.file.nodes.iter().any(|node| is_alive(node.pid))
+    }
+
+    /// A client with the default settings, which fails over between all servers.
+    pub fn client(&self) -> Client {
+        Client::new(&self.file.endpoints(), &Config::from(&self.file)).unwrap()
+    }
+
+    /// The key that the cluster was created with.
     pub fn founder(&self) -> Config {
         Config::from(&self.file).with_timeout(PATIENCE / 4)
     }
@@ -72,4 +107,9 @@ impl Up {
             kill_process(pid.context("it has no pid").unwrap(), signal).unwrap();
         }
     }
+}
+
+fn is_alive(pid: Option<u32>) -> bool {
+    let pid = pid.and_then(|pid| Pid::from_raw(pid as i32));
+    pid.is_some_and(|pid| test_kill_process(pid).is_ok())
 }

@@ -14,9 +14,8 @@ use shardwright_client::{Condition, Position};
 use shardwright_core::record::Action;
 use tokio::task::JoinSet;
 
-use super::stall::{Disks, RAFT_LOG};
 use super::{FAULTS, SERVERS, allow_open_files, conclude, is_long, raft_log, wait_ms};
-use crate::harness::{Cluster, KIB, PATIENCE, UNCACHED, eventually};
+use crate::harness::{Cluster, KIB, PATIENCE, RAFT_LOG, Shim, UNCACHED, eventually};
 use crate::history::{Answer, Mix, Name, Recorder, Traffic};
 
 const LIMIT: Duration = Duration::from_secs(2);
@@ -47,8 +46,8 @@ async fn fail_over(writes: usize) -> Duration {
         // No election can finish during the stall, so a slow machine must not start one.
         cluster.tune(&cluster.all(), &[("election_timeout_ms", 5000)]);
     }
-    let (disks, all) = (Disks::new(&cluster).await, cluster.all());
-    disks.start(&mut cluster, &all);
+    let (shim, all) = (Shim::new(&cluster).await, cluster.all());
+    shim.start_stallable(&mut cluster, &all);
     cluster.open().await;
     let recorder = Recorder::new(&cluster, PATIENCE);
     let traffic = Traffic::start(&recorder, BACKGROUND);
@@ -56,7 +55,7 @@ async fn fail_over(writes: usize) -> Duration {
 
     let stalled = cluster.leader_and_others(FAULTS + 1).await;
     let (victims, witnesses) = (&stalled[..FAULTS], cluster.all_but(&stalled));
-    let stall = disks.stall(&stalled, RAFT_LOG);
+    let stall = shim.stall(&stalled, RAFT_LOG);
     let tail: BTreeSet<String> = (0..writes).map(|number| format!("tail/{number}")).collect();
     let mut waiting: JoinSet<_> = (tail.iter().zip((0..SERVERS).cycle()))
         .map(|(key, server)| insist(recorder.clone(), server, key.clone()))

@@ -10,9 +10,8 @@ use futures::{StreamExt, stream};
 use shardwright_client::{Condition, Position};
 use tokio::task::JoinSet;
 
-use super::stall::{Disks, SHARES};
 use super::{FAULTS, SERVERS, conclude, is_long, some_of, wait_ms};
-use crate::harness::{BUCKET, Cluster, KIB, UNCACHED, eventually, files};
+use crate::harness::{BUCKET, Cluster, KIB, SHARES, Shim, UNCACHED, eventually, files};
 use crate::history::{Answer, Mix, Name, Recorder, Traffic};
 
 const GATEWAYS: usize = 4;
@@ -34,7 +33,7 @@ enum Fate {
 
 struct Scene {
     cluster: Cluster,
-    disks: Disks,
+    shim: Shim,
     recorder: Recorder,
     fate: Fate,
 }
@@ -54,11 +53,11 @@ async fn play(fate: Fate) {
     // With files this small, the waste that a settled server may keep is less than any share.
     let tuning = [("pack_bytes", PACK_BYTES), ("segment_bytes", 64 * KIB)];
     cluster.tune(&cluster.all(), &[tuning, UNCACHED].concat());
-    let (disks, all) = (Disks::new(&cluster).await, cluster.all());
-    disks.start(&mut cluster, &all);
+    let (shim, all) = (Shim::new(&cluster).await, cluster.all());
+    shim.start_stallable(&mut cluster, &all);
     cluster.open().await;
     let recorder = Recorder::new(&cluster, TIMEOUT);
-    let mut scene = Scene { cluster, disks, recorder, fate };
+    let mut scene = Scene { cluster, shim, recorder, fate };
 
     scene.strike_before_any_cover().await;
     scene.strike_under_load(if is_long() { 40 } else { 4 }).await;
@@ -74,7 +73,7 @@ impl Scene {
         let gateways = self.cluster.leader_and_others(GATEWAYS).await;
         let others = self.cluster.all_but(&gateways);
         let (hung, sound) = others.split_at(FAULTS + 1);
-        let stall = self.disks.stall(hung, SHARES);
+        let stall = self.shim.stall(hung, SHARES);
         let mut writes = JoinSet::new();
         for (&gateway, len) in gateways.iter().flat_map(|id| [(id, KIB), (id, 8 * PACK_BYTES)]) {
             let (recorder, key) = (self.recorder.clone(), format!("cut/{gateway}/{len}"));
@@ -120,7 +119,7 @@ impl Scene {
 
     fn restore(&mut self, gateways: &[usize]) {
         match self.fate {
-            Fate::Death => self.disks.start(&mut self.cluster, gateways),
+            Fate::Death => self.shim.start_stallable(&mut self.cluster, gateways),
             Fate::Pause => self.cluster.resume(gateways),
         }
     }

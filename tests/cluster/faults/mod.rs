@@ -14,7 +14,6 @@ mod merging;
 pub mod proxy;
 mod pruning;
 mod raft_log;
-pub mod stall;
 mod volumes;
 
 use std::time::Duration;

@@ -15,9 +15,8 @@ use anyhow::{Context, ensure};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 
-use super::stall::{Disks, SHARES};
 use super::{FAULTS, SERVERS, allow_open_files, conclude, is_long, raft_log, some_of, wait_ms};
-use crate::harness::{Cluster, KIB, MIB, UNCACHED, eventually, files};
+use crate::harness::{Cluster, KIB, MIB, SHARES, Shim, UNCACHED, eventually, files};
 use crate::history::{Mix, Name, Recorder, Traffic};
 
 /// More than a write's slack, so that they cannot just be left out.
@@ -54,8 +53,8 @@ async fn race(rounds: usize, mixes: &[Mix], file_bytes: usize, run_up: Duration)
     let mut cluster = Cluster::formatted(SERVERS).await;
     cluster.tune(&cluster.all(), &[("segment_bytes", file_bytes)]);
     cluster.tune(&cluster.all(), &UNCACHED);
-    let (disks, all) = (Disks::new(&cluster).await, cluster.all());
-    disks.start(&mut cluster, &all);
+    let (shim, all) = (Shim::new(&cluster).await, cluster.all());
+    shim.start_stallable(&mut cluster, &all);
     cluster.open().await;
     let recorder = Recorder::new(&cluster, TIMEOUT);
 
@@ -65,13 +64,13 @@ async fn race(rounds: usize, mixes: &[Mix], file_bytes: usize, run_up: Duration)
         tokio::time::sleep(run_up).await;
         let first_fault = recorder.now();
         let stragglers = some_of(&all, rand::random_range(STRAGGLERS));
-        let stall = disks.stall(&stragglers, SHARES);
+        let stall = shim.stall(&stragglers, SHARES);
         let level = await_surplus(&cluster, &recorder, stragglers.len()).await;
         drop(stall);
 
         await_pruning(&cluster).await;
         let stragglers = some_of(&all, rand::random_range(STRAGGLERS));
-        let stall = disks.stall(&stragglers, SHARES);
+        let stall = shim.stall(&stragglers, SHARES);
         wait_ms(0..700).await;
         let victims = some_of(&cluster.all_but(&stragglers), FAULTS);
         let kill = recorder.now();
@@ -79,7 +78,7 @@ async fn race(rounds: usize, mixes: &[Mix], file_bytes: usize, run_up: Duration)
         let restarted = if round % 2 == 1 { &stragglers[..] } else { &[] };
         cluster.kill(restarted);
         drop(stall);
-        disks.start(&mut cluster, restarted);
+        shim.start_stallable(&mut cluster, restarted);
         join_all(traffic.into_iter().map(Traffic::finish)).await;
 
         let survivors = cluster.running();
@@ -94,7 +93,7 @@ async fn race(rounds: usize, mixes: &[Mix], file_bytes: usize, run_up: Duration)
             );
         }
         thin_out(&recorder, &survivors).await;
-        disks.start(&mut cluster, &victims);
+        shim.start_stallable(&mut cluster, &victims);
     }
     println!("{rounds} pruning races: {}", conclude(&mut cluster, &recorder).await);
 }

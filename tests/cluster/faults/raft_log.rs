@@ -7,8 +7,7 @@ use anyhow::Result;
 use shardwright_core::record::{Batch, Record};
 use shardwright_store::{OsDisk, RaftLog};
 
-use super::stall::RAFT_LOG;
-use crate::harness::{Cluster, files};
+use crate::harness::{Cluster, RAFT_LOG, files};
 
 pub struct Logged {
     /// The last index that the server knew to be committed when it last wrote.

@@ -3,15 +3,14 @@
 use std::fs;
 use std::path::PathBuf;
 use std::process::Command;
+use std::sync::Arc;
 
 use anyhow::ensure;
-use shardwright_client::{
-    Client, ClusterFile, Config, Error, LogOp, LogQuery, NodeStatus, Refusal, Status,
-};
+use shardwright_client::{ClusterFile, Error, LogOp, LogQuery, NodeStatus, Refusal, Status};
 
 use super::{SIZES, write_in_turn};
 use crate::harness::{
-    BUCKET, Cluster, KIB, MIB, Process, Site, UNCACHED, Value, Values, eventually, fails, files,
+    BUCKET, Cluster, KIB, MIB, Site, UNCACHED, Up, Value, Values, eventually, fails, files,
     shardwright, succeeds,
 };
 
@@ -325,27 +324,22 @@ async fn old_disks_that_meet_nobody_are_fenced_by_their_configuration() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_cluster_of_cluster_up_is_recovered_and_lists_the_keys_whose_bytes_are_gone() {
-    let site = Site::new(5).await;
+    let site = Arc::new(Site::new(5).await);
     let cluster_file = site.path(ClusterFile::NAME);
-    let up = async || {
-        let mut up = shardwright(&format!("cluster up --nodes 5 --port {}", site.port()));
-        let process = Process::logged(up.arg("--dir").arg(site.dir()), &site.path("up.log"));
-        let file = eventually("cluster.json", async || Ok(ClusterFile::load(&cluster_file)?)).await;
-        (process, Client::new(&file.endpoints(), &Config::from(&file)).unwrap())
-    };
+    let options = format!("--nodes 5 --port {}", site.port());
     let command = |arguments: &str| {
         let mut command = shardwright(arguments);
         command.arg("--cluster").arg(&cluster_file);
         command
     };
-    let (mut process, client) = up().await;
+    let mut up = Up::start(&site, site.dir(), &options).await;
+    let client = up.client();
     client.create_bucket(BUCKET).await.unwrap();
     client.put(BUCKET, "gone", Value::fresh(100 * KIB).bytes()).await.unwrap();
     client.put(BUCKET, "empty", "").await.unwrap();
     succeeds(&mut command("status --wait-settled")).await;
     assert!(fails(&mut command("cluster recover --yes")).await.contains("stop `cluster up`"));
-    process.signal(rustix::process::Signal::TERM);
-    assert!(process.exit().await.success());
+    assert!(up.stop(rustix::process::Signal::TERM).await.success());
     (0..4).for_each(|id| files::remove(site.path(&format!("node-{id}"))));
 
     assert!(
@@ -353,7 +347,8 @@ async fn a_cluster_of_cluster_up_is_recovered_and_lists_the_keys_whose_bytes_are
     );
     assert!(!site.path("node-0").exists());
     succeeds(&mut command("cluster recover --yes")).await;
-    let (_process, client) = up().await;
+    let up = Up::start(&site, site.dir(), &options).await;
+    let client = up.client();
     Values::write(&client, SIZES).await.check(&client).await;
     assert!(client.get(BUCKET, "empty").await.unwrap().is_some());
     let lost = succeeds(&mut command("lost")).await;

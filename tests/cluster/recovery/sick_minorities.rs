@@ -12,8 +12,7 @@ use tokio::time::{sleep, timeout};
 use super::SIZES;
 use crate::faults::allow_open_files;
 use crate::faults::proxy::{Proxy, both_ways};
-use crate::faults::stall::Disks;
-use crate::harness::{BUCKET, Cluster, KIB, UNCACHED, Values, eventually};
+use crate::harness::{BUCKET, Cluster, KIB, Shim, UNCACHED, Values, eventually};
 
 const LIMIT: Duration = Duration::from_secs(30);
 /// How long a server in a crash loop runs: long enough to be heard, and too short to be of use.
@@ -77,8 +76,8 @@ impl Crashed {
 
 async fn slow_disks_hold_up_no_restart(servers: usize, sick: usize) {
     let crashed = Crashed::with_longest_logs(Cluster::formatted(servers).await, sick).await;
-    let disks = Disks::new(&crashed.cluster).await;
-    crashed.serves_despite(async |cluster, sick| disks.start_slow(cluster, sick)).await;
+    let shim = Shim::new(&crashed.cluster).await;
+    crashed.serves_despite(async |cluster, sick| shim.start_slow(cluster, sick)).await;
 }
 
 #[tokio::test]

@@ -7,9 +7,8 @@ use shardwright_client::Condition;
 use tokio::task::JoinSet;
 
 use super::{FAULTS, MIX, SERVERS, SETS, Scene};
-use crate::faults::stall::{Disks, SHARES};
 use crate::faults::{is_long, wait_ms};
-use crate::harness::{Cluster, KIB, UNCACHED, eventually, files};
+use crate::harness::{Cluster, KIB, SHARES, Shim, UNCACHED, eventually, files};
 use crate::history::Mix;
 
 const PACK_BYTES: usize = 32 * KIB;
@@ -30,7 +29,7 @@ enum Role {
 
 struct Play {
     scene: Scene,
-    disks: Disks,
+    shim: Shim,
     fate: Fate,
 }
 
@@ -59,16 +58,16 @@ async fn play(fate: Fate, role: Role) {
     // With files this small, the waste that a settled server may keep is less than any share.
     let tuning = [("pack_bytes", PACK_BYTES), ("segment_bytes", 64 * KIB)];
     cluster.tune(&cluster.all(), &[tuning, UNCACHED].concat());
-    let (disks, all) = (Disks::new(&cluster).await, cluster.all());
-    disks.start(&mut cluster, &all);
+    let (shim, all) = (Shim::new(&cluster).await, cluster.all());
+    shim.start_stallable(&mut cluster, &all);
     cluster.open().await;
-    let mut play = Play { scene: Scene::of(cluster), disks, fate };
+    let mut play = Play { scene: Scene::of(cluster), shim, fate };
     let away = if role == Role::Guest { &all[GATEWAY + 1..][..FAULTS] } else { &[] };
     play.scene.cluster.kill(away);
 
     play.strike_before_any_cover(role).await;
     play.strike_under_load(if is_long() { 40 } else { 2 }).await;
-    play.disks.start(&mut play.scene.cluster, away);
+    play.shim.start_stallable(&mut play.scene.cluster, away);
     play.scene.conclude().await;
     play.scene.delete_all_but(&[]).await;
     assert_eq!(play.scene.cluster.settled().await.live_bytes, 0);
@@ -85,7 +84,7 @@ impl Play {
         }
         let (hung, sound): (Vec<_>, Vec<_>) =
             scene.cluster.running().into_iter().partition(|id| id % SERVERS >= FAULTS);
-        let stall = self.disks.stall(&hung, SHARES);
+        let stall = self.shim.stall(&hung, SHARES);
         let mut writes = JoinSet::new();
         for len in [KIB, 8 * PACK_BYTES] {
             let (recorder, key) = (scene.recorder.clone(), format!("cut/{len}"));
@@ -134,7 +133,7 @@ impl Play {
 
     fn restore(&mut self) {
         match self.fate {
-            Fate::Death => self.disks.start(&mut self.scene.cluster, &[GATEWAY]),
+            Fate::Death => self.shim.start_stallable(&mut self.scene.cluster, &[GATEWAY]),
             Fate::Pause => self.scene.cluster.resume(&[GATEWAY]),
         }
     }
