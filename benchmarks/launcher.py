@@ -10,11 +10,11 @@
         cluster.start(2)
         report(refilled_s=cluster.wait_up(), failed=result["failed"], **cluster.usage(2))
 
-Leaving the block, also through an exception or SIGTERM, ends every process and removes the cluster's files.
+`Up` does the same through `cluster up`. Leaving the block, also through an exception or SIGTERM, ends every
+process and removes the cluster's files.
 """
 
 import argparse
-import collections
 import contextlib
 import json
 import os
@@ -28,10 +28,12 @@ import threading
 import time
 from pathlib import Path
 
-ROOT = Path(__file__).resolve().parent.parent
-TARGET = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target"))
-sys.path.append(str(ROOT / "audit"))
-from client import Client  # noqa: E402
+from client import Client
+
+HERE = Path(__file__).resolve().parent
+ROOT = HERE.parent
+TARGET = Path(os.environ.get("CARGO_TARGET_DIR") or ROOT / "target")
+LOOPBACK = "127.0.0.1"
 
 signal.signal(signal.SIGTERM, lambda *_: sys.exit(143))
 
@@ -113,7 +115,7 @@ def generated(options, keys, servers=3, rows="compact"):
         kept = options.states.resolve() / f"{int(keys)}-{rows}-{servers}"
         if not (kept / "generated.json").exists():
             shutil.rmtree(kept, ignore_errors=True)
-            _init(options, kept, servers, servers, ())
+            _init(options, kept, [LOOPBACK] * servers, servers, ())
             _format(options, kept)
             (kept / "generated.json").write_text(generate(kept))
         _adopt(kept, directory)
@@ -121,9 +123,8 @@ def generated(options, keys, servers=3, rows="compact"):
     return fill
 
 
-def _init(options, directory, servers, set_servers, arguments):
-    hosts = ",".join(["127.0.0.1"] * servers)
-    where = ("--hosts", hosts, "--nodes", set_servers, "--port", options.port, "--dir", directory)
+def _init(options, directory, hosts, set_servers, arguments):
+    where = ("--hosts", ",".join(hosts), "--nodes", set_servers, "--port", options.port, "--dir", directory)
     run(options.binary, "cluster", "init", *where, *arguments)
 
 
@@ -161,40 +162,61 @@ class Cluster:
         self.init = [*init, *(f"--tune={key}={json.dumps(value)}" for key, value in (tune or {}).items())]
         threads = max(2, os.cpu_count() // len(self.ids))
         self.environment = {"TOKIO_WORKER_THREADS": str(threads), **os.environ, **(environment or {})}
-        self.processes, self.paused, self.loads, self.local = {}, set(), [], threading.local()
-        self.starts = collections.Counter()
+        self.hosts = [LOOPBACK] * len(self.ids)
+        # Words to put before each server's command, such as `unshare --net`.
+        self.prefix = []
+        self.processes, self.paused, self.others, self.local = {}, set(), [], threading.local()
 
     def __enter__(self):
         self.options.dir.mkdir(parents=True, exist_ok=True)
-        self.dir = Path(tempfile.mkdtemp(prefix="benchmark.", dir=self.options.dir)).resolve()
+        self.scratch = Path(tempfile.mkdtemp(prefix=f"{Path(sys.argv[0]).name}.", dir=self.options.dir)).resolve()
         try:
-            _init(self.options, self.dir, len(self.ids), self.servers, self.init)
-            _format(self.options, self.dir)
-            self.file = json.loads((self.dir / "cluster.json").read_text())
-            self.nodes = self.file["nodes"]
-            self.token = (self.dir / "monitor-token").read_text().strip()
-            if self.state:
-                self.state(self.dir)
-            self.start(*self.ids)
-            self.wait_up()
+            self._create()
         except BaseException:
             self.__exit__()
             raise
         return self
 
     def __exit__(self, *_):
-        for load in self.loads:
-            load.kill()
-            load.wait()
+        # A second Ctrl-C must not leave servers behind.
+        handlers = {how: signal.signal(how, signal.SIG_IGN) for how in (signal.SIGINT, signal.SIGTERM)}
+        for process in self.others:
+            process.kill()
+            process.wait()
+        self._end()
+        shutil.rmtree(self.scratch)
+        for how, handler in handlers.items():
+            signal.signal(how, handler)
+
+    def _create(self):
+        self.dir = self.scratch
+        _init(self.options, self.dir, self.hosts, self.servers, self.init)
+        _format(self.options, self.dir)
+        self._read_file()
+        if self.state:
+            self.state(self.dir)
+        self.start(*self.ids)
+        self.wait_up()
+
+    def _end(self):
         self.kill(*self.processes)
-        shutil.rmtree(self.dir)
+
+    def _read_file(self):
+        self.file = json.loads((self.dir / "cluster.json").read_text())
+        self.nodes = self.file["nodes"]
+        self.ids = range(len(self.nodes))
+
+    def spawn(self, command, **more):
+        """Starts any other program, and kills it when the cluster ends. Takes the arguments of `Popen`."""
+        self.others.append(subprocess.Popen([str(word) for word in command], **more))
+        return self.others[-1]
 
     def add_set(self):
         """Starts one more set, and returns its servers."""
-        hosts = ",".join(["127.0.0.1"] * self.servers)
+        hosts = ",".join([LOOPBACK] * self.servers)
         run(self.options.binary, "cluster", "add-set", "--dir", self.dir, "--hosts", hosts, "--port", self.options.port)
-        self.nodes = json.loads((self.dir / "cluster.json").read_text())["nodes"]
-        added, self.ids = list(range(len(self.ids), len(self.nodes))), range(len(self.nodes))
+        self._read_file()
+        added = list(self.ids[-self.servers :])
         for id in added:
             run(self.options.binary, "format", "--config", self.nodes[id]["config"])
         self.start(*added)
@@ -205,8 +227,7 @@ class Cluster:
         for id in ids:
             assert id not in self.processes, f"server {id} is running"
             with open(self.dir / f"node-{id}.log", "a") as log:
-                command = [self.options.binary, "node", "--config", self.nodes[id]["config"]]
-                self.starts[id] += 1
+                command = [*self.prefix, self.options.binary, "node", "--config", self.nodes[id]["config"]]
                 self.processes[id] = subprocess.Popen(command, stdout=log, stderr=log, env=self.environment)
 
     def kill(self, *ids, how=signal.SIGKILL):
@@ -239,6 +260,9 @@ class Cluster:
         shutil.rmtree(self.data_dir(id))
         self.data_dir(id).mkdir(mode=0o700)
 
+    def pid(self, id):
+        return self.processes[id].pid
+
     def data_dir(self, id):
         return Path(self.nodes[id]["data_dir"])
 
@@ -255,12 +279,13 @@ class Cluster:
     def request(self, id, method, path, timeout_s=10, **more):
         """One signed attempt, with `query`, `headers` and `body` if given. Its `status` is None if nobody answered."""
         clients = vars(self.local).setdefault("clients", {})
-        key = (id, timeout_s, self.starts[id])
-        client = clients.setdefault(key, Client(self.file["access_key"], self.file["secret_key"], timeout_s))
-        return client.request(self.nodes[id]["endpoint"], method, path, **more)
+        if (id, timeout_s) not in clients:
+            keys = self.file["access_key"], self.file["secret_key"]
+            clients[id, timeout_s] = Client(self.nodes[id]["endpoint"], *keys, timeout_s)
+        return clients[id, timeout_s].request(method, path, **more)
 
     def is_healthy(self, id):
-        return self.request(id, "GET", "/shardwright/health", credential=()).status == 200
+        return self.request(id, "GET", "/shardwright/health", is_signed=False).status == 200
 
     def status(self, id=None):
         """The status that this server gives, or the first that answers. None if there is no answer."""
@@ -292,14 +317,15 @@ class Cluster:
 
     def metrics(self, id):
         """A server's metrics by name, with their labels and without `shardwright_`. Empty if it does not answer."""
-        answer = self.request(id, "GET", "/shardwright/metrics", credential=(self.token,))
+        bearer = {"authorization": f"Bearer {(self.dir / 'monitor-token').read_text().strip()}"}
+        answer = self.request(id, "GET", "/shardwright/metrics", headers=bearer, is_signed=False)
         lines = answer.body.decode().splitlines() if answer.status == 200 else []
         pairs = (line.rsplit(" ", 1) for line in lines if line and not line.startswith("#"))
         return {name.removeprefix("shardwright_"): float(value) for name, value in pairs}
 
     def usage(self, id):
         """What a server's process holds now, and has used since it started."""
-        process = Path(f"/proc/{self.processes[id].pid}")
+        process = Path(f"/proc/{self.pid(id)}")
         numbers = dict(re.findall(r"^(\w+):\s*(\d+)", (process / "status").read_text() + (process / "io").read_text(), re.M))
         times = (process / "stat").read_text().rsplit(")", 1)[1].split()
         return {
@@ -322,15 +348,13 @@ class Cluster:
         keys = {"AWS_ACCESS_KEY_ID": self.file["access_key"], "AWS_SECRET_ACCESS_KEY": self.file["secret_key"]}
         command = [self.options.binary, "bench", "--endpoints", endpoints, *map(str, words), "--quiet"]
         output = tempfile.TemporaryFile("w+")
-        load = subprocess.Popen(command, stdout=output, stderr=output, env={**os.environ, **keys, "AWS_REGION": "us-east-1"})
+        load = self.spawn(command, stdout=output, stderr=output, env={**os.environ, **keys, "AWS_REGION": "us-east-1"})
         load.output = output
-        self.loads.append(load)
         return load
 
     def finish_bench(self, load):
         """Waits for a load to end, and returns its report. A wrong answer is an error."""
         load.wait()
-        self.loads.remove(load)
         with load.output:
             load.output.seek(0)
             output = load.output.read()
@@ -341,3 +365,57 @@ class Cluster:
 
     def bench(self, *words, through=None):
         return self.finish_bench(self.start_bench(*words, through=through))
+
+
+class DidNotStart(Exception):
+    """Holds the end of what `cluster up` printed."""
+
+
+class Up(Cluster):
+    """A cluster that `cluster up` creates and runs. That command sizes the servers' caches for sharing a machine.
+
+    `init` holds more arguments for it. A server that is killed and started again becomes this script's child.
+    """
+
+    def __init__(self, options, servers=25, sets=1, tune=None, init=(), environment=None):
+        super().__init__(options, servers, sets, tune, init, None, environment)
+        self.init += ["--sets", sets] if sets > 1 else []
+        # `cluster up` chooses its servers' number of threads itself.
+        self.up, self.up_environment = None, {**os.environ, **(environment or {})}
+
+    def _create(self):
+        self.dir, log_path = self.scratch / "cluster", self.scratch / "cluster.log"
+        where = ["--dir", self.dir, "--nodes", self.servers, "--port", self.options.port]
+        command = [str(word) for word in (self.options.binary, "cluster", "up", *where, *self.init)]
+        with open(log_path, "w") as log:
+            self.up = subprocess.Popen(command, stdout=log, stderr=log, env=self.up_environment)
+        deadline = time.monotonic() + 60
+        while not (self.dir / "cluster.json").exists():
+            if self.up.poll() is not None or time.monotonic() > deadline:
+                raise DidNotStart("\n".join(log_path.read_text().splitlines()[-20:]))
+            time.sleep(0.1)
+        self._read_file()
+        self.processes = {node["id"]: _Supervised(node["pid"]) for node in self.nodes}
+
+    def _end(self):
+        self.kill(*(id for id, process in self.processes.items() if not isinstance(process, _Supervised)))
+        if self.up:
+            self.up.terminate()
+            self.up.wait()
+
+
+class _Supervised:
+    """A child of `cluster up`, with those methods of `Popen` that `Cluster` uses."""
+
+    def __init__(self, pid):
+        self.pid = pid
+
+    def send_signal(self, how):
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(self.pid, how)
+
+    def poll(self):
+        return None if Path(f"/proc/{self.pid}").exists() else "ended"
+
+    def wait(self):
+        wait_for("a server to end", self.poll, pause_s=0.01)

@@ -1,7 +1,7 @@
 # The baseline
 
 Commit `d21590e`: the leader codes every pack with the whole-fragment code, and every server prunes.
-Later versions are compared with these figures, through `scripts/bench`.
+Later versions are compared with these figures, through `benchmarks/bench`.
 
 ## Conditions
 
@@ -9,8 +9,8 @@ A quiet 32-core machine (an AMD EPYC VM with 125 GiB, Linux 6.18). All 25 server
 generator ran on it, over loopback, with one ext4 virtual disk between them and fsync on. Each run
 had a fresh cluster with default settings. To repeat one:
 
-    scripts/bench put-64k --duration 8
-    scripts/bench live-search --duration 8 --from 100 --precision 0.15
+    benchmarks/bench put-64k --duration 8
+    benchmarks/bench live-search --duration 8 --from 100 --precision 0.15
 
 These windows are shorter than the script's defaults, so they say nothing of long runs. There were
 three rounds. Figures are given for each in order, or as their range. No answer was wrong in any run

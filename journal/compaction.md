@@ -44,7 +44,7 @@ the manifest inside the pack would be the one to build. It could be added withou
 ## Figures
 
 25 servers on a quiet 32-core machine, 64 KiB values, 10 GB live at the end, one run each of
-`scripts/disk`. "Written" is all that went to files of shares, and "moved" the values that were
+`benchmarks/disk`. "Written" is all that went to files of shares, and "moved" the values that were
 rewritten, for each byte put. Plain writing has 2.28 and 0.
 
 | | at the load's end | under 2.5x after | settled | written | moved |

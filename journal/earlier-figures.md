@@ -43,13 +43,13 @@ other, and began on each with one run of `live` that was discarded, because a fr
 machine A. So rows from different machines do not compare exactly, and the new code's 550 MB/s and 7,500 writes a second have no old run beside them.
 
     export BENCH_DIR=/dev/shm BENCH_BINARY=OLD_OR_NEW BENCH_GENERATOR=NEW
-    scripts/bench live --rate 400 --warmup 12 --duration 6 --patience 3
-    scripts/bench live --rate 550 --duration 6 --patience 3        # and the other rates, and live-import
-    scripts/bench mix-64k --rate 7500 --duration 5 --patience 3
-    BENCH_UP_ARGS="--sets 10" scripts/bench mix-64k --rate 3000 --warmup 6 --duration 4 --patience 3
-    BENCH_UP_ARGS="--delay 2" scripts/bench mix-64k --rate 100 --warmup 2 --duration 3 --patience 3
-    scripts/bench live --rate 1600 --duration 4 --patience 3       # clients send again
-    scripts/bench live --rate 1600 --duration 4 --patience 3 --no-retry-slowdown --max-in-flight 30000
+    benchmarks/bench live --rate 400 --warmup 12 --duration 6 --patience 3
+    benchmarks/bench live --rate 550 --duration 6 --patience 3        # and the other rates, and live-import
+    benchmarks/bench mix-64k --rate 7500 --duration 5 --patience 3
+    BENCH_UP_ARGS="--sets 10" benchmarks/bench mix-64k --rate 3000 --warmup 6 --duration 4 --patience 3
+    BENCH_UP_ARGS="--delay 2" benchmarks/bench mix-64k --rate 100 --warmup 2 --duration 3 --patience 3
+    benchmarks/bench live --rate 1600 --duration 4 --patience 3       # clients send again
+    benchmarks/bench live --rate 1600 --duration 4 --patience 3 --no-retry-slowdown --max-in-flight 30000
 
 The windows are 3 to 6 s, so these figures say nothing of long runs. Only the runs at 400 MB/s waited the 12 s in which the caches
 fill, so the other rows may overstate the cost of a GB. We did not search for the best rate on disk, and did not overload the servers with small writes.
@@ -264,7 +264,7 @@ small because `live` keeps only about 6 s of video. [Disk and repair](#disk-and-
     shardwright bench merge *.txt
 
 The other workloads are `put --size 64K --rate 18000 --retain 8G --duration 60` and
-`get --size 64K --keys 16384 --rate 100000 --warmup 15`. `scripts/plot` draws the plots.
+`get --size 64K --keys 16384 --rate 100000 --warmup 15`. `benchmarks/plot` draws the plots.
 
 ## One machine
 
@@ -298,7 +298,7 @@ run of a whole minute at 350 MB/s had a put p99 of 132 ms, a get p99 of 28, and 
 The other workloads:
 
     cargo build --release
-    LIVE_FROM=330 scripts/one-machine writes reads live delay overload
+    LIVE_FROM=330 scripts/one-machine writes reads live delay overload    # the script is in 80c4248
 
 The baseline ran the first three groups, with `LIVE_FROM=50` and its own `BENCH_BINARY`. Windows are 3
 to 8 s, and the search for `live` is to within 13%, so these figures say nothing of long runs.
@@ -338,7 +338,7 @@ The next table is from `1b7895c`; one run at `8d67729` gave medians of 13.6, 5.4
 ### Overload
 
 The aim is 80% of the peak goodput at twice the load. **On this disk it is met in one case of four.** The peaks are
-13,304 writes a second and 486 MB/s, each from one earlier run. The runs are those of `scripts/overload`, at fixed
+13,304 writes a second and 486 MB/s, each from one earlier run. The runs are those of `scripts/overload` (in `80c4248`), at fixed
 rates, alternating `911fb5b` with [shorter waits](overload.md#the-cliff).
 
 | offered | clients | goodput before | now | of the peak | |
@@ -375,7 +375,7 @@ The journal has [the designs tried](cpu-per-request.md).
 
 ## Disk and repair
 
-`scripts/disk all` shows every figure here. Each is from one run on a quiet 32-core machine, with 25
+`benchmarks/disk all` shows every figure here. Each is from one run on a quiet 32-core machine, with 25
 servers on one ext4 disk unless it says otherwise, and 10 GB live. Disk is the allocated bytes of all
 data directories over the live bytes. Times count from the end of the load, and the limit is 60 s.
 "Written" is the bytes written to files of shares for each byte put. Values are 64 KiB but in the first row.
@@ -488,9 +488,9 @@ because in brief trials more added latency and little or no throughput.
 
 **To repeat it.** Give `--warmup 2 --duration 5` to each PUT and GET run, and measure disk with `du -sB1`.
 
-    scripts/bench put-64k               # and put-1m, put-4m
-    scripts/bench get-64k --keys 2048
-    scripts/bench live --rate 350 --duration 8
+    benchmarks/bench put-64k               # and put-1m, put-4m
+    benchmarks/bench get-64k --keys 2048
+    benchmarks/bench live --rate 350 --duration 8
 
 MinIO refuses loopback peers in a container, so each server gets a network namespace, and the client one
 with the bridge. The threshold lets it use directories on the root file system. As root:

@@ -148,7 +148,7 @@ with a window of two packs. Uploads still share the window in turns: serving the
 
 ## The audit, on one machine
 
-[The audit](../audit/PROMISES.md) is a client and checker written from the documents alone. Ten runs
+[The audit](../tests/blackbox/PROMISES.md) is a client and checker written from the documents alone. Ten runs
 made about 1.5 million requests, and found no violation of safety. Two other results stand out:
 
 - With 2 of 25 servers down, the disks held 3.57 times the live bytes, under the whole-fragment code.
@@ -350,7 +350,7 @@ The third run did not meet the race that the second had, so it shows only that t
 The promises were listed afresh from the documents, by someone who had not read the source. The audit lacked three
 that faults could break: slow downloads and slow uploads while memory is short, and values lent with 12 down. It also
 stopped writing lasting segments once it had its 2.1 GB, so a late spell with 12 down could leave no large value to
-lose. The [new checks](../audit/PROMISES.md) add two processes to the load, and one fault before the deck. The older
+lose. The [new checks](../tests/blackbox/PROMISES.md) add two processes to the load, and one fault before the deck. The older
 checks and their limits are unchanged.
 
 Each run was made once, at `60e3458`, and none found a violation. The first two ran at once and dealt the whole deck, at
@@ -449,7 +449,7 @@ With that file gone, every delete succeeded. After another restart each disk had
 
 ## The audit at the fault bound
 
-Random faults had missed every loss in recovery, so the audit now deals [five aimed faults](../audit/PROMISES.md#aimed-faults)
+Random faults had missed every loss in recovery, so the audit now deals [five aimed faults](../tests/blackbox/PROMISES.md#aimed-faults)
 before its deck. It also kills and pauses servers while small writes are being forwarded, and tries the monitor token.
 The promises were listed afresh by someone who wrote none of the server. One older check changed: a server may stop
 while its shares are unreadable, if it gives that reason, as the runbook says it does. No server did so in the runs below.
@@ -545,7 +545,7 @@ Every change to an existing test since `67f1b9e` was read, and a fault was plant
 
 ## The audit of merging and catching up
 
-The promises were listed afresh by someone who wrote none of the server. The audit gained [four checks and four aimed faults](../audit/PROMISES.md),
+The promises were listed afresh by someone who wrote none of the server. The audit gained [four checks and four aimed faults](../tests/blackbox/PROMISES.md),
 and now tunes the servers so that packs are merged after 3 s and the Raft log leaves memory after 128 KiB. No older check was loosened.
 
 Each run was made once, on one shared machine at load averages of up to 204, with the data in memory and `--uncached`. None found a violation,
@@ -634,7 +634,7 @@ One check is weaker because its promise is, and the gaps are marked in bold.
 
 ## The audit of restarts
 
-The promises were listed afresh by someone who wrote none of the server. The audit gained [three checks and six aimed faults](../audit/PROMISES.md), and can now
+The promises were listed afresh by someone who wrote none of the server. The audit gained [three checks and six aimed faults](../tests/blackbox/PROMISES.md), and can now
 cut links and slow a disk's syncs. Two older faults had to last longer, since a server now looks for its files for 5 s before it asks to rejoin. No check was loosened.
 
 Each run was made once, with the data in memory, `--seconds 1 --whole-deck --processes 2 --threads 8`, and two at a time on six cores of a machine

@@ -29,7 +29,7 @@ With the second each server pulls by itself, from its own ledger, and a crash lo
 
 ## Figures
 
-25 servers on a quiet 32-core machine, ext4, 10 GB live, one run each of `scripts/disk wipe-1m wipe-64k`.
+25 servers on a quiet 32-core machine, ext4, 10 GB live, one run each of `benchmarks/disk wipe-1m wipe-64k`.
 The time runs from starting the empty server until it votes again. The load is `live` at 100 MB/s. The
 whole cluster's shares fit in the page cache, so cold disks would be slower.
 

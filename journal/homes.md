@@ -23,7 +23,7 @@ so `live` does not use homes.
   messages.
 - The reader checks the value against the checksum in its own index.
 
-A quiet 32-core machine, `scripts/one-machine reads`, alternating `22b6eda` with `18001c1`:
+A quiet 32-core machine, `scripts/one-machine reads` (in `80c4248`), alternating `22b6eda` with `18001c1`:
 
 | | before | with homes |
 |---|---|---|

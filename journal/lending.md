@@ -4,7 +4,7 @@
 all 12 copies itself: 48 MiB for one segment, over 120 ms of its link, while the other links idled. `live` missed its limits
 at 60 MB/s, where the links as a whole were under half full.
 
-Over loopback this cannot be seen, so we wrote `scripts/slow-links`, which gives each server on one machine a link of its own.
+Over loopback this cannot be seen, so we wrote `benchmarks/slow-links`, which gives each server on one machine a link of its own.
 
 ## The options
 

@@ -36,7 +36,7 @@ a measurement of real encoders; a test pins it so that versions stay comparable.
 
 ## Measuring what a write costs
 
-Tail latency on a shared machine is too noisy to compare designs by, so `scripts/bench` also counts CPU, messages,
+Tail latency on a shared machine is too noisy to compare designs by, so `benchmarks/bench` also counts CPU, messages,
 syncs and context switches. The counts had to work on binaries that were already built. The options were:
 
 - **The servers' metrics.** They count no messages, and only the syncs of shares.

@@ -10,7 +10,7 @@ hold 70,000 to 80,000 with a p99 under 250 ms.
 Every write's position must be above all that its client had seen before, and a sample of kept and deleted keys is read back.
 
     benchmarks/order 12000 --sets 2 --dir /dev/shm
-    scripts/fleet bench clients.txt order --rate 155000 --warmup 10 --duration 30 --keys 300000 --sample 20000 --keep
+    benchmarks/fleet bench clients.txt order --rate 155000 --warmup 10 --duration 30 --keys 300000 --sample 20000 --keep
 
 ## What a mutation costs
 

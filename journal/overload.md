@@ -95,7 +95,7 @@ One run each, with the brake still at 1.5 times.
 | 24,000 writes a second | send again | 13,191 | 13,629 |
 | 24,000 writes a second | give up | 5,630 | 7,468 |
 
-No server passed 832 MiB. `scripts/overload` looks for the peak and then offers twice that. At a load average
+No server passed 832 MiB. `scripts/overload` (in `80c4248`) looks for the peak and then offers twice that. At a load average
 of 100 and on six cores its figures were useless: one closed loop gave 5,986 and then 2,542 writes a second, and
 goodput at twice the peak ranged from nothing to 104% of it. When servers get so little processor time that
 every write takes a second, clients hang up on what was admitted, and shedding does not save goodput.

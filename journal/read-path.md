@@ -22,7 +22,7 @@ values. With Zipf reads over 1 GiB and 256 MiB of cache, each server found three
 
 A reader gives the writer four times the usual wait for a fragment, whatever the segment's size, and then turns to the
 holders and ignores its answer. For 4 MiB that looked like a way to send the bytes twice, just when links are full. We
-tried three cures (`b4ba1f4`), with `scripts/slow-links` at 2.5 Gbit/s and two servers at half that, and `live` at 380 MB/s:
+tried three cures (`b4ba1f4`), with `benchmarks/slow-links` at 2.5 Gbit/s and two servers at half that, and `live` at 380 MB/s:
 
 | alternating runs | put p99, ms | get p99, ms | sent, GB |
 |---|---|---|---|
@@ -64,7 +64,7 @@ A 4 MiB segment was fetched whole, checked, and then sent. A new value of over 1
 The index has one checksum for the whole value. So the gateway sends a checksum for each chunk, and the reader believes those only if they combine to the one in the index.
 If the gateway stops, the whole value is read from its fragments and checked, and the rest of it is sent.
 
-| `scripts/slow-links 2500 live --rate 150` | largest segments, p50 in ms | their p99 | all segments, p99 |
+| `benchmarks/slow-links 2500 live --rate 150` | largest segments, p50 in ms | their p99 | all segments, p99 |
 |---|---|---|---|
 | whole | 37.6 / 36.9 / 37.1 | 102 / 141 / 128 | 52 / 58 / 57 |
 | streamed | 23.0 / 23.4 / 25.1 | 72 / 98 / 103 | 39 / 42 / 46 |

@@ -20,7 +20,7 @@ it happened. A conditional write cannot even be repeated. An upgrade does that t
 
 ## Measured
 
-`scripts/rolling-restart`: 25 servers on one 32-core machine, on tmpfs, each restarted in turn. 16 clients write
+`benchmarks/rolling-restart`: 25 servers on one 32-core machine, on tmpfs, each restarted in turn. 16 clients write
 64 KiB through a random server and read it back through another. The signals alternate. The machine was busy, at a load
 average between 40 and 650, so the counts mean much more than the times. No request was lost or answered wrongly.
 

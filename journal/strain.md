@@ -71,7 +71,7 @@ reads waited for it every time. A ping now counts only if it echoes a recent one
 
 ## On and off, with one server really slow
 
-The gain above was within the noise, so we measured again with `scripts/slow-server`, meaning to take strain out. 25 servers on tmpfs ran `live`
+The gain above was within the noise, so we measured again with `benchmarks/slow-server`, meaning to take strain out. 25 servers on tmpfs ran `live`
 at 60 or 80 MB/s, with the variants side by side on a shared machine at a load of 70 to 220. A starved server shares one core with 24 busy
 processes, and a slow disk takes 200 ms more for each sync. Times are in ms, and the runs of a row are in the same order.
 

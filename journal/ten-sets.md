@@ -6,7 +6,7 @@ On one machine, ten sets had a p99 of 1.5 s at 3,000 writes of 64 KiB a second w
 was for ten sets to hold 80% of what one holds. **We have not reached that.**
 
 All figures are from a shared 32-core machine with the data on tmpfs. Other programs took 8 to 14 of its cores throughout, so the
-absolute rates are too low and the tails are noisy. The command is `BENCH_UP_ARGS="--sets 10" scripts/bench mix-64k`, for 4 to 6 s.
+absolute rates are too low and the tails are noisy. The command is `BENCH_UP_ARGS="--sets 10" benchmarks/bench mix-64k`, for 4 to 6 s.
 
 ## Connections between sets
 
@@ -68,7 +68,7 @@ The allocator asks for huge pages, so a server with little to do still touches a
 the first seconds of load. At 2,500 writes a second with strain switched off, the get p99 was 3,473 / 852 ms with huge pages and 62 / 217 ms without.
 `cluster up` now gives them to only the first fifty servers, which took the cluster's memory from 22.4 to 13.7 GiB in one pair of runs.
 
-We first believed that memory had not fallen, since `scripts/bench` showed 127 MiB a server either way. That figure is `ru_maxrss`, which a process
+We first believed that memory had not fallen, since `benchmarks/bench` showed 127 MiB a server either way. That figure is `ru_maxrss`, which a process
 inherits from its parent, so it is never less than the size of `cluster up` itself.
 
 ## Strain

@@ -83,7 +83,7 @@ fn every_test_that_a_document_names_exists() {
         .iter()
         .map(|path| fs::read_to_string(path).unwrap())
         .collect();
-    // Not only functions, since macros make some tests, and the audit names its faults in Python.
+    // Not only functions, since macros make some tests, and tests/blackbox names its faults in Python.
     let words: BTreeSet<_> = sources.split(|c: char| !c.is_alphanumeric() && c != '_').collect();
     let mut missing = Vec::new();
     // The tests in that one are ceph's.

@@ -100,7 +100,7 @@ def run(options):
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(143))
     if options.record.exists():
         raise SystemExit(f"{options.record} already exists")
-    with tempfile.TemporaryDirectory(prefix="shardwright-audit-", dir=options.data) as data:
+    with tempfile.TemporaryDirectory(prefix="shardwright-blackbox-", dir=options.data) as data:
         logs = Path(f"{options.record}-logs")
         settings = {**upkeep.TUNING, **(UNCACHED if options.uncached else {}), **dict(s.split("=") for s in options.tune)}
         tuning = [f"{key}={setting}" for key, setting in settings.items()]
@@ -130,7 +130,7 @@ def run(options):
 
 
 def parser():
-    top = argparse.ArgumentParser(prog="python3 audit", description=__doc__)
+    top = argparse.ArgumentParser(prog="python3 tests/blackbox", description=__doc__)
     commands = top.add_subparsers(required=True)
     sub = {}
     for command in (run, record, finish, probe, lend, reread, ask, mark, check):
@@ -155,7 +155,7 @@ def parser():
     sub[probe].add_argument("--everything", action="store_true", help="every live value; only once the load has ended")
     sub[lend].add_argument("--seconds", type=float, default=15, help="let the next fault fall within them")
     sub[mark].add_argument("what", choices=WINDOW_NOTES)
-    sub[run].add_argument("--binary", default=Path(__file__).resolve().parents[1] / "target/release/shardwright")
+    sub[run].add_argument("--binary", default=Path(__file__).resolve().parents[2] / "target/release/shardwright")
     sub[run].add_argument("--sets", type=int, default=1, help="each fault strikes all of them at once")
     sub[run].add_argument("--nodes", type=int, default=25, help="in each set")
     sub[run].add_argument("--port", type=int, default=21000, help="the first of some hundreds; the tests use 12000 to 18499")
@@ -164,7 +164,7 @@ def parser():
     sub[run].add_argument("--whole-deck", action="store_true", help="when the time is up, deal the rest of the deck")
     sub[run].add_argument("--openings", type=int, default=1, help="how often to deal the faults that precede the deck")
     sub[run].add_argument("--uncached", action="store_true", help="so that only the disks can answer a read")
-    sub[run].add_argument("--tune", action="append", default=[], metavar="KEY=VALUE", help="overrides the audit's own")
+    sub[run].add_argument("--tune", action="append", default=[], metavar="KEY=VALUE", help="overrides the checker's own")
     sub[run].add_argument("--dedicated-voters", action="store_true", help="with several sets, the first holds no values")
     sub[run].add_argument("--away", type=int, default=0, help="instead of the faults, keep this many of each set down")
     sub[run].add_argument("--away-after", type=float, default=0, help="seconds of load before they go")

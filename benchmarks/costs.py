@@ -1,24 +1,40 @@
-#!/usr/bin/env python3
-"""Prints the last lines of scripts/bench: latencies, what the measured window cost, and the figure.
+"""Prints the last lines of `bench` and `slow-links`: latencies, what the measured window cost, and the figure.
 
-usage: bench-summary DIRECTORY GENERATOR_PID FIELD UNIT
-       bench-summary --links DIRECTORY SERVERS
-
-The directory holds the generator's `output`, the `samples` of bench-meter.c, the machine's count of
-TCP `segments`, and the cluster. For scripts/slow-links, it holds the `output` and the count of
-bytes `sent` over the links. docs/benchmarks.md explains the figures.
+docs/benchmarks.md explains the figures.
 """
 
 import json
-import sys
+import threading
+import time
 from bisect import bisect
 from collections import defaultdict, namedtuple
 from pathlib import Path
 
+# The same interval as in meter.c.
+SAMPLE_S = 0.2
+# How long to wait after a load, so that a sample follows its measured window.
+LAST_SAMPLE_S = 0.3
 # The default of the setting `slack`.
 SLACK = 2
 
 Usage = namedtuple("Usage", "user system switches sends syncs sent_bytes")
+
+
+def sample(total):
+    """Returns a list that gains a row of the time and `total()` every SAMPLE_S, until the script ends."""
+    rows = []
+
+    def keep_sampling():
+        while True:
+            rows.append([time.time(), total()])
+            time.sleep(SAMPLE_S)
+
+    threading.Thread(target=keep_sampling, daemon=True).start()
+    return rows
+
+
+def report_in(output):
+    return json.loads(output.splitlines()[-1])
 
 
 def read_rows(path):
@@ -26,13 +42,13 @@ def read_rows(path):
     return [[float(word) for word in line.split()] for line in path.read_text().split("\n")[:-1]]
 
 
-def totals_at(rows, time):
+def totals_at(rows, moment):
     """Interpolates between rows, each of which is a time followed by running totals."""
-    index = bisect(rows, [time])
+    index = bisect(rows, [moment])
     if index in (0, len(rows)):
         return rows[max(index - 1, 0)][1:]
     before, after = rows[index - 1], rows[index]
-    weight = (time - before[0]) / (after[0] - before[0])
+    weight = (moment - before[0]) / (after[0] - before[0])
     return [old + (new - old) * weight for old, new in zip(before[1:], after[1:])]
 
 
@@ -114,18 +130,16 @@ def print_figure(report, pids, field, unit):
     print(f"figure: {report['figure'][field]} {unit}" + "".join(text for text, holds in caveats.items() if holds))
 
 
-def main(directory, generator_pid, field, unit):
-    directory = Path(directory)
-    report = json.loads((directory / "output").read_text().splitlines()[-1])
-    nodes = json.loads((directory / "cluster/cluster.json").read_text())["nodes"]
+def print_metered(report, nodes, generator_pid, samples, segment_rows, field, unit):
+    """`samples` is the file that meter.c wrote, and `segment_rows` are samples of the TCP segments sent."""
     pids, sets = [node["pid"] for node in nodes], len({node["set"] for node in nodes})
     rows, peak_mib = defaultdict(list), {}
-    for time, pid, *totals, peak_kb in read_rows(directory / "samples"):
-        rows[pid].append([time, *totals])
+    for moment, pid, *totals, peak_kb in read_rows(samples):
+        rows[pid].append([moment, *totals])
         peak_mib[pid] = peak_kb / 1024
     servers = [Usage(*growth(rows[pid], report)) for pid in pids]
-    generator = Usage(*growth(rows[int(generator_pid)], report))
-    [segments] = growth(read_rows(directory / "segments"), report)
+    generator = Usage(*growth(rows[generator_pid], report))
+    [segments] = growth(segment_rows, report)
 
     print_latencies(report)
     if report.get("import"):
@@ -136,15 +150,7 @@ def main(directory, generator_pid, field, unit):
     print_figure(report, pids, field, unit)
 
 
-def main_for_links(directory, servers):
-    report = json.loads(Path(directory, "output").read_text().splitlines()[-1])
-    [sent_bytes] = growth(read_rows(Path(directory, "sent")), report)
+def print_linked(report, sent_rows, servers):
+    [sent_bytes] = growth(sent_rows, report)
     print_latencies(report)
-    print_bytes_sent(report, sent_bytes, int(servers), 1)
-
-
-if __name__ == "__main__":
-    if sys.argv[1] == "--links":
-        main_for_links(*sys.argv[2:])
-    else:
-        main(*sys.argv[1:])
+    print_bytes_sent(report, sent_bytes, servers, 1)

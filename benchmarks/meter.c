@@ -1,4 +1,4 @@
-// Preloaded by scripts/bench into the servers and the load generator, so that every version of the
+// Preloaded by metered.py into the servers and the load generator, so that every version of the
 // binary is measured in the same way. Five times a second, each process appends its running totals
 // to the file that BENCH_SAMPLES names:
 //
@@ -6,10 +6,14 @@
 //
 // The totals come from inside the process because /proc forgets the context switches of a thread
 // that has exited, and does not count sends or syncs at all.
+//
+// For slow-server, a process's syncs take BENCH_SLOW_SYNC_MS longer while the directory
+// BENCH_SLOW_PIDS has a file that is named after its pid.
 
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <fcntl.h>
+#include <limits.h>
 #include <pthread.h>
 #include <signal.h>
 #include <stdatomic.h>
@@ -27,6 +31,12 @@ static atomic_long sends, syncs, sent_bytes;
 // The sampling thread's own context switches, which are left out of the totals.
 static atomic_long own_switches;
 static int samples = -1;
+static char slow_flag[PATH_MAX];
+static int slow_sync_ms;
+
+static void delay_if_slow(void) {
+    if (slow_sync_ms && access(slow_flag, F_OK) == 0) usleep(slow_sync_ms * 1000);
+}
 
 // Defines a function that calls the C library's one of the same name, and counts its successes.
 // A sync returns 0, so it adds nothing to the bytes.
@@ -34,6 +44,7 @@ static int samples = -1;
     type name parameters {                                                            \
         static type(*_Atomic real) parameters;                                        \
         if (!real) real = dlsym(RTLD_NEXT, #name);                                    \
+        if (&counter == &syncs) delay_if_slow();                                      \
         type result = real arguments;                                                 \
         if (result >= 0) atomic_fetch_add_explicit(&counter, 1, memory_order_relaxed); \
         if (result > 0) atomic_fetch_add_explicit(&sent_bytes, result, memory_order_relaxed); \
@@ -77,6 +88,10 @@ static void *keep_sampling(void *unused) {
 __attribute__((constructor)) static void start(void) {
     const char *path = getenv("BENCH_SAMPLES");
     if (!path) return;
+    if (getenv("BENCH_SLOW_PIDS")) {
+        snprintf(slow_flag, sizeof slow_flag, "%s/%d", getenv("BENCH_SLOW_PIDS"), getpid());
+        slow_sync_ms = atoi(getenv("BENCH_SLOW_SYNC_MS"));
+    }
     samples = open(path, O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600);
     // The thread inherits a mask that blocks everything, so that signals reach the program's own.
     sigset_t all, before;
