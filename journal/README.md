@@ -1,86 +1,92 @@
 # Journal
 
-One file for each decision: the problem and how we knew, the options with their numbers, the choice,
-and what went wrong on the way. An entry tells of its own time; [the documents](../README.md#documents) say what holds now.
+Each file records one decision: the problem and how we knew, the options with their numbers, the choice, and what went wrong on the way.
+**An entry opens with what holds now.** The rest of it tells of its own time, in the words of that time, and may describe a mechanism that has since been removed.
+For the system as it is, read [the architecture](../docs/architecture.md).
 
-The baseline is commit `d21590e`. Later versions are compared with [its figures](baseline.md), and [those of the versions up to `80c4248`](earlier-figures.md) are kept too.
+## The ten that matter most
 
-## The design
+In this order, they explain why the system is as it is.
 
-- [What really limits FlexRaft](flexraft.md)
-- [Shares first, order second](shares-first.md)
-- [The pruning rule](pruning-rule.md), and [why its watermarks go through Raft](marks-in-the-log.md)
-- [The layered code](layered-code.md)
-- [The Raft library](raft-library.md)
-- [Lost disks and old disks](old-disks.md), then [restarting without trusting a disk](restarts.md), which [recovering before voting](recovering-before-voting.md) replaced; and [histories that diverge](divergence.md)
-- [Shares that are lost before their pack commits](retractions.md), and [finding the values that cannot be rebuilt](lost-values.md)
-- [Compaction](compaction.md), [on full and unequal disks](unequal-disks.md), and [healing](healing.md)
-- [Many sets](sets.md), and [what ten cost beyond one](ten-sets.md)
+1. [Shares first, order second](shares-first.md). Why values never pass through Raft.
+2. [The pruning rule](pruning-rule.md). How a write can be safe with servers down, and still end up at 1.92 times its size.
+3. [The layered code](layered-code.md). The erasure code that lets a share grow by a twelfth instead of doubling.
+4. [Who codes, and what a pack is](who-disperses.md). Why every server codes its own clients' writes, and not the leader.
+5. [Recovering before voting](recovering-before-voting.md). How a server that restarts on an old copy of its disk is kept from losing data.
+6. [A queue in front of each link](link-queue.md). What sets the tail latency on real networks.
+7. [One order over many sets](sets.md). How a cluster grows beyond 25 servers with one Raft group.
+8. [The index](index.md). Why it is an LSM tree of our own, and what a year of keys costs.
+9. [Merging old packs into volumes](merging.md). How a year of small values fits in each server's memory.
+10. [The simulator](simulator.md). How all of this is tested.
 
-## The main job
+## The rest, by subject
 
-- [Who codes, and what a pack is](who-disperses.md)
-- [Packers, and why they went](packers.md)
-- [What limits 25 small machines](small-machines.md)
-- [A queue in front of each link](link-queue.md), and [not adding to one's own load](hedge-budget.md)
-- [Writing with twelve down](lending.md)
-- [The way of a read](read-path.md), and [a home for each small value](homes.md)
-- [The slowest server owns the tail](strain.md), and [giving up on stragglers sooner](stragglers.md)
+**Consensus and durability**
+
+- [Watermarks go through Raft](marks-in-the-log.md)
+- [The Raft library](raft-library.md), and [the Raft log on disk](raft-log.md)
+- [Shares that are lost before their pack commits](retractions.md)
+- [Shares that cannot be read](unreadable-shares.md)
+- Beyond the fault bound: [histories that diverge](divergence.md), [finding the lost values](lost-values.md), and [going on after the first set is lost](losing-the-first-set.md)
+
+**Latency and throughput**
+
+- [The path of a read](read-path.md), and [one cache owner for each small value](homes.md)
+- [Batching rounds of Raft](beat.md), and [what limits the rate of mutations](order-rate.md)
+- [Avoiding a slow server](strain.md), [giving up on stragglers sooner](stragglers.md), and [a budget for hedged requests](hedge-budget.md)
+- [Writing with twelve servers down](lending.md)
+- [The network between servers](network.md), and [what ten sets cost beyond one](ten-sets.md)
+- Profiles: [25 small machines](small-machines.md), [CPU for each request](cpu-per-request.md), [the cost of a byte](cost-of-a-byte.md), and [memory](memory.md)
+
+**Overload**
+
+- [Admission control, and imports beside live video](admission.md)
+- [Slow clients](slow-clients.md), and [clients that try to exhaust a server](exhaustion.md)
 - [Refusing requests when cut off](isolation.md)
-- [Fewer rounds and fewer syncs](rounds-and-syncs.md), then [one beat for writes and reads](beat.md)
-- [CPU for each request](cpu-per-request.md) and [memory](memory.md)
-- [Admission control, and imports beside live video](admission.md), which replaced the first way of [shedding load](overload.md); and [slow clients](slow-clients.md)
-- [Clients that try to exhaust a server](exhaustion.md)
 
-## Disk and network
+**Disk space and repair**
 
-- [The share store](share-store.md), [its spare segments](spare-segments.md), and [not waiting for blocks to be freed](freeing-blocks.md)
-- [Shares that cannot be read, and files that say whose they are](unreadable-shares.md)
-- [The Raft log](raft-log.md)
-- [The index](index.md)
-- [Voters that fill](full-voters.md)
-- [The network](network.md), and [the cost of a byte and of a wake-up](cost-of-a-byte.md)
+- [The share store](share-store.md), [reusing its dead files](spare-segments.md), and [not waiting for blocks to be freed](freeing-blocks.md)
+- [Compaction](compaction.md), and [the tables of contents that it reads](tables-of-contents.md)
+- [Full and unequal disks](unequal-disks.md), and [voters that fill](full-voters.md)
+- [Repairing a wiped server](healing.md)
 
-## Keeping a year
+**Keeping a year of data**
 
-- [A share store with 1.5 million segments](many-segments.md)
-- [Voters that hold no values, and their room for the index](dedicated-voters.md)
-- [The index at 10^9 keys and beyond](index.md#a-year-of-keys), and [the alternatives to it](index.md#other-ways-to-hold-a-year)
-- [Snapshots as table files](snapshots.md)
-- [Lookups ahead of applying](lookahead.md), and [what limits the order](order-rate.md)
+- [Packs of 64 MiB](volumes.md), [20 million packs in memory](pack-ledger.md), and [a share store with 1.5 million files](many-segments.md)
+- [Voters that hold no values](dedicated-voters.md), and [lookups ahead of applying](lookahead.md)
+- Catching up: [from the Raft log on disk](log-archive.md), [from a snapshot](snapshots.md), and [as a subscriber](subscriber-reload.md)
 - [Expiry's schedule in the index](expiry-schedule.md), and [what else grew with the keys](bounded-upkeep.md)
-- [The Raft log served from disk, and servers that lag](log-archive.md)
-- [Tables of contents in packs](tables-of-contents.md), and [merging old packs into volumes](merging.md)
-- [Packs of 64 MiB on every path](volumes.md)
-- [The ledger of 20 million packs](pack-ledger.md), and [what a subscriber loads after an absence](subscriber-reload.md)
 
-## Clients
+**S3 and its clients**
 
-- [The S3 front end](s3-front-end.md) and [everyday S3](everyday-s3.md)
-- [Multipart uploads and copies](multipart.md)
-- [Keys, tokens and revocation](keys.md), and [administration in the replicated order](administration.md)
-- [Ignoring what S3 ignores](ignoring-parameters.md)
-- [A token for each stream](tokens.md): signed tokens, Basic authentication, imported keys and the share of configuration
-- [Reading XML strictly](strict-xml.md)
-- [Expiry, open buckets and encoders](lifecycle.md)
-- [Reads that wait for a put](waiting-reads.md)
-- [Load balancers, and routing by key](load-balancers.md)
-- [What the client retries](client-retries.md)
+- [The S3 front end](s3-front-end.md), [everyday S3](everyday-s3.md), and [multipart uploads and copies](multipart.md)
+- [Ignoring what S3 ignores](ignoring-parameters.md), and [reading XML strictly](strict-xml.md)
+- [Keys and revocation](keys.md), [a token for each stream](tokens.md), and [administration in the replicated order](administration.md)
+- [Expiry, open buckets and encoders](lifecycle.md), and [reads that wait for a put](waiting-reads.md)
+- [Load balancers](load-balancers.md), and [which writes the client repeats](client-retries.md)
 
-## Operations
+**Operations**
 
-- [The commands for many sets](cluster-commands.md)
 - [Monitoring](monitoring.md), and [buckets' sizes and the access log](usage-and-access-log.md)
+- [Stopping a server](stopping.md), [replacing a machine](replacing.md), and [the commands for many sets](cluster-commands.md)
 - [The mirror](mirror.md)
-- [Going on after the first set is lost](losing-the-first-set.md)
-- [Replacing a machine](replacing.md) and [stopping a server](stopping.md)
 
-## Testing
+**Testing**
 
-- [The simulator](simulator.md), and [its fault budget and aimed schedules](aimed-faults.md)
-- [Model checking restarts and elections](model-checking.md)
-- [The load generator](load-generator.md)
-- [Failing real servers under load](fault-tests.md), and [their disks](failing-disks-in-tests.md)
-- [One test command](test-command.md)
-- [Assertions, and peers that talk nonsense](assertions.md)
-- [Bugs](bugs.md)
+- [The simulator's fault budget](aimed-faults.md), and [model checking restarts and elections](model-checking.md)
+- [Failing real servers under load](fault-tests.md), and [failing their disks](failing-disks-in-tests.md)
+- [Assertions, and invalid messages from peers](assertions.md)
+- [The load generator](load-generator.md), and [one test command](test-command.md)
+- [Every bug, and the test that guards against it](bugs.md)
+
+## History
+
+These describe earlier versions, and mechanisms that have been wholly or mostly removed.
+
+- [What limits FlexRaft](flexraft.md), the study that came before this project
+- Figures: [the baseline](baseline.md), commit `d21590e`, and [the versions up to `80c4248`](earlier-figures.md)
+- Two earlier defences against old disks: [witnesses](old-disks.md), and [a stricter election](restarts.md)
+- [Packers](packers.md), which joined the small writes of many servers
+- [The first way of shedding load](overload.md)
+- [The first way of batching rounds and syncs](rounds-and-syncs.md)

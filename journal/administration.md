@@ -1,5 +1,9 @@
 # Administration in the replicated order
 
+**What holds now.** Every administrative record names the key that asked for it, and the voters refuse the record if that key was
+revoked earlier in the order. CreateBucket and its ACL are one record. The voters log each change as they apply it, which makes
+[the audit trail](../docs/security.md#the-audit-trail).
+
 ## The problem
 
 A server authorised a request when its head arrived, and acted when its body had arrived. The client chooses the time

@@ -1,6 +1,7 @@
 # Admission control, and imports beside live video
 
-## What holds now
+**What holds now.** A gateway sheds live writes that it could not complete in time, and makes bulk imports wait and yield to them.
+The pacer of [the first design](#the-first-design-a-pacer-and-guessing-at-importers) is gone.
 
 - A gateway limits its bytes in flight to what it completes in `backlog_ms` plus four of the network's round trips. Live writes beyond that are shed, and bulk writes wait.
 - A write is live or bulk by its key's declaration, or else by its kind and size. Timing plays no part.

@@ -1,5 +1,9 @@
 # Assertions, and peers that talk nonsense
 
+**What holds now.** A server checks whatever a client or a peer sends, and refuses what is invalid. It asserts only what follows
+from its own code, and a failed assertion aborts the process, also in release builds. The simulator's option `--garble` corrupts
+peers' messages to test this. Peers are still trusted: one that lies in a well-formed way can lose data.
+
 ## The problem
 
 `node` had no assertion, and `core` had one. A broken invariant would have gone on to corrupt data instead of stopping one

@@ -1,5 +1,9 @@
 # The baseline
 
+**What holds now.** These figures are of the first working version, and no longer describe the system. Since then
+[any server codes its own clients' writes](who-disperses.md), and [the layered code](layered-code.md) has replaced whole
+fragments. [Performance](../docs/performance.md) has the current figures.
+
 Commit `d21590e`: the leader codes every pack with the whole-fragment code, and every server prunes.
 Later versions are compared with these figures, through `benchmarks/bench`.
 

@@ -1,8 +1,9 @@
 # One beat for writes and reads
 
-**Under load, the leader begins a round of Raft at most once in a *beat*, and reads share the writes' rounds.** The beat is 5 ms while the
-leader's machine has processors to spare, and grows to 20 ms (`beat_ms`) as they become scarce. The first section explains that rule. The
-others are older: they describe a fixed beat, and their runs had [packers](packers.md), which `b87a6af` is the last commit to have.
+**What holds now.** After a round of Raft with eight writes or more, the leader waits for a *round interval* before it begins the
+next, and reads share the writes' rounds. The interval is 5 ms while the leader's machine has idle CPU, and grows to 20 ms as
+tasks come to wait for it. A round that already has 200 writes does not wait. This entry calls the interval the *beat*. Its first
+section explains the rule. The others describe a fixed interval, and their runs still had [packers](packers.md).
 
 ## Following the load
 

@@ -1,5 +1,9 @@
 # What else in the state machine grew with the keys
 
+**What holds now.** Applying a record does a bounded amount of work, however many keys there are. Deleting a bucket looks at
+[the bucket's count of objects](usage-and-access-log.md) instead of scanning for one, and one record trims up to 8,192 rows of
+history. One scan is left: deleting a bucket goes through its unfinished uploads.
+
 We read every scan in `core`, every field of the head, and every periodic task of a voter, and asked what each costs at 10^11 keys and
 1,000 servers. Packs, the index's files, the Raft log and [expiry](expiry-schedule.md) have their own entries. Both faults below were found by
 reading, and neither was timed at that size.

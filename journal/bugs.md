@@ -1,6 +1,7 @@
 # Bugs
 
-What was wrong, how it was found, and the test that now guards against it.
+**What holds now.** Each item says what was wrong, how it was found, and which test now guards against it. An item
+describes the code of its time, so the mechanism that it names may have been replaced since.
 
 - **A leader with a stuck disk led for ever** (review). Its followers committed without it, so Raft
   saw nothing wrong, but it applied nothing: a wiped server was never seated, and the leader's log

@@ -1,5 +1,9 @@
 # Which writes the client repeats
 
+**What holds now.** Our client repeats a request only where that is safe: reads, appends that have an idempotency key, trims, and
+anything that was certainly not begun. If a put or a delete may have reached a server, the client reports its outcome as unknown.
+`Retries::repeat_overwrites` makes it repeat those too, as S3 SDKs do.
+
 **Problem.** After a timeout a write may still be on its way: a paused gateway can wake and propose
 it much later. If the client has meanwhile repeated the put, been acknowledged, and written a newer
 value, the first attempt overwrites that. The store is linearizable and its user still sees an old

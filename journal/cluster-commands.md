@@ -1,5 +1,9 @@
 # The commands for many sets
 
+**What holds now.** `cluster add-set` and `cluster drain` change a running `cluster up` by leaving files in its directory, which
+it polls. The first sets take one block of ports, and each added set takes the next. A server tries a peer's learned address
+first, and then the configured one.
+
 **Problem.** `cluster up` has to run 1,000 processes, and gain and lose sets while it runs. These are choices of
 design; none of the alternatives was built or timed.
 

@@ -1,5 +1,10 @@
 # Freeing values that die among living ones
 
+**What holds now.** A server rewrites the live values of sparse packs into new packs, and commits a record of conditional moves,
+so a concurrent overwrite always wins. Dead bytes may be up to 15% of the live ones, and fewer while servers are down or disks are
+full. The scan of the index that this entry chose is now only a fallback, because
+[each pack has a table of contents](tables-of-contents.md). The rules for [full and unequal disks](unequal-disks.md) came later.
+
 ## The problem
 
 Values that arrive together share a pack, and a pack is freed when its last value dies. After two

@@ -1,5 +1,9 @@
 # The cost of a byte, and of a wake-up
 
+**What holds now.** Nothing that this entry tried is in the code. Our own handling of TLS records, and waking threads less often,
+were both built, measured and removed. Release builds use no link-time optimisation. The CPU was saved elsewhere, by
+[batching rounds of Raft](beat.md).
+
 ## The problem
 
 `live` at 400 MB/s on tmpfs cost 44 to 48 core-seconds a GB, and was to cost half. [Packers](packers.md) and fewer

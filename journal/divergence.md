@@ -1,5 +1,10 @@
 # Histories that diverge
 
+**What holds now.** More than F failures can fork the history, and we cannot prevent that. Every Raft message carries a hash of
+its sender's committed history. Voters that see two different histories halt and keep their files, and an operator chooses one
+with `format --abandon-history`. The election rule that the last section mentions has been replaced by
+[recovering before voting](recovering-before-voting.md).
+
 ## The problem
 
 One old disk and F silent voters are F+1 failures, and look exactly like a restart with F down. The running majority then commits a

@@ -1,6 +1,8 @@
 # The figures of earlier versions
 
-This was the page on performance up to `80c4248`. [The present one](../docs/performance.md) describes the current version alone.
+**What holds now.** This was the page on performance up to `80c4248`, and none of it describes the current version.
+[Performance](../docs/performance.md) does. Disk use, repair and the comparison with MinIO and etcd have not been measured again,
+so this is the only place that has them.
 
 Everything here is through S3, with default settings, fsync on, fresh incompressible data and every
 answer verified. [Benchmarks](../docs/benchmarks.md) describes the workloads. Runs before `11c41fb` were verified by a

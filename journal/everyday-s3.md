@@ -1,5 +1,10 @@
 # Everyday S3
 
+**What holds now.** All of these decisions stand. DeleteObjects is one record, and a conditional delete is decided in the
+replicated order. A checksum is kept only if the client sent one. Virtual-hosted addresses are rewritten to paths on arrival,
+objects have no ACLs of their own, and listings give times in milliseconds. [The compatibility page](../docs/s3.md) lists what is
+supported.
+
 **Problem.** Put, get, list and delete are not enough for the clients that people already have. The AWS CLI, boto3, rclone,
 s3cmd and ceph/s3-tests showed what else they need, and none of it may slow a plain request.
 [docs/s3.md](../docs/s3.md) has the result. The alternatives below were rejected by argument, not timed.

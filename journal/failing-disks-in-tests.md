@@ -1,5 +1,9 @@
 # Failing disks under real processes
 
+**What holds now.** The tests with real processes preload one library, `tests/harness/shim.c`, into the unmodified server. It can
+stall or fail syncs, fail reads, lose a write, and imitate a small file system. It needs Linux, but no privileges.
+[The black-box checker](../tests/blackbox/PROMISES.md) has a library of its own, so that it stays independent.
+
 The simulator fails disks at will, but not the code between `Disk` and the kernel, nor the way a
 process ends. Testing those takes `EIO` and `ENOSPC` in the shipped binary, in a test command that
 must run without privileges.

@@ -1,5 +1,10 @@
 # Failing real servers under load
 
+**What holds now.** Two things fail real servers under load and check every recorded answer: the tests in `tests/cluster/faults`,
+and [the black-box checker](../tests/blackbox/PROMISES.md), which this entry calls *the audit*. The checker was written from the
+documents alone. After the first section, this entry is a diary of their runs and of the reviews of changed tests, so each section
+describes the commit that it names.
+
 The simulator has no real sockets, files or threads, so it cannot vouch for the shipped program under load.
 Five tests in `tests/cluster/faults` therefore run 25 processes, record every request and answer, and check
 the record. The short forms are part of `cargo test`. The long forms are:

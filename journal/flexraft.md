@@ -1,5 +1,9 @@
 # What really limits FlexRaft
 
+**What holds now.** Shardwright shares no code with FlexRaft, and every lesson at the end of this entry is in the design. Values
+[never pass through Raft](shares-first.md), [any server codes them](who-disperses.md), and a write does not wait for the slowest
+two servers.
+
 FlexRaft is the best-known open implementation of erasure-coded Raft, so it was the obvious thing to
 extend. These findings come from a study of it before this project began, on one 32-core machine; we
 did not repeat them.

@@ -1,7 +1,8 @@
 # Not waiting for blocks to be freed
 
-Under load, neither a commit of the Raft log nor an append of shares waits for a file to be removed or cut, and about half as many blocks are freed as before.
-That removes one way to stall. It is **not proved** to be the cause of the stalls that began this search, which did not recur on an idle machine.
+**What holds now.** Under load, neither a commit of the Raft log nor an append of shares waits for a file to be removed or
+truncated. That removes one way to stall. It is **not proved** to be the cause of the stalls that began this search, which did not
+recur on an idle machine. The reuse of dead files that is described below has [its own entry](spare-segments.md).
 
 ## The problem
 

@@ -1,5 +1,10 @@
 # Healing fast
 
+**What holds now.** A server that lacks shares asks its peers in turn to decode those packs and send it finished shares. The packs
+that would survive the fewest further failures go first. At most 32 MiB of packs are under repair at once, or a quarter of that
+while clients write. Later changes made repair [scale to 20 million packs](pack-ledger.md), and
+[wait for young packs](hedge-budget.md).
+
 ## The problem
 
 A server that has lost its disk counts as one of the 12 failures until it holds its share of every pack.

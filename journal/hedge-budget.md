@@ -1,6 +1,8 @@
 # Not adding to one's own load
 
-A server now spends at most 3% more bytes on late answers, does not call itself strained for a burst, and does not repair young packs while all is well.
+**What holds now.** Hedged reads, and extra layers that make up for stragglers, may add at most 3% to the bytes that a server
+moves. A server declares itself slow only after 0.7 s, so a burst does not set that off. While every server is up and busy, a
+share that was merely never sent is repaired only once its pack is 30 s old.
 
 ## The problem, and how we knew
 

@@ -1,5 +1,9 @@
 # A home for each small value
 
+**What holds now.** A value of up to 256 KiB that lies in three fragments or more has one *cache owner*, which this entry calls
+its *home*. Other servers ask the owner on a miss, so the set's caches add up instead of all holding the same values. While the
+owners' caches mostly miss too, a server asks them for only one value in eight.
+
 ## The problem
 
 A pack is cut into 13 fragments however small it is. A 64 KiB value that shares its pack with a few others

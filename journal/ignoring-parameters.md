@@ -1,6 +1,6 @@
 # Ignoring what S3 ignores
 
-A query parameter or an `x-amz-*` header that means nothing to S3 is ignored. One that asks for a feature of S3 that we lack gets 501.
+**What holds now.** A query parameter or an `x-amz-*` header that means nothing to S3 is ignored. One that asks for a feature of S3 that we lack gets 501.
 An `x-amz-*` parameter counts as a header. [The compatibility page](../docs/s3.md#parameters-and-headers) has the rules.
 
 ## The problem

@@ -1,7 +1,9 @@
 # The index: a small LSM tree of our own
 
-Every voter keeps the whole index in an LSM tree of our own, `store::index`. Its memory, open files, manifest and periodic work are
-bounded, so that it can hold [a year of keys](#a-year-of-keys). [Other ways to hold that many](#other-ways-to-hold-a-year) were weighed and left.
+**What holds now.** Every voter keeps the whole index in an LSM tree of our own, in the crate `store`. The Raft log is its only
+journal. Its memory, open files, manifest and periodic work are bounded, so that it can hold [a year of keys](#a-year-of-keys); we
+have run it with 10^9. One rule below is gone: a full voter [no longer gives up its index](full-voters.md#a-voter-keeps-its-index)
+to make room for a snapshot.
 
 ## The problem
 

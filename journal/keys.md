@@ -1,8 +1,12 @@
 # Keys, tokens and revocation
 
-**The problem.** Every server answers every request, and most have no index. A key must work as soon as it is
-made, must stop working when it is revoked, even at a server that is cut off, and must cost a PUT nothing.
-[docs/security.md](../docs/security.md) says what holds. Tokens have since [left the keyring](tokens.md), but are revoked through it as described here.
+**What holds now.** Access keys are in the catalog, which every server has a copy of, so authorising a request takes no round
+trip. A server confirms its copy with a linearizable read every 2 s and trusts it for 4 s. So a revoked key stops working within
+5 s, even at a server that is cut off. Tokens are now [signed instead of stored](tokens.md), but are revoked in the same way.
+[Security](../docs/security.md) is the guide.
+
+**The problem.** Every server answers every request, and most have no index. A key must work as soon as it is made, must stop
+working when it is revoked, even at a server that is cut off, and must cost a PUT nothing.
 
 ## How fresh the keys are
 

@@ -1,5 +1,9 @@
 # The layered code
 
+**What holds now.** This is the code that ships. A share of level L is 1/(K−L) of its pack, a lower level is a prefix of a higher
+one, and any K−L shares of level L rebuild the pack. With 25 servers a pack takes 1.92 times its size while all are up, and 2.00
+times with one down. The runs on a cluster below are of an early version, in which the leader did all the coding.
+
 ## The problem
 
 The [pruning rule](pruning-rule.md) asks one thing of the code: any K−L shares of level L rebuild

@@ -1,5 +1,9 @@
 # Writing with twelve down
 
+**What holds now.** With F or F−1 servers down, a gateway sends each survivor only one Kth of a large pack. The survivors fetch
+the rest from each other and code their own shares, which spreads the bytes over all links. The code calls this *fan-out*, and
+this entry *lending*. It is on by default, and `cluster up` turns it off because it only adds work on loopback.
+
 **Problem.** With 12 of 25 away, each survivor must keep the whole pack. That much cannot be helped. But the gateway sent
 all 12 copies itself: 48 MiB for one segment, over 120 ms of its link, while the other links idled. `live` missed its limits
 at 60 MB/s, where the links as a whole were under half full.

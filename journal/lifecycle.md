@@ -1,5 +1,10 @@
 # Expiry, open buckets and encoders
 
+**What holds now.** The leader decides by its own clock that objects have expired, and proposes a record. Every voter checks the
+rule and the object's position again before it deletes. A rule whose ID starts with `seconds:` gives the age in seconds. A write
+that is made with a token completes even if its client hangs up. The schedule in the leader's memory is gone: it is now
+[kept in the index](expiry-schedule.md).
+
 **Problem.** A stream's old segments must go by themselves, its viewers have no keys, and its encoder cannot sign. None of
 that may bend linearizability, or slow a PUT.
 

@@ -1,6 +1,6 @@
 # Load balancers, and routing by key
 
-`cluster balancer` prints a configuration for HAProxy or nginx that hashes by path, bounds each server's load, and sends a failed
+**What holds now.** `cluster balancer` prints a configuration for HAProxy or nginx that hashes by path, bounds each server's load, and sends a failed
 request again only if it is a read or an encoder's write. Our client can route by key too. A server takes a client's address from the
 PROXY protocol or `X-Forwarded-For`, from configured proxies only. [The guide](../docs/load-balancers.md) says what users get.
 

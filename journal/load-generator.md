@@ -1,5 +1,10 @@
 # A load generator that verifies everything and stays out of the way
 
+**What holds now.** `shardwright bench` verifies every byte that it reads, by computing each value again from its key and version.
+It times a request from when it was due, so a slow server cannot hide its queue. `benchmarks/bench` counts the servers' CPU, sends
+and syncs with a preloaded library, so that any version can be measured. [Benchmarks](../docs/benchmarks.md) defines the
+workloads.
+
 **Problem.** The targets are 100,000 reads/s and gigabytes a second of writes, often from the
 servers' own machine, with every byte verified. Whatever the generator spends, the servers lose.
 Figures are single short runs on a busy 32-core machine.

@@ -1,6 +1,6 @@
 # A share store with 1.5 million segments
 
-## What holds now
+**What holds now.** A share store starts without opening most of its files, and its periodic work does not grow with their number.
 
 - Segments lie about 1,024 to a directory: in `shares/` first, and then in `shares/0001/` and so on.
 - Each directory has a file of *hints*, which are copies of its segments' footers. A start lists the directories, reads the hints, and

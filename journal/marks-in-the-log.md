@@ -1,5 +1,9 @@
 # Watermarks go through Raft
 
+**What holds now.** Each server proposes its *watermarks* as a Raft record: "I hold every pack up to here, except in these few
+gaps". The state machine derives each pack's floor from them, so all servers agree on the floors, and these survive restarts.
+There is no gossip. This entry calls the watermarks *marks*.
+
 ## The problem
 
 A server may prune a pack to level L once it knows that N−L servers hold L. The first plan was for

@@ -1,5 +1,9 @@
 # Where a server's memory went
 
+**What holds now.** Servers use mimalloc with its default purging. Each connection's read buffer is limited, and the cache of
+values has 192 MiB by default. The limit on connections that the last section describes was not enough, so connections and their
+memory are now [shared fairly and evicted](exhaustion.md).
+
 ## The problem
 
 On 4-core machines each server reached 1.0 to 1.2 GiB, both at 30,000 writes a second of 64 KiB and

@@ -1,7 +1,8 @@
 # Model checking restarts and elections
 
-*What holds now: `crates/core/tests/model` runs the real state machines of [recovery](recovering-before-voting.md) under the `stateright` checker. Within the
-bounds below it finds no loss and no stall. It finds both bugs of the old rule, and eight planted flaws. It is exhaustive within each scenario's bounds, and is no proof beyond them.*
+**What holds now.** The model in `crates/core/tests/model` runs the real state machines of [recovery](recovering-before-voting.md)
+under the checker `stateright`. Within the bounds below it finds no loss and no stall. It finds both bugs of the old rule, and
+eight planted flaws. It is exhaustive within each scenario's bounds, and is no proof beyond them.
 
 ## The problem
 

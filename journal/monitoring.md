@@ -1,5 +1,9 @@
 # Monitoring
 
+**What holds now.** Every server exports its own Prometheus metrics and its set's totals. Gauges are read from the same state as
+`status`, so the two cannot disagree. The one figure for safety is the number of further failures that a set can survive.
+[Monitoring](../docs/monitoring.md) is the guide, and [buckets' sizes and the access log](usage-and-access-log.md) came later.
+
 **Problem.** An operator of 1,000 servers needs one honest answer to "how close are we to losing data?",
 and the cluster's throughput and latency, without installing anything. Prometheus needs the detail. Neither
 may slow a write, or disturb the simulator, which runs many servers in one process.

@@ -1,5 +1,9 @@
 # Multipart uploads and copies
 
+**What holds now.** Each part is a value with a row of its own for as long as its object lives, so compaction and draining move it
+like any other. Completing an upload writes only the list of its parts, and unwanted parts are freed in the background. A copy
+reads the bytes and writes them again.
+
 The AWS CLI and boto3 send any file over 8 MiB in parts, so without this their default settings failed.
 
 ## Where the parts of a completed object live

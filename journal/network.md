@@ -1,5 +1,10 @@
 # The network between servers
 
+**What holds now.** Two servers talk over mutual TLS, with one connection for each of four lanes: order, writes, reads and
+background work. Whatever is queued leaves in one system call, and a stuck peer cannot take the queues' memory from the others.
+Connections between sets are opened on demand. Two things changed later: those close after [ten idle minutes](ten-sets.md) instead
+of 15 s, and [one queue paces all that a server sends](link-queue.md).
+
 **The problem.** Every value crosses the network about twice as shares and again for each reader,
 cut into 25 pieces. A message costs about the same whatever its size up to several kilobytes, so
 the transport must batch by load. It must also hold 96 connections in little memory, and a peer

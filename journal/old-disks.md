@@ -1,6 +1,8 @@
 # Lost disks and old disks
 
-*What holds now: a rejoin record picks the new incarnation, as below. The witnesses are gone, and the identity is no longer removed: see [recovering before voting](recovering-before-voting.md).*
+**What holds now.** A server that has lost its disk rejoins through a record, which gives it its next incarnation. The rest of
+this entry is gone. The *witnesses*, peers that remembered how far a disk had got, could be made to forget by a crash, and
+[recovering before voting](recovering-before-voting.md) replaced them. A server no longer removes its identity file either.
 
 ## The problem
 

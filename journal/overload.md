@@ -1,5 +1,9 @@
 # Shedding load
 
+**What holds now.** The mechanism that this entry builds is gone, including the delay of `SlowDown` answers that it calls the
+*brake*. [Admission control](admission.md) replaced it with one limit on a gateway's bytes in flight. What remains is its target
+of 250 ms, and the lesson that all waits together must stay below a client's timeout.
+
 ## The problem
 
 25 servers on one busy 32-core machine and one disk, offered 16,000 to 20,000 writes a second of

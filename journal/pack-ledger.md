@@ -1,7 +1,8 @@
 # The ledger of 20 million packs
 
-Each server keeps a row in memory for every pack of its set, and no periodic task visits them all. Missing packs are kept in a few ordered
-groups with running totals, and long tasks go on from a cursor, 2,048 packs at a time.
+**What holds now.** Each server keeps a row in memory for every pack of its set, and no periodic task visits them all. Missing
+packs are kept in a few ordered groups with running totals, and long tasks go on from a cursor, 2,048 packs at a time. The code
+calls this structure `PrunePlanner`, and this entry the *ledger*.
 
 ## The problem
 

@@ -1,5 +1,10 @@
 # The pruning rule
 
+**What holds now.** This is the rule that the design rests on, and it has not changed. A write is acknowledged once N−L servers
+durably hold shares of level L, for some L, and any F failures then leave enough to rebuild it. When more servers hold the pack,
+each drops its upper layers by itself. Servers learn that from [watermarks in the Raft log](marks-in-the-log.md), and the shares
+are those of [the layered code](layered-code.md).
+
 ## The problem
 
 A set has N = 2F+1 servers, and any K = F+1 distinct fragments rebuild a pack. With 25 servers, one

@@ -1,5 +1,9 @@
 # The Raft library
 
+**What holds now.** Order comes from the crate `raft` 0.7, unpatched, with our own encodings on the wire and on disk. Two of the
+things noted below have changed. A voter now [applies a committed entry](read-path.md#rafts-messages) before that is on its own
+disk. And reads are [confirmed by our own code](beat.md#what-we-built), not by the library's read index.
+
 ## The problem
 
 Order should come from a library that others have run in earnest. It must have pre-vote, pipelining,

@@ -1,5 +1,10 @@
 # The Raft log: one frame a commit, linked segments, zeros ahead
 
+**What holds now.** Each group commit of the Raft log is one frame, one write and one sync. Segments are linked to each other, and
+zeros are written ahead so that most syncs need not change a file's length. The gap under "What it cannot see" has
+[since been narrowed](restarts.md#the-end-of-the-raft-log), and a voter that has lost the end of its log
+[recovers it before it votes](recovering-before-voting.md).
+
 **Problem.** The log's sync is on the path of every write, and after a crash the log must tell a torn write, which is
 harmless, from damage, which is not.
 

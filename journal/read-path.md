@@ -1,5 +1,10 @@
 # The way of a read
 
+**What holds now.** A read gets a read index from the leader, and meanwhile fetches the bytes that its own index names. A new
+value of up to 1 MiB comes from the memory of the gateway that wrote it, and a value is cached at its second miss. Streaming a
+larger value from its gateway is gone: that is now [read from its fragments](link-queue.md). The quorum read was built twice and
+[not kept](beat.md#a-read-index-against-a-quorum-read).
+
 **Problem.** A linearizable read needs the leader's word and up to 13 servers' fragments, and the main job reads every
 segment three times just after it is written.
 

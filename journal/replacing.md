@@ -1,5 +1,9 @@
 # Replacing a machine, and keeping the old one out
 
+**What holds now.** A machine that replaces another gets a certificate with a higher *certificate version*, which this entry calls
+its *tenure*. Its peers then refuse the old machine in the TLS handshake, and that one exits. Each server saves the others' new
+addresses, so it can start after they have all moved. [Operations](../docs/operations.md) has the runbook.
+
 ## The problem
 
 A new machine can take a seat by rejoining, and say where it is in a record. Reading that code showed two holes.

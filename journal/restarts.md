@@ -1,7 +1,8 @@
 # Restarting without trusting a disk
 
-*What holds now: the sections on the end of the Raft log and on the found disk. The election rule chosen here could lose data and could wait for ever, and
-[recovering before voting](recovering-before-voting.md) has replaced it.*
+**What holds now.** The election rule that this entry chose is gone. It could lose data and could wait for ever, and
+[recovering before voting](recovering-before-voting.md) has replaced it, and the witnesses too. Two sections still hold, apart
+from what they say of those: [the end of the Raft log](#the-end-of-the-raft-log), and [the found disk](#the-found-disk).
 
 ## The problem
 

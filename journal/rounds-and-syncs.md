@@ -1,5 +1,9 @@
 # Fewer rounds and fewer syncs
 
+**What holds now.** The *rests* between rounds of Raft are gone, and [one round interval](beat.md) for writes and reads has
+replaced them. While packs are deleted soon after they are written, upper layers still go into the same file as layer 0, which
+saves a sync.
+
 ## The problem
 
 At 200 to 250 MB/s of `live`, 25 servers on one machine took 14 to 16 cores. Connections between servers were

@@ -1,5 +1,10 @@
 # The S3 front end
 
+**What holds now.** Our own code checks signatures, decodes bodies, and serves objects and parts. The library `s3s` parses and
+answers only the operations on buckets, after [their XML has been checked](strict-xml.md). Two decisions below were reversed:
+unknown parameters are now [ignored, as S3 does](ignoring-parameters.md), and clients' checksums
+[are kept](everyday-s3.md#checksums-are-kept-only-if-they-were-sent).
+
 **Problem.** S3's protocol is large, and a library should do most of it. But the front end also guards the data, must take
 any body in bounded memory, and touches every byte.
 

@@ -1,5 +1,10 @@
 # One order over many sets
 
+**What holds now.** A cluster grows by sets of 25 servers, under one order. The first set runs Raft and has the index. Each server
+of another set sends its records and lookups through one voter, its relay. Shares, repair and pruning stay inside a set. The count
+of appends no longer detects a subscriber's old disk: [retractions](retractions.md) made that unnecessary. [Ten sets](ten-sets.md)
+has the later tuning.
+
 **Problem.** A set of 25 small machines carries 500 to 800 MB/s of `live`, and the customer needs 15 GB/s. A larger set
 does not help: every pack costs a message to each of its servers, and every round of Raft one to each voter.
 

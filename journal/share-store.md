@@ -1,5 +1,10 @@
 # How a server stores its shares
 
+**What holds now.** Shares lie end to end in append-only segment files, now of up to 64 MiB, and an index in memory says where
+each layer is. Pruning and deleting change only that index. A file is freed when nothing in it is wanted, after the remainder has
+been copied out if need be. Later entries changed what happens to [unreadable shares](unreadable-shares.md), and how
+[a store with a million files](many-segments.md) starts.
+
 ## The problem
 
 A server appends thousands of shares a second, from 5,042 bytes (a lone 64 KiB value) to hundreds of

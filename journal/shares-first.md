@@ -1,5 +1,9 @@
 # Shares first, order second
 
+**What holds now.** A gateway first gets a pack's shares onto enough disks, and only then proposes a small record, so Raft never
+sees a value. A new leader therefore has nothing to gather or decode. The last section is out of date: no pack is forwarded to the
+leader, because [every gateway codes and sends its own](who-disperses.md).
+
 ## The problem
 
 Raft needs a majority to hold an entry. Erasure coding needs more than that, or fatter pieces: if 13

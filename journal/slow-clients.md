@@ -1,5 +1,10 @@
 # Slow clients
 
+**What holds now.** A download's fetched bytes wait in read-ahead buffers, which this entry calls the *shelf*. When memory runs
+low, those that have been untouched for longest are evicted, and are fetched again if their client gets that far. While memory for
+writes is scarce, a slow upload sends what it has as a short pack. One client's part of all this memory was
+[limited later](exhaustion.md).
+
 ## The problem
 
 A download held its portions until its client had taken them: up to 8 MiB of the 128. So 16 stalled downloads of a

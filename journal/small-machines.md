@@ -1,5 +1,9 @@
 # What limits 25 small machines
 
+**What holds now.** The finding stands: with one server on each machine, bursts on the links limit `live`, and the processors do
+not. The choice at the end does not. [Packers are gone](packers.md), [the round interval follows the load](beat.md), and
+[a queue in front of each link](link-queue.md) deals with the bursts.
+
 ## The problem
 
 On [separate machines](earlier-figures.md#separate-machines-second-round) the second round missed most of its figures, and the 64 KiB mix

@@ -1,5 +1,9 @@
 # Writing over dead segments
 
+**What holds now.** Under load, the share store keeps up to two dead segment files and writes new segments over them, so that the
+file system frees and allocates fewer blocks. [A later change](freeing-blocks.md) reuses files that were emptied by copying too.
+The gain was measured on ext4 without a journal, mounted with `discard`.
+
 ## The problem
 
 With 25 servers on one disk, `live` at 200 to 300 MB/s had a median write of 31 to 112 ms, and a p99

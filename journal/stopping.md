@@ -1,5 +1,9 @@
 # Stopping a server
 
+**What holds now.** On SIGTERM a server tells its peers, hands over the lead, closes its port, and finishes its requests. Its disk
+still sees a crash, so the same recovery runs at every start. A starting server keeps its port shut until it is healthy, or for
+3 s at most.
+
 ## The problem
 
 Every stop was a crash. That loses nothing, but each request under way is cut, and its client cannot tell whether

@@ -1,5 +1,10 @@
 # Giving up on stragglers sooner
 
+**What holds now.** The settings that this entry chose are still the defaults. A gateway waits at least 15 ms for stragglers
+before it sends the others further layers, a reader waits at least 20 ms before it hedges, and 80 MiB of shares may be in flight.
+The adaptive slack is [gone](packers.md#what-went-and-what-stayed), and both kinds of extra traffic now have
+[a budget](hedge-budget.md).
+
 All figures are from one set of 25 servers and 12 clients, 4-core virtual machines with a ceiling of
 5.3 GB/s, at `22b6eda` unless it says otherwise. Each run is 10 or 12 s on a fresh cluster.
 [strain.md](strain.md) says why no single run means much.

@@ -1,5 +1,8 @@
 # Reading XML strictly
 
+**What holds now.** The front end rewrites every XML body in a canonical form before the library `s3s` parses it. If any part of
+the document would have been ignored or misread, the request gets 400.
+
 ## The problem
 
 Outside testing showed that `<Prefix><![CDATA[tmp/]]></Prefix>` and `<Filter>tmp/</Filter>` expired a whole bucket, and that

@@ -1,6 +1,6 @@
 # What a subscriber loads after an absence
 
-A subscriber that has missed more changes than its relay remembers loads only the ranges of pack ids in which something changed.
+**What holds now.** A subscriber that has missed more changes than its relay remembers loads only the ranges of pack ids in which something changed.
 It serves clients while it loads.
 
 ## The problem

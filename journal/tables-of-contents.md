@@ -1,8 +1,6 @@
 # Finding a pack's values without reading the index
 
-## What holds now
-
-A pack ends with a table of contents: the name and offset of each value. Compaction, draining and merging read that table and look
+**What holds now.** A pack ends with a table of contents: the name and offset of each value. Compaction, draining and merging read that table and look
 up each name, so a round's cost follows its packs and not the number of keys. The code is in `core/src/contents.rs` and
 `node/src/compactor/find.rs`.
 

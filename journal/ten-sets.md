@@ -1,5 +1,10 @@
 # What ten sets cost beyond one
 
+**What holds now.** The changes in this entry are all in the code. Connections between sets stay open for ten idle minutes,
+servers outside the first set ping less often, and a subscriber asks a second voter when its relay is late, and leaves a relay
+that applies slowly. The aim was missed: on one machine, ten sets hold about 43% of what one set does.
+[Scaling](../docs/scaling.md) has the runs on separate machines.
+
 ## The problem
 
 On one machine, ten sets had a p99 of 1.5 s at 3,000 writes of 64 KiB a second with their reads, where one set held 6,000. The aim

@@ -1,5 +1,9 @@
 # One test command, and the binary that it tests
 
+**What holds now.** `scripts/test` installs what it needs and runs every check, against the release binary. `tests/cluster` needs
+only Rust and a C compiler, and the tests with other people's programs are in `tests/interop`. The server does not compile with
+the simulator's planted flaws. [Contributing](../CONTRIBUTING.md) lists the steps.
+
 ## The problem
 
 The README said `cargo test --workspace --release`, and that failed on a fresh machine after most of the suite had run.

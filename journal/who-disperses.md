@@ -1,5 +1,10 @@
 # Who codes, and what a pack is
 
+**What holds now.** The server that receives a write codes it and sends the shares, and values lie end to end in a pack. The slack
+is fixed at 2, so a write does not wait for the slowest two servers. Three things below are
+[gone](packers.md#what-went-and-what-stayed): the setting `dispersal = "leader"`, the leader's handing of packs to a peer, and the
+adaptive slack.
+
 **Problem.** In the baseline every coded byte left through the leader, and it missed the limits of `live` at 50 MB/s.
 These are the trade-offs on the way of a write. All figures are from 25 servers and 12 clients, each on a
 4-core virtual machine of its own, with fsync on; [strain.md](strain.md) says how noisy those are.
