@@ -16,7 +16,7 @@ beat is only a delay: a read waits for nearly two beats. No one number suits bot
 | the process's own CPU time | It is under one core in both cases. It cannot show that 24 other servers want the same processors. Not built. |
 | **the machine's CPU pressure** | Linux counts the time in which some task is ready to run and has no processor (`/proc/pressure/cpu`). That is the scarcity itself, whoever causes it. |
 
-Each server reads the count when it pings, and averages it over 2 s (`host/src/cpu_pressure.rs`). Up to a pressure of 0.2 the beat is a quarter of
+Each server reads the count when it pings, and averages it over 2 s (`env/src/cpu_pressure.rs`). Up to a pressure of 0.2 the beat is a quarter of
 `beat_ms`, and from 0.4 it is all of it. A gateway's [wait for a fuller pack](packers.md#winning-back-the-processor-time) follows the same rule.
 Only the leader's machine counts, and a kernel that does not report pressure gets the short beat.
 
@@ -45,7 +45,7 @@ took 6 ms against a limit of 250 ms at p99, so there was time to spend.
 
 ## What we built
 
-- **A beat** (`node/src/voter/beat.rs`). After a round with eight writes or more, the next round begins no sooner than 20 ms later, and
+- **A beat** (`consensus/src/voter/beat.rs`). After a round with eight writes or more, the next round begins no sooner than 20 ms later, and
   reads wait for it too. With many reads and few writes the period is 2 ms. After any other round, or once 200 writes wait, the next begins at once.
 - **Appends confirm reads** (`voter/confirmation.rs`). Every append and heartbeat carries the number of the leader's latest round of
   reads, and the answers echo it. This replaces the library's read index, which can only send a heartbeat to everyone.

@@ -699,7 +699,7 @@ Neither violated a check.
 This has since been [fixed](bugs.md#found-by-the-sweep-after-the-new-election), and the stories now allow that error only once, to a server that was really away. The audit was then repeated on
 5 servers of `f30a9ed`, with no violation: 26 checks passed, and 8 were not exercised.
 
-**The leader closes the session of a voter that it reaches only by a detour, every 5 s.** `fence` in `node/src/chores.rs` counts only direct pings. With five real servers of `96c2e3d`,
+**The leader closes the session of a voter that it reaches only by a detour, every 5 s.** `fence` in `node/src/maintenance/tasks.rs` counts only direct pings. With five real servers of `96c2e3d`,
 the leader's links to two followers were cut, so it alone was faulty. It stayed in office, and the follower that we asked passed `health`. From 22 s after the cut, uploads of 6 MiB that took 7 s
 got 503 through that follower 8 times of 8, and never through one that the leader reached. A value of 1 MiB is refused only if a session closes while it is in flight. No answer was wrong.
 The audit asks for just one write after such a cut, and the story of the detour excuses this very error.

@@ -15,7 +15,7 @@ The field also ran out of rows just beyond 25 servers.
 ## The choice
 
 Layer j codes, with threshold K−j, the share of a server that does not exist. `layered.rs` in
-`crates/code` explains it. The idea is that of staircase codes. A share of level L comes to 1/(K−L)
+`crates/erasure` explains it. The idea is that of staircase codes. A share of level L comes to 1/(K−L)
 of the pack, and nothing smaller could rebuild it. The code needs N+F rows, so a set may have up to
 171 servers. Layer 0 is the same as before, and so are range reads.
 

@@ -1,7 +1,7 @@
 # Lookups ahead of applying
 
 **What holds now.** Once the index has 1 GiB, a voter looks up the keys of each Raft entry as soon as it is appended, on a fixed pool of
-16 threads (`node/src/voter/lookahead.rs`). That fills the index's caches, and the applier then makes its own lookups as before.
+16 threads (`consensus/src/voter/lookahead.rs`). That fills the index's caches, and the applier then makes its own lookups as before.
 Raft has a thread to itself, and the threads that serve the network read only rows that are cached.
 
 ## The problem
@@ -46,7 +46,7 @@ What an entry scans is not read ahead: trimmed history, a sweep's parts, and exp
 
 The lookups first ran on Tokio's shared pool for blocking work, 16 at a time. But that pool starts a thread whenever it finds none idle, and a thread that has just
 ended a job is not idle yet. It grew to about 100 threads, each of which keeps memory of its own in the allocator. The lookups now have 16 threads to
-themselves (`host/src/pool.rs`), which start when they are first needed. We rejected a cap on the shared pool, because syncs and Raft's writes would then queue behind lookups.
+themselves (`env/src/pool.rs`), which start when they are first needed. We rejected a cap on the shared pool, because syncs and Raft's writes would then queue behind lookups.
 
 These runs are of the same benchmark, with 3 x 10^7 keys and 400,000 deletes, in alternation. The load average was 60 to 140, so the rates show only that the pool is no slower.
 

@@ -48,7 +48,7 @@ The argument has three premises, and the rest of the system has to supply them:
   to prune on its earlier word.
 - A new record never counts an acknowledgement from a disk that is known to have been lost since.
 
-`crates/code/tests/code/cover.rs` checks the first step, and that the rule wastes no level. A twin
+`crates/erasure/tests/erasure/cover.rs` checks the first step, and that the rule wastes no level. A twin
 prunes real shares to each level in turn, tries every set of F failures, and decodes what is left.
 The lowest level that always decodes equals `Shape::cover` for every holding on 1, 3 and 5 servers,
 and for every holding up to order on 7 and 9. On 25 servers, 2,000 random holdings lose their twelve

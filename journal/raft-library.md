@@ -37,7 +37,7 @@ What we did about its faults:
 - **The randomness.** We overwrite the election timeout before every tick. That turned out useful:
   with 12 down a candidate needs all 13 votes, so any two candidates at once waste a term, and we have
   the servers take turns instead of drawing lots (`voter/election.rs`).
-- **Its age.** The library is confined to `node/src/voter`. Nothing stored depends on it except the
+- **Its age.** The library is confined to `consensus/src/voter`. Nothing stored depends on it except the
   bytes of a configuration change.
 
 ## Things to know

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use serde::{Deserialize, Serialize};
-use shardwright_code::Shape;
 use shardwright_core::ids::{Generation, ServerId, SetId};
+use shardwright_erasure::Shape;
 use shardwright_net::Credentials;
 use shardwright_node::{Seat, Settings};
 use shardwright_s3::{AccessLog, Https, Monitor, TrustedProxies};

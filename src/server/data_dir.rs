@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow};
-use shardwright_host::Disk;
+use shardwright_env::Disk;
 use shardwright_node::{IndexDir, LsmDir, Stop};
 use shardwright_store::OsDisk;
 

@@ -11,7 +11,7 @@ use std::{env, io};
 use anyhow::{Context, Result, bail};
 use shardwright_api::Service;
 use shardwright_core::ids::ServerId;
-use shardwright_host::{Host, TokioRuntime};
+use shardwright_env::{Env, TokioRuntime};
 use shardwright_net::Mesh;
 use shardwright_node::{Node, Stop, Surroundings};
 use tokio::sync::oneshot;
@@ -118,9 +118,9 @@ async fn serve(
     (0..).zip(&config.voters).for_each(|(id, address)| mesh.introduce(ServerId(id), address));
     let DataDir { disk, index } = patiently(async || DataDir::lock(config)).await?;
 
-    let host = Host::new(TokioRuntime::current());
+    let env = Env::new(TokioRuntime::current());
     let surroundings = Surroundings {
-        host,
+        env,
         disk,
         index,
         network: mesh.clone(),

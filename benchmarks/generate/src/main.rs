@@ -22,12 +22,12 @@ use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use serde::Deserialize;
 use shardwright_api::Phase;
-use shardwright_code::{Code, Level, Shape};
 use shardwright_core::head::Head;
 use shardwright_core::ids::{Owner, ServerId, SetId};
 use shardwright_core::index::{Change, Index};
 use shardwright_core::rows;
 use shardwright_core::set::Set;
+use shardwright_erasure::{Code, Level, Shape};
 use shardwright_store::{IndexSizes, LsmIndex, OsDisk, ShareOptions, ShareStore};
 
 use self::packs::Packs;

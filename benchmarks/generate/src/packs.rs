@@ -8,12 +8,12 @@ use std::ops::Range;
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use shardwright_api::{Attributes, Etag, Info, Key, Position};
-use shardwright_code::{Code, Level};
 use shardwright_core::contents::Unlisted;
 use shardwright_core::ids::{BatchId, Owner, PackId, SessionId, SetId};
 use shardwright_core::index::{Change, Row};
 use shardwright_core::rows::{self, Pack, Value};
 use shardwright_core::seal::{Sealed, checksum, seal_layers};
+use shardwright_erasure::{Code, Level};
 use shardwright_store::{Delivery, ImportedLevel, ShareStore, Stretch};
 
 use crate::segments::FIRST_MS;

@@ -4,7 +4,7 @@
 //! Copying a live value costs as much as writing it did, so as many dead bytes are tolerated as the
 //! promise on disk leaves room for, and the emptiest packs go first.
 
-use shardwright_code::{Level, Shape};
+use shardwright_erasure::{Level, Shape};
 
 use crate::candidates::{self, Rank};
 use crate::ids::PackId;

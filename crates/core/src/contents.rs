@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use shardwright_api::{Command, Name, Position, Step, UploadId};
-use shardwright_code::Shape;
+use shardwright_erasure::Shape;
 
 use crate::flaws;
 use crate::ids::{PackId, SetId};

@@ -4,7 +4,7 @@
 //! compiler removes. No crate turns the feature on unless it is asked to, and the `shardwright`
 //! command does not compile with it.
 
-use shardwright_code::Level;
+use shardwright_erasure::Level;
 
 use crate::contents::Entry;
 use crate::ids::Serial;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use shardwright_api::{Phase, Position, TokenSerial, UploadId};
-use shardwright_code::Shape;
+use shardwright_erasure::Shape;
 
 use crate::catalog::Catalog;
 use crate::ids::{COUNTER_LIMIT, Generation, Incarnation, ServerId, SetId};

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use shardwright_code::Shape;
+use shardwright_erasure::Shape;
 
 macro_rules! id {
     ($(#[$doc:meta])* $name:ident($inner:ty)) => {

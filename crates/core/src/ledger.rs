@@ -30,7 +30,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shardwright_api::Loss;
-use shardwright_code::{Level, Shape};
+use shardwright_erasure::{Level, Shape};
 
 pub use self::following::{Contradiction, Page};
 use crate::candidates::Candidates;

@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 use shardwright_api::{Key, Loss, Name, Pending, Position, UploadId, ValueName, upload_id_text};
-use shardwright_code::{Level, Shape};
+use shardwright_erasure::{Level, Shape};
 
 use crate::ids::{PackId, Serial, SetId};
 use crate::index::Result;

@@ -183,7 +183,7 @@ mod tests {
     use std::sync::Arc;
 
     use shardwright_api::{BucketConfig, BucketSetting, Key, LifecycleRule, Lifetime};
-    use shardwright_code::Shape;
+    use shardwright_erasure::Shape;
 
     use super::*;
     use crate::head::Head;

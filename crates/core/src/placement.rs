@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 use shardwright_api::Phase;
-use shardwright_code::{Level, Shape};
+use shardwright_erasure::{Level, Shape};
 
 use crate::compaction::breaks_promise;
 

@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 use shardwright_api::{Author, Change, Command, LifecycleRule, Lifetime, Name};
-use shardwright_code::Level;
+use shardwright_erasure::Level;
 
 use crate::expiry::Duty;
 use crate::ids::{BatchId, Incarnation, PackId, ServerId, SessionId, SetId};

@@ -203,7 +203,7 @@ impl Plan {
 
 #[cfg(test)]
 mod tests {
-    use shardwright_code::Shape;
+    use shardwright_erasure::Shape;
 
     use super::*;
 

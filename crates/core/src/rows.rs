@@ -25,7 +25,7 @@ use serde::{Deserialize, Serialize};
 use shardwright_api::{
     Etag, Info, Key, Layout, Name, Op, Pending, Position, TokenRecord, TokenSerial, UploadId,
 };
-use shardwright_code::{Level, Shape};
+use shardwright_erasure::{Level, Shape};
 
 use crate::contents::Unlisted;
 use crate::expiry::schedule;

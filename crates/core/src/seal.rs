@@ -9,7 +9,7 @@ use std::ops::{Range, RangeInclusive};
 use bytes::Bytes;
 use crc_fast::{CrcAlgorithm, Digest, crc32_iscsi};
 use serde::{Deserialize, Serialize};
-use shardwright_code::Level;
+use shardwright_erasure::Level;
 
 use crate::ids::{Owner, PackId};
 

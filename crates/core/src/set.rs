@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use shardwright_api::{Phase, Position};
-use shardwright_code::{Level, Shape};
+use shardwright_erasure::{Level, Shape};
 
 use crate::catalog::Catalog;
 use crate::flaws::Flaw;

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use shardwright_api::Loss;
-use shardwright_code::Level;
+use shardwright_erasure::Level;
 
 use crate::dense::DenseMap;
 use crate::ids::Serial;

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shardwright_api::Phase;
-use shardwright_code::Shape;
+use shardwright_erasure::Shape;
 
 use crate::head::Head;
 use crate::ids::{COUNTER_LIMIT, SetId};

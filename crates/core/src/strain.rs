@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use shardwright_code::Shape;
+use shardwright_erasure::Shape;
 
 /// A lag under this troubles nobody, however it compares.
 const LEAST_LAG: Duration = Duration::from_millis(40);

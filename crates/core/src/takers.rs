@@ -8,7 +8,7 @@
 //! only acknowledgements make a cover.
 
 use shardwright_api::Phase;
-use shardwright_code::{Level, Shape};
+use shardwright_erasure::{Level, Shape};
 
 use crate::compaction::{self, Sparse};
 use crate::dispersal::Dispersal;

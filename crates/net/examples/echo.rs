@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use shardwright_core::ids::ServerId;
-use shardwright_host::{Inbox, Lane, Network};
+use shardwright_env::{Inbox, Lane, Network};
 use shardwright_net::{Authority, Error, Limits, Mesh, Options};
 
 /// The servers' allocator. With glibc's, page faults are a large part of the cost.

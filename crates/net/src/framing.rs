@@ -6,7 +6,7 @@ use std::io::{self, IoSlice, Write};
 use std::iter;
 
 use bytes::Bytes;
-use shardwright_host::{Frame, MAX_FRAME_BYTES};
+use shardwright_env::{Frame, MAX_FRAME_BYTES};
 
 const HEADER_BYTES: usize = 4;
 

@@ -10,7 +10,7 @@ use std::sync::atomic::AtomicUsize;
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 use shardwright_core::ids::ServerId;
-use shardwright_host::Lane;
+use shardwright_env::Lane;
 
 use crate::link::Link;
 use crate::tls::LANES;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use shardwright_core::ids::ServerId;
-use shardwright_host::{Lane, Network};
+use shardwright_env::{Lane, Network};
 use shardwright_net::{Limits, Options};
 use stats_alloc::{INSTRUMENTED_SYSTEM, StatsAlloc};
 

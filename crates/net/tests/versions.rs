@@ -6,7 +6,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use shardwright_host::Lane;
+use shardwright_env::Lane;
 use tokio::net::TcpListener;
 
 use crate::harness::*;

@@ -11,11 +11,10 @@ use std::time::Duration;
 
 use parking_lot::RwLock;
 use shardwright_api::{HeldKeyring, Keyring};
-use shardwright_host::{Host, Moment};
+use shardwright_consensus::order::Order;
+use shardwright_env::{Env, Moment};
+use shardwright_runtime::watch::Watch;
 use tokio::sync::Notify;
-
-use crate::order::Order;
-use crate::watch::Watch;
 
 /// How long a confirmation counts.
 const LEASE: Duration = Duration::from_secs(4);
@@ -26,7 +25,7 @@ const IDLE: Duration = Duration::from_secs(120);
 const PAUSE: Duration = Duration::from_millis(50);
 
 pub(crate) struct Keeper {
-    host: Host,
+    env: Env,
     /// The copy, and until when it is recent.
     held: RwLock<(Arc<Keyring>, Moment)>,
     is_used: AtomicBool,
@@ -36,9 +35,9 @@ pub(crate) struct Keeper {
 }
 
 impl Keeper {
-    pub(crate) fn new(host: Host) -> Arc<Keeper> {
+    pub(crate) fn new(env: Env) -> Arc<Keeper> {
         Arc::new(Keeper {
-            host,
+            env,
             held: RwLock::default(),
             is_used: AtomicBool::new(false),
             wanted: Notify::new(),
@@ -49,8 +48,8 @@ impl Keeper {
 
     pub(crate) fn start(self: &Arc<Self>, order: &Order) {
         self.adopt(&order.excerpt().catalog.keyring);
-        self.host.spawn(self.clone().follow(order.clone()));
-        self.host.spawn(self.clone().renew(order.clone()));
+        self.env.spawn(self.clone().follow(order.clone()));
+        self.env.spawn(self.clone().renew(order.clone()));
     }
 
     pub(crate) fn held(&self) -> HeldKeyring {
@@ -59,7 +58,7 @@ impl Keeper {
             self.is_used.store(true, Ordering::Relaxed);
         }
         let (keyring, until) = self.held.read().clone();
-        HeldKeyring { keyring, is_recent: self.host.now() < until }
+        HeldKeyring { keyring, is_recent: self.env.now() < until }
     }
 
     /// A copy with every change that was acknowledged before this call.
@@ -86,11 +85,11 @@ impl Keeper {
     }
 
     async fn renew(self: Arc<Self>, order: Order) {
-        let (host, mut idle_at) = (&self.host, Moment::ZERO);
+        let (env, mut idle_at) = (&self.env, Moment::ZERO);
         loop {
             self.wanted.notified().await;
             loop {
-                let (read, began) = (self.reads_begun.fetch_add(1, Ordering::SeqCst), host.now());
+                let (read, began) = (self.reads_begun.fetch_add(1, Ordering::SeqCst), env.now());
                 self.adopt(&order.current().await.catalog.keyring);
                 self.held.write().1 = began + LEASE;
                 self.reads_ended.set(read + 1);
@@ -98,12 +97,12 @@ impl Keeper {
                 if self.is_used.swap(false, Ordering::Relaxed) {
                     idle_at = began + IDLE;
                 }
-                host.sleep(PAUSE).await;
+                env.sleep(PAUSE).await;
                 if began >= idle_at {
                     break;
                 }
-                let rest = RENEWAL.saturating_sub(host.since(began));
-                host.timeout(rest, self.wanted.notified()).await;
+                let rest = RENEWAL.saturating_sub(env.since(began));
+                env.timeout(rest, self.wanted.notified()).await;
             }
         }
     }

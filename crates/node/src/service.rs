@@ -11,12 +11,16 @@ use shardwright_api::{
     ObjectPartsRequest, PartListing, PartsRequest, Position, Refusal, Result, Secret, Service,
     Span, Status, TokenRecord, TokenSerial, Upload, UploadListing, UploadsRequest, WriteClass,
 };
+use shardwright_consensus::unavailable;
 use shardwright_core::question::TokensAfter;
 use shardwright_core::record::Action;
+use shardwright_runtime::context::Context;
+use shardwright_runtime::errors;
+use shardwright_runtime::roll::roll;
 
-use crate::context::Context;
+use crate::node::Node;
 use crate::server::Server;
-use crate::{Node, status, survey};
+use crate::telemetry::{status, survey};
 
 const TOO_FEW_FRAGMENTS: &str = "the value exists, but too few of its fragments could be read: \
     the servers that hold the rest are away, or have lost them";
@@ -28,12 +32,12 @@ impl Node {
     where
         F: Future<Output = Result<T>>,
     {
-        let Context { host, peers, isolation, settings, .. } = &*self.context;
+        let Context { env, peers, isolation, settings, .. } = &*self.context;
         if peers.is_halted() || isolation.is_cut_off() {
             return Err(self.timed_out());
         }
         let work = async { work(self.server.wait(Clone::clone).await).await };
-        let done = isolation.timeout(host, settings.request_timeout(), work).await;
+        let done = isolation.timeout(env, settings.request_timeout(), work).await;
         done.unwrap_or_else(|| Err(self.timed_out()))
     }
 
@@ -48,7 +52,10 @@ impl Node {
     }
 
     fn timed_out(&self) -> Error {
-        status::timed_out(&self.context, self.server.get().as_ref().map(|server| &server.order))
+        unavailable::timed_out(
+            &self.context,
+            self.server.get().as_ref().map(|server| &server.order),
+        )
     }
 }
 
@@ -117,7 +124,11 @@ impl Service for Node {
 
     async fn get(&self, client: Client, name: &Name, span: Option<Span>) -> Result<Download> {
         let fell_short = &AtomicBool::new(false);
-        match self.serve(async |server| server.download(client, name, span, fell_short).await).await
+        match self
+            .serve(async |server| {
+                server.reader.clone().download(client, name, span, fell_short).await
+            })
+            .await
         {
             Err(Error::Unavailable(_)) if fell_short.load(Ordering::Relaxed) => {
                 Err(Error::Unavailable(TOO_FEW_FRAGMENTS.into()))
@@ -183,9 +194,9 @@ impl Service for Node {
     }
 
     async fn health(&self) -> Result<()> {
-        let Context { host, peers, isolation, seat, .. } = &*self.context;
+        let Context { env, peers, isolation, seat, .. } = &*self.context;
         if peers.is_leaving() {
-            return Err(status::stopping());
+            return Err(errors::stopping());
         }
         if isolation.is_cut_off() {
             return Err(self.timed_out());
@@ -193,11 +204,11 @@ impl Service for Node {
         let server = self.server.get().filter(|server| server.order.leader().is_some());
         let server = server.ok_or_else(|| self.timed_out())?;
         if peers.is_lagging(seat.me) {
-            return Err(status::lagging(&self.context, &server.order));
+            return Err(unavailable::lagging(&self.context, &server.order));
         }
         // Such a subscriber serves what it can through other sets, but any other server does better.
         if !seat.is_voter()
-            && let Some(problem) = status::roll(&self.context).problem(seat.shape)
+            && let Some(problem) = roll(&self.context).problem(seat.shape)
         {
             return Err(Error::Unavailable(format!("in this server's set, {problem}")));
         }
@@ -205,6 +216,6 @@ impl Service for Node {
             server.order.current().await;
             server.gateway.ready().await;
         };
-        isolation.timeout(host, HEALTH_TIMEOUT, ready).await.ok_or_else(|| self.timed_out())
+        isolation.timeout(env, HEALTH_TIMEOUT, ready).await.ok_or_else(|| self.timed_out())
     }
 }

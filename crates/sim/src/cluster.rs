@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 use shardwright_api::{NodeState, NodeStatus, Service};
-use shardwright_code::Shape;
 use shardwright_core::ids::{Generation, Owner, ServerId};
-use shardwright_host::{Host, MemoryDisk};
+use shardwright_env::{Env, MemoryDisk};
+use shardwright_erasure::Shape;
 use shardwright_node::{IndexDir, LsmDir, Node, Seat, Settings, Stop, Surroundings};
 use shardwright_store::IndexSizes;
 
@@ -270,7 +270,7 @@ impl Cluster {
         let started = world.now() + timing.lock().jumped;
         let disk = server.disk.for_process();
         let surroundings = Surroundings {
-            host: Host::new(ServerRuntime { world, pid, server: id, cluster, timing, started }),
+            env: Env::new(ServerRuntime { world, pid, server: id, cluster, timing, started }),
             disk: disk.shared(),
             index: Arc::new(self.index_on(id, &disk)),
             network: self.wires.port(id, server.tenure),

@@ -4,7 +4,7 @@
 //! keeps its own record of what was on the disk, and never asks whether a peer could have noticed.
 
 use shardwright_api::{NodeState, Service};
-use shardwright_host::MemoryDisk;
+use shardwright_env::MemoryDisk;
 use shardwright_store::RaftLog;
 
 use crate::cluster::{Cluster, owner};

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use shardwright_host::Lane;
+use shardwright_env::Lane;
 
 use crate::dice::Dice;
 use crate::trace::count;

@@ -1,7 +1,7 @@
 //! A deterministic simulator: whole clusters of the production server, on one thread, from a seed.
 //!
 //! The servers are `shardwright_node` with its Raft, its Raft log, its `index` and its share store,
-//! unchanged. Only what is behind `shardwright_host` is replaced: time and tasks (`world`,
+//! unchanged. Only what is behind `shardwright_env` is replaced: time and tasks (`world`,
 //! `runtime`), the `network` and the disks. A seed picks a `scenario`, in which `client`s work among
 //! `faults`, while the `check`s hold the cluster to its promises. See `docs/simulator.md`.
 
@@ -32,8 +32,8 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
-use shardwright_code::Shape;
 pub use shardwright_core::flaws::Flaw;
+use shardwright_erasure::Shape;
 
 use crate::cluster::Cluster;
 use crate::dice::Dice;

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use clap::Parser;
-use shardwright_code::Shape;
+use shardwright_erasure::Shape;
 use shardwright_sim::{Counts, Flaw, Options, sweep};
 
 #[global_allocator]

@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use shardwright_code::Shape;
 use shardwright_core::ids::ServerId;
 use shardwright_core::seal::checksum;
-use shardwright_host::{Frame, Inbox, Lane, MAX_FRAME_BYTES, Network};
+use shardwright_env::{Frame, Inbox, Lane, MAX_FRAME_BYTES, Network};
+use shardwright_erasure::Shape;
 
 use crate::dice::Dice;
 use crate::garble::Garbler;

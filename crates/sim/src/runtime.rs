@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use shardwright_host::{Moment, Runtime};
+use shardwright_env::{Moment, Runtime};
 
 use crate::cluster::Cluster;
 use crate::dice::Dice;

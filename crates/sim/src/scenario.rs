@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::{join_all, maybe_done, select};
 use shardwright_api::Command;
-use shardwright_code::Shape;
+use shardwright_erasure::Shape;
 use shardwright_node::Settings;
 
 use crate::Options;

@@ -4,7 +4,7 @@
 
 mod common;
 
-use shardwright_code::Shape;
+use shardwright_erasure::Shape;
 use shardwright_sim::{Flaw, Options, run, sweep};
 
 use crate::common::{passes, threads};

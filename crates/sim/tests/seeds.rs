@@ -2,7 +2,7 @@
 
 mod common;
 
-use shardwright_code::Shape;
+use shardwright_erasure::Shape;
 use shardwright_sim::{Options, run, sweep};
 
 use crate::common::{passes, threads};

@@ -10,9 +10,9 @@ use std::{env, fs, thread};
 
 use bytes::Bytes;
 use rand::seq::IndexedRandom;
-use shardwright_code::Level;
 use shardwright_core::ids::{BatchId, Owner, PackId, ServerId, SessionId};
 use shardwright_core::seal::{Label, Sealed};
+use shardwright_erasure::Level;
 use shardwright_store::{Delivery, OsDisk, ShareOptions, ShareStore};
 
 const OWNER: Owner = Owner { cluster: 1, server: ServerId(0) };

@@ -13,7 +13,7 @@ use std::io::ErrorKind;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shardwright_core::ids::Owner;
-use shardwright_host::Disk;
+use shardwright_env::Disk;
 
 use crate::frame::{self, HEADER_BYTES, Place};
 use crate::{Base, Entry, Result, StoreError};
@@ -198,7 +198,7 @@ fn prefix(Owner { cluster, server }: Owner) -> String {
 
 #[cfg(test)]
 mod tests {
-    use shardwright_host::MemoryDisk;
+    use shardwright_env::MemoryDisk;
 
     use super::*;
     use crate::TEST_OWNER as OWNER;

@@ -6,7 +6,7 @@
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
-use shardwright_host::{Disk, File};
+use shardwright_env::{Disk, File};
 
 const NAME: &str = "ballast";
 
@@ -54,7 +54,7 @@ fn scramble(offset: u64) -> u8 {
 
 #[cfg(test)]
 mod tests {
-    use shardwright_host::MemoryDisk;
+    use shardwright_env::MemoryDisk;
 
     use super::*;
 

@@ -14,7 +14,7 @@
 use crc_fast::{CrcAlgorithm, Digest};
 use shardwright_core::ids::Owner;
 use shardwright_core::seal::checksum;
-use shardwright_host::File;
+use shardwright_env::File;
 
 use crate::{Result, StoreError};
 

@@ -1,6 +1,6 @@
 //! What a server keeps on disk: shares, the Raft log, the index.
 //!
-//! Everything here is synchronous, reaches the disk only through [`shardwright_host::Disk`], and has
+//! Everything here is synchronous, reaches the disk only through [`shardwright_env::Disk`], and has
 //! no threads, clocks or randomness of its own, so the simulator runs it unchanged.
 
 pub mod archive;

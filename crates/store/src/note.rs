@@ -10,7 +10,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use shardwright_core::ids::Owner;
 use shardwright_core::seal::checksum;
-use shardwright_host::Disk;
+use shardwright_env::Disk;
 
 use crate::frame::{self, Place};
 use crate::{Result, StoreError};

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use rustix::buffer::spare_capacity;
 use rustix::io::{pread, pwritev, retry_on_intr};
-use shardwright_host::{Disk, File, Space, Stamp};
+use shardwright_env::{Disk, File, Space, Stamp};
 
 /// The most parts that one `pwritev` takes.
 const MAX_PARTS: usize = 1024;

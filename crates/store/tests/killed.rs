@@ -9,7 +9,7 @@ use std::time::Duration;
 use shardwright_core::ids::Incarnation;
 use shardwright_core::ids::{Owner, ServerId};
 use shardwright_core::index::{Change, Index};
-use shardwright_host::Disk;
+use shardwright_env::Disk;
 use shardwright_store::{Base, Entry, IndexSizes, LogWrite, LsmIndex, OsDisk, RaftLog};
 
 /// Set in the process that is to be killed, which is this same test.

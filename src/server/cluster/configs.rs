@@ -3,8 +3,8 @@
 use std::path::Path;
 
 use rand::distr::{Alphanumeric, SampleString};
-use shardwright_code::Shape;
 use shardwright_core::ids::{Generation, ServerId, SetId};
+use shardwright_erasure::Shape;
 
 use super::hosts::Placement;
 use super::https;

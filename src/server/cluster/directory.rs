@@ -22,8 +22,8 @@ use std::{io, iter, thread};
 
 use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
-use shardwright_code::Shape;
 use shardwright_core::ids::{ServerId, SetId};
+use shardwright_erasure::Shape;
 use shardwright_net::Authority;
 
 use super::terminal::server_bar;

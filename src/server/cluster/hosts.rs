@@ -10,7 +10,7 @@ use std::num::NonZero;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use shardwright_code::Shape;
+use shardwright_erasure::Shape;
 
 use crate::files::read_text;
 

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use shardwright_client::ClusterNode;
-use shardwright_code::Shape;
+use shardwright_erasure::Shape;
 
 use super::directory::Directory;
 use super::hosts::{self, Hosts, OnHost, Placement};

@@ -9,8 +9,8 @@ use std::num::NonZero;
 use std::ops::RangeInclusive;
 
 use anyhow::{Context, Result};
-use shardwright_code::Shape;
 use shardwright_core::ids::SetId;
+use shardwright_erasure::Shape;
 
 use super::hosts::{Placement, port_of};
 use super::terminal::say;

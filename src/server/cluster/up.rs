@@ -12,8 +12,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use shardwright_client::{ClusterFile, ClusterNode};
-use shardwright_code::Shape;
 use shardwright_core::ids::{ServerId, SetId};
+use shardwright_erasure::Shape;
 
 use super::directory::Directory;
 use super::fit::Machine;

@@ -1,6 +1,6 @@
 //! What the compactor asks of the ledger. Each call looks at a bounded number of packs.
 
-use shardwright_code::Level;
+use shardwright_erasure::Level;
 
 use super::{Ledger, Shelf};
 use crate::candidates::{Candidates, Partition, Rank};

@@ -22,7 +22,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use shardwright_api::Op;
-use shardwright_code::Shape;
+use shardwright_erasure::Shape;
 
 use self::buckets::UsageChange;
 use self::draft::Draft;

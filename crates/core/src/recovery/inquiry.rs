@@ -28,7 +28,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use shardwright_code::Shape;
+use shardwright_erasure::Shape;
 
 use super::Run;
 use super::tail::LogEnd;

@@ -30,7 +30,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shardwright_code::Shape;
+use shardwright_erasure::Shape;
 
 use super::election::VoteCheck;
 use super::inquiry::Inquiry;

@@ -18,7 +18,7 @@
 
 use std::time::Duration;
 
-use shardwright_code::Shape;
+use shardwright_erasure::Shape;
 
 use crate::effect::Effect;
 use crate::flaws::Flaw;

@@ -6,13 +6,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use shardwright_code::Shape;
 use shardwright_core::ids::{Incarnation, ServerId};
 use shardwright_core::membership::{self, Membership, RaftId, raft_id, server_of};
 use shardwright_core::recovery::election::Tally;
 use shardwright_core::recovery::restart::{self, Action, RaftState, Recovery};
 use shardwright_core::recovery::tail::LogEnd;
 use shardwright_core::recovery::{Run, Stage};
+use shardwright_erasure::Shape;
 
 use crate::disk::{Disk, Entry, Payload, index_of};
 

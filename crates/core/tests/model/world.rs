@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use shardwright_code::Shape;
 use shardwright_core::effect::Effect;
 use shardwright_core::ids::{Incarnation, ServerId};
 use shardwright_core::membership::raft_id;
@@ -12,6 +11,7 @@ use shardwright_core::record::Rejoin;
 use shardwright_core::recovery::Run;
 use shardwright_core::recovery::restart::{self, Findings};
 use shardwright_core::recovery::startup::{self, Event, Startup, should_retire};
+use shardwright_erasure::Shape;
 
 use crate::disk::{Disk, Entry, Payload, first_id};
 use crate::server::{Envelope, Io, Leader, Role, Server};

@@ -6,7 +6,6 @@ use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use shardwright_api::{Attributes, Command, Condition, Etag, Key, Name, Position, Refusal, Step};
-use shardwright_code::{Level, Shape};
 use shardwright_core::effect::Effect;
 use shardwright_core::ids::{BatchId, PackId, ServerId, SessionId, SetId};
 use shardwright_core::index::{Change, Exported, Index, Result, Row, Staged, View};
@@ -16,6 +15,7 @@ use shardwright_core::record::{Action, Batch, Cover, NewPack, Record, Slice, Wri
 use shardwright_core::rows::Extent;
 use shardwright_core::session::{Outcome, Release};
 use shardwright_core::set::Excerpt;
+use shardwright_erasure::{Level, Shape};
 
 pub const VALUE_BYTES: u32 = 100;
 

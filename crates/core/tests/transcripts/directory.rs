@@ -3,10 +3,10 @@
 use std::error::Error;
 use std::time::Duration;
 
-use shardwright_code::Shape;
 use shardwright_core::effect::Effect;
 use shardwright_core::ids::{Incarnation, ServerId};
 use shardwright_core::recovery::startup::{Action, Event, Startup, should_retire};
+use shardwright_erasure::Shape;
 
 /// Shorter than a real server's, to keep the scripts short.
 const PATIENCE: Duration = Duration::from_millis(1500);

@@ -9,11 +9,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use itertools::Itertools;
-use shardwright_code::Shape;
 use shardwright_core::ids::ServerId;
 use shardwright_core::recovery::Run;
 use shardwright_core::recovery::restart::{Action, Findings, Message, RaftState, Recovery};
 use shardwright_core::recovery::tail::{Entry, LogEnd, Tail};
+use shardwright_erasure::Shape;
 
 const DEADLINE: Duration = Duration::from_secs(5);
 const TICK: Duration = Duration::from_millis(100);

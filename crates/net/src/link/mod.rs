@@ -21,7 +21,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use shardwright_core::ids::ServerId;
-use shardwright_host::Lane;
+use shardwright_env::Lane;
 use tokio::sync::Notify;
 
 use crate::framing::Outgoing;

@@ -1,7 +1,7 @@
 //! The bounds on what links hold, and what becomes of it when a connection ends.
 
 use bytes::Bytes;
-use shardwright_host::MAX_FRAME_BYTES;
+use shardwright_env::MAX_FRAME_BYTES;
 
 use super::*;
 

@@ -1,7 +1,7 @@
 //! Servers that are unknown at first, or that move.
 
 use shardwright_core::ids::ServerId;
-use shardwright_host::{Lane, Network};
+use shardwright_env::{Lane, Network};
 use tokio::net::TcpListener;
 
 use crate::harness::*;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::prelude::*;
 use shardwright_core::ids::ServerId;
-use shardwright_host::Lane;
+use shardwright_env::Lane;
 use shardwright_net::{Limits, Options};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::sleep;

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use rand::prelude::*;
-use shardwright_host::{Lane, MAX_FRAME_BYTES, Network};
+use shardwright_env::{Lane, MAX_FRAME_BYTES, Network};
 use shardwright_net::{Authority, Options};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};

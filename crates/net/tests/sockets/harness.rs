@@ -9,7 +9,7 @@ use bytes::Bytes;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use shardwright_core::ids::ServerId;
-use shardwright_host::{Inbox, Lane, Network};
+use shardwright_env::{Inbox, Lane, Network};
 use shardwright_net::{Authority, Credentials, Limits, Mesh, Options};
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::net::{TcpSocket, TcpStream};

@@ -2,7 +2,7 @@
 
 use rand::prelude::*;
 use shardwright_core::ids::ServerId;
-use shardwright_host::{Lane, MAX_FRAME_BYTES};
+use shardwright_env::{Lane, MAX_FRAME_BYTES};
 use shardwright_net::{Authority, Credentials, Mesh, Options};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;

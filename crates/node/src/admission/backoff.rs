@@ -10,7 +10,7 @@
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
+use shardwright_runtime::rpc::message::Writing;
 
 use super::limiter::LEAST_BYTES;
 
@@ -24,13 +24,6 @@ const PAUSE_PERCENT: u32 = 200;
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 /// Pauses are also so short that the whole queue is served in this time, and no client times out.
 const LONGEST_WAIT: Duration = Duration::from_secs(20);
-
-/// The classes of write that a gateway has had lately. It is sent in pings.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Writing {
-    pub(crate) live: bool,
-    pub(crate) bulk: bool,
-}
 
 /// How much of a pack's time to be covered was spent in queues.
 pub(super) fn queueing_delay(cover_time: Duration, round_trip: Duration) -> Duration {

@@ -17,9 +17,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use shardwright_api::fair::{self, Semaphore, Sharing};
 use shardwright_api::{Client, Error, Result};
-use shardwright_host::Moment;
-
-use crate::context::Context;
+use shardwright_env::Moment;
+use shardwright_runtime::context::Context;
 
 /// What a request weighs beyond its bytes.
 const REQUEST_BYTES: u64 = 16 << 10;
@@ -68,9 +67,9 @@ impl Limiter {
         if permit.place.try_grow(weight(bytes)) {
             return Ok(permit);
         }
-        let timeout = self.state.lock().queue_timeout(self.context.host.now());
-        if self.context.host.timeout(timeout, permit.place.grow(weight(bytes))).await.is_none() {
-            self.state.lock().shed_at = Some(self.context.host.now());
+        let timeout = self.state.lock().queue_timeout(self.context.env.now());
+        if self.context.env.timeout(timeout, permit.place.grow(weight(bytes))).await.is_none() {
+            self.state.lock().shed_at = Some(self.context.env.now());
             return Err(Error::Overloaded);
         }
         Ok(permit)
@@ -124,7 +123,7 @@ impl Permit {
     /// nothing about the cluster's.
     pub(crate) fn start(mut self) -> Permit {
         self.start =
-            Some((self.limiter.context.host.now(), self.limiter.state.lock().delivered_bytes));
+            Some((self.limiter.context.env.now(), self.limiter.state.lock().delivered_bytes));
         self
     }
 
@@ -142,7 +141,7 @@ impl Drop for Permit {
     fn drop(&mut self) {
         let Some((started_at, delivered_before)) = self.start else { return };
         let context = &self.limiter.context;
-        let latency = context.host.since(started_at);
+        let latency = context.env.since(started_at);
         let round_trip = context.peers.least_round_trip();
         self.limiter.update(|state| {
             state.adjust(self.place.bytes(), latency, round_trip, delivered_before)

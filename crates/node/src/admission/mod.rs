@@ -13,9 +13,7 @@
 //! both are shared [fairly](shardwright_api::fair), and a party that takes all it can leaves room.
 
 mod backoff;
-mod budget;
 mod buffer;
-mod hedges;
 mod limiter;
 
 use std::pin::pin;
@@ -27,14 +25,13 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use shardwright_api::fair::{self, Semaphore, Sharing};
 use shardwright_api::{Client, Error, Result, WriteClass};
-use shardwright_host::Moment;
+use shardwright_env::Moment;
+use shardwright_runtime::budget::Budget;
+use shardwright_runtime::context::Context;
+use shardwright_runtime::rpc::message::Writing;
 
-pub(crate) use self::backoff::Writing;
-pub(crate) use self::budget::{Budget, Reservation};
 pub(crate) use self::buffer::{Buffer, WRITE_OVERHEAD_BYTES};
-pub(crate) use self::hedges::HedgeBudget;
 pub(crate) use self::limiter::{Limiter, Permit};
-use crate::context::Context;
 
 /// While more than this much of the memory for writes is in use, slow uploads give theirs back.
 const SCARCE_PERCENT: u64 = 50;
@@ -89,7 +86,7 @@ impl WriteAdmission {
         };
         Arc::new(WriteAdmission {
             context: context.clone(),
-            memory: Budget::with_threshold(context.host.clone(), memory_bytes, MOST_PERCENT),
+            memory: Budget::with_threshold(context.env.clone(), memory_bytes, MOST_PERCENT),
             live: queue(memory_bytes / 2),
             bulk: queue(memory_bytes / 3),
             bulk_queue_memory: Semaphore::new(memory_bytes / 3, Sharing::SoftThreshold(2.0)),
@@ -103,7 +100,7 @@ impl WriteAdmission {
     /// The classes of write that this gateway has had lately.
     pub(crate) fn writing(&self) -> Writing {
         let has_writes = |queue: &Queue| {
-            queue.last_started_at.lock().is_some_and(|at| self.context.host.since(at) < LATELY)
+            queue.last_started_at.lock().is_some_and(|at| self.context.env.since(at) < LATELY)
         };
         Writing { live: has_writes(&self.live), bulk: has_writes(&self.bulk) }
     }
@@ -111,7 +108,7 @@ impl WriteAdmission {
     /// Gives back the permit of a bulk pack that took `cover_time` from leaving this server to being
     /// covered. If it is time to [back off](backoff), the permit keeps the next pack out for a while.
     pub(crate) fn end_bulk(&self, mut permit: Permit, cover_time: Duration) {
-        let Context { host, peers, counters, .. } = &*self.context;
+        let Context { env, peers, counters, .. } = &*self.context;
         let delay = backoff::queueing_delay(cover_time, peers.least_round_trip());
         let waiting_bytes = self.bulk.waiting_bytes.load(Ordering::Relaxed);
         let pause = backoff::pause(delay, &peers.writing(), waiting_bytes);
@@ -121,8 +118,8 @@ impl WriteAdmission {
         tracing::debug!("bulk writes paused, since they queued beside live ones");
         counters.bulk_pause_seconds.inc_by(pause.as_secs_f64());
         permit.back_off();
-        let sleeper = host.clone();
-        host.spawn(async move {
+        let sleeper = env.clone();
+        env.spawn(async move {
             sleeper.sleep(pause).await;
             drop(permit);
         });
@@ -131,11 +128,11 @@ impl WriteAdmission {
     /// Waits until a live write may begin, or sheds it before any of its body has been read.
     /// It keeps no place, since its client may never send anything.
     async fn shed_if_overloaded(&self, client: Client) -> Result<()> {
-        let Context { host, settings, .. } = &*self.context;
+        let Context { env, settings, .. } = &*self.context;
         let begin = async {
             if !self.memory.is_within(client, LOW_PERCENT) {
                 let relieved = self.memory.until_within(client, LOW_PERCENT);
-                host.timeout(settings.backlog(), relieved).await.ok_or(Error::Overloaded)?;
+                env.timeout(settings.backlog(), relieved).await.ok_or(Error::Overloaded)?;
             }
             self.live.limiter.admit(client, 0).await.map(drop)
         };
@@ -177,7 +174,7 @@ impl WriteAdmission {
             WriteClass::Live => self.context.settings.request_timeout(),
             WriteClass::Bulk => BULK_TIMEOUT,
         };
-        let admit = self.context.host.timeout(timeout, self.count_wait(class, bytes, admit));
+        let admit = self.context.env.timeout(timeout, self.count_wait(class, bytes, admit));
         admit.await.ok_or(Error::Overloaded)
     }
 
@@ -190,7 +187,7 @@ impl WriteAdmission {
         permit: Option<Permit>,
     ) -> Permit {
         let queue = self.queue(class);
-        *queue.last_started_at.lock() = Some(self.context.host.now());
+        *queue.last_started_at.lock() = Some(self.context.env.now());
         self.context.counters.admitted_bytes.of(class).inc_by(bytes as u64);
         permit.unwrap_or_else(|| queue.limiter.force(client, bytes)).start()
     }
@@ -208,7 +205,7 @@ impl WriteAdmission {
         }
         self.context.counters.held_back_bytes.of(class).inc_by(bytes as u64);
         self.queue(class).waiting_bytes.fetch_add(limiter::weight(bytes), Ordering::Relaxed);
-        let _waiting = Waiting { admission: self, class, bytes, since: self.context.host.now() };
+        let _waiting = Waiting { admission: self, class, bytes, since: self.context.env.now() };
         step.await
     }
 
@@ -224,7 +221,7 @@ impl Drop for Waiting<'_> {
     fn drop(&mut self) {
         let Waiting { admission, class, bytes, since } = *self;
         admission.queue(class).waiting_bytes.fetch_sub(limiter::weight(bytes), Ordering::Relaxed);
-        let waited = admission.context.host.since(since);
+        let waited = admission.context.env.since(since);
         admission.context.counters.held_back_seconds.of(class).inc_by(waited.as_secs_f64());
     }
 }

@@ -13,21 +13,26 @@ use futures::{FutureExt, TryStreamExt};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use shardwright_api::{Attributes, Command, Name, Result, Service};
-use shardwright_code::Shape;
 use shardwright_core::ids::{Generation, Incarnation, ServerId, SetId};
 use shardwright_core::membership::server_of;
 use shardwright_core::question::{SearchFor, SurvivorsIn};
 use shardwright_core::record::Rejoin;
 use shardwright_core::recovery::lineage::Lineage;
+use shardwright_core::room::Purpose;
 use shardwright_core::rows::Pack;
-use shardwright_host::{Frame, Host, Inbox, Lane, MemoryDisk, Network, TokioRuntime};
+use shardwright_env::{Env, Frame, Inbox, Lane, MemoryDisk, Network, TokioRuntime};
+use shardwright_erasure::Shape;
+use shardwright_runtime::identity::Seat;
+use shardwright_runtime::rpc::message::{
+    Body, Envelope, Errand, Follow, Loans, Notice, Request, SnapshotRequest, Stale,
+};
+use shardwright_runtime::settings::Settings;
+use shardwright_runtime::surroundings::{LsmDir, Surroundings};
 use tokio::sync::mpsc;
 
 use super::{assert_no_wild_allocation, mutate, scaled};
-use crate::message::{Body, Envelope, Notice, Purpose, Request, SnapshotRequest};
-use crate::relay::{Errand, Follow, Stale};
-use crate::write::Loans;
-use crate::{LsmDir, Node, Seat, Settings, Surroundings, format};
+use crate::node::Node;
+use crate::startup::format;
 
 const SERVERS: u16 = 5;
 const STRANGER: ServerId = ServerId(SERVERS - 1);
@@ -66,13 +71,13 @@ pub(super) fn start(
     let disk = MemoryDisk::new(1).shared();
     let index = Arc::new(LsmDir::new(disk.clone(), seat.owner()));
     format(seat, Generation(0), &disk, &*index).unwrap();
-    let (host, network) = (Host::new(TokioRuntime::current()), Arc::new(Port(me, wire.clone())));
+    let (env, network) = (Env::new(TokioRuntime::current()), Arc::new(Port(me, wire.clone())));
     let settings = Settings { segment_bytes: 1 << 20, ..settings };
     Node::start(
         seat,
         settings,
         Surroundings {
-            host,
+            env,
             disk,
             index,
             network,
@@ -129,7 +134,7 @@ impl Meddler {
                 Some(Body::Notice(Notice::Propose(_) | Notice::Suggest(_))) => continue,
                 Some(Body::Request(_, Request::Relay(Errand::Propose(_)))) => continue,
                 Some(Body::Notice(Notice::Raft(message))) => {
-                    if server_of(message.sender()) == STRANGER {
+                    if server_of(message.from) == STRANGER {
                         continue;
                     }
                     STRANGER

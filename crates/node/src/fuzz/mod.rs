@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use shardwright_host::MAX_FRAME_BYTES;
+use shardwright_env::MAX_FRAME_BYTES;
 
 /// Numbers at the edges of every width, since postcard writes them all alike.
 const EDGES: [u64; 10] = [0, 1, 127, 255, 65_535, 1 << 31, (1 << 32) - 1, 1 << 32, 1 << 63, !0];

@@ -7,20 +7,21 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
-use shardwright_code::Shape;
 use shardwright_core::head::Head;
 use shardwright_core::ids::{Owner, ServerId};
 use shardwright_core::index::{Index, Listed, Row};
 use shardwright_core::query::State;
 use shardwright_core::rows;
 use shardwright_core::snapshot::{self, Summary};
-use shardwright_host::{Inbox, MemoryDisk};
+use shardwright_env::{Inbox, MemoryDisk};
+use shardwright_erasure::Shape;
+use shardwright_runtime::rpc::message::{Body, Envelope, Reply, Request, SnapshotRequest};
+use shardwright_runtime::settings::Settings;
 use shardwright_store::{ImportedLevel, IndexSizes, LsmIndex, Stretch};
 use tokio::sync::mpsc;
 
 use super::frames::{PATIENCE, Sent, round_trip, start};
-use crate::message::{Body, Envelope, Reply, Request, SnapshotRequest};
-use crate::{Node, Settings};
+use crate::node::Node;
 
 /// Each spoils the rows of a snapshot, which are then put in tables with sound checksums.
 const LIES: [fn(&mut Vec<Row>); 14] = [

@@ -9,7 +9,6 @@ use shardwright_api::{
     LifecycleRule, Lifetime, ListRequest, LogRequest, Name, ObjectPartsRequest, PartsRequest,
     Right, Secret, Step, Terms, TokenRecord, UploadsRequest,
 };
-use shardwright_code::Shape;
 use shardwright_core::expiry::Duty;
 use shardwright_core::head::Head;
 use shardwright_core::ids::{BatchId, Owner, PackId, ServerId, SessionId, SetId};
@@ -20,14 +19,14 @@ use shardwright_core::query::State;
 use shardwright_core::record::{
     Action, Batch, Caps, Cover, Expiry, Mortal, NewPack, Reading, Record, Rejoin, Slice, Write,
 };
-use shardwright_core::rows;
 use shardwright_core::session::Release;
 use shardwright_core::set::Size;
-use shardwright_core::snapshot;
-use shardwright_host::MemoryDisk;
+use shardwright_core::{rows, snapshot};
+use shardwright_env::MemoryDisk;
+use shardwright_erasure::Shape;
+use shardwright_runtime::surroundings::{IndexDir, LsmDir};
 
 use super::{assert_no_wild_allocation, mutate, scaled};
-use crate::{IndexDir, LsmDir};
 
 const BUCKET: &str = "b";
 const VALUE_BYTES: u32 = 100;

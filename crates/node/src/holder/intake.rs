@@ -9,18 +9,19 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use shardwright_api::RoomFor;
-use shardwright_code::Level;
-use shardwright_core::room::{Headroom, Limit};
+use shardwright_core::room::{Headroom, Limit, Purpose};
 use shardwright_core::rows::MAX_PACK_BYTES;
 use shardwright_core::seal::{Label, Sealed};
-use shardwright_host::{Moment, Space};
+use shardwright_env::{Moment, Space};
+use shardwright_erasure::Level;
+use shardwright_runtime::budget::{Budget, Reservation};
+use shardwright_runtime::context::Context;
+use shardwright_runtime::rpc::message::Reply;
+use shardwright_runtime::stop::Stop;
 use shardwright_store::{Delivery, ShareStore, StoreError};
 use tokio::sync::Notify;
 
 use super::Holder;
-use crate::admission::{Budget, Reservation};
-use crate::context::{Context, Stop};
-use crate::message::{Purpose, Reply};
 
 /// A disk that is this far behind is treated as absent.
 const QUEUE_BYTES: u64 = 96 << 20;
@@ -65,7 +66,7 @@ struct Queue {
 
 impl Queue {
     fn new(context: &Context, bytes: u64) -> Queue {
-        let memory = Budget::new(context.host.clone(), bytes);
+        let memory = Budget::new(context.env.clone(), bytes);
         Queue { arrivals: Mutex::default(), arrived: Notify::new(), memory }
     }
 
@@ -99,7 +100,7 @@ impl Intake {
 impl Holder {
     /// How long a share is likely to wait for the disk.
     pub(crate) fn disk_lag(&self) -> Duration {
-        let writing = self.intake.writing_since.lock().map(|since| self.host().since(since));
+        let writing = self.intake.writing_since.lock().map(|since| self.env().since(since));
         // One sync that has hung says more than the average does; one that is a bit slow, less.
         self.intake.usual_write.lock().max(writing.unwrap_or_default() / 4)
     }
@@ -153,7 +154,7 @@ impl Holder {
     }
 
     pub(super) fn has_refused_within(&self, time: Duration) -> bool {
-        self.intake.refused_at.lock().is_some_and(|at| self.host().since(at) < time)
+        self.intake.refused_at.lock().is_some_and(|at| self.env().since(at) < time)
     }
 
     /// Whether there is room for a share, after `coming_bytes` of others. Those that are waiting to be
@@ -192,7 +193,7 @@ impl Holder {
         deliveries.iter().for_each(|delivery| ledger.review(delivery.pack));
         drop(ledger);
         if !deliveries.is_empty() {
-            *self.intake.refused_at.lock() = (!stored).then(|| self.host().now());
+            *self.intake.refused_at.lock() = (!stored).then(|| self.env().now());
         }
         let store_bytes = self.shares.usage().disk_bytes;
         let Space { total_bytes, free_bytes } = self.context.disk.space()?;
@@ -207,17 +208,17 @@ impl Holder {
 pub(super) async fn run(holder: Arc<Holder>) -> Result<(), Stop> {
     loop {
         let (writer, arrivals) = (holder.clone(), holder.intake.ordinary.take());
-        let (intake, started) = (&holder.intake, holder.host().now());
+        let (intake, started) = (&holder.intake, holder.env().now());
         *intake.writing_since.lock() = Some(started);
         let has_shares = !arrivals.is_empty();
-        holder.host().blocking(move || writer.write(arrivals, ShareStore::append)).await?;
+        holder.env().blocking(move || writer.write(arrivals, ShareStore::append)).await?;
         *intake.writing_since.lock() = None;
         if has_shares {
-            holder.context.counters.sync_time.observe(holder.host().since(started).as_secs_f64());
+            holder.context.counters.sync_time.observe(holder.env().since(started).as_secs_f64());
         }
-        let usual = (*intake.usual_write.lock() * 3 + holder.host().since(started)) / 4;
+        let usual = (*intake.usual_write.lock() * 3 + holder.env().since(started)) / 4;
         *intake.usual_write.lock() = usual;
-        holder.host().timeout(SPACE_INTERVAL, intake.ordinary.arrived.notified()).await;
+        holder.env().timeout(SPACE_INTERVAL, intake.ordinary.arrived.notified()).await;
     }
 }
 
@@ -229,7 +230,7 @@ pub(super) async fn run_volumes(holder: Arc<Holder>) -> Result<(), Stop> {
         let (writer, arrivals) = (holder.clone(), queue.take());
         if !arrivals.is_empty() {
             let write = move || writer.write(arrivals, ShareStore::append_volumes);
-            holder.host().blocking(write).await?;
+            holder.env().blocking(write).await?;
         }
     }
 }

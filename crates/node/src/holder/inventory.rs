@@ -7,14 +7,14 @@ use std::collections::BTreeMap;
 
 use futures::StreamExt;
 use shardwright_api::Loss;
-use shardwright_code::Level;
+use shardwright_consensus::order::Order;
 use shardwright_core::ids::{PackId, Serial};
 use shardwright_core::loss::{self, Holding};
 use shardwright_core::marks::Marks;
+use shardwright_erasure::Level;
+use shardwright_runtime::rpc::message::{MAX_LISTED_PACKS, Reply, Request};
 
 use super::Holder;
-use crate::message::{MAX_LISTED_PACKS, Reply, Request};
-use crate::order::Order;
 
 impl Holder {
     /// The level that this server holds of each pack.

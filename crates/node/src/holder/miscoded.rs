@@ -10,17 +10,17 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use shardwright_code::Level;
 use shardwright_core::ids::{PackId, ServerId};
 use shardwright_core::rows::Pack;
 use shardwright_core::seal::{Label, Sealed};
-use shardwright_host::Lane;
+use shardwright_env::Lane;
+use shardwright_erasure::Level;
+use shardwright_runtime::rpc::message::{Reply, Request};
+use shardwright_runtime::stop::Stop;
 use shardwright_store::StoreError;
 use tokio::sync::Notify;
 
 use super::Holder;
-use crate::context::Stop;
-use crate::message::{Reply, Request};
 
 /// Further doubts are dropped. The next reader of such a pack will raise them again.
 const MOST_DOUBTS: usize = 1024;
@@ -36,15 +36,15 @@ pub(super) struct Doubts {
 }
 
 pub(super) async fn run(holder: Arc<Holder>) -> Result<(), Stop> {
-    let (host, limit) = (holder.host(), holder.context.settings.request_timeout() * TIMEOUTS);
+    let (env, limit) = (holder.env(), holder.context.settings.request_timeout() * TIMEOUTS);
     loop {
         let Some(id) = holder.doubts.packs.lock().first().copied() else {
             holder.doubts.raised.notified().await;
             continue;
         };
-        if let Some(layers) = host.timeout(limit, holder.corrections(id)).await.flatten() {
+        if let Some(layers) = env.timeout(limit, holder.corrections(id)).await.flatten() {
             let shares = holder.shares.clone();
-            match host.blocking(move || shares.replace(id, &layers)).await {
+            match env.blocking(move || shares.replace(id, &layers)).await {
                 Ok(()) => {
                     tracing::warn!(pack = %id, "a share was miscoded, and has been replaced");
                     holder.damaged_shares.fetch_add(1, Ordering::Relaxed);
@@ -54,7 +54,7 @@ pub(super) async fn run(holder: Arc<Holder>) -> Result<(), Stop> {
             }
         }
         // The helpers met the same wrong share, and their doubts are answered too.
-        host.sleep(REST).await;
+        env.sleep(REST).await;
         holder.doubts.packs.lock().remove(&id);
     }
 }
@@ -73,14 +73,14 @@ impl Holder {
         let level = self.shares.level(id)?;
         let mut helpers: Vec<_> =
             context.seat.peers().filter(|&peer| context.peers.is_serving(peer)).collect();
-        helpers.sort_by_cached_key(|_| context.host.random());
+        helpers.sort_by_cached_key(|_| context.env.random());
 
         let coded = self.code_afresh(helpers.pop()?, id, pack, level).await?;
         let (shares, layers) = (self.shares.clone(), (0..).zip(coded.clone()));
         let differs = move |(layer, right): &(Level, Sealed)| {
             shares.read(id, *layer, 0..usize::MAX).is_some_and(|held| held != *right)
         };
-        let wrong: Vec<_> = context.host.blocking(move || layers.filter(differs).collect()).await;
+        let wrong: Vec<_> = context.env.blocking(move || layers.filter(differs).collect()).await;
         if wrong.is_empty() {
             return None;
         }

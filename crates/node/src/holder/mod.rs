@@ -1,13 +1,16 @@
 //! Keeping shares: storing them for gateways, serving them to readers, and holding exactly the
 //! floor of every live pack. What to prune and repair is decided by the core's `Ledger`.
 
+mod announce;
 mod intake;
 mod inventory;
+mod lost;
 mod miscoded;
+mod prune;
 mod repair;
+mod scrub;
 mod sparse;
 mod stranded;
-mod upkeep;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -16,22 +19,24 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use shardwright_api::{Loss, NodeState, NodeStatus};
-use shardwright_code::Level;
+use shardwright_consensus::follower::Follower;
+use shardwright_consensus::order::Order;
 use shardwright_core::flaws::Flaw;
 use shardwright_core::ids::{Incarnation, PackId};
 use shardwright_core::ledger::{Backlog, Contradiction, Ledger, Page, Shelf};
-use shardwright_core::room::Limit;
+use shardwright_core::room::{Limit, Purpose};
 use shardwright_core::set::Excerpt;
-use shardwright_host::{Host, Moment};
+use shardwright_env::{Env, Moment};
+use shardwright_erasure::Level;
+use shardwright_runtime::context::Context;
+use shardwright_runtime::rpc::message::{Changes, Reply, Report};
+use shardwright_runtime::rpc::peers::Responder;
 use shardwright_store::ShareStore;
 use tokio::sync::Semaphore;
 
 use self::intake::Intake;
+pub(crate) use self::lost::LossSearch;
 pub(crate) use self::sparse::Census;
-use crate::context::Context;
-use crate::message::{Purpose, Reply, Report};
-use crate::order::{Changes, Follower, Order};
-use crate::peers::Responder;
 
 /// Reads for other servers that may wait for the disk at once. Further ones are refused.
 const READS_IN_FLIGHT: usize = 4096;
@@ -103,7 +108,7 @@ impl Holder {
             reads: Arc::new(Semaphore::new(READS_IN_FLIGHT)),
             read_threads: Arc::new(Semaphore::new(READ_THREADS)),
             caught_up: AtomicBool::new(false),
-            last_write: Mutex::new(context.host.now()),
+            last_write: Mutex::new(context.env.now()),
             pace: Mutex::default(),
             compaction: Mutex::default(),
             repaired_bytes: AtomicU64::new(0),
@@ -114,29 +119,29 @@ impl Holder {
     pub(crate) fn start(self: &Arc<Self>, order: &Order) {
         let context = &self.context;
         context.spawn_vital(intake::run(self.clone()));
-        context.host.spawn(upkeep::tend(self.clone(), order.clone()));
+        context.env.spawn(prune::run(self.clone(), order.clone()));
         context.spawn_vital(intake::run_volumes(self.clone()));
         context.spawn_vital(miscoded::run(self.clone()));
-        context.spawn_vital(upkeep::reclaim(self.clone()));
-        context.spawn_vital(upkeep::scrub(self.clone()));
-        context.spawn_vital(upkeep::recheck(self.clone()));
-        context.host.spawn(upkeep::retract(self.clone(), order.clone()));
+        context.spawn_vital(prune::reclaim(self.clone()));
+        context.spawn_vital(scrub::scrub(self.clone()));
+        context.spawn_vital(scrub::recheck(self.clone()));
+        context.env.spawn(announce::retract(self.clone(), order.clone()));
         let (holder, order) = (self.clone(), order.clone());
-        context.host.spawn(async move {
+        context.env.spawn(async move {
             // An old checkpoint lists packs that have since died and floors that have since
             // fallen. Repairing by it would be safe, but wasted.
             holder.await_table(order.current().await.applied).await;
             holder.ledger.lock().caught_up();
             holder.caught_up.store(true, Ordering::Relaxed);
-            holder.host().spawn(repair::run(holder.clone(), order.clone()));
-            upkeep::announce(holder, order).await;
+            holder.env().spawn(repair::run(holder.clone(), order.clone()));
+            announce::run(holder, order).await;
         });
     }
 
     /// Waits until the ledger has the whole pack table of this Raft index, or of a later one.
     pub(crate) async fn await_table(&self, applied: u64) {
         while self.ledger.lock().excerpt().applied < applied {
-            self.host().sleep(LOADING_POLL).await;
+            self.env().sleep(LOADING_POLL).await;
         }
     }
 
@@ -178,9 +183,9 @@ impl Holder {
         };
         let (shares, context) = (self.shares.clone(), self.context.clone());
         let thread = self.read_threads.clone().acquire_owned();
-        self.host().spawn(async move {
+        self.env().spawn(async move {
             let _permits = (permit, thread.await);
-            answer(&context, responder, context.host.blocking(move || read(&shares)).await);
+            answer(&context, responder, context.env.blocking(move || read(&shares)).await);
         });
     }
 
@@ -222,7 +227,7 @@ impl Holder {
                 packs * repair::bytes_wanted(&self.context.code, mean_len, held, level);
         }
         status.repair_seconds = self.pace.lock().seconds_left(
-            self.host().now(),
+            self.env().now(),
             status.repaired_bytes,
             status.repair_bytes,
         );
@@ -253,11 +258,11 @@ impl Holder {
 
     /// Whether background work can take what it needs without anyone noticing.
     fn is_quiet(&self) -> bool {
-        self.host().since(*self.last_write.lock()) >= QUIET
+        self.env().since(*self.last_write.lock()) >= QUIET
     }
 
-    fn host(&self) -> &Host {
-        &self.context.host
+    fn env(&self) -> &Env {
+        &self.context.env
     }
 }
 

@@ -13,18 +13,19 @@ use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use shardwright_code::{Code, Level};
+use shardwright_consensus::order::Order;
 use shardwright_core::ids::{PackId, Serial};
 use shardwright_core::ledger::Want;
+use shardwright_core::room::Purpose;
 use shardwright_core::rows::MAX_PACK_BYTES;
-use shardwright_host::{Lane, Moment};
+use shardwright_env::{Lane, Moment};
+use shardwright_erasure::{Code, Level};
+use shardwright_runtime::rpc::message::{MAX_LISTED_PACKS, Reply, Request};
+use shardwright_runtime::rpc::peers::Peers;
 use shardwright_store::Delivery;
 use tokio::sync::oneshot;
 
 use super::Holder;
-use crate::message::{MAX_LISTED_PACKS, Purpose, Reply, Request};
-use crate::order::Order;
-use crate::peers::Peers;
 
 /// The time between looks at the ledger. A pack is repaired only if it was committed by the last
 /// look, since a straggler's share is usually just about to arrive.
@@ -74,9 +75,9 @@ impl Pace {
 
 pub(super) async fn run(holder: Arc<Holder>, order: Order) {
     // The last serial at each earlier look, back to one that is no longer young.
-    let (host, mut looks) = (holder.host(), VecDeque::from([(Moment::ZERO, 0)]));
+    let (env, mut looks) = (holder.env(), VecDeque::from([(Moment::ZERO, 0)]));
     loop {
-        let (started, newest) = (host.now(), holder.last_serial());
+        let (started, newest) = (env.now(), holder.last_serial());
         while looks.get(1).is_some_and(|&(at, _)| at + YOUNG <= started) {
             looks.pop_front();
         }
@@ -85,7 +86,7 @@ pub(super) async fn run(holder: Arc<Holder>, order: Order) {
         let lost = holder.postpone_lost(&order, &wants).await;
         wants.retain(|want| !lost.contains(&want.id));
         holder.repair_all(&wants).await;
-        host.sleep(INTERVAL.saturating_sub(host.since(started))).await;
+        env.sleep(INTERVAL.saturating_sub(env.since(started))).await;
         looks.push_back((started, newest));
     }
 }
@@ -126,11 +127,11 @@ impl Holder {
     /// Postpones the packs that have failed before and still cannot be rebuilt, and returns them.
     async fn postpone_lost(&self, order: &Order, wants: &[Want]) -> BTreeSet<PackId> {
         let failed: Vec<_> = wants.iter().filter(|want| want.has_failed()).collect();
-        let (started, mut postponed) = (self.host().now(), BTreeSet::new());
+        let (started, mut postponed) = (self.env().now(), BTreeSet::new());
         for wants in failed.chunks(MAX_LISTED_PACKS) {
             let ids: Vec<_> = wants.iter().map(|want| want.id).collect();
-            let time_left = ROUND_TIME.saturating_sub(self.host().since(started));
-            let lost = self.host().timeout(time_left, self.find_lost(order, &ids)).await;
+            let time_left = ROUND_TIME.saturating_sub(self.env().since(started));
+            let lost = self.env().timeout(time_left, self.find_lost(order, &ids)).await;
             let mut ledger = self.ledger.lock();
             for want in wants {
                 // Without an answer, as when there is no leader, the last verdict stands.
@@ -150,19 +151,19 @@ impl Holder {
     /// server that runs out of room stops, and later goes on from the same pack. If it counted the rest
     /// as failed, it would spend its room on scattered packs, and nobody could prune.
     async fn repair_all(&self, wants: &[Want]) {
-        let (host, window) = (self.host(), self.context.settings.repair_window_bytes);
+        let (env, window) = (self.env(), self.context.settings.repair_window_bytes);
         // A helper reads a volume a few MiB at a time, so that is all that it has in flight.
         let weight =
             |want: &Want| u64::from(want.pack.len.min(MAX_PACK_BYTES)) + PACK_OVERHEAD_BYTES;
         let bytes =
             |want: &Want| bytes_wanted(&self.context.code, want.pack.len, want.held, want.level);
-        let (started, mut wants) = (host.now(), wants.iter().peekable());
+        let (started, mut wants) = (env.now(), wants.iter().peekable());
         let mut coming_bytes = 0;
         let (mut repairs, mut in_flight) = (FuturesUnordered::new(), 0);
         loop {
             let window = if self.is_quiet() { window } else { window.div_ceil(BUSY_DIVISOR) };
             while in_flight < window
-                && host.since(started) < ROUND_TIME
+                && env.since(started) < ROUND_TIME
                 && let Some(want) = wants
                     .next_if(|want| self.has_room_after(coming_bytes, Purpose::Upkeep, bytes(want)))
             {
@@ -194,7 +195,7 @@ impl Holder {
             Request::Rebuild { id, pack, first_layer, level },
         );
         let limit = context.settings.request_timeout() * (1 + pack.len / BYTES_PER_TIMEOUT);
-        let Reply::Rebuild(layers) = context.host.timeout(limit, reply).await? else {
+        let Reply::Rebuild(layers) = context.env.timeout(limit, reply).await? else {
             return None;
         };
 

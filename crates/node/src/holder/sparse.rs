@@ -3,15 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use shardwright_code::Level;
 use shardwright_core::candidates::Partition;
 use shardwright_core::compaction::{Emptiest, Scan};
 use shardwright_core::ids::{PackId, Serial};
 use shardwright_core::rows::Pack;
-use shardwright_host::Moment;
+use shardwright_env::Moment;
+use shardwright_erasure::Level;
+use shardwright_runtime::rpc::message::Changes;
 
 use super::Holder;
-use crate::order::Changes;
 
 /// The emptiest packs of some partitions, at one Raft index.
 pub(crate) struct Census {
@@ -56,7 +56,7 @@ impl Holder {
         drop(ledger);
 
         let calm_after = Duration::from_millis(self.context.settings.compaction_calm_ms);
-        let (shrunk, now) = (&mut self.compaction.lock().shrunk, self.host().now());
+        let (shrunk, now) = (&mut self.compaction.lock().shrunk, self.env().now());
         shrunk.retain(|_, at| now < *at + calm_after);
         let changing = packs.iter().map(|pack| pack.id).filter(|id| shrunk.contains_key(id));
         Census {
@@ -106,7 +106,7 @@ impl Holder {
     }
 
     pub(super) fn note_shrunk(&self, changes: &Changes) {
-        let (shrunk, now) = (&mut self.compaction.lock().shrunk, self.host().now());
+        let (shrunk, now) = (&mut self.compaction.lock().shrunk, self.env().now());
         for &(id, pack) in changes {
             match pack {
                 Some(pack) if pack.dead_bytes() > 0 => shrunk.insert(id, now),

@@ -10,16 +10,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use shardwright_consensus::order::Order;
 use shardwright_core::ids::{PackId, ServerId};
 use shardwright_core::ledger::Page;
 use shardwright_core::set::Excerpt;
-use shardwright_host::Lane;
+use shardwright_env::Lane;
+use shardwright_runtime::rpc::message::{Errand, Relayed, Reply, Request};
+use shardwright_runtime::rpc::peers::Peers;
 
 use super::Holder;
-use crate::message::{Reply, Request};
-use crate::order::Order;
-use crate::peers::Peers;
-use crate::relay::{Errand, Relayed};
 
 /// The pause between two passes over the table, and after a request that has failed.
 const INTERVAL: Duration = Duration::from_secs(1);
@@ -27,22 +26,22 @@ const INTERVAL: Duration = Duration::from_secs(1);
 const PAUSE_FACTOR: u32 = 3;
 
 pub(super) async fn run(holder: &Arc<Holder>, order: &Order) {
-    let (context, host) = (&holder.context, holder.host());
+    let (context, env) = (&holder.context, holder.env());
     loop {
         context.room_waits.any().await;
-        host.sleep(INTERVAL).await;
+        env.sleep(INTERVAL).await;
         let mut from = PackId::FIRST;
         while from < PackId::END
             && context.room_waits.gravest().is_some()
             && context.peers.is_lagging(context.seat.me)
         {
-            let began = host.now();
+            let began = env.now();
             match prune_page(holder, order, from).await {
                 Some(next) => {
                     from = next;
-                    host.sleep(host.since(began) * PAUSE_FACTOR).await;
+                    env.sleep(env.since(began) * PAUSE_FACTOR).await;
                 }
-                None => host.sleep(INTERVAL).await,
+                None => env.sleep(INTERVAL).await,
             }
         }
     }
@@ -63,7 +62,7 @@ async fn prune_page(holder: &Arc<Holder>, order: &Order, from: PackId) -> Option
             }
         }
     };
-    holder.host().blocking(prune).await
+    holder.env().blocking(prune).await
 }
 
 async fn fetch_page(holder: &Holder, order: &Order, from: PackId) -> Option<(Box<Excerpt>, Page)> {
@@ -74,7 +73,7 @@ async fn fetch_page(holder: &Holder, order: &Order, from: PackId) -> Option<(Box
     let followed = order.excerpt().lineage();
     let request = Request::Relay(Errand::PackTable { from, followed });
     let reply = context.peers.call(peer, Lane::Background, request);
-    let reply = context.host.timeout(context.settings.request_timeout(), reply).await?;
+    let reply = context.env.timeout(context.settings.request_timeout(), reply).await?;
     let Reply::Relay(Relayed::PackTable(later, page)) = reply else { return None };
     let is_sound = later.shape == shape && later.set.is_sound(shape, later.applied);
     (is_sound && page.is_sound()).then_some((later, page))

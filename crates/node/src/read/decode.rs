@@ -10,15 +10,15 @@ use bytes::Bytes;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, Stream, StreamExt};
-use shardwright_code::{Code, Level};
 use shardwright_core::rows::{Extent, MAX_PACK_BYTES};
 use shardwright_core::seal::checksum;
-use shardwright_host::Lane;
+use shardwright_env::Lane;
+use shardwright_erasure::{Code, Level};
+use shardwright_runtime::rpc::message::{Reply, Request};
 
 use super::Reader;
 use super::fetch::transfer_time;
 use super::strip::Cut;
-use crate::message::{Reply, Request};
 
 /// How many random orders of the shares are tried after their rotations. Of 25 shares at level 0,
 /// three wrong ones are then got round 998 times in 1,000.
@@ -53,7 +53,7 @@ impl Reader {
             Some(shares)
         };
         let limit = self.patience(lane) + self.wait_for_shares(extent, lane);
-        let shares = self.context.host.timeout(limit, gather).await??;
+        let shares = self.context.env.timeout(limit, gather).await??;
         let (context, pack_len, cut) = (self.context.clone(), extent.pack_len, cut.clone());
         let decode = move || decode_from_fewest(&context.code, pack_len, &cut, &shares);
         self.compute(pack_len, decode).await.map(Bytes::from)
@@ -63,12 +63,12 @@ impl Reader {
     /// sealed. Which one is not known, so this gathers all that it can, and tries them in many orders.
     pub(super) async fn search_shares(&self, extent: &Extent, lane: Lane) -> Option<Bytes> {
         tracing::error!(pack = %extent.pack, "intact fragments gave the wrong bytes; trying others");
-        let (host, servers) = (&self.context.host, self.context.seat.shape.servers());
+        let (env, servers) = (&self.context.env, self.context.seat.shape.servers());
         let _memory =
             self.decodes.reserve(u64::from(extent.pack_len) * servers as u64).await.ok()?;
         let gather = async |cut: Cut| {
             let arrivals = self.ask_for_shares(extent, &cut.columns, lane);
-            let limit = host.sleep(self.wait_for_shares(extent, lane));
+            let limit = env.sleep(self.wait_for_shares(extent, lane));
             (cut, arrivals.take_until(limit).collect::<Vec<_>>().await)
         };
         let cuts = Cut::across(&self.context.code, extent, 0..extent.len as usize);
@@ -81,7 +81,7 @@ impl Reader {
                 if attempt < servers {
                     ranks.rotate_right(1);
                 } else {
-                    ranks.fill_with(|| context.host.random());
+                    ranks.fill_with(|| context.env.random());
                 }
                 let decode = |(cut, shares): &mut (Cut, Vec<Share>)| {
                     shares.sort_by_key(|&(row, _)| ranks[row]);
@@ -92,7 +92,7 @@ impl Reader {
                 is_right.then(|| (contradicted(&gathered, &bytes), Bytes::from(bytes)))
             })
         };
-        let (rows, bytes) = host.blocking(search).await?;
+        let (rows, bytes) = env.blocking(search).await?;
         self.raise_doubts(&extent, rows);
         Some(bytes)
     }

@@ -16,20 +16,22 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use shardwright_api::{Client, Result};
-use shardwright_code::Level;
+use shardwright_consensus::order::Order;
 use shardwright_core::ids::ServerId;
 use shardwright_core::rows::Extent;
 use shardwright_core::seal::{Label, Sealed, checksum_of, whole_blocks};
-use shardwright_host::{Class, Lane, Rank};
+use shardwright_env::{Class, Lane, Rank};
+use shardwright_erasure::Level;
+use shardwright_runtime::budget::{Budget, Reservation};
+use shardwright_runtime::context::Context;
+use shardwright_runtime::hedges::HedgeBudget;
 
 use super::cache::Cache;
 use super::home::HitRate;
 use super::rebuild::REBUILD_BYTES;
 use super::shelf::{Claim, Shelf};
 use super::strip::{Cut, Strip, TooFew};
-use crate::admission::{Budget, HedgeBudget, Limiter, Reservation};
-use crate::context::Context;
-use crate::order::Order;
+use crate::admission::Limiter;
 
 /// The least time for which a server that has been asked is waited for, when nobody is left to ask.
 const LEAST_PATIENCE: Duration = Duration::from_secs(1);
@@ -75,8 +77,8 @@ impl Reader {
             homes: HitRate::default(),
             limiter: Limiter::new(&context, context.settings.read_memory_bytes),
             shelf: Shelf::new(&context),
-            rebuilds: Budget::new(context.host.clone(), REBUILD_BYTES),
-            decodes: Budget::new(context.host.clone(), DECODE_BYTES),
+            rebuilds: Budget::new(context.env.clone(), REBUILD_BYTES),
+            decodes: Budget::new(context.env.clone(), DECODE_BYTES),
             usual_us: AtomicU64::new(0),
             usual_background_us: AtomicU64::new(0),
             context,
@@ -170,18 +172,18 @@ impl Reader {
         extent: &Extent,
         rank: Rank,
     ) -> Fetched {
-        let (host, mut shortcut) = (&self.context.host, pin!(shortcut));
-        let (len, started) = (u64::from(extent.len), host.now());
+        let (env, mut shortcut) = (&self.context.env, pin!(shortcut));
+        let (len, started) = (u64::from(extent.len), env.now());
         let is_late = async {
-            host.sleep(self.hedge_after(Lane::Read)).await;
-            host.sleep(self.further_wait(Lane::Read, len, host.since(started))).await;
+            env.sleep(self.hedge_after(Lane::Read)).await;
+            env.sleep(self.further_wait(Lane::Read, len, env.since(started))).await;
         };
         let answer = tokio::select! {
             biased;
             answer = shortcut.as_mut() => Some(answer),
             () = is_late => None,
         };
-        self.observe(Lane::Read, host.since(started));
+        self.observe(Lane::Read, env.since(started));
         let long_way = || Box::pin(self.fetch_from_set(extent, 0..extent.len as usize, rank));
         match answer {
             Some(Some(bytes)) => Ok(Some(vec![bytes])),
@@ -213,7 +215,7 @@ impl Reader {
 
     /// Waits a little before a read is tried again.
     pub(crate) async fn back_off(&self) {
-        self.context.host.sleep(RETRY_WAIT).await;
+        self.context.env.sleep(RETRY_WAIT).await;
     }
 
     /// A range of an extent of this server's set.

@@ -14,16 +14,16 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, join};
-use futures::stream::BoxStream;
-use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
+use futures::stream::{self, BoxStream};
+use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
 use shardwright_api::{Client, Error, Result};
-use shardwright_host::{LinkQueue, Rank, Transfer};
+use shardwright_env::{LinkQueue, Rank, Transfer};
+use shardwright_runtime::rpc::peers::SMALL_BYTES;
+use shardwright_runtime::settings::PACKS_IN_SEGMENT;
 
+use super::Reader;
 use super::portions::{Portion, Rest};
 use super::shelf::{Claim, Taken};
-use crate::peers::SMALL_BYTES;
-use crate::server::Server;
-use crate::settings::PACKS_IN_SEGMENT;
 
 /// A download needs no majority to go on with a value, so it waits only this long for one.
 const MOVED_WAIT: Duration = Duration::from_secs(1);
@@ -33,7 +33,7 @@ const PORTIONS_IN_FLIGHT: usize = 2;
 type Fetched = (Portion, Claim);
 
 pub(super) struct Flow {
-    server: Arc<Server>,
+    reader: Arc<Reader>,
     client: Client,
     current: Option<Fetched>,
     ahead: VecDeque<BoxFuture<'static, Result<Fetched>>>,
@@ -52,18 +52,18 @@ impl Flow {
     /// Fetches the first of a download's `bytes`, or returns `None` if those cannot be had. If its first
     /// portions are small, the next few are fetched meanwhile, up to a pack's worth in all.
     pub(super) async fn begin(
-        server: Arc<Server>,
+        reader: Arc<Reader>,
         client: Client,
         mut rest: Rest,
         bytes: u64,
         rank: Rank,
     ) -> Result<Option<Flow>> {
-        let first = match rest.next(&server).await {
+        let first = match rest.next(&reader).await {
             Err(Error::Refused(_)) => return Ok(None),
             first => first?,
         };
         let mut flow = Flow {
-            server: server.clone(),
+            reader: reader.clone(),
             client,
             current: None,
             ahead: VecDeque::new(),
@@ -75,14 +75,14 @@ impl Flow {
         };
         let Some(first) = first else { return Ok(Some(flow)) };
         let (range, source) = (first.range.clone(), first.source(&first.range));
-        let read = server.reader.read(client, &first.extent, range, source, rank);
+        let read = reader.read(client, &first.extent, range, source, rank);
         // The read is polled first, so it comes first in every queue.
         let (claim, ()) = join(read, async { flow.fetch_ahead_of(&first) }).await;
         Ok(claim?.map(|claim| Flow { current: Some((first, claim)), ..flow }))
     }
 
     fn fetch_ahead_of(&mut self, first: &Portion) {
-        let pack_bytes = self.server.context.settings.pack_bytes as usize;
+        let pack_bytes = self.reader.context.settings.pack_bytes as usize;
         let mut room_bytes = pack_bytes.saturating_sub(first.range.len());
         for _ in 1..PACKS_IN_SEGMENT {
             let Some(portion) = self.rest.next_within(room_bytes) else { break };
@@ -97,16 +97,16 @@ impl Flow {
         let batches = stream::try_unfold(self, async |mut flow| -> Result<_> {
             let rank = flow.rank();
             let Some(pieces) = flow.next().await? else { return Ok(None) };
-            Ok(Some((paced(&flow.server.context.peers.outbound, pieces, rank).map(Ok), flow)))
+            Ok(Some((paced(&flow.reader.context.peers.outbound, pieces, rank).map(Ok), flow)))
         });
         batches.try_flatten().boxed()
     }
 
     /// Only the first `pack_bytes` are as old as the request, or a long download would always go first.
     fn rank(&self) -> Rank {
-        let context = &self.server.context;
+        let context = &self.reader.context;
         let is_start = self.bytes - self.owed_bytes < context.settings.pack_bytes;
-        if is_start { self.rank } else { Rank { began: context.host.now(), ..self.rank } }
+        if is_start { self.rank } else { Rank { began: context.env.now(), ..self.rank } }
     }
 
     async fn next(&mut self) -> Result<Option<Vec<Bytes>>> {
@@ -140,7 +140,7 @@ impl Flow {
     async fn fetch_on(&mut self) -> Result<Option<Fetched>> {
         let in_flight = if self.is_brisk() { PORTIONS_IN_FLIGHT } else { 1 };
         while self.ahead.len() < in_flight
-            && let Some(portion) = self.rest.next(&self.server).await?
+            && let Some(portion) = self.rest.next(&self.reader).await?
         {
             self.ahead.push_back(self.start(portion));
         }
@@ -149,14 +149,14 @@ impl Flow {
     }
 
     fn is_brisk(&self) -> bool {
-        self.streak_bytes / 2 >= PORTIONS_IN_FLIGHT as u64 * self.server.context.settings.pack_bytes
+        self.streak_bytes / 2 >= PORTIONS_IN_FLIGHT as u64 * self.reader.context.settings.pack_bytes
     }
 
     fn start(&self, portion: Portion) -> BoxFuture<'static, Result<Fetched>> {
         let earned_bytes = (self.streak_bytes / 2).min(portion.range.len() as u64) as usize;
-        let bytes = earned_bytes.max(self.server.reader.shelf.copy_bytes());
-        let fetch = fetch(self.server.clone(), self.client, portion, bytes, self.rank());
-        self.server.apart(fetch.map(Ok)).boxed()
+        let bytes = earned_bytes.max(self.reader.shelf.copy_bytes());
+        let fetch = fetch(self.reader.clone(), self.client, portion, bytes, self.rank());
+        self.reader.apart(fetch.map(Ok)).boxed()
     }
 }
 
@@ -187,7 +187,7 @@ fn paced(
 /// Fetches the start of a portion. The response has begun, so there is nothing to do but keep
 /// trying, wherever the extent has been moved meanwhile.
 async fn fetch(
-    server: Arc<Server>,
+    reader: Arc<Reader>,
     client: Client,
     mut portion: Portion,
     most_bytes: usize,
@@ -196,17 +196,17 @@ async fn fetch(
     let range = portion.range.start..portion.range.end.min(portion.range.start + most_bytes);
     loop {
         let source = portion.source(&range);
-        let read = server.reader.read(client, &portion.extent, range.clone(), source, rank);
+        let read = reader.read(client, &portion.extent, range.clone(), source, rank);
         if let Ok(Some(claim)) = read.await {
             return (portion, claim);
         }
-        server.reader.back_off().await;
-        let found = server.order.ask(portion.name.clone());
-        if let Some(Ok(value)) = server.context.host.timeout(MOVED_WAIT, found).await
+        reader.back_off().await;
+        let found = reader.order.ask(portion.name.clone());
+        if let Some(Ok(value)) = reader.context.env.timeout(MOVED_WAIT, found).await
             && value.info.position == portion.position
             && let Some(&extent) = value.extents.get(portion.number)
             && (extent.len, extent.checksum) == (portion.extent.len, portion.extent.checksum)
-            && extent.is_sound(server.context.seat.shape)
+            && extent.is_sound(reader.context.seat.shape)
         {
             if extent.set != portion.extent.set {
                 tracing::debug!("a download followed its value to another set");

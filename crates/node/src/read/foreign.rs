@@ -10,10 +10,10 @@ use shardwright_api::{Error, Result};
 use shardwright_core::ids::ServerId;
 use shardwright_core::rows::Extent;
 use shardwright_core::seal::checksum;
-use shardwright_host::{Lane, Rank};
+use shardwright_env::{Lane, Rank};
+use shardwright_runtime::rpc::message::{Reply, Request};
 
 use super::fetch::Reader;
-use crate::message::{Reply, Request};
 
 /// A value in a volume lies in no more fragments than this.
 const FEW_FRAGMENTS: usize = 2;
@@ -40,8 +40,8 @@ impl Reader {
         rank: Rank,
     ) -> Result<Option<Bytes>> {
         self.context.peers.inbound.turn(rank, range.len() as u64).await;
-        let (host, peers, started) =
-            (&self.context.host, &self.context.peers, self.context.host.now());
+        let (env, peers, started) =
+            (&self.context.env, &self.context.peers, self.context.env.now());
         // A holder of a large part of the value would be asked for that anyway, even if it leads.
         let spared = self.order.leader().filter(|_| self.fragments_of(extent) > FEW_FRAGMENTS);
         let contacts = peers.contacts(extent.set, Some(self.first_holder(extent)), spared);
@@ -54,8 +54,8 @@ impl Reader {
         // Whoever is asked may have to hedge first.
         let asked =
             peers.ask_any(contacts, (Lane::Read, request), self.hedge_after(Lane::Read) * 2, Some);
-        let reply = host.timeout(self.patience(Lane::Read) * 4, asked).await.flatten();
-        self.observe(Lane::Read, host.since(started));
+        let reply = env.timeout(self.patience(Lane::Read) * 4, asked).await.flatten();
+        self.observe(Lane::Read, env.since(started));
         let is_right = |bytes: &Bytes| {
             bytes.len() == range.len()
                 && (range.len() < extent.len as usize || checksum(bytes) == extent.checksum)

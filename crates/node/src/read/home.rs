@@ -16,11 +16,11 @@ use bytes::Bytes;
 use shardwright_core::ids::ServerId;
 use shardwright_core::rows::{Extent, MAX_PACK_BYTES};
 use shardwright_core::seal::checksum;
-use shardwright_host::{Lane, Rank};
+use shardwright_env::{Lane, Rank};
+use shardwright_runtime::rpc::message::{Reply, Request};
+use shardwright_runtime::rpc::peers::Responder;
 
 use super::Reader;
-use crate::message::{Reply, Request};
-use crate::peers::Responder;
 
 /// With fewer fragments than this to gather, a home would save too few messages.
 const LEAST_FRAGMENTS: usize = 3;
@@ -97,7 +97,7 @@ impl Reader {
             return responder.reply(Reply::Busy);
         };
         let reader = self.clone();
-        self.context.host.spawn(async move {
+        self.context.env.spawn(async move {
             let (_admitted, context) = ((memory, permit.start()), &reader.context);
             let is_kept = range.len() == extent.len as usize
                 && (reader.is_scattered(&extent) || reader.cache.was_missed_lately(&extent));
@@ -108,7 +108,7 @@ impl Reader {
                     false => Some(join(fetch.await.ok()??)),
                 }
             };
-            let bytes = context.host.timeout(context.settings.request_timeout(), read).await;
+            let bytes = context.env.timeout(context.settings.request_timeout(), read).await;
             let reply = bytes.flatten().map(|bytes| Reply::Extent { bytes, was_cached: false });
             responder.reply(reply.unwrap_or(Reply::Short));
         });

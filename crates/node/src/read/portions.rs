@@ -10,10 +10,10 @@ use std::sync::Arc;
 use shardwright_api::{Layout, Name, Position, Refusal, Result, UploadId};
 use shardwright_core::question::PartValues;
 use shardwright_core::rows::{Extent, Value};
+use shardwright_runtime::errors;
 
+use super::Reader;
 use super::fetch::Source;
-use crate::server::Server;
-use crate::status;
 
 const PAGE_PARTS: usize = 256;
 
@@ -84,15 +84,15 @@ impl Rest {
     }
 
     /// The next portion. It is refused if the object has died, and its parts with it.
-    pub(super) async fn next(&mut self, server: &Arc<Server>) -> Result<Option<Portion>> {
+    pub(super) async fn next(&mut self, reader: &Arc<Reader>) -> Result<Option<Portion>> {
         while self.portions.is_empty()
             && let Some(&WantedPart { upload, .. }) = self.parts.front()
         {
             let numbers = self.parts.iter().take(PAGE_PARTS).map(|part| part.number).collect();
-            let (order, page) = (server.order.clone(), PartValues { upload, numbers });
-            for value in server.apart(async move { order.ask(page).await }).await? {
-                if value.layout.is_some() || !value.is_sound(server.context.seat.shape) {
-                    return Err(status::nonsense());
+            let (order, page) = (reader.order.clone(), PartValues { upload, numbers });
+            for value in reader.apart(async move { order.ask(page).await }).await? {
+                if value.layout.is_some() || !value.is_sound(reader.context.seat.shape) {
+                    return Err(errors::nonsense());
                 }
                 let part = self.parts.pop_front().filter(|part| part.size == value.info.size);
                 let WantedPart { number, range, .. } = part.ok_or(Refusal::Gone)?;

@@ -8,17 +8,17 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream};
-use shardwright_code::Level;
 use shardwright_core::contents::MAX_TABLE_BYTES;
 use shardwright_core::ids::PackId;
 use shardwright_core::rows::{Extent, MAX_VOLUME_BYTES, Pack};
 use shardwright_core::seal::{checksum, seal_layers};
-use shardwright_host::{Lane, MAX_FRAME_BYTES, Rank};
+use shardwright_env::{Lane, MAX_FRAME_BYTES, Rank};
+use shardwright_erasure::Level;
+use shardwright_runtime::rpc::message::Reply;
+use shardwright_runtime::rpc::peers::Responder;
 
 use super::Reader;
 use super::strip::{Cut, Strip, TooFew};
-use crate::message::Reply;
-use crate::peers::Responder;
 
 /// The memory for packs that are being decoded for other servers' repairs: two volumes.
 pub(super) const REBUILD_BYTES: u64 = 2 * MAX_VOLUME_BYTES as u64;
@@ -101,7 +101,7 @@ impl Reader {
         if !is_sane || context.code.share_len(pack.len as usize, level) > MAX_FRAME_BYTES / 2 {
             return responder.reply(Reply::Refused);
         }
-        self.context.host.spawn(async move {
+        self.context.env.spawn(async move {
             let rebuild = async {
                 let _memory = reader.rebuilds.reserve(pack.len.into()).await.ok()?;
                 let bytes = reader.read_in_background(&pack.extent(server.set(shape), id)).await?;
@@ -125,7 +125,7 @@ impl Reader {
         len: u32,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
-        if self.is_large(len) { self.context.host.blocking(work).await } else { work() }
+        if self.is_large(len) { self.context.env.blocking(work).await } else { work() }
     }
 
     fn is_large(&self, len: u32) -> bool {

@@ -10,14 +10,15 @@ use bytes::Bytes;
 use shardwright_core::ids::ServerId;
 use shardwright_core::rows::{Extent, Value};
 use shardwright_core::seal::checksum;
-use shardwright_host::{Lane, Rank};
+use shardwright_env::{Lane, Rank};
+use shardwright_runtime::rpc::message::{Reply, Request};
+use shardwright_runtime::rpc::peers::Responder;
 
 use super::Reader;
 use super::fetch::Source;
-use crate::message::{Reply, Request};
-use crate::peers::Responder;
-use crate::write::RECENT;
 
+/// Readers ask for values up to this old. Keeping older ones would only take memory.
+pub(crate) const RECENT: Duration = Duration::from_millis(2500);
 /// A value that fills more than this part of a pack is not read from another gateway.
 const LARGEST_PART: u64 = 4;
 /// A gateway is busy if its link has this much to send already.
@@ -41,7 +42,7 @@ impl Reader {
             info.size <= context.settings.pack_bytes / LARGEST_PART
                 && !self.order.is_spared(context, *gateway, info.size as usize)
         };
-        Duration::from_millis(context.host.wall_ms().saturating_sub(info.modified_ms)) < RECENT
+        Duration::from_millis(context.env.wall_ms().saturating_sub(info.modified_ms)) < RECENT
             && (*gateway == context.seat.me || is_worth_asking())
     }
 

@@ -13,9 +13,8 @@ use std::sync::Arc;
 use bytes::{Buf, Bytes};
 use parking_lot::Mutex;
 use shardwright_api::{Client, Result};
-
-use crate::admission::{Budget, Reservation};
-use crate::context::Context;
+use shardwright_runtime::budget::{Budget, Reservation};
+use shardwright_runtime::context::Context;
 
 /// The size of a copy. A connection that has stalled holds two at most, which no budget counts.
 const COPY_BYTES: u64 = 32 << 10;
@@ -75,10 +74,10 @@ impl AsRef<[u8]> for Pinned {
 }
 
 impl Shelf {
-    pub(super) fn new(Context { host, settings, .. }: &Context) -> Arc<Shelf> {
+    pub(super) fn new(Context { env, settings, .. }: &Context) -> Arc<Shelf> {
         Arc::new(Shelf {
-            memory: Budget::new(host.clone(), settings.read_memory_bytes),
-            pins: Budget::new(host.clone(), settings.read_memory_bytes / 4),
+            memory: Budget::new(env.clone(), settings.read_memory_bytes),
+            pins: Budget::new(env.clone(), settings.read_memory_bytes / 4),
             copy_bytes: COPY_BYTES.min(settings.pack_bytes / 4) as usize,
             stocks: Mutex::default(),
         })

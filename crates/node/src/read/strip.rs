@@ -7,14 +7,14 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use shardwright_code::Code;
 use shardwright_core::ids::ServerId;
 use shardwright_core::rows::Extent;
-use shardwright_host::Rank;
+use shardwright_env::Rank;
+use shardwright_erasure::Code;
+use shardwright_runtime::rpc::message::{Reply, Request};
 
 use super::Reader;
 use super::fetch::{lane_of, transfer_time};
-use crate::message::{Reply, Request};
 
 /// Fewer than K servers gave these columns.
 pub(super) struct TooFew;
@@ -85,12 +85,12 @@ impl<'a> Strip<'a> {
     }
 
     pub(super) async fn read(mut self) -> Result<Vec<Bytes>, TooFew> {
-        let (reader, host) = (self.reader, &self.reader.context.host);
+        let (reader, env) = (self.reader, &self.reader.context.env);
         let (lane, transfer) = (lane_of(self.rank), transfer_time(self.columns.len()));
         let mut degraded = !self.ask_for_wanted().await;
-        let started = host.now();
-        let observe = || reader.observe(lane, host.since(started).saturating_sub(transfer));
-        let mut timer = host.sleep(reader.hedge_after(lane) + transfer);
+        let started = env.now();
+        let observe = || reader.observe(lane, env.since(started).saturating_sub(transfer));
+        let mut timer = env.sleep(reader.hedge_after(lane) + transfer);
         let mut last_wait = false;
         while !self.is_complete() {
             if degraded {
@@ -107,20 +107,20 @@ impl<'a> Strip<'a> {
                 observe();
                 return Err(TooFew);
             } else if let wait =
-                reader.further_wait(lane, self.cost_of_hedging(), host.since(started))
+                reader.further_wait(lane, self.cost_of_hedging(), env.since(started))
                 && !wait.is_zero()
             {
-                timer = host.sleep(wait);
+                timer = env.sleep(wait);
             } else {
                 reader.context.counters.hedges.inc();
                 (degraded, self.expected) = (true, 0);
                 // Each round may pick only servers that are silent too, so time can run out.
-                let is_urgent = host.since(started) > reader.longest_hedge(lane) * 2 + transfer;
+                let is_urgent = env.since(started) > reader.longest_hedge(lane) * 2 + transfer;
                 self.ask_until(if is_urgent { self.asked.len() } else { self.threshold() });
                 last_wait = (0..self.asked.len())
                     .all(|row| self.asked[row] || !self.is_worth_asking(row, false));
                 let wait = if last_wait { reader.patience(lane) } else { reader.hedge_after(lane) };
-                timer = host.sleep(wait + transfer);
+                timer = env.sleep(wait + transfer);
             }
         }
         observe();

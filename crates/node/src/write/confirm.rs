@@ -10,12 +10,12 @@ use futures::StreamExt;
 use shardwright_core::ids::{PackId, SetId};
 use shardwright_core::loss::Holding;
 use shardwright_core::record::{Cover, NewPack};
-use shardwright_host::Lane;
+use shardwright_env::Lane;
+use shardwright_runtime::rpc::message::{MAX_LISTED_PACKS, Reply, Request};
+use shardwright_runtime::rpc::peers::Responder;
 
 use super::session::Ticket;
 use super::{Gateway, WRITE_OVERHEAD_BYTES};
-use crate::message::{MAX_LISTED_PACKS, Reply, Request};
-use crate::peers::Responder;
 
 /// A server of another set may wait a second for its peers' answers.
 const FOREIGN_HEDGE: Duration = Duration::from_millis(300);
@@ -61,7 +61,7 @@ impl Gateway {
         };
         let contacts = peers.contacts(set, None, self.order.leader());
         let asked = peers.ask_any(contacts, (Lane::Write, request), FOREIGN_HEDGE, take);
-        self.context.host.timeout(FOREIGN_WAIT, asked).await?
+        self.context.env.timeout(FOREIGN_WAIT, asked).await?
     }
 
     /// Confirms covers in this server's set, for a guest.
@@ -71,8 +71,8 @@ impl Gateway {
             return responder.reply(Reply::Refused);
         };
         let gateway = self.clone();
-        self.context.host.spawn(async move {
-            let covers = gateway.context.host.timeout(FOREIGN_WAIT, gateway.confirm(old)).await;
+        self.context.env.spawn(async move {
+            let covers = gateway.context.env.timeout(FOREIGN_WAIT, gateway.confirm(old)).await;
             responder.reply(covers.map_or(Reply::Refused, Reply::Confirm));
             drop(permit);
         });

@@ -13,13 +13,13 @@ use parking_lot::Mutex;
 use shardwright_api::{Position, Refusal, Result};
 use shardwright_core::ids::PackId;
 use shardwright_core::merging;
-use shardwright_host::Class;
+use shardwright_env::Class;
+use shardwright_runtime::budget::Reservation;
+use shardwright_runtime::errors;
 use tokio::sync::{Notify, oneshot};
 
 use super::Gateway;
 use super::pack::{MAX_WRITES, Packed, Parcel};
-use crate::admission::Reservation;
-use crate::status;
 
 /// What came of a write, and where its value was put.
 pub(super) struct Committed {
@@ -86,7 +86,7 @@ impl GroupCommit {
         let (client, committed) = oneshot::channel();
         self.waiting.lock().push(Waiting { parcel, client, memory });
         self.arrived.notify_one();
-        committed.await.unwrap_or_else(|_| Err(status::stopping()))
+        committed.await.unwrap_or_else(|_| Err(errors::stopping()))
     }
 
     /// How many of the waiting writes fit in a pack, and their values' bytes.
@@ -116,7 +116,7 @@ impl GroupCommit {
 }
 
 pub(super) async fn run(gateway: Arc<Gateway>, which: fn(&Gateway) -> &GroupCommit) {
-    let (group, host) = (which(&gateway), &gateway.context.host);
+    let (group, env) = (which(&gateway), &gateway.context.env);
     let longest_wait = Duration::from_millis(gateway.context.settings.pack_wait_ms);
     loop {
         let (count @ 1.., bytes) = group.next_size(&gateway) else {
@@ -127,7 +127,7 @@ pub(super) async fn run(gateway: Arc<Gateway>, which: fn(&Gateway) -> &GroupComm
         let writes = group.waiting.lock().take(count);
         let (done, is_done) = oneshot::channel::<()>();
         let (committing, class) = (gateway.clone(), group.class);
-        host.spawn(async move {
+        env.spawn(async move {
             commit(&committing, writes, class, window).await;
             drop(done);
         });
@@ -138,7 +138,7 @@ pub(super) async fn run(gateway: Arc<Gateway>, which: fn(&Gateway) -> &GroupComm
                 () = group.filled(&gateway) => {}
             }
         };
-        host.timeout(gateway.context.cpu_pressure.batching_time(longest_wait), next_is_due).await;
+        env.timeout(gateway.context.cpu_pressure.batching_time(longest_wait), next_is_due).await;
     }
 }
 

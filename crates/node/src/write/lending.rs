@@ -13,17 +13,16 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
-use serde::{Deserialize, Serialize};
-use shardwright_code::Level;
 use shardwright_core::dispersal::Dispersal;
 use shardwright_core::ids::{PackId, ServerId};
 use shardwright_core::rows::MAX_PACK_BYTES;
 use shardwright_core::seal::{checksum, seal_layers};
-use shardwright_host::Lane;
+use shardwright_env::Lane;
+use shardwright_erasure::Level;
+use shardwright_runtime::rpc::message::{Loans, Reply, Request};
 use shardwright_store::Delivery;
 
 use super::Gateway;
-use crate::message::{Reply, Request};
 
 /// The memory for what this server has been lent.
 pub(super) const LOAN_BYTES: u64 = 32 << 20;
@@ -31,23 +30,6 @@ pub(super) const LOAN_BYTES: u64 = 32 << 20;
 pub(super) const BORROWED_BYTES: u64 = 192 << 20;
 const _: () = assert!(LOAN_BYTES >= MAX_PACK_BYTES as u64);
 const _: () = assert!(BORROWED_BYTES >= 3 * MAX_PACK_BYTES as u64);
-
-/// Where a pack can be borrowed: from these servers, in equal runs.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Loans {
-    pub(crate) len: u32,
-    pub(crate) checksum: u32,
-    /// The level of the share to make.
-    pub(crate) level: Level,
-    pub(crate) lenders: Vec<ServerId>,
-}
-
-impl Loans {
-    fn runs(&self) -> impl Iterator<Item = (ServerId, Range<u32>)> {
-        let bound = |at: u64| (u64::from(self.len) * at / self.lenders.len() as u64) as u32;
-        self.lenders.iter().zip(0..).map(move |(&lender, at)| (lender, bound(at)..bound(at + 1)))
-    }
-}
 
 impl Gateway {
     /// Whether lending is worth two more round trips. At lower levels it is not: a server would have to
@@ -73,7 +55,7 @@ impl Gateway {
         let lenders = dispersal.present().map(|at| context.seat.set().server(shape, at)).collect();
         let loans = Loans { len: bytes.len() as u32, checksum: checksum(bytes), level, lenders };
         // So that this server need not borrow back what it has lent.
-        self.recent.add(pack, 0, bytes.clone(), context.host.now());
+        self.recent.add(pack, 0, bytes.clone(), context.env.now());
         let lend = |(lender, Range { start, end })| {
             let bytes = bytes.slice(start as usize..end as usize);
             context.peers.call(lender, Lane::Write, Request::Lend { pack, start, bytes })
@@ -84,7 +66,7 @@ impl Gateway {
 
     pub(crate) fn keep_loan(&self, pack: PackId, start: u32, bytes: &[u8]) {
         // A copy, since a gateway's loan to itself would keep the whole pack in memory, uncounted.
-        self.loans.add(pack, start, Bytes::copy_from_slice(bytes), self.context.host.now());
+        self.loans.add(pack, start, Bytes::copy_from_slice(bytes), self.context.env.now());
     }
 
     /// This server's share of a pack that has been lent out.
@@ -98,7 +80,7 @@ impl Gateway {
             self.borrowed.reserve(is_sane.then_some(u64::from(loans.len) * 3)?).await.ok()?;
         let runs =
             try_join_all(loans.runs().map(|(lender, run)| self.borrow_run(pack, lender, run)));
-        let runs = context.host.timeout(context.settings.request_timeout(), runs).await?.ok()?;
+        let runs = context.env.timeout(context.settings.request_timeout(), runs).await?.ok()?;
         let bytes = Bytes::from(runs.concat());
         if (bytes.len(), checksum(&bytes)) != (loans.len as usize, loans.checksum) {
             return None;

@@ -11,12 +11,13 @@ use futures::stream::FuturesUnordered;
 use shardwright_api::Phase;
 use shardwright_core::ids::SetId;
 use shardwright_core::placement::Fitness;
-use shardwright_host::Lane;
+use shardwright_core::room::Purpose;
+use shardwright_env::Lane;
+use shardwright_runtime::rpc::message::{Reply, Request};
+use shardwright_runtime::watch::Watch;
 use tokio::sync::Notify;
 
 use super::Gateway;
-use crate::message::{Purpose, Reply, Request};
-use crate::watch::Watch;
 
 const HEDGE: Duration = Duration::from_millis(100);
 /// How long a search waits for the sets that do not answer.
@@ -81,7 +82,7 @@ impl Gateway {
                 Some(set) => return set,
                 // A client's write had better go here than nowhere. A move would gain nothing.
                 None if purpose == Purpose::Write => return own,
-                None => self.context.host.sleep(REST).await,
+                None => self.context.env.sleep(REST).await,
             }
         }
     }
@@ -97,14 +98,14 @@ impl Gateway {
 
     /// The fittest of these sets, or else one of the fittest at random.
     async fn fittest(&self, sets: Vec<SetId>) -> Option<(Fitness, SetId)> {
-        let (host, peers) = (&self.context.host, &self.context.peers);
+        let (env, peers) = (&self.context.env, &self.context.peers);
         let ask = async |set| {
             let fitness =
                 |reply| if let Reply::Fitness(fitness) = reply { Some(fitness) } else { None };
             let contacts = peers.contacts(set, None, self.order.leader());
             let asked =
                 peers.ask_any(contacts, (Lane::Background, || Request::Fitness), HEDGE, fitness);
-            Some((asked.await?, host.random(), set))
+            Some((asked.await?, env.random(), set))
         };
         let (mut answers, mut found) =
             (sets.into_iter().map(ask).collect::<FuturesUnordered<_>>(), Vec::new());
@@ -118,7 +119,7 @@ impl Gateway {
                     }
                 }
             };
-            host.timeout(wait, gather).await;
+            env.timeout(wait, gather).await;
             if found.iter().any(|answer| answer.0 == Fitness::Sound) {
                 break;
             }
@@ -128,8 +129,8 @@ impl Gateway {
 }
 
 pub(super) async fn run(gateway: Arc<Gateway>) {
-    let (placement, host, own) =
-        (&gateway.placement, &gateway.context.host, gateway.context.seat.set());
+    let (placement, env, own) =
+        (&gateway.placement, &gateway.context.env, gateway.context.seat.set());
     loop {
         placement.wanted.notified().await;
         let ((searches, last), catalog) = (placement.found.get(), gateway.order.excerpt().catalog);
@@ -137,7 +138,7 @@ pub(super) async fn run(gateway: Arc<Gateway>) {
         let mut found = gateway.fittest(last.iter().map(|&(_, set)| set).collect()).await;
         if found.is_none_or(|(fitness, _)| fitness != Fitness::Sound) {
             let mut sets: Vec<_> = catalog.sets(Phase::Active).filter(|&set| set != own).collect();
-            sets.sort_by_cached_key(|_| host.random());
+            sets.sort_by_cached_key(|_| env.random());
             for sample in sets.chunks(SAMPLE) {
                 // Silence more likely means trouble here, which more connections would add to.
                 let Some(fittest) = gateway.fittest(sample.to_vec()).await else { break };
@@ -155,7 +156,7 @@ pub(super) async fn run(gateway: Arc<Gateway>) {
         }
         placement.found.set((searches + 1, found));
         for _ in 0..CALM_RESTS {
-            host.sleep(REST).await;
+            env.sleep(REST).await;
             if placement.found.get().1 != found || gateway.fitness() >= Fitness::Draining {
                 break;
             }

@@ -5,15 +5,13 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
-use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use shardwright_core::ids::PackId;
-use shardwright_host::Moment;
+use shardwright_env::Moment;
 
-/// Readers ask for values up to this old. Keeping older ones would only take memory.
-pub(crate) const RECENT: Duration = Duration::from_millis(2500);
+use crate::read::RECENT;
 
 pub(super) struct Recent {
     limit_bytes: u64,

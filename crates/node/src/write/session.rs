@@ -8,14 +8,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use shardwright_consensus::order::Order;
 use shardwright_core::effect::Effect;
 use shardwright_core::ids::{BatchId, SessionId, SetId};
 use shardwright_core::record::Record;
 use shardwright_core::session::Release;
-
-use crate::context::Context;
-use crate::order::Order;
-use crate::watch::Watch;
+use shardwright_runtime::context::Context;
+use shardwright_runtime::watch::Watch;
 
 /// How often to see whether the session is still open, and whether a release is owed.
 const INTERVAL: Duration = Duration::from_millis(250);
@@ -58,7 +57,7 @@ impl Sessions {
     pub(super) fn start(context: &Arc<Context>, order: &Order) -> Arc<Sessions> {
         let (order, resident, guests) = (order.clone(), Watch::new(None), Mutex::default());
         let sessions = Arc::new(Sessions { context: context.clone(), order, resident, guests });
-        context.host.spawn(sessions.clone().reside());
+        context.env.spawn(sessions.clone().reside());
         sessions
     }
 
@@ -81,7 +80,7 @@ impl Sessions {
             .entry(set)
             .or_insert_with(|| {
                 let opening = Arc::new(Watch::new(None));
-                self.context.host.spawn(self.clone().visit(set, opening.clone()));
+                self.context.env.spawn(self.clone().visit(set, opening.clone()));
                 opening
             })
             .clone();
@@ -97,13 +96,13 @@ impl Sessions {
                     resident.batches.lock().is_over = true;
                     self.resident.set(None);
                 }
-                None => self.context.host.sleep(INTERVAL).await,
+                None => self.context.env.sleep(INTERVAL).await,
             }
         }
     }
 
     async fn open(&self, set: SetId) -> Option<Arc<Session>> {
-        let (server, nonce) = (self.context.seat.me, self.context.host.random());
+        let (server, nonce) = (self.context.seat.me, self.context.env.random());
         let seen = self.order.current().await.applied;
         match self.order.propose(Record::OpenSession { set, server, nonce, seen }).await {
             Effect::Opened(id) => {
@@ -120,7 +119,7 @@ impl Sessions {
     async fn tend(&self, resident: &Session) {
         let mut before = Release::default();
         loop {
-            self.context.host.tick(INTERVAL).await;
+            self.context.env.tick(INTERVAL).await;
             let (excerpt, release) = (self.order.excerpt(), resident.release());
             if excerpt.is_closed(resident.id) || resident.batches.lock().is_over {
                 return;
@@ -151,7 +150,7 @@ impl Sessions {
     async fn stay(&self, guest: &Arc<Session>) {
         let (resident, mut next, mut quiet) = (self.resident.wait(Clone::clone).await, 0, 0);
         loop {
-            self.context.host.sleep(INTERVAL).await;
+            self.context.env.sleep(INTERVAL).await;
             let is_evicted = resident.batches.lock().is_over;
             let mut batches = guest.batches.lock();
             quiet = if std::mem::replace(&mut next, batches.next) == next { quiet + 1 } else { 0 };

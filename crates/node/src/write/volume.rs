@@ -15,20 +15,21 @@ use std::sync::atomic::{AtomicU8, Ordering};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use shardwright_api::{Error, Name, Phase, Result};
-use shardwright_code::Level;
 use shardwright_core::dispersal::Dispersal;
 use shardwright_core::ids::PackId;
 use shardwright_core::merging;
 use shardwright_core::record::{Action, Cover, NewPack};
+use shardwright_core::room::Purpose;
 use shardwright_core::rows::{Extent, MAX_PACK_BYTES, MAX_VOLUME_BYTES};
 use shardwright_core::seal::{Sealed, checksum, seal_layers};
 use shardwright_core::set::Excerpt;
 use shardwright_core::takers::Recipients;
-use shardwright_host::Lane;
+use shardwright_env::Lane;
+use shardwright_erasure::Level;
+use shardwright_runtime::rpc::message::{Reply, Request};
 
 use super::pack::{Packed, Parcel};
 use super::{Gateway, Ordered};
-use crate::message::{Purpose, Reply, Request};
 
 /// The bytes of shares that are on their way at once. More would fill the links' common queue.
 const SENDING_BYTES: usize = 20 << 20;
@@ -79,17 +80,17 @@ impl Gateway {
         recipients: &Recipients,
     ) -> Result<()> {
         self.order.room().check_write(false)?;
-        let (host, _turn) = (&self.context.host, self.volumes.turn.lock().await);
+        let (env, _turn) = (&self.context.env, self.volumes.turn.lock().await);
         let top_level = self.top_level(&extents).min(Some(recipients.top_level));
         let as_move = |(name, extent, value): (Name, Extent, Bytes)| {
             assert_eq!(value.len(), extent.len as usize, "a move copies the whole of its extent");
             let action = Action::Move { name, pack: extent.pack, offset: extent.offset };
             Parcel { action, value, checksum: extent.checksum }
         };
-        let packed = host.blocking(move || Packed::new(extents.into_iter().map(as_move).collect()));
+        let packed = env.blocking(move || Packed::new(extents.into_iter().map(as_move).collect()));
         let commit = self.commit_volume(packed.await, recipients, top_level);
         let limit = self.context.settings.request_timeout() * TIMEOUTS;
-        host.timeout(limit, commit).await.unwrap_or_else(|| Err(abandoned("it took too long")))
+        env.timeout(limit, commit).await.unwrap_or_else(|| Err(abandoned("it took too long")))
     }
 
     /// The length of a pack whose shares of this level are as large as they should be.
@@ -199,7 +200,7 @@ impl Gateway {
                     "a cover passes the voters' rule, in the state that it was made in"
                 );
                 let whole = bytes.clone();
-                let checksum = context.host.blocking(move || checksum(&whole)).await;
+                let checksum = context.env.blocking(move || checksum(&whole)).await;
                 return Ok(NewPack { len: bytes.len() as u32, checksum, cover, is_volume: false });
             }
         }
@@ -225,7 +226,7 @@ impl Gateway {
             };
             sends.into_iter().map(seal).collect()
         };
-        self.context.host.blocking(code).await
+        self.context.env.blocking(code).await
     }
 
     /// Sends a server its layers. Returns its place, and the level that it says it has on disk.
@@ -242,7 +243,7 @@ impl Gateway {
         let purpose = recipients.purpose(place);
         let request = Request::Store { to, purpose, pack, first_layer, layers };
         let reply = context.peers.call(server, Lane::Background, request);
-        match context.host.timeout(context.settings.request_timeout() / 2, reply).await {
+        match context.env.timeout(context.settings.request_timeout() / 2, reply).await {
             Some(Reply::Store(held)) => (place, held),
             _ => (place, None),
         }

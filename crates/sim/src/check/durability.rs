@@ -7,11 +7,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use shardwright_code::{Code, Level};
 use shardwright_core::contents;
 use shardwright_core::ids::{PackId, ServerId};
 use shardwright_core::rows::{self, Extent};
-use shardwright_host::MemoryDisk;
+use shardwright_env::MemoryDisk;
+use shardwright_erasure::{Code, Level};
 use shardwright_store::{ShareOptions, ShareStore};
 
 use crate::cluster::{Cluster, owner};

@@ -220,7 +220,7 @@ impl Oracle {
 #[cfg(test)]
 mod tests {
     use shardwright_api::{Attributes, Info};
-    use shardwright_code::Shape;
+    use shardwright_erasure::Shape;
 
     use super::*;
 

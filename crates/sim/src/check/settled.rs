@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use shardwright_api::{NodeState, Phase, Service, Status};
-use shardwright_code::Code;
 use shardwright_core::head::Head;
 use shardwright_core::ids::{PackId, ServerId, SetId};
+use shardwright_erasure::Code;
 use shardwright_store::RaftLog;
 
 use super::durability::open_shares;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::future::{join, join_all, select};
 use shardwright_api::NodeState;
-use shardwright_host::{DiskImage, Lane};
+use shardwright_env::{DiskImage, Lane};
 
 use super::ailments::{Ailing, Ailment, Symptom};
 use super::budget::{self, GRACE};

@@ -1,6 +1,6 @@
 //! What happens to disks: they are replaced, fill up, and rot.
 
-use shardwright_host::DiskImage;
+use shardwright_env::DiskImage;
 
 use super::Saboteur;
 use crate::cluster::Cluster;

@@ -7,7 +7,7 @@
 use bytes::Bytes;
 use shardwright_core::ids::Owner;
 use shardwright_core::seal::{Label, Sealed};
-use shardwright_host::{MemoryDisk, ReadFault};
+use shardwright_env::{MemoryDisk, ReadFault};
 use shardwright_store::{Delivery, ShareOptions, ShareStore};
 
 use super::Saboteur;

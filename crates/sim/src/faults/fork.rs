@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shardwright_api::{Command, Condition, Key, Name, Service};
-use shardwright_host::{Disk, MemoryDisk};
+use shardwright_env::{Disk, MemoryDisk};
 
 use crate::client::{Client, STEADY_BUCKET};
 use crate::cluster::{Cluster, End};

@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use shardwright_api::{Command, Condition, Error, Key, Name, RoomFor, Service, Status};
-use shardwright_host::{Disk, DiskImage};
+use shardwright_env::{Disk, DiskImage};
 use shardwright_node::IndexDir;
 use shardwright_store::RaftLog;
 

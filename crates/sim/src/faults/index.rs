@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use shardwright_host::MemoryDisk;
+use shardwright_env::MemoryDisk;
 
 use super::Saboteur;
 use crate::cluster::End;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shardwright_api::{Command, Condition, Key};
-use shardwright_host::DiskImage;
+use shardwright_env::DiskImage;
 
 use super::{Ailing, replace_disk};
 use crate::check;

@@ -14,7 +14,7 @@ use shardwright_core::machine::Machine;
 use shardwright_core::recovery::lineage::Relation;
 use shardwright_core::refounding::{NoPlan, Plan};
 use shardwright_core::rows::Extent;
-use shardwright_host::DiskImage;
+use shardwright_env::DiskImage;
 use shardwright_node::{IndexDir, LsmDir};
 
 use crate::client::{Client, STEADY_BUCKET};

@@ -25,7 +25,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{join_all, select};
-use shardwright_host::DiskImage;
+use shardwright_env::DiskImage;
 
 pub use self::ailments::Ailing;
 #[cfg(test)]

@@ -1,6 +1,6 @@
 //! Disks that go back in time, lose the end of their Raft log, or are lost and then found.
 
-use shardwright_host::{Disk, DiskImage, MemoryDisk};
+use shardwright_env::{Disk, DiskImage, MemoryDisk};
 
 use super::{Saboteur, replace_disk};
 use crate::cluster::{Cluster, End};

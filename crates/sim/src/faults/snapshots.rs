@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use shardwright_host::DiskImage;
+use shardwright_env::DiskImage;
 
 use super::{Saboteur, replace_disk};
 use crate::cluster::{Cluster, End};

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use shardwright_core::ids::ServerId;
-use shardwright_host::{Disk, DiskImage};
+use shardwright_env::{Disk, DiskImage};
 
 use super::tell;
 use crate::check;

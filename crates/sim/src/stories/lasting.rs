@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::join_all;
 use shardwright_api::{Command, Condition, Key, NodeState, RoomFor, Service};
-use shardwright_code::Shape;
+use shardwright_erasure::Shape;
 use shardwright_node::Settings;
 
 use super::restarts::links_between;

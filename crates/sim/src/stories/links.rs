@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use futures::future::{join, join_all};
 use shardwright_api::{Command, Condition, Key, Name, Service};
-use shardwright_host::Lane;
+use shardwright_env::Lane;
 use shardwright_node::Settings;
 
 use super::lasting::{end_disk_stalls, tell};

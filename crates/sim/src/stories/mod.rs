@@ -33,8 +33,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shardwright_api::{Command, Name, Service};
-use shardwright_code::Shape;
-use shardwright_host::{DiskImage, Lane};
+use shardwright_env::{DiskImage, Lane};
+use shardwright_erasure::Shape;
 
 use crate::client::Client;
 use crate::cluster::{Cluster, End};

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::select;
 use shardwright_api::{Command, Condition, Key};
-use shardwright_host::Lane;
+use shardwright_env::Lane;
 use shardwright_node::Settings;
 
 use super::lasting::tell_of_sets;

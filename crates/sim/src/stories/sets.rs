@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use shardwright_api::{Change, Command, Condition, Error, Key, Name, NodeState, Service};
-use shardwright_host::Lane;
+use shardwright_env::Lane;
 use shardwright_node::Settings;
 
 use super::lasting::{fill_disks, follower, tell_of_sets};

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::{join, join_all};
 use shardwright_api::{Command, Condition, Key, NodeState, RoomFor, SnapshotProgress};
-use shardwright_host::Disk;
+use shardwright_env::Disk;
 use shardwright_node::Settings;
 
 use super::lasting::{self, follower};

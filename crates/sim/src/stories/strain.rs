@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shardwright_api::{Command, Condition, Key, Service};
-use shardwright_host::Lane;
+use shardwright_env::Lane;
 use shardwright_node::Settings;
 
 use super::lasting::{fill_disks, follower, tell};

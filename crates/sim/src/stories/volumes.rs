@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use shardwright_api::{Command, Condition, Key, NodeStatus, Service};
-use shardwright_host::Lane;
+use shardwright_env::Lane;
 use shardwright_node::Settings;
 
 use super::admission::put;

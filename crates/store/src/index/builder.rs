@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use shardwright_core::seal::checksum;
-use shardwright_host::File;
+use shardwright_env::File;
 
 use super::block::BlockBuilder;
 use super::files::table_path;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use quick_cache::sync::DefaultLifecycle;
 use quick_cache::{UnitWeighter, Weighter};
 use rustc_hash::FxBuildHasher;
-use shardwright_host::File;
+use shardwright_env::File;
 
 use super::IndexSizes;
 use super::block::Block;

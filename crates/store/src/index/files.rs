@@ -13,7 +13,7 @@ use std::io::ErrorKind;
 use std::sync::Arc;
 
 use shardwright_core::ids::Owner;
-use shardwright_host::{Disk, File, Space};
+use shardwright_env::{Disk, File, Space};
 
 use crate::frame::{self, Place};
 use crate::{Result, StoreError};

@@ -42,7 +42,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use shardwright_core::ids::Owner;
 use shardwright_core::index::{self, Change, Exported, Index, IndexError, Staged, View};
-use shardwright_host::Disk;
+use shardwright_env::Disk;
 
 use self::builder::RunBuilder;
 use self::compact::Compactor;

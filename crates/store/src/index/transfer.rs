@@ -21,7 +21,7 @@ use shardwright_core::ids::ServerId;
 use shardwright_core::index::{
     self, Arriving, Exported, IndexError, Listed, RowCheck, Staged, View,
 };
-use shardwright_host::File;
+use shardwright_env::File;
 
 use super::builder::RunBuilder;
 use super::files::{Numbered, table_path};

@@ -22,7 +22,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shardwright_core::ids::{Incarnation, Owner};
-use shardwright_host::Disk;
+use shardwright_env::Disk;
 
 use self::commit::{Commit, State};
 use self::segment::{COMMIT, DIR, LINK, Segment, Tip};

@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use shardwright_core::ids::Owner;
-use shardwright_host::Disk;
+use shardwright_env::Disk;
 
 use super::commit::{Commit, State};
 use super::segment::{self, COMMIT, LINK, SYNCED, Segment, Tip, damaged};

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use shardwright_core::ids::Owner;
-use shardwright_host::{Disk, File};
+use shardwright_env::{Disk, File};
 
 use crate::frame::{self, HEADER_BYTES, Place};
 use crate::{Result, StoreError};

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use shardwright_host::MemoryDisk;
+use shardwright_env::MemoryDisk;
 
 use super::*;
 use crate::TEST_OWNER as OWNER;

@@ -5,10 +5,10 @@
 
 use std::ops::Bound;
 
-use shardwright_code::Level;
 use shardwright_core::dense::DenseMap;
 use shardwright_core::flaws::Flaw;
 use shardwright_core::ids::{BatchId, PackId};
+use shardwright_erasure::Level;
 
 use super::hints::HintTable;
 use super::ledger::Ledger;

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use rustix::io::Errno;
 use shardwright_core::dense::DenseMap;
 use shardwright_core::ids::Owner;
-use shardwright_host::{Disk, Stamp};
+use shardwright_env::{Disk, Stamp};
 
 use super::ShareOptions;
 use super::names::{Directory, Kind, Name};

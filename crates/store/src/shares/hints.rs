@@ -21,7 +21,7 @@ use std::io::ErrorKind;
 
 use shardwright_core::dense::DenseMap;
 use shardwright_core::seal::checksum;
-use shardwright_host::Stamp;
+use shardwright_env::Stamp;
 
 use super::ShareStore;
 use super::files::Files;

@@ -37,10 +37,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
-use shardwright_code::Level;
 use shardwright_core::ids::{Owner, PackId};
 use shardwright_core::seal::Sealed;
-use shardwright_host::Disk;
+use shardwright_env::Disk;
+use shardwright_erasure::Level;
 
 use self::catalog::Catalog;
 use self::files::Files;

@@ -15,7 +15,7 @@
 //! valid in any of the directories, so whoever puts one back need not know where it was.
 
 use shardwright_core::ids::{Owner, ServerId};
-use shardwright_host::Disk;
+use shardwright_env::Disk;
 
 use super::DIR;
 use crate::{Result, StoreError};

@@ -13,8 +13,8 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 
-use shardwright_code::Level;
 use shardwright_core::ids::PackId;
+use shardwright_erasure::Level;
 
 use super::ledger::Ledger;
 use super::segment::{Doubt, Extent, SegmentId};

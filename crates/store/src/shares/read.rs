@@ -5,9 +5,9 @@ use std::ops::Range;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
-use shardwright_code::Level;
 use shardwright_core::ids::PackId;
 use shardwright_core::seal::{Sealed, whole_blocks};
+use shardwright_erasure::Level;
 
 use super::files::is_transient;
 use super::names::Kind;

@@ -16,10 +16,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use shardwright_code::Level;
 use shardwright_core::ids::{Owner, PackId};
 use shardwright_core::seal::{BLOCK_BYTES, Corrupt, Label, Sealed};
-use shardwright_host::File;
+use shardwright_env::File;
+use shardwright_erasure::Level;
 
 use super::names::{Kind, Name};
 use crate::frame::{self, Frame, HEADER_BYTES, Place};

@@ -5,9 +5,9 @@
 
 use std::collections::BTreeSet;
 
-use shardwright_code::Level;
 use shardwright_core::ids::PackId;
 use shardwright_core::seal::Sealed;
+use shardwright_erasure::Level;
 
 use super::ShareStore;
 use super::catalog::Catalog;

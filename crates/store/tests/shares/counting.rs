@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use shardwright_host::{Disk, File, Space, Stamp};
+use shardwright_env::{Disk, File, Space, Stamp};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Counts {

@@ -5,7 +5,7 @@ use std::fs;
 use std::sync::Arc;
 use std::time::Duration;
 
-use shardwright_host::Disk;
+use shardwright_env::Disk;
 use shardwright_store::frame::{self, HEADER_BYTES, Place};
 use shardwright_store::{OsDisk, ScrubPace, StoreError};
 

@@ -16,10 +16,10 @@ use std::ops::RangeInclusive;
 use bytes::Bytes;
 use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
-use shardwright_code::Level;
 use shardwright_core::ids::{BatchId, Owner, PackId, ServerId, SessionId};
 use shardwright_core::seal::{Label, Sealed};
-use shardwright_host::MemoryDisk;
+use shardwright_env::MemoryDisk;
+use shardwright_erasure::Level;
 use shardwright_store::{Delivery, Result, ShareOptions, ShareStore};
 
 const OWNER: Owner = Owner { cluster: 1, server: ServerId(7) };

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use shardwright_host::ReadFault;
+use shardwright_env::ReadFault;
 use shardwright_store::StoreError;
 
 use super::*;

@@ -15,9 +15,9 @@ use std::{io, thread};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::de::DeserializeOwned;
 use shardwright_client::ClusterFile;
-use shardwright_code::Shape;
 use shardwright_core::ids::{Generation, ServerId, SetId};
 use shardwright_core::refounding::{DiskReport, NoPlan, Plan};
+use shardwright_erasure::Shape;
 use shardwright_node::Stop;
 
 use super::directory::Directory;

@@ -1,10 +1,10 @@
 //! What `cluster recover` shows before it changes anything.
 
 use jiff::Timestamp;
-use shardwright_code::Shape;
 use shardwright_core::ids::{ServerId, SetId};
 use shardwright_core::refounding::{DiskReport, History, Plan};
 use shardwright_core::set::Size;
+use shardwright_erasure::Shape;
 
 use crate::client::units;
 use crate::server::cluster::terminal::say;

@@ -1,7 +1,7 @@
 //! Files that are missing, old or somebody else's: none is believed, and none is destroyed.
 
 use shardwright_core::ids::ServerId;
-use shardwright_host::ReadFault;
+use shardwright_env::ReadFault;
 
 use super::*;
 

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Weak;
 
 use shardwright_core::ids::ServerId;
-use shardwright_host::{File, Space, Stamp};
+use shardwright_env::{File, Space, Stamp};
 
 use super::*;
 

@@ -10,7 +10,7 @@ use std::thread;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use shardwright_core::seal::checksum;
-use shardwright_host::MemoryDisk;
+use shardwright_env::MemoryDisk;
 
 use self::transfer::{replace, stage};
 use super::*;

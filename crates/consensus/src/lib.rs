@@ -1,0 +1,19 @@
+//! The one order of all writes, and the replicated state that comes of it.
+//!
+//! A server of the first set is a [`voter`]: it runs Raft and applies the log to the index. As a
+//! [`relay`] it also acts for the servers of the other sets, each of which is a [`subscriber`].
+//! Either way, the rest of a server sees an [`order::Order`].
+//!
+//! This is the only crate that uses the Raft library.
+
+#![allow(missing_docs)]
+
+pub mod follower;
+pub mod isolation;
+pub mod order;
+pub mod relay;
+pub mod sponsor;
+pub mod subscriber;
+mod superseded;
+pub mod unavailable;
+pub mod voter;

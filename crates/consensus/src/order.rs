@@ -1,0 +1,147 @@
+//! The order and its state, as the rest of a server sees them.
+//!
+//! A server of the first set is a [`Voter`], and has the whole state. Any other is a
+//! [`Subscriber`], and goes through a voter. Gateway, holder and reader cannot tell which.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use shardwright_api::{BucketConfig, Result};
+use shardwright_core::catalog::Catalog;
+use shardwright_core::effect::Effect;
+use shardwright_core::ids::{ServerId, SetId};
+use shardwright_core::question::Question;
+use shardwright_core::record::Record;
+use shardwright_core::room::Room;
+use shardwright_core::set::{Excerpt, Size};
+use shardwright_core::strain;
+use shardwright_runtime::context::Context;
+
+use crate::subscriber::Subscriber;
+use crate::voter::Voter;
+
+/// Under this, a message costs more than its bytes.
+const BULK_BYTES: usize = 128 << 10;
+
+#[derive(Clone)]
+pub enum Order {
+    Voter(Arc<Voter>),
+    Subscriber(Arc<Subscriber>),
+}
+
+impl Order {
+    /// What this server knows of its own set. It may be stale; see [`Order::current`].
+    pub fn excerpt(&self) -> Excerpt {
+        match self {
+            Order::Voter(voter) => voter.state().head.voters_excerpt(),
+            Order::Subscriber(subscriber) => subscriber.excerpt(),
+        }
+    }
+
+    /// A bucket's configuration, as far as this server knows. Every request asks, so nothing is
+    /// copied.
+    pub fn config_of(&self, bucket: &str) -> Option<Arc<BucketConfig>> {
+        let find = |catalog: &Catalog| catalog.configs.get(bucket).cloned();
+        match self {
+            Order::Voter(voter) => voter.peek_catalog(find),
+            Order::Subscriber(subscriber) => subscriber.peek_catalog(find),
+        }
+    }
+
+    /// An excerpt that includes every write acknowledged, by any server, before this call.
+    pub async fn current(&self) -> Excerpt {
+        match self {
+            Order::Voter(voter) => voter.current().await.head.voters_excerpt(),
+            Order::Subscriber(subscriber) => subscriber.current().await,
+        }
+    }
+
+    /// Waits until this server's excerpt passes a test.
+    pub async fn wait(&self, passes: impl Fn(&Excerpt) -> bool) {
+        match self {
+            Order::Voter(voter) => {
+                voter.wait(|head| passes(&head.voters_excerpt()).then_some(())).await
+            }
+            Order::Subscriber(subscriber) => subscriber.wait(passes).await,
+        }
+    }
+
+    /// Answers a question from a state that is current.
+    pub async fn ask<Q: Question>(&self, question: Q) -> Result<Q::Found> {
+        match self {
+            Order::Voter(voter) => voter.ask(question).await,
+            Order::Subscriber(subscriber) => subscriber.ask(question).await,
+        }
+    }
+
+    /// Proposes a record until it has had its effect.
+    pub async fn propose(&self, record: Record) -> Effect {
+        match self {
+            Order::Voter(voter) => voter.propose(&record, |head| record.effect(head)).await,
+            Order::Subscriber(subscriber) => subscriber.propose(record).await,
+        }
+    }
+
+    /// Proposes a record once, for those who will notice by themselves if it is lost.
+    pub fn suggest(&self, record: Record) {
+        match self {
+            Order::Voter(voter) => voter.suggest(record),
+            Order::Subscriber(subscriber) => subscriber.suggest(record),
+        }
+    }
+
+    pub fn leader(&self) -> Option<ServerId> {
+        match self {
+            Order::Voter(voter) => voter.leader(),
+            Order::Subscriber(subscriber) => subscriber.leader(),
+        }
+    }
+
+    /// The room that a majority of the voters has for the Raft log and the index.
+    pub fn room(&self) -> Room {
+        match self {
+            Order::Voter(voter) => voter.room(),
+            Order::Subscriber(subscriber) => subscriber.room(),
+        }
+    }
+
+    /// Whether to keep optional work on this many bytes away from a server. That goes for one that
+    /// is strained, and in a large set for the leader: every request waits for its messages, and
+    /// those would queue behind the bytes.
+    pub fn is_spared(&self, context: &Context, server: ServerId, bytes: usize) -> bool {
+        let is_large_set = strain::most_strained(context.seat.shape) > 0;
+        is_large_set && bytes >= BULK_BYTES && self.leader() == Some(server)
+            || !context.peers.is_handy(server)
+    }
+
+    /// How much each set holds, as far as this server knows.
+    pub fn sizes(&self) -> BTreeMap<SetId, Size> {
+        match self {
+            Order::Voter(voter) => voter.state().head.sizes(),
+            Order::Subscriber(subscriber) => subscriber.sizes(),
+        }
+    }
+
+    /// The voter that this server relies on, which is `me` if it votes, and a future that completes
+    /// when it turns to another.
+    pub fn nearest_voter(&self, me: ServerId) -> (ServerId, impl Future<Output = ()>) {
+        let voter = match self {
+            Order::Voter(_) => me,
+            Order::Subscriber(subscriber) => subscriber.relay(),
+        };
+        let replaced = async move {
+            match self {
+                Order::Voter(_) => std::future::pending().await,
+                Order::Subscriber(subscriber) => subscriber.left(voter).await,
+            }
+        };
+        (voter, replaced)
+    }
+
+    pub fn voter(&self) -> Option<&Arc<Voter>> {
+        match self {
+            Order::Voter(voter) => Some(voter),
+            Order::Subscriber(_) => None,
+        }
+    }
+}

@@ -1,0 +1,247 @@
+//! A voter's work for the servers outside the first set.
+//!
+//! A relay keeps nothing about them. Every errand says all that is needed to do it, and may be
+//! repeated, so a subscriber can turn to another voter at any moment. The keys that its reads wait
+//! for are registered apart from all this, in `voter/watches.rs`.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use shardwright_api::Phase;
+use shardwright_core::flaws::Flaw;
+use shardwright_core::ids::{PackId, ServerId, SetId};
+use shardwright_core::index;
+use shardwright_core::query::State;
+use shardwright_core::question::{AnyQuestion, Reach};
+use shardwright_core::recovery::lineage::{Lineage, Relation};
+use shardwright_core::room::Room;
+use shardwright_runtime::budget::Budget;
+use shardwright_runtime::context::Context;
+use shardwright_runtime::rpc::message::{
+    Errand, Follow, News, Relayed, Reply, Stale, Standing, Update,
+};
+use shardwright_runtime::rpc::peers::Responder;
+use shardwright_runtime::{divergence, lag};
+use tokio::sync::Semaphore;
+
+use crate::voter::Voter;
+
+/// Errands beyond this many are refused.
+const ERRANDS: usize = 16_384;
+/// So are records beyond this many bytes. While nothing commits, each is sent several times.
+const RECORD_BYTES: u64 = 64 << 20;
+/// More lookups than this get a thread, even if they are cached.
+const INLINE_ROWS: usize = 64;
+/// No more answers are added to a reply of this size.
+const ANSWER_BYTES: usize = 1 << 20;
+/// How long a voter that is behind its subscriber has to catch up.
+const CATCH_UP: Duration = Duration::from_millis(250);
+/// How long it has to apply what most voters have, before it tells a subscriber that it is busy.
+const KEEP_PACE: Duration = Duration::from_millis(100);
+
+pub struct Relay {
+    context: Arc<Context>,
+    voter: Arc<Voter>,
+    errands: Arc<Semaphore>,
+    records: Budget,
+}
+
+impl Relay {
+    pub fn new(context: &Arc<Context>, voter: &Arc<Voter>) -> Arc<Relay> {
+        let (context, voter) = (context.clone(), voter.clone());
+        let errands = Arc::new(Semaphore::new(ERRANDS));
+        Arc::new(Relay {
+            records: Budget::new(context.env.clone(), RECORD_BYTES),
+            context,
+            voter,
+            errands,
+        })
+    }
+
+    pub fn run(self: &Arc<Self>, errand: Errand, responder: Responder) {
+        let Ok(permit) = self.errands.clone().try_acquire_owned() else {
+            return responder.reply(Reply::Refused);
+        };
+        self.context.counters.errands.inc();
+        let (relay, asker) = (self.clone(), responder.asker);
+        let limit = self.context.settings.request_timeout();
+        self.context.env.spawn(async move {
+            let done = relay.context.env.timeout(limit, relay.perform(asker, errand)).await;
+            responder.reply(done.flatten().map_or(Reply::Refused, Reply::Relay));
+            drop(permit);
+        });
+    }
+
+    async fn perform(&self, asker: ServerId, errand: Errand) -> Option<Relayed> {
+        let set = asker.set(self.context.seat.shape);
+        Some(match errand {
+            Errand::Probe { since, stale } => {
+                self.catch_up(since).await?;
+                Relayed::Probe(self.standing(stale).await)
+            }
+            Errand::Propose(record) => {
+                let bytes = postcard::experimental::serialized_size(&record).ok()?;
+                let _memory = self.records.try_reserve(bytes as u64)?;
+                Relayed::Propose(self.voter.propose(&record, |head| record.effect(head)).await)
+            }
+            Errand::Ask(questions) => Relayed::Ask(self.answer(questions).await?),
+            Errand::Follow(follow) => {
+                let news = self.news(asker, follow).await?;
+                let stale = if let News::Update(update) = &news { update.stale } else { None };
+                Relayed::Follow(self.standing(stale).await, news)
+            }
+            Errand::IsRemoved => {
+                Relayed::IsRemoved(self.voter.state().head.catalog.is(set, Phase::Removed))
+            }
+            Errand::PackTable { from, followed } => {
+                let state = self.state_after(asker, &followed).await?;
+                let excerpt = state.head.excerpt(set).filter(|_| from < PackId::END)?;
+                let rows = self.context.settings.feed_rows as usize;
+                let page = self.voter.read(move || state.pack_page(set, from..PackId::END, rows));
+                Relayed::PackTable(Box::new(excerpt), page.await.ok()?)
+            }
+        })
+    }
+
+    /// This voter's state, if that continues the history which the asker has followed. Following
+    /// another history, the asker would take its shares for orphans, and drop them.
+    async fn state_after(&self, asker: ServerId, followed: &Lineage) -> Option<State> {
+        self.catch_up(followed.last_index()).await?;
+        let state = self.voter.state();
+        let relation = divergence::compare(&self.context, &state.head.lineage, asker, followed);
+        (relation == Relation::Consistent).then_some(state)
+    }
+
+    async fn standing(&self, stale: Option<Stale>) -> Standing {
+        let keeps_pace = self.keeps_pace().await;
+        // It may have restarted while the asker was away. Most of the other voters have not.
+        let has_forgotten =
+            |Stale { as_of, .. }| as_of > 0 && !self.voter.backlist.lock().knows_ranges(as_of);
+        let is_busy = self.voter.is_leader()
+            || !keeps_pace
+            || stale.is_some_and(has_forgotten)
+            || !self.context.peers.is_fit(self.context.seat.me)
+            || self.context.peers.is_lagging(self.context.seat.me)
+            || self.voter.own_room() == Room::None && self.voter.room() != Room::None;
+        Standing { leader: self.voter.leader(), is_busy, room: self.voter.room() }
+    }
+
+    /// Its subscribers learn no outcome before it has applied it, so they are as slow as it is.
+    async fn keeps_pace(&self) -> bool {
+        let usual = lag::usual_progress(self.context.peers.of_serving_peers(|peer| peer.trail));
+        let reached = self.voter.wait(|head| (head.applied >= usual).then_some(()));
+        self.context.env.timeout(KEEP_PACE, reached).await.is_some()
+    }
+
+    async fn catch_up(&self, index: u64) -> Option<()> {
+        let caught_up = self.voter.wait(|head| (head.applied >= index).then_some(()));
+        self.context.env.timeout(CATCH_UP, caught_up).await
+    }
+
+    async fn answer(&self, questions: Vec<AnyQuestion>) -> Option<Vec<Bytes>> {
+        let reach = reach(&questions);
+        let reach = if questions.len() > INLINE_ROWS { reach.max(Reach::Page) } else { reach };
+        let state = match Flaw::RelayStale.is_planted() {
+            true => self.voter.state(),
+            false => self.voter.current().await,
+        };
+        let answer = move |state: &State| {
+            let (mut answers, mut bytes) = (Vec::new(), 0);
+            for question in &questions {
+                let answer = question.answer(state)?;
+                bytes += answer.len();
+                answers.push(answer.into());
+                if bytes >= ANSWER_BYTES {
+                    break;
+                }
+            }
+            Ok(answers)
+        };
+        self.voter.query(reach, state, answer).await.ok()
+    }
+
+    async fn news(&self, asker: ServerId, follow: Follow) -> Option<News> {
+        let set = asker.set(self.context.seat.shape);
+        let voter = &self.voter;
+        if follow.is_urgent {
+            voter.current().await;
+        }
+        self.catch_up(follow.since).await?;
+        let state = self.state_after(asker, &follow.followed).await?;
+        assert!(state.head.applied >= follow.since, "a subscriber is never sent an older state");
+        let Some(excerpt) = state.head.excerpt(set) else {
+            let is_removed = state.head.catalog.is(set, Phase::Removed);
+            return Some(if is_removed { News::Removed } else { News::Unknown });
+        };
+        if follow.since == excerpt.applied && follow.stale.is_none() {
+            return Some(News::None);
+        }
+        let changes = voter.backlist.lock().between(set, follow.since, excerpt.applied);
+        let mut update = Update {
+            catalog: (excerpt.catalog.changed_at > follow.since).then(|| excerpt.catalog.clone()),
+            excerpt,
+            sizes: state.head.sizes(),
+            stale: if changes.is_some() { follow.stale } else { Some(after_gap(&follow)) },
+            changes: changes.unwrap_or_default(),
+            pages: Vec::new(),
+        };
+        if let Some(Stale { from, as_of, .. }) = update.stale {
+            if from >= PackId::END {
+                return None;
+            }
+            let changed = voter.backlist.lock().changed(set, as_of, from);
+            if changed.0.first().is_none_or(|ids| ids.end < PackId::END) {
+                tracing::debug!("sent only the parts of the pack table that have changed");
+            }
+            let rows = self.context.settings.feed_rows as usize;
+            let add = move || add_pages(&mut update, &state, set, changed, rows).map(|()| update);
+            update = voter.read(add).await.ok()?;
+        }
+        Some(News::Update(Box::new(update)))
+    }
+}
+
+/// What a subscriber lacks if the latest changes cannot be told. A pass that is under way is not
+/// begun again, or a long one might never end. The next one has only what changed meanwhile.
+fn after_gap(&Follow { since, stale, .. }: &Follow) -> Stale {
+    match stale {
+        None => Stale::whole_table(since),
+        Some(stale) if stale.from == PackId::FIRST || Flaw::KeepOutdatedPages.is_planted() => stale,
+        Some(stale) => {
+            tracing::debug!("a subscriber missed changes while it loaded the pack table");
+            Stale { again: stale.again.or(Some(since)), ..stale }
+        }
+    }
+}
+
+/// Each reply is from a later state than the last, and the changes in between come with it. So a
+/// table of any size is loaded while it changes, and nothing is held still for it.
+fn add_pages(
+    update: &mut Update,
+    state: &State,
+    set: SetId,
+    (ranges, mut next): (Vec<Range<PackId>>, PackId),
+    mut rows: usize,
+) -> index::Result<()> {
+    for ids in ranges {
+        let page = state.pack_page(set, ids, rows)?;
+        let end = page.ids.end;
+        rows -= page.rows.len();
+        update.pages.push(page);
+        if rows == 0 {
+            next = end;
+            break;
+        }
+    }
+    update.stale = update.stale.and_then(|stale| match next {
+        PackId::END => stale.again.map(Stale::whole_table),
+        from => Some(Stale { from, ..stale }),
+    });
+    Ok(())
+}
+
+fn reach(questions: &[AnyQuestion]) -> Reach {
+    questions.iter().map(AnyQuestion::reach).max().unwrap_or(Reach::Row)
+}

@@ -1,0 +1,194 @@
+//! Following the set's part of the state: the excerpt, and the pack table.
+//!
+//! The subscriber pulls, so a voter spends nothing on one that is slow or dead. It may lag by any
+//! amount, since a ledger may. After a start or an absence it loads the table in pages. Every answer
+//! still brings an excerpt, so the server serves meanwhile, and only its ledger waits for the last page.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use shardwright_core::ids::{Incarnation, PackId, SetId};
+use shardwright_core::ledger::{Contradiction, Page};
+use shardwright_core::set::{Excerpt, Size};
+use shardwright_env::Lane;
+use shardwright_runtime::context::Context;
+use shardwright_runtime::rpc::message::{Changes, Errand, Follow, News, Relayed, Stale, Update};
+use shardwright_runtime::stop::Stop;
+
+use super::Subscriber;
+use super::uplink::Uplink;
+use crate::follower::Follower;
+use crate::superseded::is_superseded;
+
+const INTERVAL: Duration = Duration::from_millis(250);
+
+pub struct Feed {
+    context: Arc<Context>,
+    uplink: Arc<Uplink>,
+    follower: Arc<dyn Follower>,
+    /// The last that has come.
+    excerpt: Option<Excerpt>,
+    pub(super) sizes: BTreeMap<SetId, Size>,
+    stale: Option<Stale>,
+    patience: Duration,
+    /// A relay has not heard of the set. If it is stuck it never will, so only a current answer counts.
+    is_enlisting: bool,
+}
+
+/// What one question has brought.
+enum Step {
+    Unanswered,
+    Unchanged,
+    Later(Excerpt),
+}
+
+impl Feed {
+    pub(super) fn new(
+        context: Arc<Context>,
+        uplink: Arc<Uplink>,
+        follower: Arc<dyn Follower>,
+    ) -> Feed {
+        Feed {
+            context,
+            patience: uplink.patience(),
+            uplink,
+            follower,
+            excerpt: None,
+            sizes: BTreeMap::new(),
+            stale: Some(Stale::whole_table(0)),
+            is_enlisting: false,
+        }
+    }
+
+    pub(super) async fn first_excerpt(&mut self) -> Result<Excerpt, Stop> {
+        loop {
+            if let Step::Later(excerpt) = self.step(self.is_enlisting).await? {
+                return Ok(excerpt);
+            }
+        }
+    }
+
+    async fn step(&mut self, is_urgent: bool) -> Result<Step, Stop> {
+        let env = self.context.env.clone();
+        let since = self.excerpt.as_ref().map_or(0, |last| last.applied);
+        let followed = self.context.followed.lock().clone();
+        let errand = Errand::Follow(Follow { since, followed, is_urgent, stale: self.stale });
+        let asked_at = env.now();
+        let answer = self.uplink.try_once(Lane::Background, errand, &mut self.patience).await;
+        let Some(Relayed::Follow(_, news)) = answer else { return Ok(Step::Unanswered) };
+        // An answer seems to have come later than it was waited for only if this server was paused.
+        let waited = env.since(asked_at).min(self.patience);
+        self.patience = self.uplink.patience().max(waited * 2);
+        match news {
+            News::None => return Ok(Step::Unchanged),
+            News::Unknown => {
+                self.is_enlisting = true;
+                self.uplink.suggest(self.context.settings.enlistment(self.context.seat.set()));
+            }
+            News::Removed => return Err(Stop::Removed),
+            News::Update(update) if self.is_sound(&update, since) => match self.take(*update).await
+            {
+                Ok(excerpt) => return Ok(Step::Later(excerpt)),
+                Err(why) => tracing::warn!("a relay's update was refused: {why}"),
+            },
+            News::Update(_) => tracing::warn!("a relay's update was refused: it is malformed"),
+        }
+        env.sleep(INTERVAL).await;
+        Ok(Step::Unanswered)
+    }
+
+    /// Whether an update has the right form. The ledger then checks that it can follow the last.
+    fn is_sound(&self, update: &Update, since: u64) -> bool {
+        let Update { excerpt, catalog, changes, pages, stale, .. } = update;
+        let shape = self.context.seat.shape;
+        let mut sets = catalog.iter().flat_map(|catalog| catalog.phases.keys());
+        excerpt.shape == shape
+            && excerpt.applied >= since
+            && pages.iter().all(Page::is_sound)
+            && stale.is_none_or(|stale| stale.from < PackId::END)
+            && excerpt.set.is_sound(shape, excerpt.applied)
+            && sets.all(|set| set.exists_in(shape))
+            && changes.iter().all(|(_, pack)| pack.is_none_or(|pack| pack.is_sound(shape)))
+    }
+
+    /// If the follower refuses an update, the same question is asked again.
+    async fn take(&mut self, update: Update) -> Result<Excerpt, Contradiction> {
+        let Update { mut excerpt, catalog, sizes, changes, pages, stale } = update;
+        *self.context.followed.lock() = excerpt.lineage();
+        let known = self.excerpt.as_ref().map(|last| last.catalog.clone());
+        excerpt.catalog = catalog.or(known).unwrap_or_default();
+        if pages.is_empty() && stale.is_none() {
+            self.follower.follow(excerpt.clone(), changes)?;
+        } else {
+            match self.stale {
+                Some(_) if self.excerpt.is_none() => {}
+                Some(_) => tracing::debug!("loaded a further page of the pack table"),
+                None => tracing::debug!("missed too many changes, and goes over the pack table"),
+            }
+            let (follower, later) = (self.follower.clone(), excerpt.clone());
+            let load = move || load(&*follower, later, changes, &pages, stale.is_none());
+            self.context.env.blocking(load).await?;
+        }
+        (self.excerpt, self.sizes, self.stale) = (Some(excerpt.clone()), sizes, stale);
+        Ok(excerpt)
+    }
+}
+
+fn load(
+    follower: &dyn Follower,
+    later: Excerpt,
+    changes: Changes,
+    pages: &[Page],
+    is_last: bool,
+) -> Result<(), Contradiction> {
+    follower.absorb(&later, &changes)?;
+    for page in pages {
+        let mut from = page.ids.start;
+        while from < page.ids.end {
+            from = follower.load(&later, page, from)?;
+        }
+    }
+    if is_last { follower.follow(later, Changes::new()) } else { Ok(()) }
+}
+
+pub(super) async fn run(
+    subscriber: Arc<Subscriber>,
+    incarnation: Incarnation,
+    mut feed: Feed,
+) -> Result<(), Stop> {
+    let (context, mut urgent) = (&subscriber.context, Vec::new());
+    let check_seat = |excerpt: &Excerpt| {
+        let tenure = context.network.tenure();
+        match is_superseded(excerpt, context.seat.me, incarnation, tenure)? {
+            true => Err(Stop::Superseded),
+            false => Ok(()),
+        }
+    };
+    // The excerpt that was loaded at the start may already name a successor.
+    check_seat(&subscriber.excerpt())?;
+    loop {
+        urgent.append(&mut subscriber.urgent.take());
+        urgent.retain(|caller| !caller.is_closed());
+        match feed.step(!urgent.is_empty()).await? {
+            Step::Unanswered => continue,
+            Step::Unchanged => {}
+            Step::Later(excerpt) => {
+                check_seat(&excerpt)?;
+                let is_later = excerpt.applied >= subscriber.excerpt().applied;
+                assert!(is_later, "a subscriber's state never goes back");
+                *subscriber.sizes.lock() = feed.sizes.clone();
+                subscriber.excerpt.set(excerpt);
+            }
+        }
+        urgent.drain(..).for_each(|caller| drop(caller.send(subscriber.excerpt())));
+        if feed.stale.is_some() {
+            continue;
+        }
+        tokio::select! {
+            biased;
+            () = subscriber.urgent.arrived.notified() => {}
+            () = context.env.tick(INTERVAL) => {}
+        }
+    }
+}

@@ -1,0 +1,152 @@
+//! The order, for a server outside the first set.
+//!
+//! It has no Raft log and no index. It proposes and asks through one voter, its *relay*, and
+//! follows its own set's part of the state through the same. So the leader has no more peers in a
+//! cluster of 1,000 than in one of 25.
+
+mod feed;
+mod lookups;
+mod uplink;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use shardwright_api::{Error, Refusal, Result};
+use shardwright_core::catalog::Catalog;
+use shardwright_core::effect::Effect;
+use shardwright_core::ids::{Incarnation, ServerId, SetId};
+use shardwright_core::question::{AnyQuestion, Question, Reach};
+use shardwright_core::record::Record;
+use shardwright_core::room::Room;
+use shardwright_core::set::{Excerpt, Size};
+use shardwright_env::Lane;
+use shardwright_runtime::context::Context;
+use shardwright_runtime::errors::nonsense;
+use shardwright_runtime::rpc::message::{Errand, Relayed};
+use shardwright_runtime::stop::Stop;
+use shardwright_runtime::watch::Watch;
+use tokio::sync::oneshot;
+
+use self::feed::Feed;
+use self::lookups::Waiting;
+use self::uplink::Uplink;
+use crate::follower::Follower;
+
+const PAGE_PATIENCE: Duration = Duration::from_secs(2);
+
+pub struct Subscriber {
+    context: Arc<Context>,
+    uplink: Arc<Uplink>,
+    excerpt: Watch<Excerpt>,
+    sizes: Mutex<BTreeMap<SetId, Size>>,
+    /// Those who want an excerpt that is current.
+    urgent: Waiting<oneshot::Sender<Excerpt>>,
+    lookups: Waiting<(AnyQuestion, oneshot::Sender<Bytes>)>,
+}
+
+impl Subscriber {
+    /// Waits for a voter's first answer, for as long as that takes. Nothing more is heard until
+    /// [`Subscriber::start`].
+    pub async fn connect(
+        context: &Arc<Context>,
+        follower: Arc<dyn Follower>,
+    ) -> Result<(Arc<Subscriber>, Feed), Stop> {
+        let uplink = Uplink::start(context);
+        let mut feed = Feed::new(context.clone(), uplink.clone(), follower);
+        let excerpt = feed.first_excerpt().await?;
+        let subscriber = Subscriber {
+            context: context.clone(),
+            uplink,
+            excerpt: Watch::new(excerpt),
+            sizes: Mutex::new(feed.sizes.clone()),
+            urgent: Waiting::default(),
+            lookups: Waiting::default(),
+        };
+        Ok((Arc::new(subscriber), feed))
+    }
+
+    pub fn start(self: &Arc<Self>, incarnation: Incarnation, feed: Feed) {
+        self.context.spawn_vital(feed::run(self.clone(), incarnation, feed));
+        self.context.env.spawn(lookups::run(self.clone()));
+    }
+
+    pub fn room(&self) -> Room {
+        self.uplink.room()
+    }
+
+    pub fn excerpt(&self) -> Excerpt {
+        self.excerpt.get()
+    }
+
+    pub(crate) fn peek_catalog<T>(&self, look: impl FnOnce(&Catalog) -> T) -> T {
+        self.excerpt.peek(|excerpt| look(&excerpt.catalog))
+    }
+
+    pub async fn current(&self) -> Excerpt {
+        loop {
+            let (sender, excerpt) = oneshot::channel();
+            self.urgent.push(sender);
+            if let Ok(excerpt) = excerpt.await {
+                return excerpt;
+            }
+        }
+    }
+
+    pub async fn wait(&self, passes: impl Fn(&Excerpt) -> bool) {
+        self.excerpt.wait(|excerpt| passes(excerpt).then_some(())).await;
+    }
+
+    pub async fn ask<Q: Question>(&self, question: Q) -> Result<Q::Found> {
+        let answer = match Q::REACH {
+            Reach::Row => self.look_up(question.into()).await,
+            Reach::Page => self.ask_alone(question.into()).await?,
+        };
+        let answer = postcard::from_bytes::<Result<Q::Found, Refusal>>(&answer);
+        Ok(answer.map_err(|_| nonsense())??)
+    }
+
+    async fn ask_alone(&self, question: AnyQuestion) -> Result<Bytes> {
+        match self.uplink.send(Lane::Background, Errand::Ask(vec![question]), PAGE_PATIENCE).await {
+            Relayed::Ask(mut answers) => answers.pop().ok_or(Error::Overloaded),
+            _ => Err(nonsense()),
+        }
+    }
+
+    pub async fn propose(&self, record: Record) -> Effect {
+        // The relay repeats it by itself, so this need only make up for a lost message.
+        let patience = self.uplink.patience() * 2;
+        match self.uplink.send(Lane::Order, Errand::Propose(record), patience).await {
+            Relayed::Propose(effect) => effect,
+            _ => Effect::Fenced,
+        }
+    }
+
+    pub fn suggest(&self, record: Record) {
+        self.uplink.suggest(record);
+    }
+
+    pub fn relay(&self) -> ServerId {
+        self.uplink.relay()
+    }
+
+    /// Returns once this voter is not the relay.
+    pub async fn left(&self, relay: ServerId) {
+        self.uplink.left(relay).await;
+    }
+
+    /// How long the relay usually takes to get something done.
+    pub(crate) fn usual_wait(&self) -> Duration {
+        self.uplink.usual_wait()
+    }
+
+    pub fn leader(&self) -> Option<ServerId> {
+        self.uplink.leader()
+    }
+
+    pub fn sizes(&self) -> BTreeMap<SetId, Size> {
+        self.sizes.lock().clone()
+    }
+}

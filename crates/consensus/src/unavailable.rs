@@ -1,0 +1,76 @@
+//! Bounding the time of a request, and explaining to its client why it could not be served.
+
+use itertools::Itertools;
+use shardwright_api::{Error, RoomFor};
+use shardwright_core::ids::ServerId;
+use shardwright_core::room::Room;
+use shardwright_runtime::context::Context;
+use shardwright_runtime::divergence;
+use shardwright_runtime::roll::roll;
+
+use crate::order::Order;
+
+const CUT_OFF: &str = "no majority: this server has lost contact with most of the voters";
+const LAGGING: &str = "this server is catching up with the others";
+
+/// Gives `work` as long as a request may take, unless this server turns out to be cut off.
+pub async fn in_time<T>(
+    context: &Context,
+    order: &Order,
+    work: impl Future<Output = Result<T, Error>>,
+) -> Result<T, Error> {
+    let limit = context.settings.request_timeout();
+    let done = context.isolation.timeout(&context.env, limit, work).await;
+    done.unwrap_or_else(|| Err(timed_out(context, Some(order))))
+}
+
+/// The error for a request that ran out of time.
+pub fn timed_out(context: &Context, order: Option<&Order>) -> Error {
+    let fallback = || match order.map(Order::room) {
+        Some(Room::None) => Error::LogFull.to_string(),
+        _ if context.peers.is_lagging(context.seat.me) => LAGGING.into(),
+        _ => "too few servers answered in time".into(),
+    };
+    Error::Unavailable(problem(context, order).unwrap_or_else(fallback))
+}
+
+/// The error of a server that lags. If it knows why, as with a full disk, it says that.
+pub fn lagging(context: &Context, order: &Order) -> Error {
+    Error::Unavailable(problem(context, Some(order)).unwrap_or_else(|| LAGGING.into()))
+}
+
+/// Why this server cannot serve, as far as it can tell without asking anyone.
+pub fn problem(context: &Context, order: Option<&Order>) -> Option<String> {
+    let is_cut_off = context.isolation.is_cut_off();
+    let of_set =
+        || roll(context).problem(context.seat.shape).or_else(|| is_cut_off.then(|| CUT_OFF.into()));
+    // A voter goes on without checkpoints for a while.
+    let is_stuck = order.and_then(Order::voter).is_some_and(|voter| voter.own_room() == Room::None);
+    let wait = context.room_waits.gravest().filter(|&what| what != RoomFor::Checkpoint || is_stuck);
+    match order {
+        _ if let Some(problem) = divergence::problem(context) => Some(problem),
+        _ if let Some(what) = wait => Some(context.room_waits.explain(what)),
+        // A learner takes the sender of a snapshot for the leader, though that may have been deposed.
+        Some(Order::Voter(_)) if roll(context).diskless > context.seat.shape.faults().into() => {
+            of_set()
+        }
+        Some(order) if order.leader().is_some() && !is_cut_off => None,
+        Some(Order::Voter(voter)) => {
+            let problem = of_set().unwrap_or_else(|| "no leader has been elected".into());
+            Some([problem].into_iter().chain(explain_wait(&voter.awaited())).join("; "))
+        }
+        Some(Order::Subscriber(_)) => Some("no voter that knows of a leader can be reached".into()),
+        None => Some(match (of_set(), context.booting.obstacle()) {
+            (Some(of_set), Some(own)) => format!("{of_set}; here, {own}"),
+            (Some(problem), None) | (None, Some(problem)) => problem,
+            (None, None) => "this server is starting".into(),
+        }),
+    }
+}
+
+/// Names the voters that an election waits for, if there are any.
+pub fn explain_wait(awaited: &[ServerId]) -> Option<String> {
+    let noun = if awaited.len() == 1 { "server" } else { "servers" };
+    let names = awaited.iter().join(", ");
+    (!awaited.is_empty()).then(|| format!("the election waits for {noun} {names}"))
+}

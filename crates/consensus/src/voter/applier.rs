@@ -1,0 +1,294 @@
+//! The task that applies committed entries, the one that makes checkpoints durable, and the one that
+//! compacts the index.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use bytes::Bytes;
+use shardwright_api::RoomFor;
+use shardwright_core::audit;
+use shardwright_core::head::Head;
+use shardwright_core::ids::{Incarnation, SetId};
+use shardwright_core::index::{IndexError, Staged};
+use shardwright_core::machine::{Machine, Payload};
+use shardwright_core::membership::{Membership, raft_id};
+use shardwright_core::query::State;
+use shardwright_core::record::Record;
+use shardwright_env::Moment;
+use shardwright_runtime::stop::Stop;
+use tokio::sync::{mpsc, oneshot};
+
+use super::Voter;
+use super::briefing::Briefing;
+use super::event::Event;
+use super::log::{ENTRY_OVERHEAD_BYTES, cost};
+use crate::follower::Follower;
+use crate::superseded::is_superseded;
+
+/// The longest that applied entries wait for a checkpoint.
+const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(5);
+/// While room is scarce, each task looks again this often. A round without entries begins a
+/// checkpoint that the leader may be waiting for.
+const CRAMPED_INTERVAL: Duration = Duration::from_millis(100);
+const COMPACTION_POLL: Duration = Duration::from_millis(10);
+/// On a disk that is nearly full, compaction may take a flush's room for a moment. That is no news.
+const FLUSH_PATIENCE: Duration = Duration::from_secs(2);
+/// How soon compaction looks again at what a view has pinned.
+const COMPACTION_PAUSE: Duration = Duration::from_secs(1);
+/// A round ends after this much of the log. So a voter with much to apply goes on publishing states
+/// and making checkpoints, and lookups ahead know how far it has got.
+pub(super) const ROUND_BYTES: u64 = 64 << 10;
+
+pub(super) enum Apply {
+    Entries(VecDeque<Committed>),
+    Snapshot { staged: Arc<dyn Staged>, done: oneshot::Sender<()> },
+}
+
+pub(super) struct Committed {
+    pub(super) index: u64,
+    pub(super) term: u64,
+    pub(super) data: Bytes,
+    /// Raft's configuration after this entry, if the entry changed it.
+    pub(super) membership: Option<Membership>,
+}
+
+struct Applier {
+    voter: Arc<Voter>,
+    incarnation: Incarnation,
+    machine: Machine,
+    briefing: Briefing,
+    work: VecDeque<Apply>,
+    /// What has been applied since the last checkpoint, and since when.
+    dirty: Option<(u64, Moment)>,
+    /// The last entry of the last checkpoint, which may not be durable yet.
+    sealed: u64,
+    checkpoints: mpsc::Sender<Arc<Head>>,
+}
+
+/// The queue needs no bound of its own: its entries are in the log in memory, which has one.
+pub(super) fn start(
+    voter: &Arc<Voter>,
+    incarnation: Incarnation,
+    machine: Machine,
+    follower: Arc<dyn Follower>,
+) -> mpsc::UnboundedSender<Apply> {
+    let (applies, queue) = mpsc::unbounded_channel();
+    let (checkpoints, heads) = mpsc::channel(1);
+    let sealed = voter.state().head.applied;
+    let applier = Applier {
+        voter: voter.clone(),
+        incarnation,
+        machine,
+        briefing: Briefing::new(follower, voter.context.settings.upkeep_packs as usize),
+        work: VecDeque::new(),
+        dirty: None,
+        sealed,
+        checkpoints,
+    };
+    voter.context.spawn_vital(run(Box::new(applier), queue));
+    voter.context.spawn_vital(flush(voter.clone(), heads));
+    voter.context.spawn_vital(compact(voter.clone(), applies.clone()));
+    voter.context.spawn_vital(remove_replaced(voter.clone(), incarnation));
+    applies
+}
+
+async fn run(
+    mut applier: Box<Applier>,
+    mut queue: mpsc::UnboundedReceiver<Apply>,
+) -> Result<(), Stop> {
+    let voter = applier.voter.clone();
+    let env = &voter.context.env;
+    loop {
+        let mut work = Vec::new();
+        let idle = if voter.is_cramped() { CRAMPED_INTERVAL } else { CHECKPOINT_INTERVAL };
+        let is_due = applier.briefing.is_loading() && queue.is_empty();
+        if !is_due && env.timeout(idle, queue.recv_many(&mut work, 64)).await == Some(0) {
+            return Ok(());
+        }
+        applier.work.extend(work);
+        let mut wait = None;
+        loop {
+            let lacks_room;
+            (lacks_room, applier) =
+                env.blocking(move || applier.round().map(|lacks| (lacks, applier))).await?;
+            if lacks_room {
+                wait.get_or_insert_with(|| voter.context.room_waits.begin(RoomFor::Snapshot));
+                env.sleep(CRAMPED_INTERVAL).await;
+            } else if applier.work.is_empty() {
+                break;
+            } else {
+                wait = None;
+            }
+        }
+    }
+}
+
+impl Applier {
+    /// Does a round's worth of the work. Says whether it met a snapshot that there is no room for.
+    fn round(&mut self) -> Result<bool, Stop> {
+        let (mut bytes, mut lacks_room) = (0, false);
+        let mut puts = Vec::new();
+        while let Some(apply) = self.work.pop_front_if(|_| bytes < ROUND_BYTES) {
+            match apply {
+                Apply::Entries(mut entries) => {
+                    while let Some(entry) = entries.pop_front_if(|_| bytes < ROUND_BYTES) {
+                        bytes += cost(&entry.data);
+                        self.apply(entry)?;
+                        self.voter.watches.collect(self.machine.last_writes(), &mut puts);
+                    }
+                    if !entries.is_empty() {
+                        self.work.push_front(Apply::Entries(entries));
+                    }
+                }
+                Apply::Snapshot { staged, done } => {
+                    match staged.install() {
+                        Err(IndexError::Full) => {
+                            self.work.push_front(Apply::Snapshot { staged, done });
+                            lacks_room = true;
+                            break;
+                        }
+                        installed => installed?,
+                    }
+                    self.resume_from_snapshot()?;
+                    let _ = done.send(());
+                }
+            }
+        }
+        let (state, changes) = self.machine.publish();
+        let (mut ours, mut backlist) = (Vec::new(), self.voter.backlist.lock());
+        for ((set, id), pack) in changes {
+            match set {
+                SetId::FIRST => ours.push((id, pack)),
+                _ => backlist.push(state.head.applied, set, id, pack),
+            }
+        }
+        backlist.retain(|set| state.head.sets.contains_key(&set));
+        drop(backlist);
+        self.briefing.tell(&state, ours)?;
+        self.publish(state)?;
+        self.voter.watches.announce(puts);
+        self.checkpoint_if_due();
+        Ok(lacks_room)
+    }
+
+    fn apply(
+        &mut self,
+        Committed { index, term, data, membership }: Committed,
+    ) -> Result<(), Stop> {
+        let unknown = || Stop::Fatal(format!("Raft entry {index} was written by a newer version"));
+        let payload = match membership {
+            Some(membership) => Payload::Membership(membership),
+            None if data.is_empty() => Payload::Empty,
+            None => Payload::Record(Record::decode(&data).ok_or_else(unknown)?),
+        };
+        self.dirty.get_or_insert_with(|| (0, self.voter.context.env.now())).0 += data.len() as u64;
+        self.machine.apply(index, term, payload)?;
+        for audit::Event { index, author, description } in self.machine.take_audit_events() {
+            tracing::info!(target: "shardwright::audit", index, author = %author.id(), "{description}");
+        }
+        Ok(())
+    }
+
+    fn resume_from_snapshot(&mut self) -> Result<(), Stop> {
+        self.machine = Machine::open(self.voter.index.clone(), self.voter.context.seat.shape)?;
+        let (state, _) = self.machine.publish();
+        tracing::info!(index = state.head.applied, "installed a snapshot");
+        self.dirty = Some((0, self.voter.context.env.now()));
+        self.voter.backlist.lock().restart(state.head.applied);
+        self.briefing.restart();
+        self.voter.watches.drop_all();
+        Ok(())
+    }
+
+    fn publish(&self, state: State) -> Result<(), Stop> {
+        let (context, excerpt) = (&self.voter.context, state.head.voters_excerpt());
+        let tenure = context.network.tenure();
+        if is_superseded(&excerpt, context.seat.me, self.incarnation, tenure)? {
+            self.voter.is_superseded.store(true, Ordering::Relaxed);
+        }
+        let is_later = state.head.applied >= self.voter.state.peek(|last| last.head.applied);
+        assert!(is_later, "the state that readers see never goes back");
+        self.voter.state.set(state);
+        Ok(())
+    }
+
+    fn checkpoint_if_due(&mut self) {
+        let (context, Some((bytes, since))) = (&self.voter.context, self.dirty) else { return };
+        let head = self.voter.state().head;
+        // The log lets go of nothing after the last checkpoint, and takes no more once overdrawn.
+        let log_bytes = bytes + head.applied.saturating_sub(self.sealed) * ENTRY_OVERHEAD_BYTES;
+        let limits = self.voter.limits();
+        let most_log_bytes =
+            if self.voter.is_cramped() { limits.checkpoint_log_bytes } else { limits.log_bytes };
+        let due = bytes >= context.settings.checkpoint_bytes
+            || log_bytes >= most_log_bytes
+            || head.membership != self.voter.checkpoint.get().membership
+            || context.env.since(since) >= CHECKPOINT_INTERVAL;
+        if due && let Ok(slot) = self.checkpoints.try_reserve() {
+            self.machine.checkpoint();
+            self.sealed = head.applied;
+            slot.send(head);
+            self.dirty = None;
+        }
+    }
+}
+
+async fn flush(voter: Arc<Voter>, mut sealed: mpsc::Receiver<Arc<Head>>) -> Result<(), Stop> {
+    let env = &voter.context.env;
+    while let Some(head) = sealed.recv().await {
+        while voter.is_cramped() {
+            let index = voter.index.clone();
+            if !env.blocking(move || index.must_compact_first()).await? {
+                break;
+            }
+            voter.want_pause(true);
+            env.sleep(COMPACTION_POLL).await;
+        }
+        voter.want_pause(false);
+        let (began, mut wait) = (env.now(), None);
+        loop {
+            let shared = voter.clone();
+            let flush = move || shared.index.flush().inspect(|_| shared.measure_room());
+            if env.blocking(flush).await? {
+                break;
+            }
+            if env.since(began) >= FLUSH_PATIENCE {
+                wait.get_or_insert_with(|| voter.context.room_waits.begin(RoomFor::Checkpoint));
+            }
+            env.sleep(CRAMPED_INTERVAL).await;
+        }
+        drop(wait);
+        assert!(head.applied >= voter.checkpoint.get().applied, "checkpoints never go back");
+        voter.checkpoint.set(head.clone());
+        voter.review_lookahead();
+        voter.tell(Event::Checkpointed(head.applied)).await;
+    }
+    Ok(())
+}
+
+async fn compact(voter: Arc<Voter>, applies: mpsc::UnboundedSender<Apply>) -> Result<(), Stop> {
+    let env = &voter.context.env;
+    loop {
+        let flushed = voter.checkpoint.get().applied;
+        let index = voter.index.clone();
+        if !env.blocking(move || index.compact()).await? {
+            let next_flush = voter.checkpoint.wait(|head| (head.applied != flushed).then_some(()));
+            let pause = if voter.is_cramped() { CRAMPED_INTERVAL } else { COMPACTION_PAUSE };
+            env.timeout(pause, next_flush).await;
+        } else {
+            // The state that was last published pins the tables that compaction has replaced.
+            let _ = applies.send(Apply::Entries(VecDeque::new()));
+        }
+    }
+}
+
+/// Once a checkpoint shows this incarnation as a voter, it holds all that was committed before the
+/// rejoin, and so all that the index of any earlier incarnation held.
+async fn remove_replaced(voter: Arc<Voter>, incarnation: Incarnation) -> Result<(), Stop> {
+    let id = raft_id(voter.context.seat.me, incarnation);
+    voter.checkpoint.wait(|head| head.membership.voters.contains(&id).then_some(())).await;
+    let index = voter.index.clone();
+    Ok(voter.context.env.blocking(move || index.remove_replaced()).await?)
+}

@@ -1,0 +1,210 @@
+//! What has changed lately in the other sets' pack tables, kept until their servers have asked.
+//!
+//! The changes themselves are kept for seconds, which is enough for a subscriber that is running.
+//! For one that was away, the relay remembers much longer *where* they were. A pack's id counts up
+//! within its session, and it is mostly young packs that change, so a few ranges of ids have nearly
+//! all the changes. The subscriber then loads only those ranges from the index.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+
+use shardwright_core::flaws::Flaw;
+use shardwright_core::ids::{BatchId, PackId, SetId};
+use shardwright_core::rows::Pack;
+use shardwright_runtime::rpc::message::Changes;
+
+/// The limit is as many batches as this many ranges have.
+const RANGES_IN_LIMIT: usize = 128;
+/// For all sets together, this many times as many ranges are remembered as changes for one.
+const RANGES_PER_ROW: usize = 16;
+/// Finding a range in the index is taken to cost as much as reading this many rows.
+const SEEK_ROWS: usize = 32;
+
+pub(crate) struct Backlist {
+    /// The most changes that are kept for one set.
+    limit: usize,
+    /// The Raft index at which this began.
+    start: u64,
+    sets: BTreeMap<SetId, Recent>,
+    /// The round in which each range last changed, by its first batch.
+    ranges: BTreeMap<(SetId, BatchId), u64>,
+    /// Every range that has changed after this Raft index is among those.
+    ranges_since: u64,
+}
+
+#[derive(Default)]
+struct Recent {
+    /// Each with the index at the end of the round of applying that made it.
+    rows: VecDeque<(u64, PackId, Option<Pack>)>,
+    /// The round of the last that was let go.
+    forgotten: u64,
+}
+
+impl Backlist {
+    pub(crate) fn new(start: u64, limit: usize) -> Backlist {
+        Backlist {
+            limit,
+            start,
+            sets: BTreeMap::new(),
+            ranges: BTreeMap::new(),
+            ranges_since: start,
+        }
+    }
+
+    /// The state has jumped, by changes that nobody here has seen.
+    pub(crate) fn restart(&mut self, start: u64) {
+        *self = Backlist::new(start, self.limit);
+    }
+
+    pub(crate) fn push(&mut self, applied: u64, set: SetId, id: PackId, pack: Option<Pack>) {
+        let recent = self.sets.entry(set).or_default();
+        let last = recent.rows.back().map_or(self.start, |&(last, ..)| last);
+        assert!(applied >= last, "changes are kept in the order of the log");
+        if recent.rows.len() == self.limit {
+            recent.forgotten = recent.rows.pop_front().expect("the limit is at least 1").0;
+        }
+        recent.rows.push_back((applied, id, pack));
+
+        self.ranges.insert((set, self.range_of(id.batch).start.batch), applied);
+        if self.ranges.len() > self.limit * RANGES_PER_ROW {
+            self.forget_older_ranges();
+        }
+    }
+
+    /// Lets go of the sets that are not `kept`.
+    pub(crate) fn retain(&mut self, kept: impl Fn(SetId) -> bool) {
+        self.sets.retain(|&set, _| kept(set));
+    }
+
+    /// What takes a set's table from `since` to `until`, the end of a round; unless some of it is
+    /// forgotten. Another voter's rounds end elsewhere, so `since` may lie inside one of ours. That
+    /// round's changes are then sent though some are known. So is each pack's last change alone, and
+    /// so it does no harm to have seen any of them before.
+    pub(crate) fn between(&self, set: SetId, since: u64, until: u64) -> Option<Changes> {
+        let none = Recent::default();
+        let Recent { rows, forgotten } = self.sets.get(&set).unwrap_or(&none);
+        if since < self.start.max(*forgotten) && !Flaw::FeedWithGaps.is_planted() {
+            return None;
+        }
+        let after = |index| rows.partition_point(|&(applied, ..)| applied <= index);
+        let mut latest = BTreeMap::new();
+        latest.extend(rows.range(after(since)..after(until)).map(|&(_, id, pack)| (id, pack)));
+        Some(latest.into_iter().collect())
+    }
+
+    /// Whether it knows which ranges have changed since a Raft index.
+    pub(crate) fn knows_ranges(&self, since: u64) -> bool {
+        since >= self.ranges_since
+    }
+
+    /// The first ranges from an id on that may have changed since a Raft index, and the id at which
+    /// to look for more.
+    pub(crate) fn changed(
+        &self,
+        set: SetId,
+        since: u64,
+        from: PackId,
+    ) -> (Vec<Range<PackId>>, PackId) {
+        if !self.knows_ranges(since) {
+            return (vec![from..PackId::END], PackId::END);
+        }
+        let first = self.range_of(from.batch).start.batch;
+        let known = self.ranges.range((set, first)..(set, PackId::END.batch));
+        let (mut changed, mut cost) = (Vec::<Range<PackId>>::new(), 0);
+        for (&(_, batch), &applied) in known {
+            let range = self.range_of(batch);
+            if cost >= self.limit {
+                return (changed, range.start);
+            }
+            cost += 1;
+            match changed.last_mut() {
+                _ if applied <= since => {}
+                Some(last) if last.end == range.start => last.end = range.end,
+                _ => {
+                    changed.push(range.start.max(from)..range.end);
+                    cost += SEEK_ROWS;
+                }
+            }
+        }
+        (changed, PackId::END)
+    }
+
+    fn range_of(&self, batch: BatchId) -> Range<PackId> {
+        let width = self.limit.div_ceil(RANGES_IN_LIMIT) as u64;
+        let start = batch.sequence - batch.sequence % width;
+        let id = |sequence| PackId { batch: BatchId { sequence, ..batch }, number: 0 };
+        id(start)..id(start.saturating_add(width))
+    }
+
+    /// Forgets half of them at once, which spares keeping them in order of age too.
+    fn forget_older_ranges(&mut self) {
+        let mut rounds: Vec<u64> = self.ranges.values().copied().collect();
+        let (_, &mut median, _) = rounds.select_nth_unstable(self.ranges.len() / 2);
+        self.ranges.retain(|_, &mut applied| applied > median);
+        self.ranges_since = median;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shardwright_core::ids::SessionId;
+
+    use super::*;
+
+    const SET: SetId = SetId(1);
+
+    fn id(session: u64, sequence: u64) -> PackId {
+        PackId { batch: BatchId { session: SessionId(session), sequence }, number: 0 }
+    }
+
+    #[test]
+    fn changes_are_given_whole_or_not_at_all() {
+        let mut backlist = Backlist::new(10, 3);
+        let count = |backlist: &Backlist, since, until| {
+            backlist.between(SET, since, until).map(|changes| changes.len())
+        };
+        assert_eq!([9, 10].map(|since| count(&backlist, since, 10)), [None, Some(0)]);
+        for (applied, sequence) in [12, 12, 15, 20].into_iter().zip(0..) {
+            backlist.push(applied, SET, id(1, sequence), None);
+        }
+        let found = [11, 12, 14, 15].map(|since| count(&backlist, since, 20));
+        assert_eq!(found, [None, Some(2), Some(2), Some(1)]);
+        assert_eq!(count(&backlist, 12, 15), Some(1));
+    }
+
+    #[test]
+    fn after_a_long_absence_only_the_ranges_that_changed_are_named() {
+        // Each of five sessions writes a pack in every round, 150 times as many as the limit.
+        let mut backlist = Backlist::new(0, 32_768);
+        for round in 1..=1_000_000 {
+            (1..=5).for_each(|session| backlist.push(round, SET, id(session, round), None));
+        }
+        backlist.push(1_000_000, SET, id(2, 300), None);
+        backlist.push(1_000_000, SetId(2), id(6, 0), None);
+        assert_eq!(backlist.between(SET, 512_000, 1_000_000), None);
+
+        let mut expected: Vec<_> = (1..=5).map(|at| id(at, 512_000)..id(at, 1_000_192)).collect();
+        expected.insert(1, id(2, 256)..id(2, 512));
+        assert_eq!(backlist.changed(SET, 512_000, PackId::FIRST), (expected, PackId::END));
+    }
+
+    #[test]
+    fn no_change_is_missed_when_ranges_are_forgotten_or_named_a_few_at_a_time() {
+        let (mut backlist, changed_in) =
+            (Backlist::new(0, 2), |round| id(round % 3, round * 7 % 50));
+        for round in 1..200 {
+            backlist.push(round, SET, changed_in(round), None);
+            assert!(backlist.ranges.len() <= 2 * RANGES_PER_ROW);
+            for since in 0..round {
+                let (mut ranges, mut from) = (Vec::new(), PackId::FIRST);
+                while from < PackId::END {
+                    let (more, next) = backlist.changed(SET, since, from);
+                    ranges.extend(more);
+                    from = next;
+                }
+                let is_named = |at| ranges.iter().any(|range| range.contains(&changed_in(at)));
+                assert!((since + 1..=round).all(is_named));
+            }
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! Spacing the leader's rounds under load.
+//!
+//! A round costs the same messages and wake-ups whatever it carries, and on a fast network rounds
+//! would follow each other as quickly as the processors allow. So after a round that served many
+//! requests, the next one waits until a period has passed. Under a light load no round serves
+//! many, and so no request waits. The period is longer the shorter the leader is of processor time.
+
+use std::time::Duration;
+
+use shardwright_env::Moment;
+use shardwright_runtime::context::Context;
+
+/// The number of voters that `beat_ms` is given for. Fewer make a round cheaper, and so shorten it.
+const FULL_VOTERS: usize = 25;
+
+/// The least time between two rounds of writes under load, as things stand.
+pub(super) fn period(context: &Context) -> Duration {
+    let voters = context.seat.shape.servers().min(FULL_VOTERS);
+    let longest = Duration::from_millis(context.settings.beat_ms);
+    context.cpu_pressure.batching_time(longest * voters as u32 / FULL_VOTERS as u32)
+}
+
+pub(super) struct Beat {
+    /// A round that serves this many requests shows that the cluster is under load.
+    loaded_requests: u64,
+    /// The earliest start of the next round, until that is seen to have passed.
+    next: Option<Moment>,
+}
+
+impl Beat {
+    pub(super) fn new(loaded_requests: u64) -> Beat {
+        Beat { loaded_requests, next: None }
+    }
+
+    /// Notes that a round begins now. The period runs alongside the round, so it costs no time where
+    /// rounds are slow anyway.
+    pub(super) fn begin(&mut self, now: Moment, requests: usize, period: Duration) {
+        self.next = (requests as u64 >= self.loaded_requests).then(|| now + period);
+    }
+
+    /// Lets the next round begin at once.
+    pub(super) fn skip(&mut self) {
+        self.next = None;
+    }
+
+    /// Whether a round may begin now.
+    pub(super) fn allows(&mut self, now: Moment) -> bool {
+        self.next.take_if(|next| *next <= now);
+        self.next.is_none()
+    }
+
+    /// When to ask [`Beat::allows`] again, if it has yet to say yes.
+    pub(super) fn next(&self) -> Option<Moment> {
+        self.next
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_round_under_load_delays_the_next() {
+        let ms = Duration::from_millis;
+        let mut beat = Beat::new(8);
+        beat.begin(ms(7), 7, ms(2));
+        assert!(beat.allows(ms(7)));
+
+        beat.begin(ms(7), 8, ms(2));
+        assert!(!beat.allows(ms(8)));
+        assert_eq!(beat.next(), Some(ms(9)));
+        assert!(beat.allows(ms(9)));
+        assert_eq!(beat.next(), None);
+    }
+}

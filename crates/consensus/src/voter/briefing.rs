@@ -1,0 +1,52 @@
+//! Keeping a voter's ledger in step with its index.
+//!
+//! As a rule the ledger is told what each round of applying has changed. After a start or a snapshot
+//! it needs the whole table, which may have tens of millions of rows. It then gets one page with each
+//! round, from that round's state, so the voter goes on applying and no old state is held.
+
+use std::sync::Arc;
+
+use shardwright_core::ids::{PackId, SetId};
+use shardwright_core::query::State;
+use shardwright_runtime::rpc::message::Changes;
+use shardwright_runtime::stop::Stop;
+
+use crate::follower::Follower;
+
+pub(super) struct Briefing {
+    follower: Arc<dyn Follower>,
+    page_rows: usize,
+    /// The follower's rows from this id on may be out of date.
+    stale_from: PackId,
+}
+
+impl Briefing {
+    pub(super) fn new(follower: Arc<dyn Follower>, page_rows: usize) -> Briefing {
+        Briefing { follower, page_rows, stale_from: PackId::FIRST }
+    }
+
+    /// The state has jumped, by changes that nobody here has seen.
+    pub(super) fn restart(&mut self) {
+        self.stale_from = PackId::FIRST;
+    }
+
+    /// Whether another round is wanted, even if there is nothing to apply.
+    pub(super) fn is_loading(&self) -> bool {
+        self.stale_from < PackId::END
+    }
+
+    pub(super) fn tell(&mut self, state: &State, mut changes: Changes) -> Result<(), Stop> {
+        let excerpt = state.head.voters_excerpt();
+        if self.is_loading() {
+            self.follower.absorb(&excerpt, &std::mem::take(&mut changes))?;
+            let page =
+                state.pack_page(SetId::FIRST, self.stale_from..PackId::END, self.page_rows)?;
+            self.stale_from = self.follower.load(&excerpt, &page, self.stale_from)?;
+        }
+        if self.is_loading() {
+            tracing::debug!("the ledger needs a further page of the index");
+            return Ok(());
+        }
+        Ok(self.follower.follow(excerpt, changes)?)
+    }
+}

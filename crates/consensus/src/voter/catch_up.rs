@@ -1,0 +1,167 @@
+//! Bringing a follower up to date from the archive, at the pace at which it applies entries.
+//!
+//! Raft finds archived entries "temporarily unavailable", so it sends that follower nothing and goes
+//! on with the others. The leader's [`Feeder`] reads a page on another thread, and lends it to Raft
+//! for one append. Only a few pages go unacknowledged, and the follower's [`Throttle`] delays its
+//! acknowledgements while its applier is behind. So neither side fills its memory, and no page is
+//! sent only to be dropped.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use raft::eraftpb::{Message, MessageType};
+use raft::{Raft, StateRole};
+use shardwright_core::membership::RaftId;
+use shardwright_env::Moment;
+use shardwright_store::archive::Bookmark;
+use shardwright_store::{Entry, StoreError};
+
+use super::Voter;
+use super::event::Event;
+use super::log::Log;
+
+/// The most that one append carries.
+pub(super) const APPEND_BYTES: u64 = 1 << 20;
+/// The pages that a follower may leave unacknowledged.
+const PAGES_IN_FLIGHT: usize = 4;
+/// After this long one more is sent. If the others were lost, the follower's refusal shows that.
+const RESEND_WAIT: Duration = Duration::from_secs(1);
+/// An I/O error says nothing about the bytes, so a read is tried this often before they are given up.
+const READ_ATTEMPTS: u32 = 5;
+const READ_RETRY: Duration = Duration::from_millis(500);
+
+/// What has been read from the archive for one follower.
+pub(super) struct Page {
+    to: RaftId,
+    first: u64,
+    entries: Result<Vec<Entry>, StoreError>,
+    bookmark: Bookmark,
+}
+
+/// The leader's side.
+#[derive(Default)]
+pub(super) struct Feeder {
+    feeds: BTreeMap<RaftId, Feed>,
+}
+
+#[derive(Default)]
+struct Feed {
+    is_reading: bool,
+    bookmark: Bookmark,
+    /// The last index of each page in flight, and when the latest was sent.
+    in_flight: VecDeque<u64>,
+    sent_at: Moment,
+}
+
+impl Feeder {
+    /// Begins to read a page for each follower that needs one, and has room for it.
+    pub(super) fn read_pages(&mut self, voter: &Arc<Voter>, raft: &Raft<Log>) {
+        let (log, is_leader) = (raft.store(), raft.state == StateRole::Leader);
+        let archived = log.base().index + 1..=log.tail_base().index;
+        let is_fed = |id| raft.prs().get(id).is_some_and(|peer| archived.contains(&peer.next_idx));
+        self.feeds.retain(|&id, feed| feed.is_reading || is_leader && is_fed(id));
+        if !is_leader || archived.is_empty() {
+            return;
+        }
+        for (&id, peer) in raft.prs().iter().filter(|&(&id, _)| id != raft.id && is_fed(id)) {
+            let feed = self.feeds.entry(id).or_default();
+            feed.in_flight.retain(|&last| peer.matched < last && last < peer.next_idx);
+            let has_room = feed.in_flight.len() < PAGES_IN_FLIGHT
+                || voter.context.env.since(feed.sent_at) >= RESEND_WAIT;
+            if has_room && !feed.is_reading && !peer.is_paused() {
+                feed.is_reading = true;
+                read_page(voter, log, id, peer.next_idx, feed.bookmark);
+            }
+        }
+    }
+
+    /// Has Raft send a page, if its follower still needs it. Returns the entry that could not be
+    /// read, if there is one.
+    pub(super) fn send(&mut self, raft: &mut Raft<Log>, page: Page, now: Moment) -> Option<u64> {
+        let Page { to, first, entries, bookmark } = page;
+        let feed = self.feeds.get_mut(&to).expect("a feed stays while it is reading");
+        (feed.is_reading, feed.bookmark) = (false, bookmark);
+        let entries = match entries {
+            Ok(entries) => entries,
+            Err(_) if first <= raft.store().base().index => return None,
+            Err(error) => {
+                tracing::warn!(%error, "archived entries are lost, so a voter may need a snapshot");
+                return Some(first);
+            }
+        };
+        let next = |raft: &Raft<Log>| raft.prs().get(to).map(|peer| peer.next_idx);
+        if raft.state == StateRole::Leader && next(raft) == Some(first) {
+            tracing::debug!("sent a follower entries from the archive");
+            feed.in_flight.extend(entries.last().map(|last| last.index));
+            feed.in_flight.drain(..feed.in_flight.len().saturating_sub(PAGES_IN_FLIGHT));
+            feed.sent_at = now;
+            raft.mut_store().page = entries;
+            raft.send_append(to);
+            raft.mut_store().page = Vec::new();
+        }
+        None
+    }
+}
+
+fn read_page(voter: &Arc<Voter>, log: &Log, to: RaftId, first: u64, mut bookmark: Bookmark) {
+    let (file, last) = log.archive.find(first, log.tail_base()).expect("the entry is archived");
+    let page_bytes = APPEND_BYTES.min(voter.limits().log_bytes) / 2;
+    let voter = voter.clone();
+    voter.context.env.clone().spawn(async move {
+        let (env, mut attempts) = (&voter.context.env, 0);
+        let mut entries = loop {
+            let disk = voter.context.disk.clone();
+            let read = move || (file.read(&*disk, first, page_bytes, &mut bookmark), bookmark);
+            let entries;
+            (entries, bookmark) = env.blocking(read).await;
+            attempts += 1;
+            if attempts == READ_ATTEMPTS || !matches!(entries, Err(StoreError::Failed(_))) {
+                break entries;
+            }
+            env.sleep(READ_RETRY).await;
+        };
+        // A file may go on past the start of the next, if a crash came between them.
+        entries.iter_mut().for_each(|entries| entries.retain(|entry| entry.index <= last));
+        voter.tell(Event::Page(Box::new(Page { to, first, entries, bookmark }))).await;
+    });
+}
+
+/// The follower's side. It delays only the acknowledgements of entries that are committed already,
+/// for which no write waits.
+#[derive(Default)]
+pub(super) struct Throttle {
+    /// The commit index in the last append.
+    leaders_commit: u64,
+    held: Option<Message>,
+}
+
+impl Throttle {
+    pub(super) fn receive(&mut self, message: &Message) {
+        if message.msg_type == MessageType::MsgAppend {
+            self.leaders_commit = message.commit;
+        }
+    }
+
+    /// Returns the message, unless it must wait. Each acknowledgement makes the last one needless.
+    pub(super) fn pass(
+        &mut self,
+        message: Message,
+        is_behind: impl Fn() -> bool,
+    ) -> Option<Message> {
+        if message.msg_type != MessageType::MsgAppendResponse || message.reject {
+            return Some(message);
+        }
+        if message.index >= self.leaders_commit || !is_behind() {
+            return Some(message);
+        }
+        tracing::debug!("an acknowledgement waits for the applier");
+        let rank = |message: &Message| (message.term, message.index);
+        self.held = self.held.take().filter(|held| rank(held) > rank(&message)).or(Some(message));
+        None
+    }
+
+    pub(super) fn release(&mut self, is_behind: impl Fn() -> bool) -> Option<Message> {
+        self.held.take_if(|_| !is_behind())
+    }
+}

@@ -1,0 +1,571 @@
+//! The task that owns Raft's state machine: events in, and out go messages, writes and entries.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use raft::eraftpb::{Message, MessageType};
+use raft::{RawNode, Ready, StateRole};
+use shardwright_core::ids::ServerId;
+use shardwright_core::membership::{RaftId, server_of};
+use shardwright_core::recovery::Stage;
+use shardwright_core::recovery::restart::{self, Action, Recovery};
+use shardwright_core::recovery::startup::should_retire;
+use shardwright_core::recovery::tail::LogEnd;
+use shardwright_core::room::Room;
+use shardwright_env::Lane;
+use shardwright_runtime::rpc::message::{Commit, Notice};
+use shardwright_runtime::stop::Stop;
+use shardwright_store::archive::ArchiveFile;
+use shardwright_store::{Base, Recovered};
+use tokio::sync::mpsc;
+
+use super::applier::Apply;
+use super::backpressure::{
+    Backpressure, probe_after_commit, promises_nothing, skip_entries_through,
+};
+use super::catch_up::{APPEND_BYTES, Feeder, Throttle};
+use super::confirmation::Confirmation;
+use super::election::{self, Election, TICK};
+use super::event::Event;
+use super::handoff::Handoff;
+use super::history::History;
+use super::leading::Leading;
+use super::log::Log;
+use super::pacing::Pacing;
+use super::persistence::Persistence;
+use super::retention::Retention;
+use super::snapshot::Fetched;
+use super::unpersisted::Held;
+use super::votes::Votes;
+use super::wire::{self, Compressor, Received};
+use super::writer::Job;
+use super::{Leadership, Voter, recovery};
+
+/// The most events taken in before their effects go out.
+const EVENTS_PER_ROUND: usize = 1024;
+/// Slow housekeeping is done every this many ticks.
+const HOUSEKEEPING_TICKS: u64 = 10;
+/// Unanswered messages about a restart are repeated every this many ticks.
+const RECOVERY_TICKS: u64 = 5;
+/// A larger tail does not take the lane for ordering, where it would hold up or crowd out the pings
+/// and answers by which its sender is judged to be sound.
+const LARGE_TAIL_BYTES: usize = 256 << 10;
+
+pub(super) struct Driver {
+    voter: Arc<Voter>,
+    raft: RawNode<Log>,
+    election: Election,
+    recovery: Recovery,
+    /// Answers to inquiries, which wait for the next `Ready` to be durable.
+    answers: BTreeMap<ServerId, restart::Message>,
+    votes: Votes,
+    history: History,
+    leading: Leading,
+    confirmation: Confirmation,
+    pacing: Pacing,
+    retention: Retention,
+    feeder: Feeder,
+    throttle: Throttle,
+    handoff: Handoff,
+    persistence: Persistence,
+    backpressure: Backpressure,
+    compressor: Compressor,
+    ticks: u64,
+}
+
+impl Driver {
+    pub(super) fn new(
+        voter: Arc<Voter>,
+        id: RaftId,
+        recovered: Recovered,
+        archived: Vec<ArchiveFile>,
+        writes: mpsc::UnboundedSender<Job>,
+        applies: mpsc::UnboundedSender<Apply>,
+    ) -> Driver {
+        let (context, head) = (&voter.context, voter.state().head);
+        let config = raft::Config {
+            id,
+            applied: head.applied,
+            max_size_per_msg: APPEND_BYTES,
+            max_inflight_msgs: 64,
+            skip_bcast_commit: true,
+            ..election::config(&context.settings)
+        };
+        let persistence = Persistence::new(writes, recovered.ballot.commit);
+        let log = Log::new(recovered, archived, &head.membership, context.env.now());
+        let (seat, run) = (context.seat, context.peers.run());
+        let quiet = slog::Logger::root(slog::Discard, slog::o!());
+        Driver {
+            raft: RawNode::new(&config, log, &quiet).expect("Raft's configuration is valid"),
+            election: Election::new(context.clone()),
+            recovery: Recovery::new(seat.shape, seat.me, run, context.settings.silence_limit()),
+            answers: BTreeMap::new(),
+            votes: Votes::new(run),
+            history: History::new(context.clone(), head.lineage.clone()),
+            leading: Leading::new(context),
+            confirmation: Confirmation::new(context),
+            pacing: Pacing::default(),
+            retention: Retention::default(),
+            feeder: Feeder::default(),
+            throttle: Throttle::default(),
+            handoff: Handoff::new(applies, head.applied),
+            persistence,
+            backpressure: Backpressure::new(voter.clone(), head.applied),
+            compressor: Compressor::default(),
+            ticks: 0,
+            voter,
+        }
+    }
+
+    pub(super) async fn run(mut self, mut inbox: mpsc::Receiver<Event>) -> Result<(), Stop> {
+        let ticker = self.voter.clone();
+        self.voter.context.env.spawn(async move {
+            loop {
+                ticker.context.env.sleep(TICK).await;
+                // If ticks piled up behind a stalled thread, its peers would seem to have been silent.
+                if !ticker.is_tick_pending.swap(true, Ordering::Relaxed) {
+                    ticker.tell(Event::Tick).await;
+                }
+            }
+        });
+        let (env, mut events) = (self.voter.context.env.clone(), Vec::new());
+        loop {
+            let arrival = inbox.recv_many(&mut events, EVENTS_PER_ROUND);
+            let count = match self.leading.due(&self.confirmation) {
+                Some(due) => env.timeout(due.saturating_sub(env.now()), arrival).await,
+                None => Some(arrival.await),
+            };
+            if count == Some(0) {
+                return Ok(());
+            }
+            for event in events.drain(..) {
+                self.handle(event)?;
+            }
+            self.append_fetched_tail();
+            self.check_votes();
+            self.advance(None)?;
+            self.hold_answers();
+            self.persistence.save_commit_if_idle(&self.raft);
+            self.feeder.read_pages(&self.voter, &self.raft.raft);
+        }
+    }
+
+    fn handle(&mut self, event: Event) -> Result<(), Stop> {
+        match event {
+            Event::Tick => self.tick()?,
+            Event::Message(received) => self.receive(*received),
+            Event::Recovery { from, message, history } => {
+                self.history.follow(&self.raft.raft.raft_log);
+                if self.history.admits(from, &history) {
+                    self.receive_recovery(from, *message);
+                }
+            }
+            Event::History { from, history, is_own } => {
+                self.history.follow(&self.raft.raft.raft_log);
+                self.history.shown(from, &history, is_own);
+            }
+            Event::Propose(proposal) => self.leading.propose(&self.raft.raft, proposal),
+            Event::Committed(Commit { index, term }) => {
+                let is_following = self.raft.raft.state == StateRole::Follower;
+                if is_following && self.recovery.is_recovered() && term > 0 {
+                    self.raft.raft.raft_log.maybe_commit(index, term);
+                }
+            }
+            Event::WantCommits(follower) => {
+                self.leading.send_commits_to(follower, self.voter.context.env.now())
+            }
+            Event::ReadIndex(responder) => self.confirmation.read(responder),
+            Event::Lost(peer) => self.election.lost(&mut self.raft.raft, peer),
+            Event::Persisted(jobs) => {
+                self.backpressure.note_write();
+                for _ in 0..jobs {
+                    let done = self.persistence.unpersisted.finish_oldest();
+                    self.persisted(done);
+                }
+            }
+            Event::Checkpointed(index) => {
+                self.backpressure.note_checkpoint(index);
+                if self.voter.is_cramped() {
+                    self.compact_log();
+                }
+            }
+            Event::Archived(job) => {
+                if let Some(base) = self.retention.finish_job(self.raft.mut_store(), *job) {
+                    self.persistence.save_base(base, self.backpressure.checkpointed());
+                }
+            }
+            Event::Page(page) => {
+                let now = self.voter.context.env.now();
+                if let Some(lost) = self.feeder.send(&mut self.raft.raft, *page, now) {
+                    self.retention.forget_through(self.raft.mut_store(), lost);
+                }
+            }
+            Event::Fetched(fetched, done) => {
+                self.voter.offered.set(None);
+                self.install(*fetched)?;
+                let _ = done.send(());
+            }
+        }
+        Ok(())
+    }
+
+    /// Raft decides whether a snapshot is still of use. If so it shows up in the very next `Ready`.
+    fn install(&mut self, fetched: Fetched) -> Result<(), Stop> {
+        self.history.follow(&self.raft.raft.raft_log);
+        if !self.history.admits(fetched.source, &fetched.history) {
+            return Ok(());
+        }
+        let _ = self.raft.step(fetched.message.clone());
+        if self.raft.raft.snap().is_some() {
+            self.history.jump_to(fetched.history.clone());
+        }
+        self.advance(Some(fetched))
+    }
+
+    fn tick(&mut self) -> Result<(), Stop> {
+        self.voter.is_tick_pending.store(false, Ordering::Relaxed);
+        self.ticks += 1;
+        if self.recovery.is_recovered() {
+            let may_stand = self.may_stand();
+            self.election.tick(&mut self.raft, may_stand);
+        }
+        self.tick_recovery();
+        self.leading.tick();
+        self.persistence.tick();
+        self.confirmation.tick(&mut self.raft.raft);
+        let is_behind = || self.handoff.is_applier_behind(&self.voter, self.raft.store());
+        if let Some(acknowledgement) = self.throttle.release(is_behind) {
+            self.send(vec![acknowledgement]);
+        }
+        self.judge_room();
+        self.backpressure.tick(&mut self.raft.raft, self.persistence.unpersisted.is_empty());
+        if self.ticks.is_multiple_of(HOUSEKEEPING_TICKS) {
+            self.leading.keep_house(&mut self.raft, &self.voter.state().head);
+            self.compact_log();
+            self.election.hand_over_if_unfit(&mut self.raft);
+        }
+        let context = &self.voter.context;
+        let is_superseded = self.voter.is_superseded.load(Ordering::Relaxed);
+        let is_due = || TICK.mul_f64(self.ticks as f64) >= context.booting.retirement_delay.get();
+        if is_superseded
+            && is_due()
+            && should_retire(context.seat.shape, context.peers.seated_peers())
+        {
+            return Err(Stop::Superseded);
+        }
+        Ok(())
+    }
+
+    /// A voter that holds a fuller tail than its own log would refuse its own request for a vote.
+    fn may_stand(&self) -> bool {
+        let state = recovery::state(&self.raft.raft);
+        self.recovery.tail(state).is_none() && !self.recovery.abstains()
+    }
+
+    fn tick_recovery(&mut self) {
+        let (voter, state) = (self.voter.clone(), recovery::state(&self.raft.raft));
+        let (seat, peers) = (voter.context.seat, &voter.context.peers);
+        peers.set_stage(self.recovery.stage(state));
+        if self.ticks % RECOVERY_TICKS != 1 {
+            return;
+        }
+        let elapsed = TICK * RECOVERY_TICKS as u32;
+        let actions = self.recovery.tick(state, elapsed, |voter| peers.stage_of(voter));
+        self.carry_out(actions);
+        let mut awaited = self.recovery.awaited(state);
+        awaited.retain(|&voter| voter != seat.me);
+        if awaited.is_empty() && state.leader.is_none() {
+            let can_vote =
+                |peer| matches!(peers.stage_of(peer), Some(Stage::Electing | Stage::Running));
+            awaited.extend(seat.peers().filter(|&peer| !can_vote(peer)));
+        }
+        voter.awaited.set(awaited);
+    }
+
+    fn receive_recovery(&mut self, from: ServerId, message: restart::Message) {
+        if let restart::Message::VoteStands(check) = message {
+            let votes = self.votes.confirm(&self.raft.raft, check);
+            return votes.into_iter().for_each(|vote| _ = self.raft.step(vote));
+        }
+        let was_recovered = self.recovery.is_recovered();
+        let actions = self.recovery.receive(recovery::state(&self.raft.raft), from, message);
+        self.carry_out(actions);
+        if self.recovery.is_recovered() && !was_recovered {
+            tracing::info!(term = self.raft.raft.term, "this voter takes part in Raft again");
+            self.election.begin(&mut self.raft.raft);
+        }
+    }
+
+    fn carry_out(&mut self, actions: Vec<Action>) {
+        for action in actions {
+            match action {
+                Action::Send(to, message) => self.send_recovery(to, message),
+                Action::SendWhenDurable(to, answer) => _ = self.answers.insert(to, answer),
+                Action::SendOwnTail(to) => {
+                    let tail = recovery::own_tail(&self.raft.raft);
+                    self.send_recovery(to, restart::Message::Tail(tail));
+                }
+                Action::EnterTerm(term, vote) => {
+                    recovery::enter_term(&mut self.raft.raft, term, vote)
+                }
+                Action::ConfirmLead(asker, run) => self.confirmation.confirm_for(asker, run),
+            }
+        }
+    }
+
+    fn welcome_restarted(&mut self) {
+        for (voter, run) in self.confirmation.take_welcome() {
+            let answer = self.recovery.lead_confirmed(recovery::state(&self.raft.raft), run);
+            answer.into_iter().for_each(|answer| self.send_recovery(voter, answer));
+        }
+    }
+
+    fn append_fetched_tail(&mut self) {
+        let state = recovery::state(&self.raft.raft);
+        if let Some(tail) = self.recovery.tail(state).filter(|_| state.leader.is_none()) {
+            recovery::append_tail(&mut self.raft.raft, tail);
+        }
+    }
+
+    /// Asks the voters whether they remember their votes, once those make a majority.
+    fn check_votes(&mut self) {
+        for (voter, check) in self.votes.checks(&self.raft.raft) {
+            self.send_recovery(server_of(voter), restart::Message::CheckVote(check));
+        }
+        self.votes.winning(&self.raft.raft).into_iter().for_each(|vote| _ = self.raft.step(vote));
+    }
+
+    /// Has the answers to inquiries wait until all that Raft has asked to be written is durable.
+    fn hold_answers(&mut self) {
+        if !self.answers.is_empty() {
+            let held = Held { answers: std::mem::take(&mut self.answers), ..Held::default() };
+            self.persistence
+                .unpersisted
+                .push(None, held)
+                .into_iter()
+                .for_each(|free| self.persisted(free));
+        }
+    }
+
+    fn send_recovery(&mut self, to: ServerId, message: restart::Message) {
+        self.history.follow(&self.raft.raft.raft_log);
+        let lane = match &message {
+            restart::Message::Tail(tail) if tail.bytes() > LARGE_TAIL_BYTES => Lane::Read,
+            _ => Lane::Order,
+        };
+        let notice = Notice::Recovery(message, self.history.summary_to(to));
+        self.voter.context.peers.notify_on(lane, to, notice);
+    }
+
+    fn judge_room(&mut self) {
+        let before = self.voter.room();
+        self.voter.judge_room(self.raft.store().bytes_after(self.backpressure.checkpointed()));
+        if before != Room::None && self.voter.room() == Room::None {
+            self.leading.drop_proposals();
+        }
+    }
+
+    fn receive(&mut self, Received { mut message, round, history, run }: Received) {
+        let raft = &self.raft.raft;
+        let sender = server_of(message.from);
+        self.history.follow(&raft.raft_log);
+        let takes_part = self.recovery.is_recovered() && !self.recovery.abstains();
+        if !self.history.admits(sender, &history) || !takes_part {
+            return;
+        }
+        if message.to != raft.id {
+            // It is for an incarnation whose votes and log this one does not have.
+            self.voter.is_superseded.fetch_or(message.to > raft.id, Ordering::Relaxed);
+            // A candidate that has missed this one's seating must hear from it all the same.
+            let asks_for_vote = [MessageType::MsgRequestPreVote, MessageType::MsgRequestVote];
+            if !asks_for_vote.contains(&message.msg_type) || !raft.promotable() {
+                return;
+            }
+            message.to = raft.id;
+        }
+        self.confirmation.receive(raft, &message, round);
+        self.throttle.receive(&message);
+        probe_after_commit(&self.voter, &mut self.raft.raft, &message);
+        let raft = &self.raft.raft;
+        match message.msg_type {
+            MessageType::MsgHeartbeat => {
+                let refused = recovery::check_commit(raft, &mut message);
+                [message]
+                    .into_iter()
+                    .chain(refused)
+                    .for_each(|message| _ = self.raft.step(message));
+            }
+            MessageType::MsgRequestPreVote | MessageType::MsgRequestVote
+                if let Some(objection) = self.recovery.objection(
+                    recovery::state(raft),
+                    LogEnd { term: message.log_term, index: message.index },
+                ) =>
+            {
+                self.send_recovery(sender, objection)
+            }
+            MessageType::MsgRequestVoteResponse if !message.reject => {
+                run.into_iter().for_each(|run| self.votes.grant(raft, &message, run));
+            }
+            // No follower can have more of this leader's log than there is.
+            MessageType::MsgAppendResponse
+                if message.term == raft.term && message.index > raft.raft_log.last_index() => {}
+            MessageType::MsgAppendResponse => {
+                if !recovery::forget_lost_entries(&mut self.raft.raft, &message) {
+                    let _ = self.raft.step(message);
+                }
+            }
+            _ if self.leading.is_excess(raft, &message) => {}
+            MessageType::MsgTimeoutNow if !election::is_able(raft) || !self.may_stand() => {}
+            MessageType::MsgAppend if !message.entries.is_empty() && self.is_swamped() => {}
+            MessageType::MsgAppend if message.index < raft.raft_log.committed => {
+                skip_entries_through(raft.raft_log.committed, &mut message);
+                let _ = self.raft.step(message);
+            }
+            MessageType::MsgSnapshot if message.index > raft.raft_log.committed => {
+                if message.term >= raft.term {
+                    self.voter.offered.set(Some(message));
+                }
+            }
+            // An offer that is not needed has no membership, so Raft only says how far it has got.
+            _ => drop(self.raft.step(message)),
+        }
+    }
+
+    /// Whether this follower must drop the entries that it is sent.
+    fn is_swamped(&self) -> bool {
+        self.persistence.unpersisted.is_full() || self.backpressure.refuses_entries(&self.raft.raft)
+    }
+
+    /// Carries out everything that Raft wants done.
+    fn advance(&mut self, mut fetched: Option<Fetched>) -> Result<(), Stop> {
+        loop {
+            // What little room is left could be gone before the next tick.
+            if self.voter.is_cramped() {
+                self.judge_room();
+            }
+            self.pacing.update(&self.voter, &self.raft.raft, self.ticks);
+            let checkpointed = self.backpressure.checkpointed();
+            let allowance_bytes =
+                self.pacing.allowance_bytes(&self.voter, &self.raft.raft, checkpointed);
+            self.leading.flush(
+                &mut self.raft,
+                &mut self.confirmation,
+                &self.voter,
+                allowance_bytes,
+            );
+            self.welcome_restarted();
+            if !self.raft.has_ready() {
+                break;
+            }
+            self.history.follow(&self.raft.raft.raft_log);
+            let mut ready = self.raft.ready();
+            let may_send = ready.messages().is_empty() || self.raft.raft.state == StateRole::Leader;
+            assert!(may_send, "only a leader sends before its own write is durable");
+            self.send(ready.take_messages());
+            let (committed, number) = (ready.take_committed_entries(), ready.number());
+            let (prompt, messages) =
+                ready.take_persisted_messages().into_iter().partition(promises_nothing);
+            self.send(prompt);
+            let job = self.store(&mut ready, fetched.take());
+            self.raft.advance_append_async(ready);
+            if let Some(free) = self
+                .persistence
+                .unpersisted
+                .push(job, Held { ready: number, messages, ..Held::default() })
+            {
+                self.persisted(free);
+            }
+            let offered = committed.last().map(|entry| entry.index);
+            self.handoff.commit(&mut self.raft, committed)?;
+            offered.into_iter().for_each(|index| self.raft.advance_apply_to(index));
+        }
+        self.voter.look_ahead(self.raft.store());
+        let raft = &self.raft.raft;
+        // A learner never stands for election, so Raft has it believe in a silent leader for ever.
+        let is_silent = raft.election_elapsed > 2 * raft.election_timeout() && !raft.promotable();
+        let leader =
+            (raft.leader_id != raft::INVALID_ID && !is_silent).then(|| server_of(raft.leader_id));
+        // A follower whose log is stuck cannot stand either, so it too goes on believing.
+        let is_overdue = raft.election_elapsed >= raft.election_timeout();
+        let is_electing = leader.is_none() || is_overdue || !raft.commit_to_current_term();
+        self.voter.is_electing.store(is_electing, Ordering::Relaxed);
+        let leadership = Leadership { leader, term: raft.term };
+        if leadership != self.voter.leadership.get() {
+            if raft.state == StateRole::Leader {
+                tracing::info!(term = raft.term, "this server leads");
+            }
+            self.voter.context.counters.elections.inc_by(leader.is_some().into());
+            self.voter.leadership.set(leadership);
+        }
+        Ok(())
+    }
+
+    /// Takes a `Ready`'s snapshot and entries into the log, and makes the job that will put them on
+    /// disk. A commit index alone is not worth a write.
+    fn store(&mut self, ready: &mut Ready, fetched: Option<Fetched>) -> Option<Job> {
+        if !ready.must_sync() {
+            return None;
+        }
+        let mut installed = None;
+        if !ready.snapshot().is_empty() {
+            let metadata = ready.snapshot().get_metadata();
+            let base = Base { index: metadata.index, term: metadata.term };
+            let staged = fetched.expect("Raft is only given snapshots that are here").staged;
+            installed = Some(self.handoff.install(staged, base));
+            self.retention.forget_archive(self.raft.mut_store());
+            self.raft.mut_store().reset(base);
+        }
+        let is_new =
+            ready.entries().first().is_none_or(|first| first.index > self.handoff.handed());
+        assert!(is_new, "a committed entry is never replaced");
+        let now = self.voter.context.env.now();
+        Some(self.persistence.store(&mut self.raft, ready, installed, now))
+    }
+
+    fn persisted(&mut self, Held { ready, messages, answers }: Held) {
+        self.raft.on_persist_ready(ready);
+        // A snapshot counts as applied once it is durable, even if no entry ever follows it.
+        let log = &self.raft.raft.raft_log;
+        let base = log.store.tail_base().index;
+        if log.applied < base && base <= log.persisted {
+            self.raft.advance_apply_to(base);
+        }
+        self.send(messages);
+        answers.into_iter().for_each(|(to, answer)| self.send_recovery(to, answer));
+    }
+
+    fn send(&mut self, messages: Vec<Message>) {
+        for message in messages {
+            let is_behind = || self.handoff.is_applier_behind(&self.voter, self.raft.store());
+            let Some(mut message) = self.throttle.pass(message, is_behind) else { continue };
+            if self.leading.is_needless(&self.raft.raft, &message) {
+                continue;
+            }
+            self.election.sending(&self.raft.raft, &message);
+            if message.msg_type == MessageType::MsgHeartbeat {
+                recovery::name_commit_term(&self.raft.raft, &mut message);
+            }
+            let to = message.to;
+            let history = self.history.summary_for(&message);
+            let is_vote = message.msg_type == MessageType::MsgRequestVoteResponse;
+            let run = is_vote.then(|| self.voter.context.peers.run());
+            let round = self.confirmation.round_for(&message);
+            let message = wire::encode(message, round, history, run);
+            let notice = Notice::Raft(self.compressor.compress(message));
+            if !self.voter.context.peers.notify(server_of(to), notice) {
+                self.raft.report_unreachable(to);
+            }
+        }
+    }
+
+    fn compact_log(&mut self) {
+        // Shortening the tail costs a write, which could take the ballast that an election needs.
+        let is_saving = self.voter.is_electing.load(Ordering::Relaxed)
+            && self.voter.own_room() >= Room::Reserve;
+        let expendable = if is_saving { 0 } else { self.backpressure.expendable(&self.raft.raft) };
+        if let Some(base) = self.retention.trim(&self.voter, self.raft.mut_store(), expendable) {
+            self.persistence.save_base(base, self.backpressure.checkpointed());
+        }
+    }
+}

@@ -1,0 +1,91 @@
+//! Handing committed entries and snapshots to the [applier](super::applier), in order.
+
+use std::sync::Arc;
+
+use protobuf::Message as _;
+use raft::eraftpb::{self, ConfChangeV2, EntryType};
+use raft::{Raft, RawNode, StateRole};
+use shardwright_core::index::Staged;
+use shardwright_runtime::stop::Stop;
+use shardwright_store::{Base, Entry};
+use tokio::sync::{mpsc, oneshot};
+
+use super::applier::{Apply, Committed};
+use super::log::Log;
+use super::{Voter, wire};
+
+pub(super) struct Handoff {
+    applies: mpsc::UnboundedSender<Apply>,
+    /// The last entry given to the applier.
+    handed: u64,
+}
+
+impl Handoff {
+    pub(super) fn new(applies: mpsc::UnboundedSender<Apply>, applied: u64) -> Handoff {
+        Handoff { applies, handed: applied }
+    }
+
+    pub(super) fn handed(&self) -> u64 {
+        self.handed
+    }
+
+    /// Hands over a snapshot. The receiver is told when it is in the index.
+    pub(super) fn install(&mut self, staged: Arc<dyn Staged>, base: Base) -> oneshot::Receiver<()> {
+        let (done, installed) = oneshot::channel();
+        let _ = self.applies.send(Apply::Snapshot { staged, done });
+        self.handed = base.index;
+        installed
+    }
+
+    /// Hands committed entries to the applier. Raft offers them, as `entries`, only once they are on
+    /// this server's disk, and its configuration changes then. But they are on a majority's disks
+    /// already, so ordinary entries go at once: a slow disk here need not slow this server's clients.
+    pub(super) fn commit(
+        &mut self,
+        node: &mut RawNode<Log>,
+        entries: Vec<eraftpb::Entry>,
+    ) -> Result<(), Stop> {
+        let mut committed = Vec::new();
+        for eraftpb::Entry { entry_type, index, term, data, .. } in entries {
+            if index <= self.handed {
+                continue;
+            }
+            assert_eq!(index, self.handed + 1, "the applier is handed every entry, in order");
+            self.handed = index;
+            let mut membership = None;
+            if entry_type == EntryType::EntryConfChangeV2 {
+                let change = ConfChangeV2::parse_from_bytes(&data).map_err(raft::Error::from);
+                let state = change.and_then(|change| node.apply_conf_change(&change));
+                let state =
+                    state.map_err(|error| Stop::Fatal(format!("Raft entry {index}: {error}")))?;
+                membership = Some(wire::membership(state));
+                retire_if_unseated(&mut node.raft);
+            }
+            committed.push(Committed { index, term, data, membership });
+        }
+        let ahead = node.store().between(self.handed, node.raft.raft_log.committed);
+        for entry in ahead.take_while(|entry| entry.kind == EntryType::EntryNormal as u8) {
+            let Entry { index, term, data, .. } = entry.clone();
+            committed.push(Committed { index, term, data, membership: None });
+            self.handed = index;
+        }
+        if !committed.is_empty() {
+            let _ = self.applies.send(Apply::Entries(committed.into()));
+        }
+        Ok(())
+    }
+
+    /// Whether the applier has been handed more than a checkpoint's worth that it has yet to apply.
+    pub(super) fn is_applier_behind(&self, voter: &Voter, log: &Log) -> bool {
+        let applied = voter.state.peek(|state| state.head.applied);
+        let waiting_bytes = log.bytes_after(applied).saturating_sub(log.bytes_after(self.handed));
+        waiting_bytes > voter.context.settings.checkpoint_bytes
+    }
+}
+
+/// The library lets a leader stay in office after its own removal, and then panics.
+fn retire_if_unseated(raft: &mut Raft<Log>) {
+    if !raft.promotable() && raft.state != StateRole::Follower {
+        raft.become_follower(raft.term, raft::INVALID_ID);
+    }
+}

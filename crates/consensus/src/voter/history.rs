@@ -1,0 +1,86 @@
+//! Keeping Raft's messages from passing between two voters whose committed histories differ.
+//!
+//! Every message carries as much of its sender's [`Lineage`] as the receiver is thought to need,
+//! which is nearly always one epoch. If that is too little, the receiver drops the message and sends
+//! its own lineage back, so that the next message has enough.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use raft::eraftpb::{EntryType, Message, MessageType};
+use raft::{GetEntriesContext, RaftLog};
+use shardwright_core::ids::ServerId;
+use shardwright_core::membership::server_of;
+use shardwright_core::record::Record;
+use shardwright_core::recovery::lineage::{Lineage, Relation};
+use shardwright_runtime::context::Context;
+use shardwright_runtime::divergence;
+use shardwright_runtime::rpc::message::Notice;
+
+use super::log::Log;
+
+pub(super) struct History {
+    context: Arc<Context>,
+    /// All that is known to be committed, which may be more than has been applied.
+    ours: Lineage,
+    /// How far each peer had committed when it was last heard.
+    committed: BTreeMap<ServerId, u64>,
+}
+
+impl History {
+    pub(super) fn new(context: Arc<Context>, applied: Lineage) -> History {
+        History { context, ours: applied, committed: BTreeMap::new() }
+    }
+
+    /// Takes in the entries that have been committed since the last call.
+    pub(super) fn follow(&mut self, log: &RaftLog<Log>) {
+        if self.ours.last_index() >= log.committed {
+            return;
+        }
+        let (first, context) = (self.ours.last_index() + 1, GetEntriesContext::empty(false));
+        let entries = log.slice(first, log.committed + 1, None, context);
+        for entry in entries.expect("entries stay in the log until they are applied") {
+            let is_record = entry.entry_type == EntryType::EntryNormal;
+            self.ours.extend(entry.term, Record::leader_nonce(&entry.data).filter(|_| is_record));
+        }
+    }
+
+    /// Takes the history of a snapshot, which [`History::admits`] has found to continue ours.
+    pub(super) fn jump_to(&mut self, snapshot: Lineage) {
+        self.ours = snapshot;
+    }
+
+    /// Whether a peer's history is known to be consistent with ours. If the two have diverged, this
+    /// server halts.
+    pub(super) fn admits(&mut self, peer: ServerId, theirs: &Lineage) -> bool {
+        self.committed.insert(peer, theirs.last_index());
+        let relation = divergence::compare(&self.context, &self.ours, peer, theirs);
+        if relation == Relation::Unknown {
+            let history = self.ours.since(theirs.last_index());
+            self.context.peers.notify(peer, Notice::History { history, is_own: true });
+        }
+        relation == Relation::Consistent
+    }
+
+    /// Checks a history that came without a Raft message. It need not be the peer's own.
+    pub(super) fn shown(&mut self, peer: ServerId, theirs: &Lineage, is_own: bool) {
+        if is_own {
+            self.committed.insert(peer, theirs.last_index());
+        }
+        divergence::compare(&self.context, &self.ours, peer, theirs);
+    }
+
+    /// What to send to a peer with a message about a restart.
+    pub(super) fn summary_to(&self, peer: ServerId) -> Lineage {
+        self.ours.since(self.committed.get(&peer).copied().unwrap_or(0))
+    }
+
+    /// What to send with a Raft message. Requests for votes are rare and urgent, and so carry everything.
+    pub(super) fn summary_for(&self, message: &Message) -> Lineage {
+        let since = match message.msg_type {
+            MessageType::MsgRequestPreVote | MessageType::MsgRequestVote => 0,
+            _ => self.committed.get(&server_of(message.to)).copied().unwrap_or(u64::MAX),
+        };
+        self.ours.since(since)
+    }
+}

@@ -1,0 +1,358 @@
+//! What only the leader does: batch proposals, answer reads, and seat new incarnations.
+//!
+//! A round of Raft costs a message to and from every voter, and a sync on each, however little it
+//! carries. So under load the rounds keep to a [`Beat`], and whatever arrives shares the next one.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use raft::eraftpb::{
+    ConfChangeTransition, ConfChangeType, ConfChangeV2, Entry, Message, MessageType,
+};
+use raft::{ProgressState, Raft, RawNode, SnapshotStatus, StateRole};
+use shardwright_core::head::Head;
+use shardwright_core::ids::ServerId;
+use shardwright_core::membership::{RaftId, Step, server_of};
+use shardwright_core::record::Record;
+use shardwright_core::room::Room;
+use shardwright_env::Moment;
+use shardwright_runtime::context::Context;
+use shardwright_runtime::rpc::message::{Commit, Notice, Reply};
+
+use super::beat::{self, Beat};
+use super::confirmation::Confirmation;
+use super::log::{Log, cost};
+use super::{Voter, wire};
+
+/// Rounds of proposals that may be uncommitted before the next waits for one of them, or a tick.
+const ROUNDS_IN_FLIGHT: usize = 2;
+/// A round of reads alone writes nothing and asks fewer voters, so its beat is this many times shorter.
+const READ_BEAT_DIVISOR: u32 = 10;
+/// This many writes make a round cheap for each, so they do not wait for the beat. Otherwise it would
+/// cap the rate of clients that wait for each answer.
+const FULL_ROUND_WRITES: usize = 200;
+/// A proposal is dropped while this much is uncommitted, or waiting to enter the log. Its proposer
+/// sends it again, as if the network had lost it.
+const MAX_UNCOMMITTED_BYTES: u64 = 16 << 20;
+/// For how long a follower that has asked for it is told of each commit at once.
+pub(super) const COMMIT_LEASE: Duration = Duration::from_secs(2);
+
+/// A record that is not in the log yet.
+pub(super) struct Proposal {
+    pub(super) data: Bytes,
+    /// The server that waits for it to commit.
+    pub(super) waiter: Option<ServerId>,
+    /// The number of writes in it.
+    pub(super) writes: usize,
+}
+
+pub(super) struct Leading {
+    /// The term that all this belongs to.
+    term: u64,
+    /// The last term in which this server has proposed a [`Record::Lead`].
+    led_in: u64,
+    proposals: VecDeque<Proposal>,
+    proposal_bytes: u64,
+    proposal_writes: usize,
+    /// While the log may not grow for lack of room, the proposals that have come since. Their proposers
+    /// keep sending them, and every copy would take room in the end.
+    held_back: Option<BTreeSet<Bytes>>,
+    /// The last index of each uncommitted round, and the servers that wait for it.
+    rounds: VecDeque<(u64, BTreeSet<ServerId>)>,
+    /// Spaces all rounds while there are many writes, so that reads share the writes' rounds.
+    write_beat: Beat,
+    /// Spaces rounds of reads while there are few writes.
+    read_beat: Beat,
+    /// The commit index that everyone has been told.
+    announced: u64,
+    /// The followers that have reads waiting for puts, and until when each is told of every commit.
+    eager: BTreeMap<ServerId, Moment>,
+    /// The commit index that they have been told.
+    announced_to_eager: u64,
+    /// Whether a round has begun since the last tick.
+    is_busy: bool,
+    /// The followers that have been sent entries since the last housekeeping.
+    fed: BTreeSet<RaftId>,
+    /// The followers that have been probed since the last tick.
+    probed: BTreeSet<RaftId>,
+    ticked: bool,
+    /// The commit index at the last housekeeping. A learner that has reached it is keeping up.
+    recent_commit: u64,
+}
+
+impl Leading {
+    pub(super) fn new(context: &Context) -> Leading {
+        Leading {
+            term: 0,
+            led_in: 0,
+            proposals: VecDeque::new(),
+            proposal_bytes: 0,
+            proposal_writes: 0,
+            held_back: None,
+            rounds: VecDeque::new(),
+            write_beat: Beat::new(context.settings.beat_from_requests),
+            read_beat: Beat::new(context.settings.beat_from_requests),
+            announced: 0,
+            eager: BTreeMap::new(),
+            announced_to_eager: 0,
+            is_busy: false,
+            fed: BTreeSet::new(),
+            probed: BTreeSet::new(),
+            ticked: false,
+            recent_commit: 0,
+        }
+    }
+
+    pub(super) fn propose(&mut self, raft: &Raft<Log>, proposal: Proposal) {
+        let uncommitted_bytes = raft.store().bytes_after(raft.raft_log.committed);
+        if uncommitted_bytes + self.proposal_bytes >= MAX_UNCOMMITTED_BYTES {
+            tracing::debug!("dropped a proposal, since too much is uncommitted");
+            return;
+        }
+        if self.held_back.as_mut().is_some_and(|held| !held.insert(proposal.data.clone())) {
+            tracing::debug!("dropped a proposal, since a copy of it is waiting for room");
+            return;
+        }
+        self.proposal_bytes += cost(&proposal.data);
+        self.proposal_writes += proposal.writes;
+        self.proposals.push_back(proposal);
+        if self.proposal_writes >= FULL_ROUND_WRITES {
+            self.write_beat.skip();
+        }
+    }
+
+    pub(super) fn drop_proposals(&mut self) {
+        self.proposals.clear();
+        self.held_back = None;
+        self.proposal_bytes = 0;
+        self.proposal_writes = 0;
+    }
+
+    pub(super) fn send_commits_to(&mut self, follower: ServerId, now: Moment) {
+        self.eager.retain(|_, until| now < *until);
+        if self.eager.insert(follower, now + COMMIT_LEASE).is_none() {
+            self.announced_to_eager = 0;
+        }
+    }
+
+    pub(super) fn tick(&mut self) {
+        self.ticked = true;
+        self.probed.clear();
+    }
+
+    /// When [`Leading::flush`] is due, if anything waits for a beat.
+    pub(super) fn due(&self, confirmation: &Confirmation) -> Option<Moment> {
+        if confirmation.has_waiting() {
+            self.write_beat.next().or(self.read_beat.next())
+        } else {
+            self.write_beat.next().filter(|_| !self.proposals.is_empty())
+        }
+    }
+
+    /// Starts the rounds that are due, and answers those who waited for earlier ones. The log may
+    /// grow by about `allowance_bytes`.
+    pub(super) fn flush(
+        &mut self,
+        node: &mut RawNode<Log>,
+        confirmation: &mut Confirmation,
+        voter: &Voter,
+        allowance_bytes: u64,
+    ) {
+        let context = &voter.context;
+        let is_leader = node.raft.state == StateRole::Leader;
+        if is_leader && self.led_in < node.raft.term {
+            self.led_in = node.raft.term;
+            let first = Record::Lead(context.env.random()).encode();
+            node.propose(Vec::new(), first).expect("a new leader takes proposals");
+        }
+        if !is_leader || node.raft.term != self.term {
+            self.term = node.raft.term;
+            self.rounds.clear();
+            confirmation.refuse_all();
+        }
+        if !is_leader {
+            return self.drop_proposals();
+        }
+        self.held_back = (allowance_bytes == 0).then(|| self.held_back.take().unwrap_or_default());
+        let (now, ticked) = (context.env.now(), std::mem::take(&mut self.ticked));
+        let commit = Commit { index: node.raft.raft_log.committed, term: node.raft.term };
+        let may_append = self.write_beat.allows(now);
+        let mut owed = self.take_owed(commit, ticked && may_append, voter);
+
+        // Records that nobody waits for go with the next round, or at the next tick.
+        let is_awaited = || self.proposals.iter().any(|proposal| proposal.waiter.is_some());
+        if ticked && !may_append && !self.proposals.is_empty() {
+            tracing::debug!("proposals wait for the beat");
+        }
+        let may_read = self.read_beat.allows(now) && may_append;
+        let is_appending = may_append
+            && !self.proposals.is_empty()
+            && (ticked || self.rounds.len() < ROUNDS_IN_FLIGHT && is_awaited())
+            && allowance_bytes > 0
+            && node.raft.lead_transferee.is_none();
+        if is_appending {
+            self.append(node, voter, allowance_bytes, now);
+            // The new entries carry the commit index to everyone.
+            (self.announced, self.is_busy) = (commit.index, true);
+            owed.clear();
+        }
+        answer_reads(confirmation, &node.raft, commit, &mut owed);
+        if (may_read || is_appending)
+            && let Some(reads) = confirmation.begin(&mut node.raft, is_appending)
+        {
+            self.read_beat.begin(now, reads, beat::period(context) / READ_BEAT_DIVISOR);
+        }
+        // A lone voter confirms a round as soon as it begins.
+        answer_reads(confirmation, &node.raft, commit, &mut owed);
+        for server in owed.into_iter().filter(|&server| server != context.seat.me) {
+            context.peers.notify(server, Notice::Committed(commit));
+        }
+    }
+
+    /// The servers that should hear of the commit index now: those that wait for a round which it
+    /// has reached, those that want every commit, or all of them if no entries have followed for a
+    /// tick, though the beat allowed it.
+    fn take_owed(&mut self, commit: Commit, ticked: bool, voter: &Voter) -> BTreeSet<ServerId> {
+        let mut owed = BTreeSet::new();
+        while let Some((_, mut waiters)) =
+            self.rounds.pop_front_if(|(last, _)| *last <= commit.index)
+        {
+            owed.append(&mut waiters);
+        }
+        if !self.eager.is_empty() && self.announced_to_eager < commit.index {
+            self.announced_to_eager = commit.index;
+            let now = voter.context.env.now();
+            self.eager.retain(|_, until| now < *until);
+            owed.extend(self.eager.keys());
+        }
+        if ticked && !std::mem::take(&mut self.is_busy) && self.announced < commit.index {
+            owed.extend(voter.context.seat.peers());
+            self.announced = commit.index;
+        }
+        owed
+    }
+
+    /// Begins a round with the oldest proposals, until they amount to `bytes`.
+    fn append(&mut self, node: &mut RawNode<Log>, voter: &Voter, bytes: u64, now: Moment) {
+        let (mut entries, mut waiters, mut writes) = (Vec::new(), BTreeSet::new(), 0);
+        let left_bytes = self.proposal_bytes.saturating_sub(bytes);
+        while self.proposal_bytes > left_bytes
+            && let Some(proposal) = self.proposals.pop_front()
+        {
+            self.proposal_bytes -= cost(&proposal.data);
+            entries.push(Entry { data: proposal.data, ..Entry::default() });
+            waiters.extend(proposal.waiter);
+            writes += proposal.writes;
+        }
+        if voter.room() >= Room::Reserve {
+            entries.iter_mut().for_each(refuse_new_rows);
+        }
+        let (msg_type, from) = (MessageType::MsgPropose, node.raft.id);
+        let _ =
+            node.step(Message { msg_type, from, entries: entries.into(), ..Message::default() });
+        self.rounds.push_back((node.raft.raft_log.last_index(), waiters));
+        self.proposal_writes -= writes;
+        self.write_beat.begin(now, writes, beat::period(&voter.context));
+    }
+
+    /// Raft follows every heartbeat that finds entries in flight with an empty append, in case they
+    /// were lost. With a heartbeat for each round of reads that is mostly waste, as the next entries
+    /// would show a loss too.
+    pub(super) fn is_needless(&mut self, raft: &Raft<Log>, message: &Message) -> bool {
+        let is_streaming = || {
+            raft.prs().get(message.to).is_some_and(|peer| peer.state == ProgressState::Replicate)
+        };
+        message.msg_type == MessageType::MsgAppend
+            && !self.fed.insert(message.to)
+            && message.entries.is_empty()
+            && is_streaming()
+    }
+
+    /// Until Raft knows how far a follower's log goes, it sends it a megabyte of entries for every
+    /// answer to a heartbeat. One that wakes from a pause answers thousands at once, which would
+    /// keep the leader busy until it was deposed.
+    pub(super) fn is_excess(&mut self, raft: &Raft<Log>, message: &Message) -> bool {
+        let is_probed =
+            || raft.prs().get(message.from).is_some_and(|peer| peer.state == ProgressState::Probe);
+        message.msg_type == MessageType::MsgHeartbeatResponse
+            && raft.state == StateRole::Leader
+            && message.term == raft.term
+            && is_probed()
+            && !self.probed.insert(message.from)
+    }
+
+    pub(super) fn keep_house(&mut self, node: &mut RawNode<Log>, head: &Head) {
+        self.fed.clear();
+        let recent_commit =
+            std::mem::replace(&mut self.recent_commit, node.raft.raft_log.committed);
+        if node.raft.state != StateRole::Leader {
+            return;
+        }
+        // An offer of a snapshot may be lost, and repeating it costs nothing.
+        let offered =
+            node.raft.prs().iter().filter(|(_, peer)| peer.state == ProgressState::Snapshot);
+        for id in offered.map(|(&id, _)| id).collect::<Vec<_>>() {
+            node.report_snapshot(id, SnapshotStatus::Failure);
+        }
+        let (newest, progress) = (head.newest_voters(), node.raft.prs());
+        if node.raft.has_pending_conf() {
+            return;
+        }
+        // A leader whose own seat has passed on seats the others, but never removes itself.
+        let caught_up = |id| {
+            server_of(id) != server_of(node.raft.id)
+                && progress.get(id).is_some_and(|peer| peer.matched >= recent_commit.max(1))
+        };
+        let membership = wire::membership(progress.conf().to_conf_state());
+        if let Some(step) = membership.next_step(&newest, caught_up) {
+            tracing::info!(?step, "changing Raft's membership");
+            let _ = node.propose_conf_change(Vec::new(), conf_change(step));
+        }
+    }
+}
+
+/// Answers the reads that have been confirmed. A server that is owed the latest commit index gets
+/// that as its read index, and so needs no second message.
+fn answer_reads(
+    confirmation: &mut Confirmation,
+    raft: &Raft<Log>,
+    latest: Commit,
+    owed: &mut BTreeSet<ServerId>,
+) {
+    while let Some((read_index, reads)) = confirmation.take_confirmed(raft) {
+        for read in reads {
+            let commit = if owed.remove(&read.asker) { latest } else { read_index };
+            read.reply(Reply::ReadIndex(commit));
+        }
+    }
+}
+
+/// Gateways refuse such writes sooner, but they hear of the shortage late, and have others under way.
+fn refuse_new_rows(entry: &mut Entry) {
+    if let Some(mut record) = Record::decode(&entry.data) {
+        record.refuse_new_rows();
+        entry.data = record.encode().into();
+    }
+}
+
+fn conf_change(step: Step) -> ConfChangeV2 {
+    let mut change = ConfChangeV2::default();
+    let mut add = |kind: ConfChangeType, id: RaftId| {
+        let single = change.changes.push_default();
+        (single.change_type, single.node_id) = (kind, id);
+    };
+    match step {
+        Step::AddLearner(id) => add(ConfChangeType::AddLearnerNode, id),
+        Step::RemoveLearner(id) => add(ConfChangeType::RemoveNode, id),
+        Step::Swap(pairs) => {
+            for (old, new) in pairs {
+                add(ConfChangeType::RemoveNode, old);
+                add(ConfChangeType::AddNode, new);
+            }
+            change.transition = ConfChangeTransition::Explicit;
+        }
+        Step::Finish => {}
+    }
+    change
+}

@@ -1,0 +1,129 @@
+//! Looking keys up as soon as their entries are in the log, so that the applier finds them cached.
+//!
+//! One thread applies, and in a large index most of its lookups would be disk reads, one after
+//! another. Here a fixed pool of threads makes them at once, while the entries wait for their
+//! turn. The applier never waits for this and takes nothing from it, so it changes only time.
+
+use std::collections::VecDeque;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, LazyLock};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use shardwright_core::index::IndexError;
+use shardwright_core::lookahead::Lookup;
+use shardwright_core::query::State;
+use shardwright_core::record::Record;
+use shardwright_env::Pool;
+use tokio::sync::Notify;
+
+use super::Voter;
+use super::applier::ROUND_BYTES;
+use super::log::{Log, cost};
+
+/// The entries that wait to be looked at. The driver adds more at least once a tick.
+const QUEUE_BYTES: u64 = 2 << 20;
+/// How far this runs ahead of the applier. Much further, and the block cache would have dropped a
+/// row before it is used.
+const WINDOW_BYTES: u64 = 3 * ROUND_BYTES;
+/// The lookups that a thread is given at a time.
+const JOB_LOOKUPS: usize = 8;
+
+#[derive(Default)]
+pub(super) struct Lookahead {
+    /// A small index stays in memory, and looking ahead would only double the work.
+    is_worthwhile: AtomicBool,
+    queue: Mutex<Queue>,
+    arrived: Notify,
+}
+
+#[derive(Default)]
+struct Queue {
+    entries: VecDeque<(u64, Bytes)>,
+    bytes: u64,
+    /// The last index that has been queued. An entry that replaces one of those is not looked at.
+    last: u64,
+}
+
+impl Voter {
+    /// Decides whether to look ahead, by the size that the index has now.
+    pub(super) fn review_lookahead(&self) {
+        let is_large = self.index.stored_bytes() >= self.context.settings.lookahead_from_bytes;
+        self.lookahead.is_worthwhile.store(is_large, Ordering::Relaxed);
+    }
+
+    /// Queues the log's next entries that have not been applied, as far as there is room.
+    pub(super) fn look_ahead(&self, log: &Log) {
+        if !self.lookahead.is_worthwhile.load(Ordering::Relaxed) {
+            return;
+        }
+        let applied = self.state.peek(|state| state.head.applied);
+        let mut queue = self.lookahead.queue.lock();
+        for entry in log.after(queue.last.max(applied)) {
+            if queue.bytes >= QUEUE_BYTES {
+                break;
+            }
+            queue.bytes += cost(&entry.data);
+            queue.last = entry.index;
+            queue.entries.push_back((entry.index, entry.data.clone()));
+        }
+        if !queue.entries.is_empty() {
+            self.lookahead.arrived.notify_one();
+        }
+    }
+}
+
+impl Lookahead {
+    /// The next round's worth of entries, and its cost.
+    fn take(&self) -> (Vec<(u64, Bytes)>, u64) {
+        let (mut queue, mut entries, mut bytes) = (self.queue.lock(), Vec::new(), 0);
+        while let Some(entry) = queue.entries.pop_front_if(|_| bytes < ROUND_BYTES) {
+            bytes += cost(&entry.1);
+            entries.push(entry);
+        }
+        queue.bytes -= bytes;
+        (entries, bytes)
+    }
+}
+
+pub(super) async fn run(voter: Arc<Voter>) {
+    let (env, lookahead) = (&voter.context.env, &voter.lookahead);
+    let threads = voter.context.settings.lookahead_threads as usize;
+    // A voter whose index stays in memory never needs the threads.
+    let pool = LazyLock::new(|| Pool::start(env, "lookahead", threads));
+    // The last index and the cost of each round that has been looked at, and perhaps not applied.
+    let mut window = VecDeque::new();
+    voter.review_lookahead();
+    loop {
+        while window.iter().map(|(_, bytes)| bytes).sum::<u64>() >= WINDOW_BYTES
+            && let Some((last, _)) = window.pop_front()
+        {
+            voter.wait(|head| (head.applied >= last).then_some(())).await;
+        }
+        let (entries, bytes) = lookahead.take();
+        let Some(&(last, _)) = entries.last() else {
+            lookahead.arrived.notified().await;
+            continue;
+        };
+        let state = voter.state();
+        window.retain(|&(last, _)| last > state.head.applied);
+        window.push_back((last, bytes));
+        let mut missing = env.blocking(move || uncached(&state, entries)).await.into_iter();
+        while missing.len() > 0 {
+            let (state, job) = (voter.state(), Vec::from_iter(missing.by_ref().take(JOB_LOOKUPS)));
+            tracing::debug!("looking uncached keys up ahead of applying");
+            voter.context.counters.early_lookups.inc_by(job.len() as u64);
+            // A failure is left for the applier to meet.
+            pool.spawn(move || _ = job.iter().try_for_each(|lookup| state.touch(lookup))).await;
+        }
+    }
+}
+
+/// The lookups of these entries for which the applier would have to go to the disk.
+fn uncached(state: &State, entries: Vec<(u64, Bytes)>) -> Vec<Lookup> {
+    let cached = state.cached();
+    let unapplied = entries.iter().filter(|(index, _)| *index > state.head.applied);
+    let records = unapplied.filter_map(|(_, data)| Record::decode(data));
+    let lookups = records.flat_map(|record| record.lookups());
+    lookups.filter(|lookup| cached.touch(lookup) == Err(IndexError::Uncached)).collect()
+}

@@ -1,0 +1,263 @@
+//! How long the Raft log is kept, and where.
+//!
+//! Memory holds the tail: what is not checkpointed, and the last half minute if that is small. An
+//! entry that leaves it goes to the [archive](shardwright_store::archive) if some voter still needs
+//! it, and is dropped otherwise. So with every voter up the archive is empty.
+//! [`shardwright_core::retention`] has the rule for what is needed.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use shardwright_core::ids::ServerId;
+use shardwright_core::retention::{Budget, Need};
+use shardwright_env::{Disk, Moment};
+use shardwright_runtime::context::Context;
+use shardwright_store::archive::{self, ArchiveFile};
+use shardwright_store::{Base, Entry, StoreError};
+
+use super::Voter;
+use super::event::Event;
+use super::log::Log;
+use super::room::ArchiveRoom;
+
+/// The tail may grow to this many times its limit for a snapshot's sake, or a slow applier's.
+pub(super) const TAIL_OVERDRAFT: u64 = 4;
+// A tail that is kept for a snapshot may use all but one part, and must still exceed its limit.
+const _: () = assert!(TAIL_OVERDRAFT > 2);
+/// How long an entry stays in memory, if there is room.
+const TAIL_AGE: Duration = Duration::from_secs(30);
+/// Files are removed whole, so each is about this part of what may be kept.
+const FILES_PER_ARCHIVE: u64 = 8;
+/// A reader may have to search one file for its first entry.
+const MAX_FILE_BYTES: u64 = 64 << 20;
+/// Entries that are due for the archive wait for no more removals than this.
+const REMOVALS_PER_JOB: usize = 8;
+
+/// What a job has added to the archive.
+pub(super) struct Archived {
+    /// The start of the tail when the job began, and the last entry that it took.
+    after: Base,
+    last: Base,
+    files: Vec<ArchiveFile>,
+    outcome: Result<(), StoreError>,
+}
+
+/// What the other voters need of this one's log, and what it can afford.
+struct Demand {
+    needs: Vec<Need>,
+    /// The oldest checkpoint of a voter that is running or restarting, and that the log can help.
+    of_live: u64,
+    budget: Budget,
+}
+
+impl Demand {
+    /// Whether to keep the entries up to `last`, in an archive of this size.
+    fn wants(&self, log: &Log, last: u64, archive_bytes: u64) -> bool {
+        let base = log.base().index;
+        self.needs.iter().any(|&need| self.budget.keeps(need, base, last, archive_bytes))
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Retention {
+    /// Since when each voter that is away has been away, as far as this run has seen.
+    away_since: BTreeMap<ServerId, Moment>,
+    /// Files that the log has given up, and that are still on the disk.
+    unwanted: VecDeque<ArchiveFile>,
+    /// The file that this run last wrote. No other is added to, since its end may be torn.
+    open: Option<ArchiveFile>,
+    /// One job works on the archive at a time.
+    is_busy: bool,
+    /// That job is storing the start of the tail, which must stay as it is meanwhile.
+    is_storing: bool,
+}
+
+impl Retention {
+    /// Lets go of what is no longer worth keeping, and begins to archive what is due. The tail keeps
+    /// all that follows `expendable`. Returns its new base, if it has one.
+    pub(super) fn trim(
+        &mut self,
+        voter: &Arc<Voter>,
+        log: &mut Log,
+        expendable: u64,
+    ) -> Option<Base> {
+        let now = voter.context.env.now();
+        let demand = self.demand(voter, log, now);
+        while let Some(last) = log.archive.end_of_oldest(log.tail_base())
+            && !demand.wants(log, last, log.archive.bytes())
+        {
+            if demand.needs.iter().any(|need| need.checkpointed < last) {
+                tracing::debug!("gave up archived entries that a voter may still need");
+            }
+            self.unwanted.extend(log.archive.pop_oldest());
+        }
+        let due = self.due(voter, log, &demand, expendable, now);
+        let (mut dropped, mut stored) = (None, None);
+        match due {
+            Some(due) if demand.wants(log, due.index, 0) => stored = Some(due),
+            Some(due) => {
+                self.forget_archive(log);
+                log.drop_through(due);
+                dropped = Some(due);
+            }
+            None => {}
+        }
+        if !self.is_busy && (stored.is_some() || !self.unwanted.is_empty()) {
+            self.begin_job(voter, log, stored, demand.budget);
+        }
+        self.report(voter, log);
+        dropped
+    }
+
+    fn demand(&mut self, voter: &Voter, log: &Log, now: Moment) -> Demand {
+        let Context { seat, peers, settings, .. } = &*voter.context;
+        let (base, mut of_live) = (log.base().index, u64::MAX);
+        let need = |peer| {
+            // One that has not been heard since this server started may need all that there is.
+            let (checkpointed, is_running) = peers.checkpoint_of(peer).unwrap_or((base, false));
+            if is_running {
+                self.away_since.remove(&peer);
+            }
+            let away = (!is_running).then(|| now - *self.away_since.entry(peer).or_insert(now));
+            let is_live = peers.is_serving(peer) || away < Some(settings.silence_limit());
+            if is_running || is_live && checkpointed >= base {
+                of_live = of_live.min(checkpointed);
+            }
+            Need { checkpointed, away }
+        };
+        let needs = seat.peers().map(need).collect();
+        let ArchiveRoom { room_bytes, cheap_bytes } = voter.archive_room();
+        let budget = Budget {
+            room_bytes,
+            keep_bytes: settings.log_keep_bytes - settings.log_tail_bytes(),
+            cheap_bytes,
+            grace: Duration::from_millis(settings.log_grace_ms),
+            keep: Duration::from_millis(settings.log_keep_ms),
+        };
+        Demand { needs, of_live, budget }
+    }
+
+    /// The last entry that should leave the tail now.
+    fn due(
+        &self,
+        voter: &Voter,
+        log: &Log,
+        demand: &Demand,
+        expendable: u64,
+        now: Moment,
+    ) -> Option<Base> {
+        if self.is_storing {
+            return None;
+        }
+        let limits = voter.limits();
+        // Whoever leads next must have all that a follower which kept pace may lack.
+        let least_bytes = if voter.is_cramped() { 2 * limits.backlog_bytes() } else { 0 };
+        // With no room for an archive, a longer tail is all that can save a voter from a snapshot, or
+        // follow one.
+        let most_bytes = limits.log_bytes * (TAIL_OVERDRAFT - 1);
+        let is_held = |index, bytes| {
+            demand.budget.room_bytes < most_bytes && index > demand.of_live && bytes <= most_bytes
+        };
+        let age = TAIL_AGE.min(demand.budget.keep);
+        log.last_of_oldest(|index, arrived, bytes| {
+            index <= expendable
+                && (now >= arrived + age || bytes > limits.log_bytes)
+                && bytes > least_bytes
+                && !is_held(index, bytes)
+        })
+    }
+
+    fn begin_job(&mut self, voter: &Arc<Voter>, log: &Log, last: Option<Base>, budget: Budget) {
+        let count = self.unwanted.len().min(REMOVALS_PER_JOB);
+        let unwanted: Vec<_> = self.unwanted.drain(..count).collect();
+        let after = log.tail_base();
+        let last = last.unwrap_or(after);
+        let entries: Vec<_> = log.between(after.index, last.index).cloned().collect();
+        let most_bytes = budget.room_bytes.min(budget.keep_bytes.max(voter.limits().log_bytes));
+        let file_bytes = (most_bytes / FILES_PER_ARCHIVE).min(MAX_FILE_BYTES);
+        let open = self.open.filter(|open| open.bytes < file_bytes && log.archive.ends_with(open));
+        (self.is_busy, self.is_storing) = (true, !entries.is_empty());
+
+        let (voter, context) = (voter.clone(), voter.context.clone());
+        let work = move || {
+            let disk = &*context.disk;
+            if let Err(error) = archive::remove(disk, &unwanted) {
+                tracing::warn!(%error, "a file of the archive stays until the next start");
+            }
+            let new_file = |after, term| ArchiveFile::new(context.seat.owner(), after, term);
+            let mut files = Vec::from_iter(open);
+            let outcome = store(disk, &mut files, after, &entries, new_file);
+            Archived { after, last, files, outcome }
+        };
+        voter.context.env.clone().spawn(async move {
+            let archived = voter.context.env.blocking(work).await;
+            voter.tell(Event::Archived(Box::new(archived))).await;
+        });
+    }
+
+    /// Takes the outcome of a job. Returns the tail's new base, if it has one.
+    pub(super) fn finish_job(&mut self, log: &mut Log, job: Archived) -> Option<Base> {
+        self.is_busy = false;
+        if !std::mem::take(&mut self.is_storing) {
+            return None;
+        }
+        // A snapshot may have replaced the log meanwhile, or the open file have been given up.
+        let is_current = job.after == log.tail_base();
+        let is_attached = job.files[0].after == job.after || log.archive.ends_with(&job.files[0]);
+        if let Err(error) = &job.outcome {
+            tracing::warn!(%error, "the archive is given up, so a voter may need a snapshot");
+        }
+        if is_current && is_attached && job.outcome.is_ok() {
+            tracing::debug!("archived entries for a voter that lacks them");
+            self.open = job.files.last().copied();
+            job.files.into_iter().for_each(|file| log.archive.put(file));
+        } else {
+            self.forget_archive(log);
+            self.unwanted.extend(job.files);
+        }
+        if is_current {
+            log.drop_through(job.last);
+        }
+        is_current.then_some(job.last)
+    }
+
+    /// Gives up the whole archive, because the log will no longer follow on from it.
+    pub(super) fn forget_archive(&mut self, log: &mut Log) {
+        self.forget_through(log, u64::MAX);
+    }
+
+    /// Gives up the file that should hold this entry, and those before it.
+    pub(super) fn forget_through(&mut self, log: &mut Log, index: u64) {
+        while log.base().index < index
+            && let Some(file) = log.archive.pop_oldest()
+        {
+            self.unwanted.push_back(file);
+        }
+    }
+
+    fn report(&self, voter: &Voter, log: &Log) {
+        let unwanted_bytes: u64 = self.unwanted.iter().map(|file| file.bytes).sum();
+        voter.archive_bytes.store(log.archive.bytes() + unwanted_bytes, Ordering::Relaxed);
+    }
+}
+
+/// Adds entries to the last of `files`, or to new ones, so that each has one term.
+fn store(
+    disk: &dyn Disk,
+    files: &mut Vec<ArchiveFile>,
+    mut after: Base,
+    entries: &[Entry],
+    new_file: impl Fn(Base, u64) -> ArchiveFile,
+) -> Result<(), StoreError> {
+    for run in entries.chunk_by(|a, b| a.term == b.term) {
+        let term = run[0].term;
+        if files.last().is_none_or(|file| file.term != term) {
+            files.push(new_file(after, term));
+        }
+        files.last_mut().expect("there is a file").append(disk, run)?;
+        after = Base { index: after.index + run.len() as u64, term };
+    }
+    Ok(())
+}

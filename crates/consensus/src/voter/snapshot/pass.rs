@@ -1,0 +1,301 @@
+//! One pass of a copy: list the tables of the source's last checkpoint, and fetch those that are new.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use shardwright_api::SnapshotProgress;
+use shardwright_core::head::Head;
+use shardwright_core::ids::ServerId;
+use shardwright_core::index::{IndexError, Listed, Staged};
+use shardwright_core::rows;
+use shardwright_core::snapshot::{self, Listing};
+use shardwright_env::{Lane, Moment};
+use shardwright_runtime::rpc::message::{Reply, Request, SnapshotRequest};
+use shardwright_store::COPY_OVERHEAD_BYTES;
+
+use crate::voter::Voter;
+
+/// While one table is verified and synced, the others keep the link busy.
+const TABLES_AT_ONCE: usize = 4;
+const CHUNKS_OF_A_TABLE_AT_ONCE: usize = 2;
+/// A request is repeated after this long, and then ever less often.
+const FIRST_WAIT: Duration = Duration::from_secs(1);
+const ATTEMPTS: u32 = 4;
+
+/// Why a pass did not end with a whole checkpoint. The tables that it finished are kept.
+#[derive(Clone, Copy)]
+pub(super) enum Failure {
+    /// The source is silent or slow, or no longer has a table of the checkpoint.
+    Source,
+    /// The source has sent a table that is damaged, or something senseless.
+    Unsound,
+    /// The source's checkpoint is too old to be worth copying.
+    Behind,
+    /// The leader's log has let go of what follows the checkpoint. It has only what follows `least`.
+    Outdated { least: u64 },
+    /// The whole checkpoint would need this much.
+    NoRoom { needed_bytes: u64 },
+    /// This server's own disk has failed.
+    Disk,
+    /// The log has reached this server after all.
+    Needless,
+    /// So much has been compacted since the last pass that its checkpoint is the better choice.
+    Costly,
+}
+
+/// A checkpoint that the last pass has left whole, and what that pass fetched.
+pub(super) struct Whole {
+    pub(super) head: Head,
+    pub(super) tables: BTreeSet<u64>,
+    pub(super) fetched_bytes: u64,
+}
+
+pub(super) struct Pass<'a> {
+    voter: &'a Voter,
+    staged: &'a Arc<dyn Staged>,
+    source: ServerId,
+    /// Whether to give up if the source is much slower than another voter.
+    is_choosy: bool,
+    id: u64,
+    /// When the next chunk may be asked for.
+    next_chunk_at: Mutex<Moment>,
+    /// The size of the tables that it has finished.
+    pub(super) stored_bytes: u64,
+    /// The ids of the checkpoint's tables.
+    pub(super) tables: BTreeSet<u64>,
+}
+
+impl<'a> Pass<'a> {
+    pub(super) fn new(
+        voter: &'a Voter,
+        staged: &'a Arc<dyn Staged>,
+        source: ServerId,
+        is_choosy: bool,
+    ) -> Pass<'a> {
+        let id = voter.context.env.random();
+        Pass {
+            voter,
+            staged,
+            source,
+            is_choosy,
+            id,
+            next_chunk_at: Mutex::default(),
+            stored_bytes: 0,
+            tables: BTreeSet::new(),
+        }
+    }
+
+    /// Copies a checkpoint that has applied entry `least`, and returns its head.
+    pub(super) async fn run(
+        &mut self,
+        least: u64,
+        earlier: Option<&Whole>,
+        on_table: impl FnMut(),
+    ) -> Result<Head, Failure> {
+        let outcome = self.copy(least, earlier, on_table).await;
+        // If this is lost, the source releases the checkpoint a little later by itself.
+        drop(self.call(SnapshotRequest::Release));
+        outcome
+    }
+
+    async fn copy(
+        &mut self,
+        least: u64,
+        earlier: Option<&Whole>,
+        mut on_table: impl FnMut(),
+    ) -> Result<Head, Failure> {
+        let (context, source) = (&self.voter.context, self.source);
+        let (applied, tables) = self.list().await?;
+        if applied < least {
+            return Err(Failure::Behind);
+        }
+        // This comes before the plan, which removes the earlier checkpoint's outdated tables.
+        if let Some(earlier) = earlier {
+            let new = tables.iter().filter(|table| !earlier.tables.contains(&table.id));
+            if new.map(|table| table.bytes).sum::<u64>() > earlier.fetched_bytes / 2 {
+                return Err(Failure::Costly);
+            }
+        }
+        self.tables = tables.iter().map(|table| table.id).collect();
+        let total_bytes: u64 = tables.iter().map(|table| table.bytes).sum();
+        let (staged, disk) = (self.staged.clone(), context.disk.clone());
+        let plan = move || (staged.plan(source, &tables), tables, disk.space());
+        let (missing, tables, space) = context.env.blocking(plan).await;
+        let missing_bytes: u64 = missing.iter().map(|&at| tables[at].bytes).sum();
+        // Filling the disk to find out would load the source, and leave this server's log no room.
+        let overhead_bytes = |tables: usize| tables as u64 * COPY_OVERHEAD_BYTES;
+        if space.is_ok_and(|space| space.free_bytes < missing_bytes + overhead_bytes(missing.len()))
+        {
+            return Err(Failure::NoRoom {
+                needed_bytes: total_bytes + overhead_bytes(tables.len()),
+            });
+        }
+        let held_bytes = total_bytes - missing_bytes;
+        if held_bytes > 0 {
+            tracing::debug!(held_bytes, "a pass of a snapshot keeps the tables of an earlier one");
+        }
+        let show = |copied_bytes| {
+            let progress = SnapshotProgress { source: source.0, copied_bytes, total_bytes };
+            self.voter.copying.set(Some(progress));
+        };
+        show(held_bytes);
+
+        // After a failure no table is begun, but those under way are awaited, so that nothing is
+        // still being written when the next pass is planned.
+        let (failure, mut stored_bytes) = (Mutex::new(None), 0);
+        let (pass, tables) = (&*self, &tables);
+        let mut copies = stream::iter(missing)
+            .take_while(|_| std::future::ready(failure.lock().is_none()))
+            .map(|at| async move { (at, pass.copy_table(tables[at], total_bytes).await) })
+            .buffer_unordered(TABLES_AT_ONCE);
+        while let Some((at, copied)) = copies.next().await {
+            match copied {
+                Ok(()) => {
+                    stored_bytes += tables[at].bytes;
+                    show(held_bytes + stored_bytes);
+                    on_table();
+                    // A later checkpoint will be needed, and may not have the tables that are left.
+                    if let Some(offer) = self.voter.unmet_offer().filter(|it| it.index > applied) {
+                        failure.lock().get_or_insert(Failure::Outdated { least: offer.index });
+                    }
+                }
+                Err(why) => _ = failure.lock().get_or_insert(why),
+            }
+        }
+        drop(copies);
+        self.stored_bytes = stored_bytes;
+        failure.into_inner().map_or(Ok(()), Err)?;
+
+        let staged = self.staged.clone();
+        let row = context.env.blocking(move || staged.view()?.get(rows::HEAD)).await;
+        let row = row.map_err(|error| self.judge(error, total_bytes))?;
+        snapshot::check_head(context.seat.shape, applied, row.as_deref())
+            .map_err(|why| self.refuse(why))
+    }
+
+    async fn list(&self) -> Result<(u64, Vec<Listed>), Failure> {
+        let mut listing = Listing::default();
+        loop {
+            let request = SnapshotRequest::Tables { from: listing.tables.len() as u32 };
+            let page = self.ask(request, |reply| match reply {
+                Reply::Tables { summary, tables } => Some((summary, tables)),
+                _ => None,
+            });
+            let (summary, tables) = page.await?;
+            match listing.extend(summary, tables) {
+                Ok(Some(applied)) => return Ok((applied, listing.tables)),
+                Ok(None) => {}
+                // A late repeat of the first request can pin another checkpoint for the same pass.
+                Err(snapshot::Refusal::GarbledList) => return Err(Failure::Source),
+                Err(why) => return Err(self.refuse(why)),
+            }
+        }
+    }
+
+    async fn copy_table(&self, table: Listed, total_bytes: u64) -> Result<(), Failure> {
+        let (context, staged, source) = (&self.voter.context, self.staged.clone(), self.source);
+        let judge = |error| self.judge(error, total_bytes);
+        let receive = context.env.blocking(move || staged.receive(source, &table));
+        let mut file = receive.await.map_err(judge)?;
+        let offsets = (0..table.bytes).step_by(context.settings.snapshot_page_bytes as usize);
+        let mut chunks = stream::iter(offsets)
+            .map(|offset| self.fetch_chunk(table, offset))
+            .buffered(CHUNKS_OF_A_TABLE_AT_ONCE);
+        while let Some(chunk) = chunks.next().await {
+            let append = move || match chunk {
+                Ok(bytes) => file.append(&bytes).map(|()| Ok(file)),
+                // Dropping the file removes it, which waits for the disk.
+                Err(failure) => Ok(Err(failure)),
+            };
+            file = context.env.blocking(append).await.map_err(judge)??;
+        }
+        context.env.blocking(move || file.finish(snapshot::is_sound_row)).await.map_err(judge)
+    }
+
+    async fn fetch_chunk(&self, table: Listed, offset: u64) -> Result<Bytes, Failure> {
+        let context = &self.voter.context;
+        if self.voter.unmet_offer().is_none() {
+            return Err(Failure::Needless);
+        }
+        let len = context.settings.snapshot_page_bytes.min(table.bytes - offset);
+        self.pace(len).await;
+        let request = SnapshotRequest::Chunk { table: table.id, offset, len: len as u32 };
+        let bytes = self.ask(request, |reply| match reply {
+            Reply::Chunk { bytes, sum } => {
+                let is_whole = bytes.len() as u64 == len;
+                (is_whole && snapshot::chunk_sum(table.id, offset, &bytes) == sum).then_some(bytes)
+            }
+            _ => None,
+        });
+        bytes.await.inspect(|_| context.counters.snapshot_bytes_received.inc_by(len))
+    }
+
+    /// Waits until so many more bytes are within the rate. Idle time earns no burst.
+    async fn pace(&self, bytes: u64) {
+        let (env, settings) = (&self.voter.context.env, &self.voter.context.settings);
+        let wait = {
+            let (mut next, now) = (self.next_chunk_at.lock(), env.now());
+            let wait = next.saturating_sub(now);
+            let cost_s = bytes as f64 / settings.snapshot_bytes_per_s as f64;
+            *next = now + wait + Duration::from_secs_f64(cost_s);
+            wait
+        };
+        if !wait.is_zero() {
+            env.sleep(wait).await;
+        }
+    }
+
+    /// Repeats a request until `accept` finds its reply sound.
+    async fn ask<T>(
+        &self,
+        request: SnapshotRequest,
+        accept: impl Fn(Reply) -> Option<T>,
+    ) -> Result<T, Failure> {
+        let context = &self.voter.context;
+        for attempt in 1..=ATTEMPTS {
+            if self.is_choosy && super::is_slow(self.voter, self.source) {
+                break;
+            }
+            match context.env.timeout(FIRST_WAIT * attempt, self.call(request)).await {
+                Some(Reply::Refused) => break,
+                Some(reply) => match accept(reply) {
+                    Some(found) => return Ok(found),
+                    None => tracing::debug!("a garbled chunk of a snapshot is fetched again"),
+                },
+                None if context.peers.is_serving(self.source) => {}
+                None => break,
+            }
+        }
+        Err(Failure::Source)
+    }
+
+    fn call(&self, request: SnapshotRequest) -> impl Future<Output = Reply> + use<> {
+        let request = Request::Snapshot { pass: self.id, request };
+        self.voter.context.peers.call(self.source, Lane::Background, request)
+    }
+
+    fn judge(&self, error: IndexError, needed_bytes: u64) -> Failure {
+        match error {
+            IndexError::Full => Failure::NoRoom { needed_bytes },
+            // Every chunk arrived as it was read, so the source's own file is probably rotten.
+            IndexError::Damaged(_) => {
+                tracing::warn!(source = %self.source, "a table of a snapshot is damaged: {error}");
+                Failure::Unsound
+            }
+            IndexError::Invalid(_) => self.refuse(error),
+            error => {
+                tracing::warn!("a snapshot could not be stored: {error}");
+                Failure::Disk
+            }
+        }
+    }
+
+    fn refuse(&self, why: impl std::fmt::Display) -> Failure {
+        tracing::warn!(source = %self.source, "a snapshot was refused: {why}");
+        Failure::Unsound
+    }
+}

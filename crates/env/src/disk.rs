@@ -1,0 +1,73 @@
+//! A data directory. Every call may block, so tasks make them through [`crate::Env::blocking`].
+//!
+//! A crash may drop or tear, in any combination, whatever has not been synced: a file's bytes and
+//! length until [`File::sync`], and a directory's names until [`Disk::sync_dir`].
+
+use std::io;
+use std::sync::Arc;
+
+/// One server's data directory. Paths are relative to it and use `/`; its own path is `""`.
+pub trait Disk: Send + Sync + 'static {
+    /// Creates an empty file, in place of any that has the name.
+    fn create(&self, path: &str) -> io::Result<Arc<dyn File>>;
+    /// Opens a file that exists, to read and write.
+    fn open(&self, path: &str) -> io::Result<Arc<dyn File>>;
+    /// A file's stamp. It takes none of the file's own blocks to be read.
+    fn stamp(&self, path: &str) -> io::Result<Stamp>;
+    /// Removes a name. Whoever has the file open can still read it.
+    fn remove(&self, path: &str) -> io::Result<()>;
+    /// Renames a file within its directory, atomically, in place of any that has the new name.
+    /// A directory at the top may be renamed too, to a name that is free.
+    fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+    /// Creates a directory, unless it exists.
+    fn create_dir(&self, path: &str) -> io::Result<()>;
+    /// The names in a directory, sorted.
+    fn list(&self, path: &str) -> io::Result<Vec<String>>;
+    /// Makes a directory's names durable.
+    fn sync_dir(&self, path: &str) -> io::Result<()>;
+    /// How much room the file system has.
+    fn space(&self) -> io::Result<Space>;
+}
+
+/// An open file.
+pub trait File: Send + Sync + 'static {
+    /// Its length.
+    fn size(&self) -> io::Result<u64>;
+    /// Reads exactly `len` bytes.
+    fn read_at(&self, offset: u64, len: usize) -> io::Result<Vec<u8>>;
+    /// Like [`File::read_at`], but never waits for the device, so tasks may call it directly.
+    /// It fails with [`io::ErrorKind::WouldBlock`] unless all the bytes are in memory.
+    fn read_cached(&self, _offset: u64, _len: usize) -> io::Result<Vec<u8>> {
+        Err(io::ErrorKind::WouldBlock.into())
+    }
+    /// Writes all of `parts`, end to end. After an error, any prefix of them may be there.
+    fn write_at(&self, offset: u64, parts: &[&[u8]]) -> io::Result<()>;
+    /// Cuts the file to `len` bytes.
+    fn truncate(&self, len: u64) -> io::Result<()>;
+    /// Makes its bytes and length durable. After an error, what was not yet durable may never
+    /// become so, although it can still be read and later syncs succeed, even in another process.
+    fn sync(&self) -> io::Result<()>;
+    /// Forgets the cached bytes that are not waiting to be written. What is read after this is on
+    /// the device, or will be after a sync. So recovery calls it before it reads a file whose last
+    /// sync may have failed.
+    fn drop_cache(&self) -> io::Result<()>;
+}
+
+/// What tells whether a file has been touched. Rot does not show in it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Stamp {
+    /// The file's length.
+    pub size: u64,
+    /// A number that is different once the file has been written to or replaced. It may differ for
+    /// other reasons too, and has no order.
+    pub change: u64,
+}
+
+/// The size of a file system.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Space {
+    /// All of it.
+    pub total_bytes: u64,
+    /// What can still be written.
+    pub free_bytes: u64,
+}

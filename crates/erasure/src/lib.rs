@@ -1,0 +1,38 @@
+//! Pack to shares to pack; levels and the cover rule.
+//!
+//! A set has N = 2F+1 servers, and a pack is cut into K = F+1 plain fragments. Each server takes
+//! one *row* of the code, and its *share* is a list of *layers*. A share of *level* L has layers
+//! 0 through L. The code keeps three promises:
+//!
+//! - Any K−L shares of level L rebuild the pack. [`Shape::cover`] rests on this.
+//! - A lower level is a prefix of a higher one, so a server prunes by dropping layers, and a share
+//!   is raised by sending more of them.
+//! - Layer 0 of rows 0..K is the pack itself, so a value is normally read with no decoding.
+//!
+//! ```
+//! use bytes::Bytes;
+//! use shardwright_erasure::{Code, Shape};
+//!
+//! let code = Code::new(Shape::new(25)?);
+//! let pack = Bytes::from_static(b"two seconds of live video");
+//! let shares = code.encode(&pack, 2);
+//!
+//! // At level 2, any 11 of the 25 shares will do.
+//! let survivors: Vec<_> = shares.into_iter().enumerate().skip(14).collect();
+//! assert_eq!(code.decode(pack.len(), &survivors)?, pack);
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
+//!
+//! The crate does no I/O and checks no checksums: callers verify layers before they decode them.
+
+mod check;
+mod field;
+mod kernel;
+mod layered;
+mod range;
+mod reed_solomon;
+mod shape;
+
+pub use check::DecodeError;
+pub use layered::Code;
+pub use shape::{BadShape, Level, Shape};

@@ -1,0 +1,54 @@
+//! Telling the other servers, through the log, what this one holds: its marks, and its retractions.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use shardwright_consensus::order::Order;
+use shardwright_core::effect::Effect;
+use shardwright_core::ledger::Ledger;
+use shardwright_core::marks::Marks;
+use shardwright_core::record::Record;
+
+use super::{Holder, Shares};
+
+const PINGS_PER_ANNOUNCEMENT: u32 = 2;
+const RETRACT_INTERVAL: Duration = Duration::from_millis(250);
+
+impl Holder {
+    /// This server's marks, if the log has other ones.
+    pub(super) fn unannounced(&self, ledger: &Ledger<Shares>) -> Option<Marks> {
+        let (marks, me) = (ledger.marks(), ledger.excerpt().member(self.context.seat.me));
+        (me.incarnation != self.incarnation || me.marks != marks).then_some(marks)
+    }
+}
+
+pub(super) async fn run(holder: Arc<Holder>, order: Order) {
+    let has_caught_up = holder.caught_up.load(Ordering::Relaxed);
+    assert!(has_caught_up, "a server vouches for nothing until it knows what it owes");
+    loop {
+        let marks = holder.unannounced(&holder.ledger.lock());
+        if let Some(marks) = marks {
+            order.suggest(Record::Marks(holder.context.seat.me, holder.incarnation, marks));
+        }
+        holder.env().tick(holder.context.settings.ping_interval() * PINGS_PER_ANNOUNCEMENT).await;
+    }
+}
+
+/// Retracts this server's acknowledgements whenever it may have lost the share of an uncommitted
+/// pack. That takes one record, so the server never waits for a slow upload to end.
+pub(super) async fn retract(holder: Arc<Holder>, order: Order) {
+    let (server, incarnation) = (holder.context.seat.me, holder.incarnation);
+    loop {
+        if holder.ledger.lock().begin_retraction() {
+            let record =
+                Record::Retract { server, incarnation, seen: order.current().await.applied };
+            while order.propose(record.clone()).await != Effect::Retracted {
+                holder.env().sleep(RETRACT_INTERVAL).await;
+            }
+            holder.await_table(order.current().await.applied).await;
+            holder.ledger.lock().end_retraction();
+        }
+        holder.env().tick(RETRACT_INTERVAL).await;
+    }
+}

@@ -1,0 +1,170 @@
+//! Listing the values whose bytes cannot be rebuilt, a page at a time.
+//!
+//! 1. One server of each set looks for such packs, among those that too few servers vouch for. If
+//!    there are none, the search ends here, and its cost does not depend on the size of the cluster.
+//! 2. Otherwise the index is read once, for the values in the range of pack ids that step 1 found.
+//!    Each of their packs is checked again, since the range may include packs that are sound.
+//!
+//! All the state is in the cursor, so any server can take the next page. The search needs a leader,
+//! but it does not need any server to be `up`.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use shardwright_api::{Error, Loss, LostPage, LostValue, Phase, Refusal, Result};
+use shardwright_consensus::order::Order;
+use shardwright_core::ids::{PackId, Serial, SetId};
+use shardwright_core::loss::Suspect;
+use shardwright_core::question::ValuesIn;
+use shardwright_env::Lane;
+use shardwright_runtime::context::Context;
+use shardwright_runtime::errors;
+use shardwright_runtime::rpc::message::{LossQuery, LostPacks, MAX_LISTED_PACKS, Reply, Request};
+use shardwright_runtime::rpc::peers::Responder;
+
+use crate::holder::Holder;
+
+/// A page that has found nothing goes on with further steps for this long.
+const PAGE_TIME: Duration = Duration::from_millis(500);
+/// A server may itself wait a second for each of two questions to its set.
+const HEDGE: Duration = Duration::from_millis(500);
+const SET_WAIT: Duration = Duration::from_secs(4);
+
+/// Where a search goes on.
+#[derive(Serialize, Deserialize)]
+enum Cursor {
+    /// Step 1, with the least range that includes the packs found so far.
+    Packs { set: SetId, from: Serial, found: Option<RangeInclusive<PackId>> },
+    /// Step 2.
+    Values(ValuesIn),
+}
+
+impl Cursor {
+    fn encode(&self) -> String {
+        hex::encode(postcard::to_stdvec(self).expect("a cursor serializes"))
+    }
+
+    fn decode(text: &str) -> Option<Cursor> {
+        postcard::from_bytes(&hex::decode(text).ok()?).ok()
+    }
+}
+
+/// The parts of a server that a search needs.
+pub(crate) struct LossSearch {
+    pub(crate) context: Arc<Context>,
+    pub(crate) order: Order,
+    pub(crate) holder: Arc<Holder>,
+}
+
+impl LossSearch {
+    /// The first page of lost values, or the one that an earlier page's `next` names.
+    pub(crate) async fn lost_values(&self, after: Option<&str>) -> Result<LostPage> {
+        let mut cursor = Some(match after {
+            None => Cursor::Packs { set: SetId::FIRST, from: 0, found: None },
+            Some(text) => Cursor::decode(text).ok_or(Error::from(Refusal::BadCursor))?,
+        });
+        let (started, mut values) = (self.context.env.now(), Vec::new());
+        while values.is_empty()
+            && self.context.env.since(started) < PAGE_TIME
+            && let Some(at) = cursor.take()
+        {
+            cursor = match at {
+                Cursor::Packs { set, from, found } => self.search_packs(set, from, found).await,
+                Cursor::Values(question) => {
+                    let packs = question.packs.clone();
+                    let (suspects, next) = self.order.ask(question).await?;
+                    values = self.keep_lost(suspects).await?;
+                    next.map(|from| Cursor::Values(ValuesIn { packs, from }))
+                }
+            };
+        }
+        Ok(LostPage { values, next: cursor.as_ref().map(Cursor::encode) })
+    }
+
+    async fn search_packs(
+        &self,
+        set: SetId,
+        from: Serial,
+        found: Option<RangeInclusive<PackId>>,
+    ) -> Option<Cursor> {
+        let catalog = self.order.current().await.catalog;
+        let mut sets = catalog.phases.range(set..).map(|(&set, _)| set);
+        let Some(set) = sets.find(|&set| !catalog.is(set, Phase::Removed)) else {
+            return found.map(|packs| Cursor::Values(ValuesIn { packs, from: Vec::new() }));
+        };
+        let (mut ids, next) = match self.ask_set(set, LossQuery::From(from)).await {
+            Some(LostPacks { packs, next }) => (packs.into_keys().collect(), next),
+            None => (vec![PackId::FIRST, PackId::END], None),
+        };
+        ids.extend(found.into_iter().flat_map(|range| [*range.start(), *range.end()]));
+        let found = ids.iter().min().zip(ids.iter().max()).map(|(&first, &last)| first..=last);
+        Some(match next {
+            Some(from) => Cursor::Packs { set, from, found },
+            None => Cursor::Packs { set: SetId(set.0.saturating_add(1)), from: 0, found },
+        })
+    }
+
+    /// Those of these values that have a pack which cannot be rebuilt.
+    async fn keep_lost(&self, suspects: Vec<Suspect>) -> Result<Vec<LostValue>> {
+        let mut by_set: BTreeMap<SetId, BTreeSet<PackId>> = BTreeMap::new();
+        for &(set, pack) in suspects.iter().flat_map(|suspect| &suspect.packs) {
+            if !set.exists_in(self.context.seat.shape) {
+                return Err(errors::nonsense());
+            }
+            by_set.entry(set).or_default().insert(pack);
+        }
+        let asked = by_set.into_iter().map(|(set, packs)| self.lost_among(set, packs));
+        let lost: BTreeMap<_, _> =
+            futures::future::join_all(asked).await.into_iter().flatten().collect();
+        let describe = |suspect: Suspect| {
+            let state = *suspect.packs.iter().filter_map(|(_, pack)| lost.get(pack)).max()?;
+            Some(LostValue { state, size: suspect.size, name: suspect.name() })
+        };
+        Ok(suspects.into_iter().filter_map(describe).collect())
+    }
+
+    async fn lost_among(&self, set: SetId, packs: BTreeSet<PackId>) -> BTreeMap<PackId, Loss> {
+        let (packs, mut lost) = (Vec::from_iter(packs), BTreeMap::new());
+        for chunk in packs.chunks(MAX_LISTED_PACKS) {
+            match self.ask_set(set, LossQuery::Among(chunk.to_vec())).await {
+                Some(answer) => lost.extend(answer.packs),
+                None => return packs.iter().map(|&pack| (pack, Loss::Unreachable)).collect(),
+            }
+        }
+        lost
+    }
+
+    /// `None` if no server of the set answers.
+    async fn ask_set(&self, set: SetId, query: LossQuery) -> Option<LostPacks> {
+        if set == self.context.seat.set() {
+            return Some(self.lost_packs(query).await);
+        }
+        let (peers, request) = (&self.context.peers, || Request::LostPacks(query.clone()));
+        let take = |reply| if let Reply::LostPacks(lost) = reply { Some(lost) } else { None };
+        let contacts = peers.contacts(set, None, self.order.leader());
+        let asked = peers.ask_any(contacts, (Lane::Background, request), HEDGE, take);
+        self.context.env.timeout(SET_WAIT, asked).await.flatten()
+    }
+
+    async fn lost_packs(&self, query: LossQuery) -> LostPacks {
+        let (packs, next) = match query {
+            LossQuery::From(serial) => self.holder.find_lost_from(&self.order, serial).await,
+            LossQuery::Among(packs) => (self.holder.find_lost(&self.order, &packs).await, None),
+        };
+        LostPacks { packs, next }
+    }
+
+    /// Answers for this server's set, to a server of another.
+    pub(crate) fn answer(self, query: LossQuery, responder: Responder) {
+        if matches!(&query, LossQuery::Among(packs) if packs.len() > MAX_LISTED_PACKS) {
+            return responder.reply(Reply::Refused);
+        }
+        self.context.env.clone().spawn(async move {
+            let lost = self.context.env.timeout(SET_WAIT, self.lost_packs(query)).await;
+            responder.reply(lost.map_or(Reply::Refused, Reply::LostPacks));
+        });
+    }
+}

@@ -1,0 +1,88 @@
+//! Where the servers are. Each says so itself, in a record, and all learn it from the catalog.
+//!
+//! A configuration file names only the server's own set and the voters. That is enough to get in,
+//! so neither a new set nor a machine at a new address needs anyone else to be reconfigured. Moves
+//! are also kept in a note, since a subscriber must find a voter before it has any catalog.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use shardwright_consensus::order::Order;
+use shardwright_core::catalog::Address;
+use shardwright_core::ids::{Incarnation, ServerId, SetId};
+use shardwright_core::record::Record;
+use shardwright_runtime::context::Context;
+use shardwright_runtime::notes;
+use shardwright_runtime::stop::Stop;
+
+const INTERVAL: Duration = Duration::from_millis(500);
+pub(crate) const MOVES: &str = "addresses";
+
+/// The servers that may not be where the configuration says.
+pub(crate) type Moves = BTreeMap<ServerId, Address>;
+
+/// Tells the network what earlier runs have learned. It waits for the disk.
+pub(crate) fn recall(context: &Context) -> Result<Moves, Stop> {
+    let moves: Moves = notes::recall(context, MOVES)?.unwrap_or_default();
+    moves.iter().for_each(|(&peer, address)| direct(context, peer, address));
+    Ok(moves)
+}
+
+pub(crate) async fn learn(
+    context: Arc<Context>,
+    order: Order,
+    mut saved: Moves,
+) -> Result<(), Stop> {
+    let context = &context;
+    let mut moves = saved.clone();
+    let mut known = None;
+    loop {
+        order.wait(|excerpt| Some(excerpt.catalog.changed_at) != known).await;
+        let catalog = order.excerpt().catalog;
+        for (&peer, address) in &catalog.addresses {
+            // A voter that is catching up passes through catalogs that are older than its note.
+            if moves.get(&peer).is_some_and(|noted| noted.tenure > address.tenure) {
+                continue;
+            }
+            // The configuration may know a better way than the server itself does.
+            let is_configured =
+                [SetId::FIRST, context.seat.set()].contains(&peer.set(context.seat.shape));
+            if address.has_moved || !is_configured {
+                direct(context, peer, address);
+            }
+            if address.has_moved {
+                moves.insert(peer, address.clone());
+            }
+        }
+        if moves != saved {
+            match notes::save_note(context, MOVES, moves.clone()).await? {
+                true => saved = moves.clone(),
+                false => context.env.sleep(INTERVAL).await,
+            }
+        }
+        known = (moves == saved).then_some(catalog.changed_at);
+        context.env.sleep(INTERVAL / 10).await;
+    }
+}
+
+fn direct(context: &Context, peer: ServerId, address: &Address) {
+    context.network.supersede(peer, address.tenure);
+    context.network.locate(peer, &address.at);
+}
+
+pub(crate) async fn announce(context: Arc<Context>, order: Order, incarnation: Incarnation) {
+    let me = context.seat.me;
+    let (at, tenure) = (&context.address, context.network.tenure());
+    loop {
+        let catalog = order.excerpt().catalog;
+        let is_known = catalog
+            .addresses
+            .get(&me)
+            .is_some_and(|known| (&known.at, known.tenure) == (at, tenure));
+        if !is_known {
+            order.suggest(Record::Locate(me, incarnation, at.clone(), tenure));
+        }
+        context.env.tick(if is_known { INTERVAL } else { INTERVAL / 4 }).await;
+    }
+}

@@ -1,0 +1,199 @@
+//! Rewriting the live values of some packs, so that those packs can die.
+//!
+//! There are three reasons to: a pack is sparse (*compaction*), its set is being emptied (*draining*),
+//! or it is small and has outlived `merge_after_ms` (*merging*). The servers that are up divide the
+//! packs among them, and each goes through rounds of a bounded size:
+//!
+//! 1. [`plan`] chooses the packs, from queues that the ledger keeps in order.
+//! 2. [`find`] reads their tables of contents, and asks the index which of those values are live.
+//! 3. The values are read, written again as volumes, and *moved*.
+//!
+//! A move takes effect only if the value still lies where it was read from. So a crash, an overwrite
+//! or two servers at the same pack can only waste work.
+
+mod find;
+mod plan;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use shardwright_api::{Phase, Result};
+use shardwright_consensus::order::Order;
+use shardwright_core::compaction::Scan;
+use shardwright_core::contents::Survivor;
+use shardwright_core::ids::Serial;
+use shardwright_core::merging;
+use shardwright_core::question::InPlace;
+use shardwright_core::takers::Recipients;
+use shardwright_env::Moment;
+use shardwright_runtime::context::Context;
+
+use self::find::Search;
+use self::plan::Round;
+use crate::holder::Holder;
+use crate::read::Reader;
+use crate::write::Gateway;
+
+const INTERVAL: Duration = Duration::from_secs(1);
+/// A set that is short of room can begin a round only once the last one's old shares have been freed.
+/// So the first look after a round comes this soon, and the waits then double up to the interval.
+const LEAST_WAIT: Duration = Duration::from_millis(125);
+const READS_IN_FLIGHT: usize = 16;
+/// While clients write, this many times as long is spent resting as copying.
+const COPYING_REST: u32 = 2;
+
+struct Compactor {
+    context: Arc<Context>,
+    order: Order,
+    holder: Arc<Holder>,
+    reader: Arc<Reader>,
+    gateway: Arc<Gateway>,
+    search: Search,
+    /// Where the next round of compaction begins.
+    scan: Scan,
+    /// The Raft index at which that scan began, unless some server's room was still changing then; and
+    /// the most dead bytes that it has found worth freeing.
+    scanned: (Option<u64>, u64),
+    /// Where the next round of draining begins.
+    drain_from: Serial,
+    /// Since when some packs have been due for merging, but too few for a full round.
+    short_since: Option<Moment>,
+}
+
+pub(crate) async fn run(
+    context: Arc<Context>,
+    order: Order,
+    holder: Arc<Holder>,
+    reader: Arc<Reader>,
+    gateway: Arc<Gateway>,
+) {
+    let env = context.env.clone();
+    holder.await_table(order.current().await.applied).await;
+    let mut compactor = Compactor {
+        context,
+        order,
+        holder,
+        reader,
+        gateway,
+        search: Search::default(),
+        scan: Scan::default(),
+        scanned: (None, 0),
+        drain_from: 0,
+        short_since: None,
+    };
+    let has_more = |outcome: Result<bool>| {
+        outcome.unwrap_or_else(|error| {
+            tracing::debug!(%error, "a round of compaction was cut short");
+            false
+        })
+    };
+    let mut wait = INTERVAL;
+    loop {
+        let (order, set) = (&compactor.order, compactor.context.seat.set());
+        let is_busy = if order.excerpt().catalog.is(set, Phase::Draining) {
+            let round = compactor.plan_draining();
+            has_more(compactor.empty(round).await)
+        } else {
+            let round = compactor.plan_compaction();
+            has_more(compactor.empty(round).await) | has_more(compactor.merge().await)
+        };
+        if has_more(compactor.move_unlisted().await) || is_busy {
+            wait = LEAST_WAIT;
+        } else {
+            env.sleep(wait).await;
+            wait = INTERVAL.min(wait * 2);
+        }
+    }
+}
+
+impl Compactor {
+    /// Moves every value out of some packs. Says whether the next round should follow at once.
+    async fn empty(&mut self, round: Round) -> Result<bool> {
+        let found = self.find(&round.packs).await?;
+        self.search.note(&found);
+        let catalog = self.order.excerpt().catalog;
+        let volumes =
+            merging::arrange(found.values, &catalog, self.volume_bytes(&round.recipients));
+        let count = |bytes| self.holder.count_compacted(bytes);
+        let has_moved = self.rewrite(volumes, &round.recipients, round.is_urgent, count).await?;
+        Ok(has_moved && (round.is_full || found.packs.len() < round.packs.len()))
+    }
+
+    /// Merges the packs that are due. Says whether the next round should follow at once.
+    async fn merge(&mut self) -> Result<bool> {
+        let Some(round) = self.plan_merging() else { return Ok(false) };
+        let found = self.find(&round.packs).await?;
+        let (context, catalog) = (&self.context, self.order.excerpt().catalog);
+        let soon_ms = context.env.wall_ms().saturating_add(context.settings.merge_after_ms);
+        let volumes =
+            merging::merge(found.values, &catalog, soon_ms, self.volume_bytes(&round.recipients));
+        let count = |bytes| {
+            tracing::debug!(bytes, "merged old values into a new pack");
+            context.counters.merged_bytes.inc_by(bytes);
+        };
+        let has_moved = self.rewrite(volumes, &round.recipients, round.is_urgent, count).await?;
+        // Those that are still live would otherwise stay at the head of the queue.
+        self.holder.postpone_merging(&round.packs[..found.packs.len()], self.now_s());
+        Ok(has_moved && (round.is_full || found.packs.len() < round.packs.len()))
+    }
+
+    /// Goes on with the search for values that their packs do not list, if there are any. Says
+    /// whether it moved some.
+    async fn move_unlisted(&mut self) -> Result<bool> {
+        let values = self.search_on().await?;
+        let count = |bytes| self.holder.count_compacted(bytes);
+        let recipients = self.context.peers.takers().recipients();
+        let volumes = merging::cut(values, self.volume_bytes(&recipients));
+        self.rewrite(volumes, &recipients, false, count).await
+    }
+
+    /// Writes each group of values as one pack, and counts its bytes. Says whether it wrote any.
+    async fn rewrite(
+        &self,
+        volumes: Vec<Vec<Survivor>>,
+        recipients: &Recipients,
+        is_urgent: bool,
+        count: impl Fn(u64),
+    ) -> Result<bool> {
+        let (env, order) = (&self.context.env, &self.order);
+        let mut has_moved = false;
+        for values in volumes {
+            let (started, position) = (env.now(), order.excerpt().position);
+            if let bytes @ 1.. = self.copy(values, recipients).await? {
+                count(bytes);
+                has_moved = true;
+            }
+            if !is_urgent && order.excerpt().position != position {
+                env.sleep((env.since(started) * COPYING_REST).min(INTERVAL)).await;
+            }
+        }
+        Ok(has_moved)
+    }
+
+    /// Moves these values into one new pack. One that cannot be read has probably just died.
+    async fn copy(&self, values: Vec<Survivor>, recipients: &Recipients) -> Result<u64> {
+        let Compactor { order, reader, gateway, .. } = self;
+        // They were looked up some volumes ago, and a dead value's copy would be a hole in the new pack.
+        let in_place = order.ask(InPlace(values.clone())).await?;
+        let live = values.into_iter().zip(in_place).filter_map(|(it, is)| is.then_some(it));
+        let read = async |Survivor { name, extent, .. }| {
+            Some((name, extent, reader.read_in_background(&extent).await?))
+        };
+        let reads = stream::iter(live.collect::<Vec<_>>()).map(read).buffered(READS_IN_FLIGHT);
+        let values: Vec<_> = reads.filter_map(std::future::ready).collect().await;
+        let bytes = values.iter().map(|(_, extent, _)| u64::from(extent.len)).sum();
+        if !values.is_empty() {
+            gateway.relocate(values, recipients).await?;
+        }
+        Ok(bytes)
+    }
+
+    fn volume_bytes(&self, recipients: &Recipients) -> u64 {
+        self.gateway.volume_bytes(recipients)
+    }
+
+    fn now_s(&self) -> u32 {
+        u32::try_from(self.context.env.wall_ms() / 1000).unwrap_or(u32::MAX)
+    }
+}

@@ -1,0 +1,165 @@
+//! Choosing this server's packs for a round. Servers that disagree on who is up may both take a
+//! pack, or both leave it, for a round.
+
+use std::time::Duration;
+
+use shardwright_core::candidates::{self, PARTITIONS, Partition};
+use shardwright_core::ids::PackId;
+use shardwright_core::merging::{self, ROUND_PACKS};
+use shardwright_core::room::{Purpose, Room};
+use shardwright_core::rows::Pack;
+use shardwright_core::takers::Recipients;
+use shardwright_core::{compaction, strain};
+
+use super::Compactor;
+use crate::holder::Census;
+
+/// The most live bytes that a round of compaction or draining takes on.
+const ROUND_BYTES: u64 = 256 << 20;
+/// A round of draining looks at this many packs to find this server's.
+const DRAIN_LOOKS: usize = 1 << 16;
+/// Merging stops resting between volumes once a full round is this much later than it was due.
+const LATE_S: u32 = 60;
+
+pub(super) struct Round {
+    pub(super) packs: Vec<(PackId, Pack)>,
+    /// More packs are waiting.
+    pub(super) is_full: bool,
+    /// The work matters more now than the clients' latency.
+    pub(super) is_urgent: bool,
+    pub(super) recipients: Recipients,
+}
+
+/// How many of the first of these packs one round takes on. That is at least one.
+fn fitting<'a>(packs: impl Iterator<Item = &'a Pack>) -> usize {
+    merging::fitting(packs.take(ROUND_PACKS).map(|pack| pack.live_bytes.into()), ROUND_BYTES)
+}
+
+impl Compactor {
+    /// The emptiest packs that are worth moving, if the dead bytes are over their allowance.
+    pub(super) fn plan_compaction(&mut self) -> Round {
+        let (context, set) = (self.context.clone(), self.order.excerpt().set);
+        let takers = context.peers.takers();
+        let workers = takers.compactors(self.gateway.full_volume_bytes());
+        let partitions = self.partitions(&workers);
+        let (absent, room) = (takers.absent(Purpose::Upkeep), takers.least_room());
+        let per_mille = match takers.lack_room(Purpose::Write) {
+            true => compaction::REFUSING_DEAD_PER_MILLE,
+            false => {
+                compaction::allowance_per_mille(context.seat.shape, absent, room != Room::Plenty)
+            }
+        };
+        let live_bytes =
+            set.size.live_bytes.saturating_mul(partitions.len() as u64) / u64::from(PARTITIONS);
+        let allowed_bytes = live_bytes.saturating_mul(per_mille) / 1000;
+        let slack_bytes = context.settings.compaction_slack_bytes;
+
+        let tolerated_bytes = allowed_bytes.saturating_add(slack_bytes);
+        let Census { changed_at, mut emptiest, changing } =
+            self.holder.census(&partitions, self.scan, tolerated_bytes, ROUND_PACKS);
+        let page_end = emptiest.packs.get(ROUND_PACKS - 1).copied();
+        let passed = emptiest.extract(|sparse| takers.recipients_of(sparse, &set).is_none());
+        let due_bytes = compaction::dead_bytes(&emptiest.victims(allowed_bytes, slack_bytes));
+        let is_urgent = room >= Room::Reserve
+            || emptiest.dead_bytes.saturating_sub(allowed_bytes * 3 / 4) > live_bytes / 2;
+
+        // A pack that is losing values may well lose the rest, as a stream's old segments do.
+        emptiest.extract(|sparse| changing.contains(&sparse.id));
+        let mut victims = emptiest.victims(allowed_bytes, slack_bytes);
+        let wanted = victims.len();
+        victims.truncate(fitting(victims.iter().map(|sparse| &sparse.pack)));
+        let recipients = takers.plan_round(&mut victims, &set, workers.len());
+
+        let census_at = takers.is_final_at(changed_at).then_some(changed_at);
+        let (since, found_bytes) =
+            if self.scan.is_under_way() { self.scanned } else { (census_at, 0) };
+        self.scanned = (since, found_bytes.max(due_bytes));
+        self.scan.advance(page_end, &passed, &victims);
+        // Only a whole scan can show that nothing is due.
+        if due_bytes > 0 || !self.scan.is_under_way() {
+            self.holder.set_compaction_due(since, self.scanned.1);
+        }
+        let is_full = victims.len() < wanted || page_end.is_some();
+        let packs = victims.iter().map(|sparse| (sparse.id, sparse.pack)).collect();
+        Round { packs, is_full, is_urgent, recipients }
+    }
+
+    /// The next packs after those of the last round. Any that stay behind are met on the next pass.
+    pub(super) fn plan_draining(&mut self) -> Round {
+        // The first set goes on draining once it is empty, and must then count as settled.
+        self.holder.set_compaction_due(Some(self.order.excerpt().changed_at), 0);
+        let takers = self.context.peers.takers();
+        let partitions = self.partitions(&takers.workers());
+        let mut packs = self.holder.packs_from(self.drain_from, DRAIN_LOOKS);
+        let unseen_from = packs.get(DRAIN_LOOKS - 1).map(|(_, last)| last.serial + 1);
+        packs.retain(|(_, pack)| partitions.contains(&candidates::partition_of(pack.serial)));
+        let count = fitting(packs.iter().map(|(_, pack)| pack));
+        let next = packs.get(count).map(|(_, untaken)| untaken.serial).or(unseen_from);
+        self.drain_from = next.unwrap_or(0);
+        packs.truncate(count);
+        // The copies go to other sets, which choose their recipients themselves.
+        Round { packs, is_full: next.is_some(), is_urgent: false, recipients: takers.recipients() }
+    }
+
+    /// The packs that have waited longest, unless more are worth waiting for.
+    pub(super) fn plan_merging(&mut self) -> Option<Round> {
+        let (context, short_since) = (self.context.clone(), self.short_since.take());
+        let (shape, takers) = (context.seat.shape, context.peers.takers());
+        // Copies take room for a while and free none. A set that is this full takes few new packs.
+        if !takers.are_roomy() {
+            return None;
+        }
+        let (mut workers, recipients) = (takers.workers(), takers.recipients());
+        let affordable_bytes = takers.affordable_bytes(&recipients, workers.len());
+        // Every request waits for the leader's messages, which would queue behind its volumes.
+        if strain::most_strained(shape) > 0 {
+            let leader = self.order.leader();
+            workers.retain(|&place| Some(context.seat.set().server(shape, place)) != leader);
+        }
+        let (now_s, age_ms) = (self.now_s(), context.settings.merge_after_ms);
+        let age_s = u32::try_from(age_ms.div_ceil(1000)).unwrap_or(u32::MAX);
+        let (aged, is_more_coming) =
+            self.holder.aged(&self.partitions(&workers), (now_s, age_s), ROUND_PACKS);
+
+        // Two kinds of pack wait until an outage or a lack of room is over: volumes that shrank for
+        // it, and packs from before it whose shares would swell. There are only so many of the latter.
+        // A server that is away will come back for its shares. One that is full may never, so then
+        // no share may grow at all.
+        let full = takers.full(Purpose::Upkeep);
+        let would_swell =
+            |floor| floor < full || compaction::would_swell(shape, floor, recipients.level());
+        let volume_bytes = self.volume_bytes(&recipients).min(affordable_bytes);
+        let is_shrunk = volume_bytes < self.gateway.full_volume_bytes();
+        let (mut due, mut waiting) = (Vec::new(), Vec::new());
+        for (id, pack, floor) in aged {
+            let is_large = u64::from(pack.live_bytes) >= merging::least_volume_bytes(volume_bytes);
+            match is_shrunk && is_large || would_swell(floor) {
+                true => waiting.push((id, pack)),
+                false => due.push((id, pack)),
+            }
+        }
+        self.holder.postpone_merging(&waiting, now_s);
+        match merging::round(due, volume_bytes, affordable_bytes) {
+            merging::Round::Nothing => None,
+            merging::Round::Full(packs) => {
+                let waited_s = now_s.saturating_sub(packs[0].1.born_s);
+                let is_urgent = waited_s > age_s.saturating_add(age_s.max(LATE_S));
+                Some(Round { packs, is_full: true, is_urgent, recipients })
+            }
+            merging::Round::Short(packs) => {
+                let since = short_since.unwrap_or(context.env.now());
+                if is_more_coming && context.env.since(since) < Duration::from_millis(age_ms) {
+                    self.short_since = Some(since);
+                    return None;
+                }
+                Some(Round { packs, is_full: false, is_urgent: false, recipients })
+            }
+        }
+    }
+
+    /// This server's part of the work that the servers at these places share.
+    fn partitions(&self, workers: &[usize]) -> Vec<Partition> {
+        let seat = self.context.seat;
+        candidates::partitions_of(seat.me.place(seat.shape), workers, seat.shape.servers())
+    }
+}

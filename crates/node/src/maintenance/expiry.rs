@@ -1,0 +1,131 @@
+//! The leader's search for expired objects. It only proposes: the state machine decides.
+//!
+//! One bounded record is in flight at a time. So however much has expired, a client's write waits
+//! behind one such record at most.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use shardwright_api::Result;
+use shardwright_consensus::voter::Voter;
+use shardwright_core::catalog::Catalog;
+use shardwright_core::expiry::{Duty, Leftovers, Search};
+use shardwright_core::head::Head;
+use shardwright_core::record::Record;
+use shardwright_core::room::Room;
+use shardwright_runtime::context::Context;
+
+const INTERVAL: Duration = Duration::from_millis(250);
+/// While the voters are down to their reserve, runs are this many times longer. Otherwise the
+/// schedule for a new rule on a large bucket could fill the reserve.
+const RESERVE_RUN_FACTOR: usize = 256;
+
+/// Only the leader of a term changes the schedule in it, which is what a [`Search`] counts on. So
+/// nothing is carried over to another term, not even a record that is under way.
+pub(crate) async fn run(context: Arc<Context>, voter: Arc<Voter>) {
+    loop {
+        let (leader, deposed) = voter.await_leader().await;
+        tokio::select! {
+            biased;
+            () = deposed => {}
+            // The index has failed, and the server is stopping.
+            _ = lead(&context, &voter), if leader == context.seat.me => return,
+        }
+    }
+}
+
+async fn lead(context: &Context, voter: &Voter) -> Result<()> {
+    let (env, mut agenda) = (&context.env, Agenda::default());
+    loop {
+        env.tick(INTERVAL).await;
+        let mut is_current = false;
+        while agenda.is_due(voter, env.wall_ms()) {
+            // What a stale state lacks would be taken for not yet written, and looked for too late.
+            if !std::mem::replace(&mut is_current, true) {
+                voter.current().await;
+            }
+            let now_ms = env.wall_ms();
+            let due = agenda.searches.extract_if(.., |_, search| search.is_due(now_ms));
+            for (duty, search) in Vec::from_iter(due) {
+                agenda.searches.insert(duty, expire_some(context, voter, search).await?);
+            }
+            if let Some(leftovers) = agenda.leftovers.take() {
+                agenda.leftovers = unschedule_some(context, voter, leftovers).await?;
+            }
+        }
+    }
+}
+
+async fn expire_some(context: &Context, voter: &Voter, mut search: Search) -> Result<Search> {
+    let factor = if voter.room() >= Room::Reserve { RESERVE_RUN_FACTOR } else { 1 };
+    let run_keys = context.settings.expiry_run_keys as usize * factor;
+    let (now_ms, nonce) = (context.env.wall_ms(), context.env.random());
+    let (state, read_before) = (voter.state(), search.read_rows());
+    let step = move || Ok((search.step(&state, now_ms, run_keys, nonce)?, search));
+    let (expiry, search) = voter.read(step).await?;
+    context.counters.expiry_reads.inc_by(search.read_rows() - read_before);
+    if search.read_rows() > read_before {
+        tracing::debug!("read keys to see whether they have expired");
+    }
+    if let Some(expiry) = expiry {
+        order(voter, Record::Expire(expiry), nonce).await;
+    }
+    Ok(search)
+}
+
+/// Returns the search if there may be more to remove.
+async fn unschedule_some(
+    context: &Context,
+    voter: &Voter,
+    mut leftovers: Leftovers,
+) -> Result<Option<Leftovers>> {
+    let (state, nonce) = (voter.state(), context.env.random());
+    let step = move || Ok((leftovers.step(&state, nonce)?, leftovers));
+    let (Some(record), leftovers) = voter.read(step).await? else { return Ok(None) };
+    tracing::debug!("removing the schedule of a rule that is gone");
+    order(voter, Record::Unschedule(record), nonce).await;
+    Ok(Some(leftovers))
+}
+
+async fn order(voter: &Voter, record: Record, nonce: u64) {
+    voter.propose(&record, |head: &Head| (head.last_expiry == nonce).then_some(())).await;
+}
+
+/// A search for each duty in a catalog. To forget one costs the reading of a single run at most.
+#[derive(Default)]
+struct Agenda {
+    catalog: Arc<Catalog>,
+    searches: BTreeMap<Duty, Search>,
+    leftovers: Option<Leftovers>,
+    last_ms: u64,
+}
+
+impl Agenda {
+    fn is_due(&mut self, voter: &Voter, now_ms: u64) -> bool {
+        // What was put off by a clock that has since been set back would be put off for too long.
+        if now_ms < self.last_ms {
+            *self = Agenda::default();
+        }
+        self.last_ms = now_ms;
+        self.follow(voter.state().head.catalog.clone());
+        self.leftovers.is_some() || self.searches.values().any(|search| search.is_due(now_ms))
+    }
+
+    /// A rule that looks the same may have been away for a moment, just as a record counted on it.
+    /// So searches are kept only for buckets whose configuration has not been touched.
+    fn follow(&mut self, catalog: Arc<Catalog>) {
+        if Arc::ptr_eq(&self.catalog, &catalog) {
+            return;
+        }
+        let keep = |duty: Duty| {
+            let [old, new] = [&self.catalog, &catalog].map(|one| one.configs.get(&duty.bucket));
+            let is_same = old.zip(new).is_some_and(|(old, new)| Arc::ptr_eq(old, new));
+            let kept = self.searches.remove(&duty).filter(|_| is_same);
+            (duty.clone(), kept.unwrap_or_else(|| Search::new(duty)))
+        };
+        self.searches = Duty::all(&catalog).map(keep).collect();
+        self.leftovers = Some(Leftovers::default());
+        self.catalog = catalog;
+    }
+}

@@ -1,0 +1,115 @@
+//! Records that nobody asks for, and that keep the state bounded.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use shardwright_api::Phase;
+use shardwright_consensus::order::Order;
+use shardwright_consensus::voter::{Limits, Voter};
+use shardwright_core::flaws::Flaw;
+use shardwright_core::head::Head;
+use shardwright_core::record::{Caps, Record};
+use shardwright_core::room::Room;
+use shardwright_runtime::context::Context;
+
+const INTERVAL: Duration = Duration::from_millis(500);
+/// How often history is trimmed while there is no room for it to grow.
+const HOLD_INTERVAL: Duration = Duration::from_millis(20);
+
+/// A gateway that has been away for this many intervals is fenced. If it was only paused, its
+/// writes in flight get a 503, and it opens a new session.
+const FENCE_AFTER: u32 = 10;
+/// A guest is fenced by its own set, unless that has lost its majority. So one whose session has
+/// not changed for this many is fenced by its host.
+const FENCE_GUEST_AFTER: u32 = 30;
+/// A drained set stays for this many, so that those who were reading from it can finish.
+const REMOVE_AFTER: u32 = 4;
+
+/// Fences the set's silent gateways. In the first set that is the leader's job; in another, that of
+/// the first server that is up, if it hears a majority and so is not itself the one cut off.
+pub(crate) async fn fence(context: Arc<Context>, order: Order) {
+    let (seat, peers) = (context.seat, &context.peers);
+    let (mut away, mut unchanged) = (BTreeMap::new(), BTreeMap::new());
+    loop {
+        context.env.tick(INTERVAL).await;
+        let up: Vec<_> = seat.peers().filter(|&peer| peers.is_serving(peer)).collect();
+        let is_in_charge = match order.voter() {
+            Some(voter) => voter.is_leader(),
+            None => up.len() >= seat.shape.faults().into() && up.iter().all(|&peer| peer > seat.me),
+        };
+        let set = order.excerpt().set;
+        let sessions = set.sessions.iter().filter(|_| is_in_charge);
+        let (guests, own): (Vec<_>, Vec<_>) =
+            sessions.partition(|(_, open)| seat.is_foreign(open.server));
+        let is_silent =
+            |server| !peers.is_serving(server) && !peers.is_heard_only_by_others(server);
+        let silent = own.iter().filter(|(_, open)| is_silent(open.server)).map(|&(&id, _)| id);
+        let guests = guests.iter().filter(|_| !Flaw::KeepIdleGuests.is_planted());
+        let guests = guests.map(|&(&id, open)| (id, open.released().below));
+        let idle = lasting(&mut unchanged, guests, FENCE_GUEST_AFTER).into_iter().map(|(id, _)| id);
+        for session in lasting(&mut away, silent, FENCE_AFTER).into_iter().chain(idle) {
+            order.suggest(Record::CloseSession(seat.set(), session));
+        }
+    }
+}
+
+/// Has the leader remove the sets that are drained, and what the log need not remember.
+pub(crate) async fn tidy(context: Arc<Context>, voter: Arc<Voter>) {
+    let (env, mut empty) = (&context.env, BTreeMap::new());
+    loop {
+        env.tick(INTERVAL).await;
+        if !voter.is_leader() {
+            empty.clear();
+            continue;
+        }
+        let head = voter.state().head;
+        let drained = head
+            .catalog
+            .sets(Phase::Draining)
+            .filter(|&set| head.catalog.is_leaving(set))
+            .filter(|set| head.sets[set].size.packs == 0 || Flaw::RemoveUnemptied.is_planted());
+        for set in lasting(&mut empty, drained, REMOVE_AFTER) {
+            voter.suggest(Record::Remove(set));
+        }
+        env.timeout(INTERVAL, tidy_to(&voter, voter.limits().caps)).await;
+    }
+}
+
+/// Keeps history from growing while the voters are down to their reserve. Each delete adds its key
+/// to history, so deleting would otherwise free next to nothing, and could fill the reserve.
+pub(crate) async fn hold_history(context: Arc<Context>, voter: Arc<Voter>) {
+    let env = &context.env;
+    loop {
+        voter.room_down_to(Room::Reserve).await;
+        let mut held = None;
+        while voter.room() >= Room::Reserve {
+            if voter.is_leader() {
+                // A follower would have measured too little if it was behind, as after a rejoin.
+                let held_bytes = *held.get_or_insert(voter.state().head.retained.history_bytes);
+                let Limits { mut caps, least_history_bytes, .. } = voter.limits();
+                caps.history_bytes = caps.history_bytes.min(held_bytes.max(least_history_bytes));
+                env.timeout(INTERVAL, tidy_to(&voter, caps)).await;
+            }
+            env.sleep(HOLD_INTERVAL).await;
+        }
+    }
+}
+
+async fn tidy_to(voter: &Voter, caps: Caps) {
+    let mut retained = voter.state().head.retained;
+    while retained.is_untidy(caps) {
+        let changed = |head: &Head| Some(head.retained).filter(|now| *now != retained);
+        retained = voter.propose(&Record::Tidy(caps), changed).await;
+    }
+}
+
+/// Counts for how many intervals on end each has been `seen`. Returns those that reach `intervals`.
+fn lasting<T: Copy + Ord>(
+    counts: &mut BTreeMap<T, u32>,
+    seen: impl Iterator<Item = T>,
+    intervals: u32,
+) -> Vec<T> {
+    *counts = seen.map(|one| (one, counts.get(&one).unwrap_or(&0) + 1)).collect();
+    counts.iter().filter(|&(_, &count)| count >= intervals).map(|(&one, _)| one).collect()
+}

@@ -1,0 +1,84 @@
+//! The handle by which a program starts a server, passes it its peers' frames, and sees it stop.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use prometheus::proto::MetricFamily;
+use shardwright_core::head::Head;
+use shardwright_core::ids::ServerId;
+use shardwright_env::{Inbox, Lane};
+use shardwright_runtime::context::Context;
+use shardwright_runtime::identity::Seat;
+use shardwright_runtime::settings::Settings;
+use shardwright_runtime::stop::Stop;
+use shardwright_runtime::surroundings::Surroundings;
+use shardwright_runtime::watch::Watch;
+
+use crate::keyring::Keeper;
+use crate::server::Server;
+use crate::startup;
+use crate::telemetry::metrics;
+
+/// A running server. Clients reach it as a `shardwright_api::Service`, and peers as an [`Inbox`].
+pub struct Node {
+    pub(crate) context: Arc<Context>,
+    /// There is none until the disk has been loaded and found to be current.
+    pub(crate) server: Watch<Option<Arc<Server>>>,
+    pub(crate) keeper: Arc<Keeper>,
+}
+
+impl Node {
+    /// Starts a server. It loads its disk, or rejoins without one, in the background.
+    pub fn start(seat: Seat, settings: Settings, surroundings: Surroundings) -> Arc<Node> {
+        let context = Arc::new(Context::new(seat, settings, surroundings));
+        let keeper = Keeper::new(context.env.clone());
+        let node = Arc::new(Node { context: context.clone(), server: Watch::new(None), keeper });
+        context.spawn_vital(startup::await_recovery(context.clone()));
+        let booting = node.clone();
+        context.spawn_vital(async move {
+            let context = &booting.context;
+            let start = async {
+                startup::launch(context, &booting.keeper, startup::load(context).await?).await
+            };
+            let server = tokio::select! {
+                biased;
+                server = start => server?,
+                never = startup::announce(context) => match never {},
+            };
+            booting.keeper.start(&server.order);
+            booting.server.set(Some(server));
+            Ok(())
+        });
+        node
+    }
+
+    /// Returns when the server cannot go on. The process must then end.
+    pub async fn stopped(&self) -> Stop {
+        startup::note_stop(&self.context, self.context.stopped().await).await
+    }
+
+    /// This server's metrics. It asks nobody, and waits for nothing.
+    pub fn metrics(&self) -> Vec<MetricFamily> {
+        metrics::of_server(&self.context, self.server.get().as_deref())
+    }
+
+    /// The metrics of what each bucket holds. Only the leader has any.
+    pub async fn bucket_metrics(&self) -> Vec<MetricFamily> {
+        metrics::of_buckets(&self.context, self.server.get().as_deref()).await
+    }
+
+    /// The head of the replicated state as far as it is applied here, if this is a running voter.
+    pub fn applied_head(&self) -> Option<Arc<Head>> {
+        Some(self.server.get()?.order.voter()?.state().head)
+    }
+}
+
+impl Inbox for Node {
+    fn receive(&self, from: ServerId, lane: Lane, frame: Bytes) {
+        self.context.peers.receive(from, lane, frame);
+    }
+
+    fn broken(&self, peer: ServerId, lane: Lane) {
+        self.context.peers.broken(peer, lane);
+    }
+}

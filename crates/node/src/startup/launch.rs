@@ -1,0 +1,79 @@
+//! The last step of starting: wiring the parts of a server together.
+
+use std::sync::{Arc, Weak};
+
+use shardwright_consensus::isolation;
+use shardwright_consensus::order::Order;
+use shardwright_consensus::relay::Relay;
+use shardwright_consensus::subscriber::Subscriber;
+use shardwright_consensus::voter::Voter;
+use shardwright_runtime::context::Context;
+use shardwright_runtime::link_rate;
+use shardwright_runtime::rpc::peers::Handler;
+use shardwright_runtime::stop::Stop;
+
+use super::Loaded;
+use super::directory::Contents;
+use crate::holder::Holder;
+use crate::keyring::Keeper;
+use crate::maintenance::{addresses, compactor, expiry, tasks};
+use crate::read::{Reader, Waiting};
+use crate::server::Server;
+use crate::telemetry::heartbeat;
+use crate::write::Gateway;
+
+/// Makes the parts of a server from what it has loaded, and starts their tasks.
+pub(crate) async fn launch(
+    context: &Arc<Context>,
+    keeper: &Arc<Keeper>,
+    loaded: Loaded,
+) -> Result<Arc<Server>, Stop> {
+    let Loaded { contents, moves } = loaded;
+    let Contents { incarnation, durable, shares } = contents;
+    let holder = Holder::new(context, incarnation, shares);
+    let order = match durable {
+        Some(durable) => {
+            let voter = Voter::start(context, incarnation, durable, holder.clone());
+            context.env.spawn(tasks::tidy(context.clone(), voter.clone()));
+            context.env.spawn(tasks::hold_history(context.clone(), voter.clone()));
+            context.env.spawn(expiry::run(context.clone(), voter.clone()));
+            Order::Voter(voter)
+        }
+        None => {
+            let (subscriber, feed) = Subscriber::connect(context, holder.clone()).await?;
+            subscriber.start(incarnation, feed);
+            Order::Subscriber(subscriber)
+        }
+    };
+    holder.start(&order);
+    let reader = Arc::new(Reader::new(context.clone(), order.clone()));
+    let server = Arc::new(Server {
+        context: context.clone(),
+        incarnation,
+        relay: order.voter().map(|voter| Relay::new(context, voter)),
+        holder,
+        gateway: Gateway::start(context, &order, &reader),
+        reader,
+        waiting: Waiting::start(context, &order, keeper),
+        order,
+    });
+    context.peers.serve(Arc::downgrade(&server) as Weak<dyn Handler>);
+    context.env.spawn(heartbeat::run(server.clone()));
+    context.env.spawn(isolation::watch(context.clone(), server.order.clone()));
+    match context.settings.link_mbit {
+        0 if context.network.is_loopback() => {}
+        0 => context.env.spawn(link_rate::estimate(context.clone())),
+        mbit => context.peers.set_link_rate(Some(link_rate::bytes_per_s(mbit))),
+    }
+    context.env.spawn(compactor::run(
+        context.clone(),
+        server.order.clone(),
+        server.holder.clone(),
+        server.reader.clone(),
+        server.gateway.clone(),
+    ));
+    context.env.spawn(tasks::fence(context.clone(), server.order.clone()));
+    context.spawn_vital(addresses::learn(context.clone(), server.order.clone(), moves));
+    context.env.spawn(addresses::announce(context.clone(), server.order.clone(), incarnation));
+    Ok(server)
+}

@@ -1,0 +1,228 @@
+//! Starting a server. The core's [`Startup`] makes the decisions, and this carries them out.
+
+mod directory;
+mod followed;
+mod generation;
+mod launch;
+mod refounding;
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use shardwright_api::{NodeState, NodeStatus, RoomFor};
+use shardwright_core::effect::Effect;
+use shardwright_core::ids::{ServerId, SetId};
+use shardwright_core::record::Rejoin;
+use shardwright_core::recovery::Stage;
+use shardwright_core::recovery::startup::{Action, Event, Startup};
+use shardwright_env::Lane;
+use shardwright_runtime::context::{Context, on_disk};
+use shardwright_runtime::divergence;
+use shardwright_runtime::notes::recall;
+use shardwright_runtime::rpc::message::{Errand, Relayed, Reply, Report, Request};
+use shardwright_runtime::rpc::peers::Peers;
+use shardwright_runtime::stop::Stop;
+
+use self::directory::Contents;
+pub use self::directory::{abandon_history, format};
+use self::followed::FOLLOWED;
+pub(crate) use self::generation::await_recovery;
+pub(crate) use self::launch::launch;
+pub use self::refounding::{inspect, refound};
+use crate::maintenance::addresses::{self, Moves};
+
+const PING_INTERVAL: Duration = Duration::from_millis(100);
+const REJOIN_WAIT: Duration = Duration::from_secs(1);
+const REMOVAL_INTERVAL: Duration = Duration::from_secs(1);
+const FULL_RETRY: Duration = Duration::from_millis(500);
+const SCRUB_INTERVAL: Duration = Duration::from_secs(5);
+
+/// A server that has loaded its data directory.
+pub(crate) struct Loaded {
+    pub(crate) contents: Contents,
+    pub(crate) moves: Moves,
+}
+
+/// Loads the data directory, or rejoins without one.
+pub(crate) async fn load(context: &Arc<Context>) -> Result<Loaded, Stop> {
+    tokio::select! {
+        biased;
+        loaded = start(context) => loaded,
+        () = await_removal(context), if !context.seat.is_voter() => Err(Stop::Removed),
+    }
+}
+
+/// Pings the peers until the running server takes that over, so that they wait for this one.
+pub(crate) async fn announce(context: &Context) -> Infallible {
+    loop {
+        let status = NodeStatus {
+            state: NodeState::Recovering,
+            incarnation: context.booting.incarnation.get().0,
+            waits_for_room: context.room_waits.gravest(),
+            ..NodeStatus::default()
+        };
+        context.peers.ping_all(Report { status, ..Report::default() });
+        context.env.sleep(PING_INTERVAL).await;
+    }
+}
+
+async fn start(context: &Arc<Context>) -> Result<Loaded, Stop> {
+    let (seat, env, peers) = (context.seat, &context.env, &context.peers);
+    on_disk(context, directory::check_origin).await?;
+    // Before anything is heard, or a machine that has been replaced might be.
+    let moves = on_disk(context, addresses::recall).await?;
+    context.spawn_vital(divergence::publish(context.clone()));
+    recall_notes(context).await?;
+
+    let is_superseded = on_disk(context, directory::is_superseded).await?;
+    let (mut startup, mut action) =
+        Startup::new(seat.me, context.settings.silence_limit(), env.random(), is_superseded);
+    let mut contents = None;
+    loop {
+        let began = env.now();
+        let event = match action {
+            Action::Load => {
+                contents = try_load(context).await?;
+                if contents.is_some() { Event::Loaded } else { Event::Unusable }
+            }
+            Action::AskToRejoin(rejoin) => Event::Sponsored(ask_to_rejoin(context, rejoin).await),
+            Action::Create(incarnation) => {
+                let create = move |context: &Context| directory::recreate(context, incarnation);
+                when_there_is_room(context, create).await?;
+                tracing::info!(%incarnation, "rejoined as a new incarnation");
+                Event::Created
+            }
+            Action::Wait(time) => {
+                env.sleep(time).await;
+                Event::Waited
+            }
+            Action::Serve => {
+                let contents = contents.expect("a server starts only after loading its directory");
+                tracing::info!(incarnation = %contents.incarnation, "loaded the data directory");
+                peers.set_stage(if seat.is_voter() { Stage::Restarted } else { Stage::Running });
+                context.booting.retirement_delay.set(startup.retirement_delay());
+                return Ok(Loaded { contents, moves });
+            }
+            Action::Leave => return Err(Stop::Removed),
+        };
+        action = startup.step(env.since(began), event);
+    }
+}
+
+/// Reads what earlier runs have learned of the others, and starts to listen to them. If this server
+/// has halted for a diverged history, it never returns.
+async fn recall_notes(context: &Arc<Context>) -> Result<(), Stop> {
+    let followed = on_disk(context, |context| recall(context, FOLLOWED)).await?;
+    *context.followed.lock() = followed.unwrap_or_default();
+    let has_diverged = on_disk(context, divergence::recall).await?;
+    context.peers.listen();
+    if has_diverged {
+        context.peers.set_stage(Stage::Running);
+        return std::future::pending().await;
+    }
+    Ok(())
+}
+
+/// Loads the data directory, unless it cannot be used.
+async fn try_load(context: &Arc<Context>) -> Result<Option<Contents>, Stop> {
+    let why = match when_there_is_room(context, directory::load).await {
+        Ok(contents) => {
+            // The volume may have been mounted since they were first looked for.
+            recall_notes(context).await?;
+            adopt(context, &contents);
+            return Ok(Some(contents));
+        }
+        Err(Stop::Restart(why)) => why,
+        Err(stop) => return Err(stop),
+    };
+    on_disk(context, directory::refuse_foreign_index).await?;
+    on_disk(context, directory::plant_discarded_identity).await?;
+    context.peers.set_stage(Stage::Diskless);
+    context.booting.explain(format!(
+        "{why}; this server keeps its files and looks again, and if nothing changes it asks to \
+         rejoin as a new incarnation"
+    ));
+    Ok(None)
+}
+
+fn adopt(context: &Arc<Context>, contents: &Contents) {
+    context.booting.incarnation.set(contents.incarnation);
+    context.booting.obstacle.set(None);
+    if !context.seat.is_voter() {
+        context.spawn_vital(followed::keep(context.clone()));
+    }
+    if context.settings.scrub_bytes_per_s > 0 {
+        context.spawn_vital(scrub_identity(context.clone()));
+    }
+}
+
+/// Asks one voter to propose a rejoin record. Returns what came of it, if the voter says in time.
+async fn ask_to_rejoin(context: &Context, rejoin: Rejoin) -> Option<Effect> {
+    let (env, peers) = (&context.env, &context.peers);
+    peers.set_stage(Stage::Diskless);
+    env.sleep(PING_INTERVAL).await;
+    let voter = match context.seat.is_voter() {
+        true => peers.any(Peers::is_serving)?,
+        false => any_voter(context),
+    };
+    let reply = peers.call(voter, Lane::Order, Request::Rejoin(rejoin));
+    match env.timeout(REJOIN_WAIT, reply).await? {
+        Reply::Rejoin(effect) => Some(effect),
+        _ => None,
+    }
+}
+
+/// A server that was away when its set was removed has no peers to ask, and no seat to rejoin.
+async fn await_removal(context: &Context) {
+    loop {
+        context.env.sleep(REMOVAL_INTERVAL).await;
+        let reply =
+            context.peers.call(any_voter(context), Lane::Order, Request::Relay(Errand::IsRemoved));
+        if let Some(Reply::Relay(Relayed::IsRemoved(true))) =
+            context.env.timeout(REMOVAL_INTERVAL, reply).await
+        {
+            return;
+        }
+    }
+}
+
+fn any_voter(context: &Context) -> ServerId {
+    let shape = context.seat.shape;
+    SetId::FIRST.server(shape, context.env.random() as usize % shape.servers())
+}
+
+/// Damage would otherwise lie unseen until a restart, perhaps of many servers at once.
+async fn scrub_identity(context: Arc<Context>) -> Result<(), Stop> {
+    loop {
+        context.env.sleep(SCRUB_INTERVAL).await;
+        on_disk(&context, |context| directory::load_identity(context.seat, &*context.disk)).await?;
+    }
+}
+
+/// Repeats work on the disk for as long as it fails for lack of room.
+async fn when_there_is_room<T: Send + 'static>(
+    context: &Arc<Context>,
+    work: impl Fn(&Context) -> Result<T, Stop> + Copy + Send + 'static,
+) -> Result<T, Stop> {
+    let mut wait = None;
+    loop {
+        match on_disk(context, work).await {
+            Err(Stop::Full) => {
+                wait.get_or_insert_with(|| context.room_waits.begin(RoomFor::Start));
+                context.env.sleep(FULL_RETRY).await;
+            }
+            outcome => return outcome,
+        }
+    }
+}
+
+/// Leaves the next run a mark of why this one stopped, if that run must act on it.
+pub(crate) async fn note_stop(context: &Arc<Context>, stop: Stop) -> Stop {
+    let mark = match stop {
+        Stop::Restart(_) => directory::mark_as_suspect,
+        Stop::Superseded => directory::mark_as_superseded,
+        _ => return stop,
+    };
+    on_disk(context, mark).await.err().unwrap_or(stop)
+}

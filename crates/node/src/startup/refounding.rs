@@ -1,0 +1,174 @@
+//! The work of `cluster recover` on one stopped voter's data directory: describing it, and applying a
+//! plan to it. `shardwright_core::refounding` makes the plan. Everything here waits for the disk.
+
+use std::sync::Arc;
+
+use shardwright_consensus::voter::record_bytes;
+use shardwright_core::ids::{Generation, Incarnation};
+use shardwright_core::index::Index;
+use shardwright_core::machine::{Machine, Payload};
+use shardwright_core::record::Record;
+use shardwright_core::refounding::{DiskReport, History, LAST_GENERATION, Plan};
+use shardwright_env::Disk;
+use shardwright_runtime::divergence::DIVERGED;
+use shardwright_runtime::identity::Seat;
+use shardwright_runtime::stop::Stop;
+use shardwright_runtime::surroundings::IndexDir;
+use shardwright_store::{Ballot, Base, LogWrite, RaftLog, ShareStore, archive};
+
+use super::directory::{self, exists, read_identity, remove};
+use super::generation;
+use crate::maintenance::addresses::MOVES;
+
+/// An index with the Raft log applied to it, in memory only.
+struct Replayed {
+    index: Arc<dyn Index>,
+    machine: Machine,
+    history: History,
+}
+
+/// Describes a voter's data directory, and changes nothing in it. It reads the whole index, since a
+/// recovery from a damaged one could not finish.
+///
+/// It fails if the directory may be sound and cannot be read, as with a wrong permission.
+pub fn inspect(seat: Seat, disk: &Arc<dyn Disk>, index: &dyn IndexDir) -> Result<DiskReport, Stop> {
+    let disk = &**disk;
+    directory::check_format(seat, disk)?;
+    let replayed = unless_damaged(replay(seat, disk, index).and_then(|replayed| {
+        replayed.index.scrub(u64::MAX)?;
+        Ok(replayed)
+    }))?;
+    let history = replayed.map(|replayed| replayed.history);
+    let identity = unless_damaged(read_identity(seat, disk))?;
+    let generation = generation::known(disk, seat.owner())?
+        .max(identity.as_ref().map_or(Generation(0), |identity| identity.generation))
+        .max(history.as_ref().map_or(Generation(0), |history| history.generation));
+    let log = unless_damaged(RaftLog::read(disk, seat.owner()).map_err(Stop::from))?;
+    let vote = match (identity, log, &history) {
+        (Err(why), ..) | (_, Err(why), _) => Err(why),
+        (_, _, Err(why)) => Err(why.clone()),
+        (Ok(identity), ..) if identity.generation < generation => {
+            Err("a recovery has fenced it".into())
+        }
+        (Ok(identity), Ok((of_log, _)), _) => identity.incarnation_with(of_log),
+    };
+    Ok(DiskReport {
+        cluster: seat.cluster,
+        server: seat.me,
+        generation,
+        vote,
+        has_diverged: exists(disk, DIVERGED)?,
+        history: history.ok().filter(|history| history.index > 0),
+        has_shares: ShareStore::has_segments(disk, seat.owner())?,
+    })
+}
+
+/// Makes a stopped voter's directory that of a founder of the plan's generation. It keeps its shares.
+/// Returns `false` if that had been done already. After a crash, the same call finishes the work.
+pub fn refound(
+    seat: Seat,
+    plan: &Plan,
+    disk: &Arc<dyn Disk>,
+    index: &dyn IndexDir,
+) -> Result<bool, Stop> {
+    let refuse = |why: &str| Err(Stop::Fatal(why.into()));
+    let is_possible = plan.generation <= LAST_GENERATION
+        && (Incarnation::FIRST.0 + 1..u32::MAX / 4).contains(&plan.incarnation.0);
+    if plan.cluster != seat.cluster || !seat.is_voter() || !is_possible {
+        return refuse("the plan is not for this server's cluster and set");
+    }
+    directory::check_format(seat, &**disk)?;
+    if generation::known(&**disk, seat.owner())? > plan.generation {
+        return refuse("this server knows of a later recovery than the plan's");
+    }
+    let identity = unless_damaged(read_identity(seat, &**disk))?;
+    if identity.is_ok_and(|identity| identity.generation >= plan.generation) {
+        // An earlier attempt may have been killed before the identity's name was durable.
+        disk.sync_dir("")?;
+        return Ok(false);
+    }
+    let replayed = unless_damaged(replay(seat, &**disk, index))?;
+    if seat.me == plan.source {
+        continue_history(seat, plan, disk, replayed.map_err(Stop::Fatal)?)?;
+    } else if replayed.is_ok_and(|replayed| replayed.history.generation >= plan.generation) {
+        // It would forget the votes that it has cast since.
+        return refuse("the plan has been applied here before; start the server, and it rejoins");
+    } else {
+        generation::enter(&**disk, seat.owner(), plan.generation)?;
+        remove(&**disk, MOVES)?;
+        directory::create(seat, plan.generation, plan.incarnation, disk, index)?;
+    }
+    Ok(true)
+}
+
+/// Turns the source's history into the first state of the new generation. The Raft log is replaced
+/// only once the index durably holds all of its entries.
+fn continue_history(
+    seat: Seat,
+    plan: &Plan,
+    disk: &Arc<dyn Disk>,
+    Replayed { index, mut machine, history }: Replayed,
+) -> Result<(), Stop> {
+    // An earlier attempt has got as far as the checkpoint, and no leader has added to that.
+    let is_checkpointed = machine.publish().0.head.is_start_of(plan.generation);
+    let is_as_reported = history.index == plan.source_index && history.generation < plan.generation;
+    if !is_checkpointed && !is_as_reported {
+        return Err(Stop::Fatal(
+            "this server's history has changed since its report; collect the reports again".into(),
+        ));
+    }
+    // From here on the directory cannot be started until its identity is that of the new generation.
+    generation::enter(&**disk, seat.owner(), plan.generation)?;
+    if !is_checkpointed {
+        machine.refound(plan);
+    }
+    // An earlier attempt's checkpoint may be readable and not yet durable, so it is written again.
+    machine.checkpoint();
+    if !index.flush()? {
+        return Err(Stop::Full);
+    }
+    let head = machine.publish().0.head;
+    let base = Base { index: head.applied, term: head.term };
+    archive::clear(&**disk, seat.owner())?;
+    let mut log = RaftLog::create(disk.clone(), seat.owner(), plan.incarnation, base)?;
+    log.commit(&[LogWrite::Ballot(Ballot { term: base.term, vote: 0, commit: base.index })])?;
+    remove(&**disk, MOVES)?;
+    directory::seal(seat, plan.generation, plan.incarnation, &**disk)
+}
+
+/// Applies every entry of the Raft log that continues the index's checkpoint. A log that is missing
+/// or damaged adds nothing, and leaves the checkpoint as the history.
+fn replay(seat: Seat, disk: &dyn Disk, index: &dyn IndexDir) -> Result<Replayed, Stop> {
+    let index = index.open()?;
+    let mut machine = Machine::open(index.clone(), seat.shape)?;
+    let head = machine.publish().0.head;
+    let checkpoint = Base { index: head.applied, term: head.term };
+    let log = unless_damaged(RaftLog::read(disk, seat.owner()).map_err(Stop::from))?;
+    let log = log.map(|(_, log)| log).unwrap_or_default();
+    let (mut continues, mut written_ms) = (log.base == checkpoint, None);
+    for entry in log.entries {
+        // A change of membership is passed over, since the recovery replaces every voter.
+        let mut payload = Payload::Empty;
+        if let Some(bytes) = record_bytes(&entry) {
+            let unknown = format!("Raft entry {} was written by a newer version", entry.index);
+            payload = Payload::Record(Record::decode(bytes).ok_or(Stop::Fatal(unknown))?);
+        }
+        if let Payload::Record(Record::Batch(batch)) = &payload {
+            written_ms = Some(batch.time_ms);
+        }
+        if continues {
+            machine.apply(entry.index, entry.term, payload)?;
+        }
+        continues |= (entry.index, entry.term) == (checkpoint.index, checkpoint.term);
+    }
+    let history = History::of(&machine.publish().0.head, written_ms.filter(|_| continues));
+    Ok(Replayed { index, machine, history })
+}
+
+/// Separates damage, which is a fact about the disk, from failures that say nothing about it.
+fn unless_damaged<T>(outcome: Result<T, Stop>) -> Result<Result<T, String>, Stop> {
+    match outcome {
+        Err(Stop::Restart(why)) => Ok(Err(why)),
+        outcome => outcome.map(Ok),
+    }
+}

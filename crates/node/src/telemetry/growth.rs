@@ -1,0 +1,79 @@
+//! How fast a size has grown over the last day, from a bounded number of readings.
+//!
+//! An index rises and falls as it compacts, and its clients have their busy hours. So the rate is
+//! the slope of a line fitted to a whole day's readings, and not the difference of two.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use shardwright_env::Moment;
+
+const SPAN: Duration = Duration::from_secs(24 * 3600);
+const MOST_READINGS: usize = 128;
+/// Fewer readings than this give no rate.
+const LEAST_READINGS: usize = 5;
+
+pub(crate) struct Growth {
+    readings: VecDeque<(Moment, u64)>,
+    /// The time between readings. It doubles whenever they have become too many.
+    interval: Duration,
+    bytes_per_s: f64,
+}
+
+impl Default for Growth {
+    fn default() -> Growth {
+        Growth { readings: VecDeque::new(), interval: Duration::from_secs(1), bytes_per_s: 0.0 }
+    }
+}
+
+impl Growth {
+    pub(crate) fn note(&mut self, now: Moment, bytes: u64) {
+        if self.readings.back().is_some_and(|&(at, _)| now.saturating_sub(at) < self.interval) {
+            return;
+        }
+        self.readings.retain(|&(at, _)| now.saturating_sub(at) <= SPAN);
+        if self.readings.len() == MOST_READINGS {
+            self.readings = self.readings.iter().copied().step_by(2).collect();
+            self.interval *= 2;
+        }
+        self.readings.push_back((now, bytes));
+        self.bytes_per_s = if self.readings.len() < LEAST_READINGS { 0.0 } else { self.slope() };
+    }
+
+    /// How long the size takes to grow by this much, if it grows.
+    pub(crate) fn seconds_to_add(&self, bytes: u64) -> Option<u64> {
+        (self.bytes_per_s >= 1.0).then(|| (bytes as f64 / self.bytes_per_s) as u64)
+    }
+
+    /// By least squares.
+    fn slope(&self) -> f64 {
+        let (first_at, first_bytes) = self.readings[0];
+        let points = self.readings.iter().map(|&(at, bytes)| {
+            (at.saturating_sub(first_at).as_secs_f64(), bytes as f64 - first_bytes as f64)
+        });
+        let mean_s = points.clone().map(|(s, _)| s).sum::<f64>() / self.readings.len() as f64;
+        let covariance: f64 = points.clone().map(|(s, bytes)| (s - mean_s) * bytes).sum();
+        covariance / points.map(|(s, _)| (s - mean_s).powi(2)).sum::<f64>()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_rate_is_that_of_the_last_day_whatever_compaction_does() {
+        let (mut growth, day_s) = (Growth::default(), SPAN.as_secs());
+        for s in (0..3 * day_s).step_by(7) {
+            let kept_bytes = 5000 * s.min(day_s) + 1000 * s.saturating_sub(day_s);
+            let garbage_bytes = s % 3600 * 2000;
+            growth.note(Duration::from_secs(s), kept_bytes + garbage_bytes);
+            assert!(growth.readings.len() <= MOST_READINGS);
+        }
+        let seconds = growth.seconds_to_add(1_000_000).unwrap();
+        assert!((950..1050).contains(&seconds), "{seconds}");
+
+        (3 * day_s..5 * day_s).for_each(|s| growth.note(Duration::from_secs(s), 7));
+        assert_eq!(growth.seconds_to_add(1), None);
+    }
+}

@@ -1,0 +1,89 @@
+//! The loop that tells the peers how this server is, several times a second.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use shardwright_api::{IndexSpace, NodeState, RoomFor};
+use shardwright_core::membership::raft_id;
+use shardwright_core::room::Room;
+use shardwright_core::strain::Strain;
+use shardwright_runtime::context::Context;
+use shardwright_runtime::lag::Lag;
+
+use super::events::Events;
+use super::growth::Growth;
+use super::window::Window;
+use crate::server::Server;
+
+pub(crate) async fn run(server: Arc<Server>) {
+    let (context, mut strain) = (&server.context, Strain::default());
+    let (mut window, mut events) = (Window::default(), Events::default());
+    let mut behind = Lag::default();
+    let mut growth = Growth::default();
+    for turn in 0.. {
+        if let Some(total_wait) = context.env.cpu_wait() {
+            context.cpu_pressure.note(context.env.now(), total_wait);
+        }
+        let mut report = server.holder.report();
+        let applied = server.order.excerpt().applied;
+        report.trail = behind.advance(context.env.now(), applied);
+        report.is_lagging =
+            behind.judge(applied, &context.peers.of_serving_peers(|peer| peer.trail));
+        if report.is_lagging {
+            (report.status.state, report.settled_at) = (NodeState::Recovering, None);
+        }
+        if let Some(voter) = server.order.voter() {
+            report.status.disk_bytes += voter.disk_bytes();
+            report.leader = voter.leader();
+            report.index = voter.index_room();
+            report.checkpointed = voter.checkpointed();
+            report.settled_at.take_if(|_| voter.has_excess_archive());
+            report.status.index_full = report.index.room >= Room::Reserve;
+            report.status.snapshot = voter.snapshot_progress();
+            report.is_seated = voter.is_seated(raft_id(context.seat.me, server.incarnation));
+            let is_stranded = context.room_waits.gravest() == Some(RoomFor::Snapshot);
+            if !report.is_seated || is_stranded || context.peers.is_halted() {
+                (report.status.state, report.settled_at) = (NodeState::Recovering, None);
+            }
+            if !report.is_seated {
+                // An index that is being copied grows at the speed of the network.
+                growth = Growth::default();
+            }
+            let (bytes, free_bytes) = voter.index_and_free_bytes();
+            growth.note(context.env.now(), bytes);
+            let (server, seconds_left) = (context.seat.me.0, growth.seconds_to_add(free_bytes));
+            report.status.index = Some(IndexSpace { server, bytes, free_bytes, seconds_left });
+        }
+        report.unheard = context.peers.unheard();
+        report.status.waits_for_room = context.room_waits.gravest();
+        let lag = context.peers.round_trip().max(server.holder.disk_lag());
+        report.lag_us = micros(lag);
+        report.status.strained =
+            strain.judge(context.seat.shape, context.env.now(), lag, &peers_lags(context));
+        report.writing = server.gateway.admission().writing();
+        *report.tally = window.advance(context.env.now(), context.meter.read());
+        let index_room = report.index;
+        context.peers.ping_in_turn(report, turn);
+        events.look(&server);
+        // Keys go on arriving until the others know that there is no room for them.
+        let interval = context.settings.ping_interval();
+        match server.order.voter() {
+            Some(voter) => {
+                _ = context.env.timeout(interval, voter.index_room_changed(index_room)).await
+            }
+            None => context.env.tick(interval).await,
+        }
+    }
+}
+
+fn micros(time: Duration) -> u32 {
+    time.as_micros().try_into().unwrap_or(u32::MAX)
+}
+
+fn peers_lags(context: &Context) -> Vec<(Duration, bool)> {
+    let reports = context.seat.peers().map(|peer| context.peers.report_of(peer));
+    let serving = reports.filter(|(report, alive)| *alive && report.serving);
+    serving
+        .map(|(report, _)| (Duration::from_micros(report.lag_us.into()), report.status.strained))
+        .collect()
+}

@@ -1,0 +1,135 @@
+//! The status of the whole cluster, gathered when somebody wants it from one server of each set.
+
+use std::time::Duration;
+
+use futures::future::{join, join_all};
+use shardwright_api::{BucketUsage, NodeState, NodeStatus, Phase, SetStatus, Status, Tally};
+use shardwright_core::ids::SetId;
+use shardwright_core::question::AllUsage;
+use shardwright_env::Lane;
+use shardwright_erasure::Shape;
+use shardwright_runtime::roll::roll;
+use shardwright_runtime::rpc::message::{Reply, Request, Roll};
+
+use super::status;
+use super::window::WINDOW;
+use crate::server::Server;
+
+const HEDGE: Duration = Duration::from_millis(100);
+const WAIT: Duration = Duration::from_millis(1000);
+
+pub(crate) async fn survey(server: &Server) -> Status {
+    let (context, order) = (&server.context, &server.order);
+    let (seat, env) = (context.seat, &context.env);
+    // A subscriber hears of its own clients' writes a moment late, and would call that settled.
+    let is_current = order.voter().is_some() || env.timeout(WAIT, order.current()).await.is_some();
+    let (mut status, excerpt, sizes) =
+        (status::status(context, Some(server)), order.excerpt(), order.sizes());
+    let roll_of = async |(&set, &phase): (&SetId, &Phase)| match phase {
+        Phase::Removed => None,
+        _ if set == seat.set() => Some(roll(context)),
+        _ => {
+            let take = |reply| if let Reply::Roll(roll) = reply { Some(roll) } else { None };
+            let contacts = context.peers.contacts(set, None, order.leader());
+            let asked =
+                context.peers.ask_any(contacts, (Lane::Background, || Request::Roll), HEDGE, take);
+            Some(
+                env.timeout(WAIT, asked)
+                    .await
+                    .flatten()
+                    .unwrap_or_else(|| silent_roll(server, set)),
+            )
+        }
+    };
+    let rolls = join_all(excerpt.catalog.phases.iter().map(roll_of));
+    let (rolls, buckets) = join(rolls, bucket_usage(server)).await;
+    status.buckets = buckets;
+    (status.sets, status.nodes) = (Vec::new(), Vec::new());
+    status.settled &= is_current;
+    let mut tally = Tally::default();
+    for ((&set, &phase), roll) in excerpt.catalog.phases.iter().zip(rolls) {
+        let size = sizes.get(&set).copied().unwrap_or_default();
+        let phase = size.shown_phase(set, phase);
+        let problem = roll.as_ref().and_then(|roll| all_problems(roll, seat.shape));
+        status.sets.push(SetStatus {
+            id: set.0,
+            phase,
+            live_bytes: size.live_bytes,
+            packs: size.packs,
+            spare_failures: roll.as_ref().map_or(0, |roll| roll.spare_failures(seat.shape)),
+            lost_packs: roll.as_ref().map_or(0, Roll::lost_packs),
+            unreachable_packs: roll.as_ref().map_or(0, Roll::unreachable_packs),
+            traffic: roll.as_ref().map(|roll| roll.tally.traffic(WINDOW)).unwrap_or_default(),
+            problem,
+        });
+        if let Some(roll) = roll {
+            status.settled &= phase != Phase::Draining && roll.is_settled_at(excerpt.changed_at);
+            status.spare_failures = status.spare_failures.min(roll.spare_failures(seat.shape));
+            tally = tally.plus(*roll.tally);
+            status.nodes.extend(roll.nodes);
+        }
+    }
+    status.lost_packs = status.sets.iter().map(|set| set.lost_packs).fold(0, u64::saturating_add);
+    status.index = status::scarcest_index(&status.nodes);
+    status.index_bytes = status::index_bytes(&status.nodes);
+    Status { traffic: tally.traffic(WINDOW), ..status }
+}
+
+/// A voter reads its own index as it is, so that it needs no majority. A subscriber asks its relay.
+pub(crate) async fn bucket_usage(server: &Server) -> Option<Vec<BucketUsage>> {
+    let usage = async {
+        match server.order.voter() {
+            Some(voter) => {
+                let state = voter.state();
+                voter.read(move || state.usage()).await
+            }
+            None => server.order.ask(AllUsage).await,
+        }
+    };
+    server.context.env.timeout(WAIT, usage).await?.ok()
+}
+
+fn packs(count: u64) -> String {
+    if count == 1 { "1 pack".to_owned() } else { format!("{count} packs") }
+}
+
+fn all_problems(roll: &Roll, shape: Shape) -> Option<String> {
+    let of_servers = roll.problem(shape).or_else(|| loss(roll, shape));
+    let gone = (roll.lost_packs() > 0).then(|| {
+        format!(
+            "at least {} cannot be rebuilt, because too few shares are left: `shardwright \
+                 lost` lists the keys",
+            packs(roll.lost_packs())
+        )
+    });
+    let unreachable = (roll.unreachable_packs() > 0).then(|| {
+        format!(
+            "at least {} cannot be read until servers that do not answer are back",
+            packs(roll.unreachable_packs())
+        )
+    });
+    [of_servers, gone, unreachable].into_iter().flatten().reduce(|a, b| format!("{a}; {b}"))
+}
+
+/// Outside the first set, any number of empty disks can rejoin. What shows that too many were
+/// lost is that they cannot be refilled.
+fn loss(roll: &Roll, shape: Shape) -> Option<String> {
+    let is_refilling = |node: &&NodeStatus| {
+        node.state == NodeState::Recovering && node.incarnation > 1 && node.repair_packs > 0
+    };
+    let (lost, faults) = (roll.nodes.iter().filter(is_refilling).count(), shape.faults());
+    (lost > faults.into()).then(|| {
+        format!(
+            "{lost} of {} servers have lost their disks, and at most {faults} may; values may \
+                 be lost unless a disk is put back",
+            shape.servers()
+        )
+    })
+}
+
+/// The roll of a set in which nobody answers.
+fn silent_roll(server: &Server, set: SetId) -> Roll {
+    let servers = set.servers(server.context.seat.shape);
+    let nodes = servers.map(|id| NodeStatus { id: id.0, set: set.0, ..NodeStatus::default() });
+    Roll { nodes: nodes.collect(), settled_at: Vec::new(), diskless: 0, tally: Box::default() }
+}

@@ -1,0 +1,225 @@
+//! What is counted as it happens. Every series is made at the start, so counting is an atomic add.
+
+use prometheus::core::Collector;
+use prometheus::proto::MetricFamily;
+use prometheus::{
+    Counter, CounterVec, Histogram, HistogramOpts, HistogramVec, IntCounter, IntCounterVec, Opts,
+};
+use shardwright_api::WriteClass;
+use shardwright_env::Lane;
+use shardwright_erasure::Shape;
+
+const BUCKETS_S: [f64; 12] = [0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1., 2.5, 5.];
+pub const VALID: &str = "our metrics' names, labels and buckets are valid";
+
+pub struct Counters {
+    all: Vec<Box<dyn Collector>>,
+    pub cover_time: Histogram,
+    pub order_time: Histogram,
+    pub sync_time: Histogram,
+    /// By level.
+    pub covers: Vec<IntCounter>,
+    pub late_covers: IntCounter,
+    pub admitted_bytes: ByClass<IntCounter>,
+    pub held_back_bytes: ByClass<IntCounter>,
+    pub held_back_seconds: ByClass<Counter>,
+    pub bulk_pause_seconds: Counter,
+    pub lent_packs: IntCounter,
+    pub guest_packs: IntCounter,
+    pub abandoned_volumes: IntCounter,
+    pub merged_bytes: IntCounter,
+    pub searched_pages: IntCounter,
+    pub cache_hits: IntCounter,
+    pub cache_misses: IntCounter,
+    pub hedges: IntCounter,
+    pub column_decodes: IntCounter,
+    pub share_decodes: IntCounter,
+    pub peer_reads: ByCause,
+    pub share_read_bytes: ByCause,
+    pub elections: IntCounter,
+    pub snapshot_bytes_sent: IntCounter,
+    pub snapshot_bytes_received: IntCounter,
+    pub errands: IntCounter,
+    pub early_lookups: IntCounter,
+    pub expiry_reads: IntCounter,
+    pub relay_changes: IntCounter,
+    pub loaded_packs: IntCounter,
+}
+
+/// A count of reads, kept apart for those of clients and those of repair and compaction.
+pub struct ByCause {
+    clients: IntCounter,
+    upkeep: IntCounter,
+}
+
+impl ByCause {
+    pub fn of(&self, lane: Lane) -> &IntCounter {
+        if lane == Lane::Background { &self.upkeep } else { &self.clients }
+    }
+}
+
+/// A count that is kept apart for live writes and bulk ones.
+pub struct ByClass<C> {
+    live: C,
+    bulk: C,
+}
+
+impl<C> ByClass<C> {
+    fn new(labelled: impl Fn(&[&str]) -> C) -> ByClass<C> {
+        let [live, bulk] = [WriteClass::Live, WriteClass::Bulk].map(|it| labelled(&[it.name()]));
+        ByClass { live, bulk }
+    }
+
+    pub fn of(&self, class: WriteClass) -> &C {
+        if class == WriteClass::Live { &self.live } else { &self.bulk }
+    }
+}
+
+impl Counters {
+    pub fn new(shape: Shape) -> Counters {
+        let mut all = Maker::default();
+        let stages = all.histograms(
+            "write_stage_seconds",
+            "How long a pack took to be covered, and a record to be ordered and applied.",
+            &["stage"],
+        );
+        let covers = all.counters(
+            "covers_total",
+            "Packs that this server dispersed, by the level of their cover.",
+            &["level"],
+        );
+        let cache =
+            all.counters("cache_lookups_total", "Extents sought in the cache.", &["result"]);
+        let decodes = all.counters(
+            "decodes_total",
+            "Reads that had to decode: from other fragments' columns, or from all layers of shares.",
+            &["from"],
+        );
+        let syncs = all.histograms(
+            "share_sync_seconds",
+            "How long the shares that arrived together took to be written and synced.",
+            &[],
+        );
+        let held_back_seconds = all.keep(CounterVec::new(
+            named("held_back_seconds_total", "How long writes waited to be admitted, summed."),
+            &["class"],
+        ));
+        Counters {
+            admitted_bytes: all
+                .by_class("admitted_bytes_total", "Bytes of values that this gateway took in."),
+            held_back_bytes: all.by_class(
+                "held_back_bytes_total",
+                "Bytes of values that had to wait for other writes before they were admitted.",
+            ),
+            held_back_seconds: ByClass::new(|class| held_back_seconds.with_label_values(class)),
+            bulk_pause_seconds: all.keep(Counter::with_opts(named(
+                "bulk_pause_seconds_total",
+                "The pauses that bulk writes made because they queued beside live ones, summed.",
+            ))),
+            cover_time: stages.with_label_values(&["cover"]),
+            order_time: stages.with_label_values(&["order"]),
+            sync_time: syncs.with_label_values::<&str>(&[]),
+            covers: (0..=shape.faults())
+                .map(|level| covers.with_label_values(&[level.to_string()]))
+                .collect(),
+            late_covers: all.counter(
+                "late_covers_total",
+                "Covers that took further layers, because more servers straggled than the slack.",
+            ),
+            lent_packs: all.counter(
+                "lent_packs_total",
+                "Packs that the last K servers passed among themselves.",
+            ),
+            guest_packs: all
+                .counter("guest_packs_total", "Packs that this gateway wrote to another set."),
+            abandoned_volumes: all.counter(
+                "abandoned_volumes_total",
+                "Volumes that were given up, since too many servers failed to take their shares.",
+            ),
+            merged_bytes: all
+                .counter("merged_bytes_total", "Old values that it has copied into larger packs."),
+            searched_pages: all.counter(
+                "searched_pages_total",
+                "Pages of the index that it has searched, for values that their packs do not list.",
+            ),
+            cache_hits: cache.with_label_values(&["hit"]),
+            cache_misses: cache.with_label_values(&["miss"]),
+            hedges: all
+                .counter("hedges_total", "Times that a read was late, and others were asked."),
+            column_decodes: decodes.with_label_values(&["columns"]),
+            share_decodes: decodes.with_label_values(&["shares"]),
+            peer_reads: all.by_cause(
+                "peer_reads_total",
+                "Requests for bytes of values or shares that this server got, also from itself.",
+            ),
+            share_read_bytes: all
+                .by_cause("share_read_bytes_total", "Bytes of shares that it read to answer them."),
+            elections: all
+                .counter("elections_total", "Times that this voter has come to know a leader."),
+            snapshot_bytes_sent: all
+                .counter("snapshot_sent_bytes_total", "Bytes of tables sent to other voters."),
+            snapshot_bytes_received: all
+                .counter("snapshot_received_bytes_total", "Bytes of tables copied from them."),
+            errands: all.counter("relay_errands_total", "Errands taken on for subscribers."),
+            early_lookups: all.counter(
+                "early_lookups_total",
+                "Uncached keys that were looked up ahead of applying.",
+            ),
+            expiry_reads: all.counter(
+                "expiry_reads_total",
+                "Keys that were read to see whether they had expired.",
+            ),
+            relay_changes: all
+                .counter("relay_changes_total", "Times this subscriber turned to another relay."),
+            loaded_packs: all.counter(
+                "loaded_packs_total",
+                "Rows of the pack table that this server has loaded, after a start or an absence.",
+            ),
+            all: all.0,
+        }
+    }
+
+    pub fn collect(&self) -> Vec<MetricFamily> {
+        self.all.iter().flat_map(|metric| metric.collect()).collect()
+    }
+}
+
+/// Makes metrics, and remembers them all.
+#[derive(Default)]
+struct Maker(Vec<Box<dyn Collector>>);
+
+impl Maker {
+    fn counter(&mut self, name: &str, help: &str) -> IntCounter {
+        self.keep(IntCounter::with_opts(named(name, help)))
+    }
+
+    fn counters(&mut self, name: &str, help: &str, labels: &[&str]) -> IntCounterVec {
+        self.keep(IntCounterVec::new(named(name, help), labels))
+    }
+
+    fn by_cause(&mut self, name: &str, help: &str) -> ByCause {
+        let counters = self.counters(name, help, &["for"]);
+        let [clients, upkeep] = ["clients", "upkeep"].map(|it| counters.with_label_values(&[it]));
+        ByCause { clients, upkeep }
+    }
+
+    fn by_class(&mut self, name: &str, help: &str) -> ByClass<IntCounter> {
+        let counters = self.counters(name, help, &["class"]);
+        ByClass::new(|class| counters.with_label_values(class))
+    }
+
+    fn histograms(&mut self, name: &str, help: &str, labels: &[&str]) -> HistogramVec {
+        let options = HistogramOpts::from(named(name, help)).buckets(BUCKETS_S.into());
+        self.keep(HistogramVec::new(options, labels))
+    }
+
+    fn keep<M: Collector + Clone + 'static>(&mut self, metric: prometheus::Result<M>) -> M {
+        let metric = metric.expect(VALID);
+        self.0.push(Box::new(metric.clone()));
+        metric
+    }
+}
+
+pub fn named(name: &str, help: &str) -> Opts {
+    Opts::new(name, help).namespace("shardwright")
+}

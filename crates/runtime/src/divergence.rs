@@ -1,0 +1,86 @@
+//! What a voter does when it meets a committed history that is not its own.
+//!
+//! That can happen only beyond the fault bound, and no rule can say which history should survive.
+//! So the voter exchanges nothing but pings from then on, which leaves its files as they are. It
+//! keeps the evidence in a note, so that a restart changes nothing, and shows it to the other voters,
+//! so that both sides stop. `docs/operations.md` says how an operator chooses between them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use shardwright_core::flaws::Flaw;
+use shardwright_core::ids::ServerId;
+use shardwright_core::recovery::lineage::{Lineage, Relation};
+
+use crate::context::Context;
+use crate::notes;
+use crate::rpc::peers::Divergence;
+use crate::stop::Stop;
+
+pub const DIVERGED: &str = "diverged";
+const INTERVAL: Duration = Duration::from_millis(250);
+
+/// Compares this voter's history with one that `peer` has shown it, and stops serving if they differ.
+pub fn compare(context: &Context, ours: &Lineage, peer: ServerId, theirs: &Lineage) -> Relation {
+    if Flaw::IgnoreDivergence.is_planted() {
+        return Relation::Consistent;
+    }
+    let relation = ours.compare(theirs);
+    if let Relation::Diverged(index) = relation {
+        context.peers.halt(Divergence { histories: [ours.clone(), theirs.clone()], peer, index });
+    }
+    relation
+}
+
+/// Halts again if an earlier run did, and tells whether it did. It waits for the disk.
+pub fn recall(context: &Context) -> Result<bool, Stop> {
+    let divergence: Option<Divergence> = notes::recall(context, DIVERGED)?;
+    if divergence.is_some() {
+        context.has_recorded_divergence.set(true);
+    }
+    Ok(divergence.map(|divergence| context.peers.halt(divergence)).is_some())
+}
+
+/// Once the server has halted, saves the evidence and keeps showing it to the other voters.
+pub async fn publish(context: Arc<Context>) -> Result<(), Stop> {
+    let divergence = context.peers.halted().await;
+    tracing::error!(event = "history_diverged", "{}", explain(&divergence));
+    let mut is_saved = false;
+    loop {
+        context.peers.show_divergence(&divergence);
+        if !is_saved {
+            is_saved = notes::save_note(&context, DIVERGED, Divergence::clone(&divergence)).await?;
+            context.has_recorded_divergence.set(true);
+        }
+        context.env.sleep(INTERVAL).await;
+    }
+}
+
+/// Says so if a fork is known. An operator may stop the server as soon as it does, so it waits until
+/// the data directory is as the runbook expects: with the note saved.
+pub fn problem(context: &Context) -> Option<String> {
+    if context.peers.is_halted() && !context.has_recorded_divergence.get() {
+        return Some("this server is halting, and will say why in a moment".into());
+    }
+    if let Some(divergence) = context.peers.divergence() {
+        return Some(explain(&divergence));
+    }
+    let voter = context.peers.halted_peer()?;
+    Some(format!(
+        "server {voter} has stopped, because the cluster's history has diverged; {ADVICE}"
+    ))
+}
+
+const ADVICE: &str = "both histories are kept, and an operator must choose one (see \"The history \
+    has diverged\" in docs/operations.md)";
+
+fn explain(divergence: &Divergence) -> String {
+    let (peer, index, ours) = (divergence.peer, divergence.index, &divergence.histories[0]);
+    format!(
+        "the cluster's history has diverged: this server has committed history {} up to Raft \
+             index {}, and server {peer} knows of another that differs at or before index {index}; \
+             {ADVICE}",
+        ours.current(),
+        ours.last_index(),
+    )
+}

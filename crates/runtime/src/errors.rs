@@ -1,0 +1,12 @@
+//! Errors that any part of a server may give a client.
+
+use shardwright_api::Error;
+
+pub fn stopping() -> Error {
+    Error::Unavailable("this server is stopping".into())
+}
+
+/// The error for a request to which another server gave an impossible answer.
+pub fn nonsense() -> Error {
+    Error::Unavailable("a voter's answer made no sense".into())
+}

@@ -1,0 +1,47 @@
+//! Which server of which cluster this is.
+
+use serde::{Deserialize, Serialize};
+use shardwright_core::ids::{Owner, ServerId, SetId};
+use shardwright_erasure::Shape;
+
+/// Which server of which cluster this is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seat {
+    /// A random number, so that a data directory is never used in the wrong cluster.
+    pub cluster: u64,
+    /// This server.
+    pub me: ServerId,
+    /// The size of each set.
+    pub shape: Shape,
+}
+
+impl Seat {
+    /// The name that this server's files and checksums bear.
+    pub fn owner(&self) -> Owner {
+        self.owner_of(self.me)
+    }
+
+    /// The same for any server of this cluster.
+    pub fn owner_of(&self, server: ServerId) -> Owner {
+        Owner { cluster: self.cluster, server }
+    }
+
+    pub fn set(&self) -> SetId {
+        self.me.set(self.shape)
+    }
+
+    pub fn is_voter(&self) -> bool {
+        self.set() == SetId::FIRST
+    }
+
+    /// Whether a server is in another set than this one.
+    pub fn is_foreign(&self, server: ServerId) -> bool {
+        server.set(self.shape) != self.set()
+    }
+
+    /// The other servers of this one's set.
+    pub fn peers(&self) -> impl Iterator<Item = ServerId> + use<> {
+        let me = self.me;
+        self.set().servers(self.shape).filter(move |&server| server != me)
+    }
+}

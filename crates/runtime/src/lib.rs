@@ -1,0 +1,26 @@
+//! What every part of a server shares: its identity, its settings, its counters, and its
+//! connection to the other servers ([`rpc`]). The [`context::Context`] holds one of each.
+//!
+//! Nothing here knows of Raft or of the parts that write, read and keep shares.
+
+#![allow(missing_docs)]
+
+pub mod booting;
+pub mod budget;
+pub mod context;
+pub mod counters;
+pub mod divergence;
+pub mod errors;
+pub mod hedges;
+pub mod identity;
+pub mod isolation;
+pub mod lag;
+pub mod link_rate;
+pub mod notes;
+pub mod roll;
+pub mod rpc;
+pub mod settings;
+pub mod space;
+pub mod stop;
+pub mod surroundings;
+pub mod watch;

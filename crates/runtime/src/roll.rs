@@ -1,0 +1,25 @@
+//! The state of this server's set, from its peers' latest pings.
+
+use shardwright_api::{NodeState, NodeStatus, Tally};
+use shardwright_core::ids::ServerId;
+use shardwright_core::recovery::Stage;
+
+use crate::context::Context;
+use crate::rpc::message::Roll;
+
+pub fn roll(context: &Context) -> Roll {
+    let (set, mut settled_at) = (context.seat.set(), Vec::new());
+    let mut tally = Box::<Tally>::default();
+    let nodes = set.servers(context.seat.shape).map(|id| {
+        let (report, alive) = context.peers.report_of(id);
+        settled_at.extend(alive.then_some(report.settled_at));
+        if alive {
+            *tally = tally.plus(*report.tally);
+        }
+        let state = if alive { report.status.state } else { NodeState::Down };
+        NodeStatus { id: id.0, set: set.0, state, ..report.status }
+    });
+    let is_diskless = |&id: &ServerId| context.peers.stage_of(id) == Some(Stage::Diskless);
+    let diskless = set.servers(context.seat.shape).filter(is_diskless).count();
+    Roll { nodes: nodes.collect(), settled_at, diskless, tally }
+}

@@ -1,0 +1,144 @@
+//! Matching replies to requests. A call has no deadline of its own: whoever makes several at once
+//! keeps one timer for them all, and drops those that it no longer needs.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, Stream, StreamExt};
+use parking_lot::Mutex;
+use shardwright_core::ids::ServerId;
+use shardwright_env::{Lane, Rank};
+use tokio::sync::oneshot;
+
+use super::Peers;
+use crate::rpc::message::{Body, Reply, Request};
+
+/// A server that takes longer than this to answer from its memory counts as unreachable.
+const ANSWER_WAIT: Duration = Duration::from_secs(1);
+
+pub(super) struct Calls {
+    /// Starts at random, so that a reply meant for an earlier run matches nothing.
+    next_id: AtomicU64,
+    waiting: Mutex<BTreeMap<u64, Waiting>>,
+}
+
+struct Waiting {
+    to: ServerId,
+    lane: Lane,
+    reply: oneshot::Sender<Reply>,
+}
+
+impl Calls {
+    pub(super) fn new(first_id: u64) -> Calls {
+        Calls { next_id: AtomicU64::new(first_id), waiting: Mutex::default() }
+    }
+
+    pub(super) fn complete(&self, from: ServerId, id: u64, reply: Reply) {
+        let waiting = self.waiting.lock().remove(&id);
+        if let Some(waiting) = waiting.filter(|waiting| waiting.to == from) {
+            let _ = waiting.reply.send(reply);
+        }
+    }
+
+    pub(super) fn fail_all(&self, peer: ServerId, lane: Lane) {
+        self.waiting.lock().retain(|_, waiting| (waiting.to, waiting.lane) != (peer, lane));
+    }
+}
+
+/// Forgets a call when its caller loses interest.
+struct Forget(Arc<Peers>, u64);
+
+impl Drop for Forget {
+    fn drop(&mut self) {
+        self.0.calls.waiting.lock().remove(&self.1);
+    }
+}
+
+impl Peers {
+    /// Sends a request, perhaps to this server itself, as work that begins now. The reply may never come.
+    pub fn call(
+        self: &Arc<Self>,
+        to: ServerId,
+        lane: Lane,
+        request: Request,
+    ) -> impl Future<Output = Reply> + use<> {
+        self.call_ranked(to, lane, None, request)
+    }
+
+    /// The same, as a part of some work that has a rank in the link's queue already.
+    pub fn call_ranked(
+        self: &Arc<Self>,
+        to: ServerId,
+        lane: Lane,
+        rank: Option<Rank>,
+        request: Request,
+    ) -> impl Future<Output = Reply> + use<> {
+        let id = self.calls.next_id.fetch_add(1, Ordering::Relaxed);
+        let (reply, replied) = oneshot::channel();
+        self.calls.waiting.lock().insert(id, Waiting { to, lane, reply });
+        if to == self.seat.me {
+            self.request(to, lane, id, request);
+        } else {
+            let peers = self.clone();
+            let refuse = move || peers.calls.complete(to, id, Reply::Refused);
+            if !self.send_ranked(to, lane, rank, Body::Request(id, request), refuse) {
+                self.calls.complete(to, id, Reply::Refused);
+            }
+        }
+        let forget = Forget(self.clone(), id);
+        async move {
+            let _forget = forget;
+            replied.await.unwrap_or(Reply::Refused)
+        }
+    }
+
+    /// Asks the servers of this set that seem alive, this one included, something that they know
+    /// without reading their disks. Yields the replies that come in time, with their senders' places.
+    pub fn ask_own_set(
+        self: &Arc<Self>,
+        request: impl Fn() -> Request,
+    ) -> impl Stream<Item = (usize, Reply)> + Unpin {
+        let shape = self.seat.shape;
+        let ask = |server: ServerId| {
+            self.call(server, Lane::Read, request()).map(move |reply| (server.place(shape), reply))
+        };
+        let alive = self.seat.set().servers(shape).filter(|&server| self.is_serving(server));
+        let replies: FuturesUnordered<_> = alive.map(ask).collect();
+        replies.take_until(Box::pin(self.env.sleep(ANSWER_WAIT)))
+    }
+
+    pub(super) fn request(self: &Arc<Self>, from: ServerId, lane: Lane, id: u64, request: Request) {
+        // A reader's request comes on the connection for ordering, but its bytes must not go back there.
+        let lane = if lane == Lane::Order && request.asks_for_bytes() { Lane::Read } else { lane };
+        let rank = self.rank_of_reply(lane, request.priority());
+        let responder = Responder { peers: self.clone(), asker: from, lane, id, rank };
+        match self.handler() {
+            Some(handler) => handler.request(request, responder),
+            None => responder.reply(Reply::Refused),
+        }
+    }
+}
+
+/// The means to answer one request.
+pub struct Responder {
+    peers: Arc<Peers>,
+    pub asker: ServerId,
+    pub lane: Lane,
+    id: u64,
+    rank: Rank,
+}
+
+impl Responder {
+    /// The place in the link's queues of the work that the request is a part of.
+    pub fn rank(&self) -> Rank {
+        self.rank
+    }
+
+    pub fn reply(self, reply: Reply) {
+        let body = Body::Reply(self.id, reply);
+        self.peers.send_ranked(self.asker, self.lane, Some(self.rank), body, || ());
+    }
+}

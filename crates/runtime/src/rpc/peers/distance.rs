@@ -1,0 +1,49 @@
+//! The round trip to a server's peers when nothing queues on the way.
+//!
+//! Queues only ever add to a round trip, so the least of the recent ones is the distance. Admission
+//! control subtracts it from what requests take, or it would take a long network for a congested one.
+
+use std::time::Duration;
+
+use shardwright_env::Moment;
+
+/// A round trip is remembered for one or two of these. That outlasts bursts, and follows a new route.
+const PERIOD: Duration = Duration::from_secs(15);
+
+#[derive(Default)]
+pub(super) struct Distance {
+    period_began: Moment,
+    least_in_period: Option<Duration>,
+    least_before: Option<Duration>,
+}
+
+impl Distance {
+    pub(super) fn note(&mut self, now: Moment, round_trip: Duration) {
+        if now >= self.period_began + PERIOD {
+            self.period_began = now;
+            self.least_before = self.least_in_period.take();
+        }
+        let least = self.least_in_period.get_or_insert(round_trip);
+        *least = round_trip.min(*least);
+    }
+
+    pub(super) fn round_trip(&self) -> Duration {
+        self.least_in_period.into_iter().chain(self.least_before).min().unwrap_or_default()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_longer_round_trip_counts_only_once_it_has_lasted() {
+        let (near, far) = (Duration::from_millis(1), Duration::from_millis(100));
+        let mut distance = Distance::default();
+        distance.note(Moment::ZERO, near);
+        distance.note(PERIOD, far);
+        assert_eq!(distance.round_trip(), near);
+        distance.note(2 * PERIOD, far);
+        assert_eq!(distance.round_trip(), far);
+    }
+}

@@ -1,0 +1,49 @@
+//! Keeping the generations of a cluster apart. `shardwright_core::refounding` says why.
+//!
+//! Every frame names its sender's generation, and a frame of another generation is dropped. A sender
+//! that is behind is told so. It then restarts, and finds that its disk can only rejoin.
+
+use std::sync::atomic::Ordering;
+
+use shardwright_core::ids::{Generation, ServerId};
+use shardwright_env::Lane;
+
+use super::Peers;
+use crate::rpc::message::Body;
+
+impl Peers {
+    /// The generation in which this server speaks and listens.
+    pub fn generation(&self) -> Generation {
+        Generation(self.generation.load(Ordering::SeqCst))
+    }
+
+    /// Takes in the generation that the configuration or the data directory names. Once the server
+    /// listens to its peers, only a restart can change its generation, and this returns `false`.
+    pub fn enter_generation(&self, generation: Generation) -> bool {
+        if !self.is_listening.load(Ordering::SeqCst) {
+            self.generation.fetch_max(generation.0, Ordering::SeqCst);
+        }
+        generation <= self.generation()
+    }
+
+    /// Waits until a peer has told this server of a later generation.
+    pub async fn later_generation(&self) -> Generation {
+        self.later_generation.wait(|later| *later).await
+    }
+
+    /// Deals with a frame of another generation.
+    pub(super) fn fence(&self, from: ServerId, theirs: Generation, body: &Body) {
+        match *body {
+            // The number comes twice, since one wrong number could otherwise fence every server.
+            Body::Recovered(named) if named == theirs && theirs > self.generation() => {
+                self.later_generation.set(Some(theirs));
+            }
+            Body::Recovered(_) => {}
+            _ if theirs < self.generation() => {
+                self.send(from, Lane::Order, Body::Recovered(self.generation()));
+            }
+            // The sender answers the next frame that it gets from this server.
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,90 @@
+//! Cutting a server off from all but pings, once its history is known to have diverged.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use shardwright_core::ids::{ServerId, SetId};
+use shardwright_core::recovery::lineage::Lineage;
+use shardwright_env::Lane;
+
+use super::Peers;
+use crate::rpc::message::{Body, Notice, Reply};
+
+/// For how long another server's word that it has halted is passed on to operators.
+const HEARSAY: Duration = Duration::from_secs(5);
+
+/// The evidence that two histories differ.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Divergence {
+    /// This server's history, and the other.
+    pub(crate) histories: [Lineage; 2],
+    /// The server that showed it the other.
+    pub peer: ServerId,
+    /// They differ at or before this Raft index.
+    pub index: u64,
+}
+
+impl Peers {
+    /// Halts this server, unless it has halted already.
+    pub(crate) fn halt(&self, divergence: Divergence) {
+        if !self.is_halted() {
+            self.divergence.set(Some(Arc::new(divergence)));
+        }
+    }
+
+    pub fn is_halted(&self) -> bool {
+        self.divergence.peek(Option::is_some)
+    }
+
+    pub fn divergence(&self) -> Option<Arc<Divergence>> {
+        self.divergence.get()
+    }
+
+    pub(crate) async fn halted(&self) -> Arc<Divergence> {
+        self.divergence.wait(Clone::clone).await
+    }
+
+    /// A voter that has lately said that it has halted.
+    pub(crate) fn halted_peer(&self) -> Option<ServerId> {
+        let (peer, at) = (*self.halted_peer.lock())?;
+        (self.env.since(at) < HEARSAY).then_some(peer)
+    }
+
+    /// Sends both histories to the other voters. Whoever has committed part of either disagrees with
+    /// the other, and halts too.
+    pub(crate) fn show_divergence(&self, divergence: &Divergence) {
+        for peer in self.seat.peers() {
+            self.send(peer, Lane::Order, Body::Halted(divergence.histories.to_vec()));
+        }
+    }
+
+    pub(super) fn heard_of_halt(&self, from: ServerId, histories: Vec<Lineage>) {
+        if from.set(self.seat.shape) != SetId::FIRST {
+            return;
+        }
+        *self.halted_peer.lock() = Some((from, self.env.now()));
+        for history in histories {
+            self.deliver(from, Body::Notice(Notice::History { history, is_own: false }));
+        }
+    }
+
+    /// Refuses a request that has reached a halted server, and says why.
+    pub(super) fn refuse_as_halted(&self, asker: ServerId, lane: Lane, id: u64) {
+        self.send(asker, lane, Body::Halted(Vec::new()));
+        self.send(asker, lane, Body::Reply(id, Reply::Refused));
+    }
+}
+
+impl Body {
+    /// Whether a halted server may send or receive this. None of these changes what is stored.
+    pub(super) fn is_harmless(&self) -> bool {
+        matches!(
+            self,
+            Body::Ping { .. }
+                | Body::Halted(_)
+                | Body::Recovered(_)
+                | Body::Reply(_, Reply::Refused)
+        )
+    }
+}

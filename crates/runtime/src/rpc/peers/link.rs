@@ -1,0 +1,124 @@
+//! Putting messages through this server's [link queues](shardwright_env::LinkQueue).
+//!
+//! A large frame waits for its turn in the outbound queue. Small messages never wait, and those that a
+//! share or a value would hold up take the connection for ordering. A reader waits for its turn in the
+//! inbound queue before it asks for bytes, and everything else that arrives is charged to that queue.
+
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::OptionFuture;
+use shardwright_core::ids::ServerId;
+use shardwright_env::{Class, Lane, Rank};
+
+use super::Peers;
+use crate::rpc::message::{Body, Priority, Reply};
+
+/// A message of fewer bytes does not wait for a turn.
+pub const SMALL_BYTES: u64 = 4096;
+/// A frame is dropped, as a full connection would drop it, while this much of its class is waiting.
+const MOST_WAITING_BYTES: u64 = 96 << 20;
+
+impl Peers {
+    /// Paces both directions of the link at this rate, or not at all.
+    pub fn set_link_rate(&self, bytes_per_s: Option<u64>) {
+        self.outbound.set_bytes_per_s(bytes_per_s);
+        self.inbound.set_bytes_per_s(bytes_per_s);
+    }
+
+    /// Waits until the inbound link has time for so many bytes from a server.
+    pub fn turn_to_receive(
+        &self,
+        from: ServerId,
+        rank: Rank,
+        bytes: u64,
+    ) -> impl Future<Output = ()> + use<> {
+        let is_large = bytes >= SMALL_BYTES;
+        let turn = (is_large && from != self.seat.me).then(|| self.inbound.turn(rank, bytes));
+        OptionFuture::from(turn).map(drop)
+    }
+
+    /// Counts a frame that has arrived. A reader has counted its bytes already, when it asked for them.
+    pub(super) fn count_arrival(&self, lane: Lane, body: &Body, bytes: u64) {
+        self.received_bytes.fetch_add(bytes, Ordering::Relaxed);
+        if bytes < SMALL_BYTES || lane == Lane::Write || !body.is_for_reader() {
+            self.inbound.charge(bytes);
+        }
+    }
+
+    /// The rank of work on a lane that begins now, and moves so many bytes in all.
+    pub fn rank(&self, lane: Lane, bytes: u64) -> Rank {
+        let class = if lane == Lane::Background { Class::Bulk } else { Class::Live };
+        Rank { class, began: self.env.now(), bytes }
+    }
+
+    /// What to tell another server of a rank.
+    pub fn priority(&self, rank: Rank) -> Priority {
+        Priority {
+            age_ms: self.env.since(rank.began).as_millis().try_into().unwrap_or(u16::MAX),
+            bytes: rank.bytes.try_into().unwrap_or(u32::MAX),
+        }
+    }
+
+    /// The rank of the reply to a request that has just come.
+    pub(super) fn rank_of_reply(&self, lane: Lane, Priority { age_ms, bytes }: Priority) -> Rank {
+        let rank = self.rank(lane, bytes.into());
+        Rank { began: rank.began.saturating_sub(Duration::from_millis(age_ms.into())), ..rank }
+    }
+
+    /// Hands a frame to the network when its turn comes. Returns `false` if it is dropped at once, and
+    /// calls `dropped` if that happens later.
+    pub(super) fn transmit(
+        &self,
+        to: ServerId,
+        lane: Lane,
+        rank: Option<Rank>,
+        body: Body,
+        dropped: impl FnOnce() + Send + 'static,
+    ) -> bool {
+        let (link, is_probe) = (&self.outbound, body.is_probe());
+        let connection = if self.is_express(to, lane, &body) { Lane::Order } else { lane };
+        let frame = self.frame(body);
+        let bytes = frame.iter().map(|piece| piece.len() as u64).sum();
+        if !link.is_paced() || connection == Lane::Order || bytes < SMALL_BYTES || is_probe {
+            link.charge(bytes);
+            return self.network.send(to, connection, frame);
+        }
+        let rank = rank.unwrap_or_else(|| self.rank(lane, bytes));
+        if link.waiting_bytes(rank.class) >= MOST_WAITING_BYTES {
+            return false;
+        }
+        let network = self.network.clone();
+        link.submit(rank, bytes, move || {
+            let is_sent = network.send(to, lane, frame);
+            if !is_sent {
+                dropped();
+            }
+            is_sent
+        });
+        true
+    }
+
+    /// Whether a small message takes the connection for ordering, so that it does not wait in its own
+    /// behind shares or values. Servers of other sets have no such connection to each other.
+    fn is_express(&self, to: ServerId, lane: Lane, body: &Body) -> bool {
+        let is_small = match (lane, body) {
+            (Lane::Write, Body::Reply(_, reply)) => matches!(reply, Reply::Store(_)),
+            (Lane::Read, Body::Request(_, request)) => request.asks_for_bytes(),
+            _ => false,
+        };
+        is_small && !self.seat.is_foreign(to)
+    }
+}
+
+impl Body {
+    fn is_for_reader(&self) -> bool {
+        matches!(self, Body::Reply(_, Reply::Fragment(_) | Reply::Recent(_) | Reply::Extent { .. }))
+    }
+
+    /// A probe measures the link, so it must not be held to the rate that is being measured.
+    fn is_probe(&self) -> bool {
+        matches!(self, Body::Reply(_, Reply::Probe(_)))
+    }
+}

@@ -1,0 +1,257 @@
+//! Talking to the other servers: who is alive, and requests with replies.
+
+mod calls;
+mod contacts;
+mod detour;
+mod distance;
+mod fence;
+mod halt;
+mod link;
+mod majority;
+mod pings;
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use shardwright_core::ids::{Generation, ServerId};
+use shardwright_core::recovery::{Run, Stage};
+use shardwright_env::{Env, Frame, Lane, LinkQueue, Moment, Network, Rank};
+
+use self::calls::Calls;
+pub use self::calls::Responder;
+use self::contacts::Contacts;
+use self::distance::Distance;
+pub use self::halt::Divergence;
+pub use self::link::SMALL_BYTES;
+use self::majority::MajorityContact;
+use self::pings::Heard;
+pub use self::pings::Presence;
+use crate::identity::Seat;
+use crate::rpc::message::{Body, Envelope, Notice, Reply, Report, Request};
+use crate::settings::Settings;
+use crate::watch::Watch;
+
+/// Where messages go once they are admitted. Every call returns at once.
+pub trait Handler: Send + Sync {
+    fn notice(&self, from: ServerId, notice: Notice);
+    fn request(&self, request: Request, responder: Responder);
+    fn broken(&self, peer: ServerId, lane: Lane);
+}
+
+pub struct Peers {
+    seat: Seat,
+    env: Env,
+    network: Arc<dyn Network>,
+    /// What this server sends, to peers and to clients, waits here for its turn.
+    pub outbound: Arc<LinkQueue>,
+    /// Its readers wait here before they ask other servers for bytes.
+    pub inbound: Arc<LinkQueue>,
+    /// All that has come from other servers.
+    received_bytes: AtomicU64,
+    run: Run,
+    /// Nothing is heard until the server has read which machines have been replaced.
+    is_listening: AtomicBool,
+    stage: Mutex<Stage>,
+    report: Mutex<Report>,
+    presence: Mutex<Presence>,
+    heard: Mutex<BTreeMap<ServerId, Heard>>,
+    distance: Mutex<Distance>,
+    majority: MajorityContact,
+    contacts: Mutex<Contacts>,
+    most_contacts: usize,
+    /// The connection to a contact that has not been used for this long has been closed.
+    contact_idle: Duration,
+    /// How long a peer may go without pinging.
+    silence: Duration,
+    calls: Calls,
+    handler: OnceLock<Weak<dyn Handler>>,
+    /// Why this server has halted, if it has.
+    divergence: Watch<Option<Arc<Divergence>>>,
+    /// The last voter to say that it has halted, and when.
+    halted_peer: Mutex<Option<(ServerId, Moment)>>,
+    silenced: AtomicBool,
+    generation: AtomicU32,
+    /// A later generation that a peer has told this server of.
+    later_generation: Watch<Option<Generation>>,
+}
+
+impl Peers {
+    pub fn new(seat: Seat, settings: &Settings, env: Env, network: Arc<dyn Network>) -> Peers {
+        let [outbound, inbound] = [(); 2].map(|()| LinkQueue::new(env.clone()));
+        env.spawn(outbound.clone().run());
+        env.spawn(inbound.clone().run());
+        Peers {
+            seat,
+            network,
+            outbound,
+            inbound,
+            received_bytes: AtomicU64::new(0),
+            run: Run(env.random()),
+            is_listening: AtomicBool::new(false),
+            stage: Mutex::default(),
+            report: Mutex::default(),
+            presence: Mutex::new(Presence::Staying),
+            heard: Mutex::default(),
+            distance: Mutex::default(),
+            majority: MajorityContact::new(seat),
+            contacts: Mutex::default(),
+            silence: pings::silence(seat, settings),
+            most_contacts: settings.foreign_contacts as usize,
+            contact_idle: Duration::from_millis(settings.foreign_idle_ms),
+            calls: Calls::new(env.random()),
+            handler: OnceLock::new(),
+            divergence: Watch::new(None),
+            halted_peer: Mutex::new(None),
+            silenced: AtomicBool::new(false),
+            generation: AtomicU32::new(0),
+            later_generation: Watch::new(None),
+            env,
+        }
+    }
+
+    /// The name of this run of the server.
+    pub fn run(&self) -> Run {
+        self.run
+    }
+
+    /// All the bytes that have come from other servers.
+    pub fn received_bytes(&self) -> u64 {
+        self.received_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Starts taking pings and replies. Until now every frame was dropped.
+    pub fn listen(&self) {
+        self.is_listening.store(true, Ordering::SeqCst);
+    }
+
+    /// Starts passing on requests and notices. Until now they were refused and dropped.
+    pub fn serve(&self, handler: Weak<dyn Handler>) {
+        self.handler.get_or_init(|| handler);
+    }
+
+    /// Stops sending and receiving for good. Returns `false` if that had been done already.
+    pub(crate) fn silence(&self) -> bool {
+        !self.silenced.swap(true, Ordering::SeqCst)
+    }
+
+    /// Sends a notice, perhaps to this server itself. Returns `false` if it is surely lost.
+    pub fn notify(&self, to: ServerId, notice: Notice) -> bool {
+        self.notify_on(Lane::Order, to, notice)
+    }
+
+    /// The same, on any lane.
+    pub fn notify_on(&self, lane: Lane, to: ServerId, notice: Notice) -> bool {
+        self.send(to, lane, Body::Notice(notice))
+    }
+
+    pub fn receive(self: &Arc<Self>, from: ServerId, lane: Lane, frame: Bytes) {
+        if !self.is_listening.load(Ordering::SeqCst) {
+            return;
+        }
+        let Some(Envelope { generation, body }) = Envelope::decode(&frame) else {
+            tracing::warn!(%from, "dropped a malformed frame");
+            return;
+        };
+        self.count_arrival(lane, &body, frame.len() as u64);
+        if generation != self.generation() {
+            return self.fence(from, generation, &body);
+        }
+        match body {
+            Body::Halted(histories) => return self.heard_of_halt(from, histories),
+            _ if body.is_harmless() || !self.is_halted() => {}
+            Body::Request(id, _) => return self.refuse_as_halted(from, lane, id),
+            _ => return,
+        }
+        if self.seat.is_foreign(from) {
+            return self.receive_foreign(from, lane, body);
+        }
+        self.note_direct_contact(from, &body);
+        match body {
+            Body::Ping { run, stage, clock, report } => {
+                self.pinged(from, run, stage, clock, report)
+            }
+            Body::Halted(_) | Body::Recovered(_) => {}
+            Body::PassOn { to, frame } => self.pass_on(from, to, frame),
+            Body::PassedOn { from, .. } if !self.accepts_detour(from) => {}
+            Body::PassedOn { from, frame } => match Envelope::decode(&frame).map(|it| it.body) {
+                Some(Body::Request(id, request)) => self.request(from, lane, id, request),
+                Some(body) => self.deliver(from, body),
+                None => tracing::warn!(%from, "dropped a malformed frame"),
+            },
+            Body::Request(id, request) => self.request(from, lane, id, request),
+            Body::Notice(_) | Body::Reply(..) => self.deliver(from, body),
+        }
+    }
+
+    /// A server of another set takes no part in this set's pings, shares or Raft.
+    fn receive_foreign(self: &Arc<Self>, from: ServerId, lane: Lane, body: Body) {
+        match body {
+            Body::Request(id, request) if request.is_for_anyone() => {
+                self.request(from, lane, id, request)
+            }
+            Body::Notice(Notice::Suggest(_)) | Body::Reply(..) => self.deliver(from, body),
+            _ => {}
+        }
+    }
+
+    pub fn broken(&self, peer: ServerId, lane: Lane) {
+        self.calls.fail_all(peer, lane);
+        if lane == Lane::Order {
+            self.lost(peer);
+        }
+        if let Some(handler) = self.handler() {
+            handler.broken(peer, lane);
+        }
+    }
+
+    fn send(&self, to: ServerId, lane: Lane, body: Body) -> bool {
+        self.send_ranked(to, lane, None, body, || ())
+    }
+
+    /// Returns `false` if the message is dropped at once, and calls `dropped` if that happens later.
+    fn send_ranked(
+        &self,
+        to: ServerId,
+        lane: Lane,
+        rank: Option<Rank>,
+        body: Body,
+        dropped: impl FnOnce() + Send + 'static,
+    ) -> bool {
+        if self.silenced.load(Ordering::SeqCst) || self.is_halted() && !body.is_harmless() {
+            return false;
+        }
+        if to == self.seat.me {
+            self.deliver(to, body);
+            return true;
+        }
+        let may_detour = lane == Lane::Order && body.may_be_passed_on() && !self.is_halted();
+        match may_detour.then(|| self.detour(to)).flatten() {
+            Some(follower) => {
+                let frame = self.frame(body).concat().into();
+                self.transmit(follower, lane, rank, Body::PassOn { to, frame }, dropped)
+            }
+            None => self.transmit(to, lane, rank, body, dropped),
+        }
+    }
+
+    fn frame(&self, body: Body) -> Frame {
+        Envelope { generation: self.generation(), body }.encode()
+    }
+
+    fn deliver(&self, from: ServerId, body: Body) {
+        match (body, self.handler()) {
+            (Body::Reply(_, Reply::MajorityAge(age)), _) => self.note_majority_age(age),
+            (Body::Reply(id, reply), _) => self.calls.complete(from, id, reply),
+            (Body::Notice(notice), Some(handler)) => handler.notice(from, notice),
+            _ => {}
+        }
+    }
+
+    fn handler(&self) -> Option<Arc<dyn Handler>> {
+        self.handler.get()?.upgrade().filter(|_| !self.silenced.load(Ordering::SeqCst))
+    }
+}

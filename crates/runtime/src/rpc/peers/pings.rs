@@ -1,0 +1,294 @@
+//! Who seems to be alive. That is a guess, which is used to save time and bytes. Safety rests on none of it.
+//!
+//! Voters ping each other in every interval. There are only N of them, but the other servers' pings
+//! grow with the cluster, and wake processes that have nothing else to do. So those servers ping a
+//! healthy peer only in every fourth interval, unless they have news that it must act on.
+
+use std::time::Duration;
+
+use shardwright_api::{NodeState, RoomFor};
+use shardwright_core::ids::ServerId;
+use shardwright_core::recovery::{Run, Stage};
+use shardwright_core::takers::{Ability, Takers};
+use shardwright_env::{Lane, Moment};
+
+use super::Peers;
+use crate::identity::Seat;
+use crate::rpc::message::{Body, Clock, Report, Writing};
+use crate::settings::Settings;
+
+/// A server is taken to be down when its ping is overdue by this many intervals.
+const OVERDUE_INTERVALS: u32 = 3;
+/// The intervals between two pings from a subscriber that has no news.
+const SUBSCRIBER_INTERVALS: u32 = 4;
+
+/// How long a peer may go without pinging.
+pub(super) fn silence(seat: Seat, settings: &Settings) -> Duration {
+    settings.ping_interval() * (intervals_between_pings(seat) + OVERDUE_INTERVALS)
+}
+
+fn intervals_between_pings(seat: Seat) -> u32 {
+    if seat.is_voter() { 1 } else { SUBSCRIBER_INTERVALS }
+}
+
+impl Report {
+    /// What peers must learn at once if it changes. The rest is figures, which may be a second old.
+    fn news(&self) -> impl PartialEq + use<> {
+        let Report { status, serving, leaving, headroom, settled_at, .. } = self;
+        (status.state, status.strained, *serving, *leaving, headroom.room(), *settled_at)
+    }
+}
+
+/// How far this server has got with stopping.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Presence {
+    Staying,
+    Leaving,
+    Gone,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Phase {
+    run: Run,
+    serving: bool,
+    /// A server that talks and cannot listen would otherwise be waited for, time after time.
+    hears_us: bool,
+}
+
+/// The last ping from one peer.
+pub(super) struct Heard {
+    /// `None` once its connection has broken.
+    at: Option<Moment>,
+    /// When it last came to be alive.
+    since: Moment,
+    /// When this changes, the peer is pinged back at once.
+    phase: Phase,
+    stage: Stage,
+    sent_us: u64,
+    round_trip: Option<Duration>,
+    report: Report,
+}
+
+impl Peers {
+    /// Tells every peer how this server is doing.
+    pub fn ping_all(&self, report: Report) {
+        self.set_report(report);
+        self.seat.peers().for_each(|peer| self.ping(peer));
+    }
+
+    /// Tells those peers whose turn it is. Call this once in every interval, and count them.
+    pub fn ping_in_turn(&self, report: Report, interval: usize) {
+        let has_news = self.set_report(report);
+        let round_trip = self.round_trip();
+        if !round_trip.is_zero() {
+            self.distance.lock().note(self.env.now(), round_trip);
+        }
+        let turns = intervals_between_pings(self.seat) as usize;
+        for peer in self.seat.peers() {
+            let is_due = peer.place(self.seat.shape) % turns == interval % turns;
+            if is_due || has_news || !self.is_serving(peer) {
+                self.ping(peer);
+            }
+        }
+    }
+
+    /// Returns whether the report has news.
+    fn set_report(&self, mut report: Report) -> bool {
+        let presence = self.presence.lock();
+        report.leaving = *presence != Presence::Staying;
+        if *presence == Presence::Gone {
+            (report.serving, report.status.state) = (false, NodeState::Down);
+        }
+        let news = report.news();
+        std::mem::replace(&mut *self.report.lock(), report).news() != news
+    }
+
+    /// Says in every ping from now on that this server is stopping, and pings at once.
+    pub fn announce(&self, presence: Presence) {
+        *self.presence.lock() = presence;
+        let report = self.report.lock().clone();
+        self.ping_all(report);
+    }
+
+    pub fn is_leaving(&self) -> bool {
+        *self.presence.lock() != Presence::Staying
+    }
+
+    /// A server's last report, and whether it seems to be alive.
+    pub fn report_of(&self, server: ServerId) -> (Report, bool) {
+        self.look(server, |report, alive| (report.clone(), alive)).unwrap_or_default()
+    }
+
+    /// What a server of this set can be asked to do.
+    pub(crate) fn ability(&self, server: ServerId) -> Ability {
+        let ability = |report: &Report, alive: bool| Ability {
+            is_serving: alive && report.serving,
+            is_spared: report.status.strained || report.leaving,
+            is_lagging: report.is_lagging,
+            is_stranded: report.status.waits_for_room == Some(RoomFor::Snapshot),
+            has_refused: report.has_refused,
+            headroom: report.headroom,
+            balanced_at: report.balanced_at,
+        };
+        self.look(server, ability).unwrap_or_default()
+    }
+
+    /// The same for all of them. Each is looked at once, so that no decision mixes two of its reports.
+    pub fn takers(&self) -> Takers {
+        let servers = self.seat.set().servers(self.seat.shape);
+        Takers::new(self.seat.shape, servers.map(|server| self.ability(server)).collect())
+    }
+
+    /// Whether a server is likely to answer a request.
+    pub fn is_serving(&self, server: ServerId) -> bool {
+        self.ability(server).is_serving
+    }
+
+    /// Whether a server is likely to answer a request, and has not asked to be spared.
+    pub fn is_fit(&self, server: ServerId) -> bool {
+        self.ability(server).is_fit()
+    }
+
+    /// Whether a server is seconds behind in applying the order, and so slow to learn any outcome.
+    pub fn is_lagging(&self, server: ServerId) -> bool {
+        self.ability(server).is_lagging
+    }
+
+    /// What each of the set's servers that is alive has been writing, this one included.
+    pub fn writing(&self) -> Vec<Writing> {
+        let writing = |report: &Report, alive: bool| alive.then_some(report.writing);
+        let servers = self.seat.set().servers(self.seat.shape);
+        servers.filter_map(|server| self.look(server, writing)?).collect()
+    }
+
+    /// One of the peers that pass a test, such as [`Peers::is_fit`], at random.
+    pub fn any(&self, passes: fn(&Peers, ServerId) -> bool) -> Option<ServerId> {
+        let found: Vec<_> = self.seat.peers().filter(|&peer| passes(self, peer)).collect();
+        found.get(self.env.random() as usize % found.len().max(1)).copied()
+    }
+
+    /// The median round trip to the peers. One slow peer does not move it; a slow self does.
+    pub fn round_trip(&self) -> Duration {
+        let all = self.heard.lock();
+        let mut times: Vec<_> =
+            all.values().filter_map(|heard| heard.at.and(heard.round_trip)).collect();
+        times.sort_unstable();
+        times.get(times.len() / 2).copied().unwrap_or_default()
+    }
+
+    /// The same when nothing queues on the way.
+    pub fn least_round_trip(&self) -> Duration {
+        self.distance.lock().round_trip()
+    }
+
+    /// Whether a voter asks the leader to order nothing more for the moment.
+    pub fn wants_pause(&self, server: ServerId) -> bool {
+        self.look(server, |report, alive| alive && report.index.wants_pause) == Some(true)
+    }
+
+    /// The last checkpoint that a voter has reported, and whether it is running and has room to
+    /// catch up.
+    pub fn checkpoint_of(&self, server: ServerId) -> Option<(u64, bool)> {
+        self.look(server, |report, alive| {
+            (report.checkpointed, alive && report.status.waits_for_room.is_none())
+        })
+    }
+
+    /// One thing from the report of each peer that is serving.
+    pub fn of_serving_peers<T>(&self, pick: impl Fn(&Report) -> T) -> Vec<T> {
+        let pick = |report: &Report, alive: bool| (alive && report.serving).then(|| pick(report));
+        self.seat.peers().filter_map(|peer| self.look(peer, pick)?).collect()
+    }
+
+    /// How many voters this one cannot reach, although a peer that it can reach says that they are alive.
+    pub fn heard_only_by_others(&self) -> usize {
+        self.seat.peers().filter(|&voter| self.is_heard_only_by_others(voter)).count()
+    }
+
+    /// Says in every ping from now on how far this server has got, and pings at once if that is news.
+    pub fn set_stage(&self, stage: Stage) {
+        if std::mem::replace(&mut *self.stage.lock(), stage) != stage {
+            self.seat.peers().for_each(|peer| self.ping(peer));
+        }
+    }
+
+    /// How far a server of this set has got with starting, if it seems to be alive.
+    pub fn stage_of(&self, server: ServerId) -> Option<Stage> {
+        if server == self.seat.me {
+            return Some(*self.stage.lock());
+        }
+        let all = self.heard.lock();
+        all.get(&server).filter(|heard| self.is_alive(heard)).map(|heard| heard.stage)
+    }
+
+    /// For how long a peer has been alive without a break, if it is alive and its report passes a test.
+    pub(super) fn heard_for(
+        &self,
+        peer: ServerId,
+        passes: impl Fn(&Report) -> bool,
+    ) -> Option<Duration> {
+        let all = self.heard.lock();
+        let heard = all.get(&peer).filter(|heard| self.is_alive(heard) && passes(&heard.report))?;
+        Some(self.env.since(heard.since))
+    }
+
+    /// How many other voters are alive, and have no change of their seats under way.
+    pub fn seated_peers(&self) -> usize {
+        let is_seated = |report: &Report, alive| alive && report.is_seated;
+        self.seat.peers().filter(|&peer| self.look(peer, is_seated) == Some(true)).count()
+    }
+
+    pub(super) fn pinged(
+        &self,
+        from: ServerId,
+        run: Run,
+        stage: Stage,
+        clock: Clock,
+        report: Report,
+    ) {
+        let phase = Phase { run, serving: report.serving, hears_us: clock.echo_us.is_some() };
+        let now = self.env.now();
+        let echo = clock.echo_us.filter(|&(run, _)| run == self.run);
+        let round_trip = echo.map(|(_, us)| now.saturating_sub(Duration::from_micros(us)));
+        let mut all = self.heard.lock();
+        let since = all.get(&from).filter(|it| self.is_alive(it)).map_or(now, |it| it.since);
+        let sent_us = clock.sent_us;
+        let heard = Heard { at: Some(now), since, phase, stage, sent_us, round_trip, report };
+        let before = all.insert(from, heard);
+        drop(all);
+        if before.is_none_or(|before| before.phase != phase) {
+            self.ping(from);
+        }
+    }
+
+    pub(super) fn lost(&self, peer: ServerId) {
+        if let Some(heard) = self.heard.lock().get_mut(&peer) {
+            heard.at = None;
+        }
+    }
+
+    fn ping(&self, peer: ServerId) {
+        let report = self.report.lock().clone();
+        let echo = |heard: &Heard| {
+            let held = Some(self.env.since(heard.at?)).filter(|&held| held < self.silence)?;
+            Some((heard.phase.run, heard.sent_us.checked_add(held.as_micros() as u64)?))
+        };
+        let echo_us = self.heard.lock().get(&peer).and_then(echo);
+        let clock = Clock { sent_us: self.env.now().as_micros() as u64, echo_us };
+        let stage = *self.stage.lock();
+        self.send(peer, Lane::Order, Body::Ping { run: self.run, stage, clock, report });
+    }
+
+    fn is_alive(&self, heard: &Heard) -> bool {
+        heard.phase.hears_us && heard.at.is_some_and(|at| self.env.since(at) < self.silence)
+    }
+
+    fn look<T>(&self, server: ServerId, at: impl FnOnce(&Report, bool) -> T) -> Option<T> {
+        if server == self.seat.me {
+            return Some(at(&self.report.lock(), true));
+        }
+        let all = self.heard.lock();
+        let heard = all.get(&server)?;
+        Some(at(&heard.report, self.is_alive(heard)))
+    }
+}

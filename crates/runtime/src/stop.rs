@@ -1,0 +1,67 @@
+//! Why a server stops, and which reason follows from each error of its storage.
+
+use shardwright_core::index::IndexError;
+use shardwright_core::ledger::Contradiction;
+use shardwright_store::StoreError;
+
+/// Why a server's process must end.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Stop {
+    /// Its Raft log or index is missing or damaged. Started again, it checks its files, and asks to
+    /// rejoin as a new incarnation only if they stay that way.
+    #[error("{0}; this server will restart, and check its data directory")]
+    Restart(String),
+    /// Its seat has passed to a later incarnation. Started again, it asks to rejoin.
+    #[error(
+        "a later incarnation has taken this server's seat, so it will restart, and ask to rejoin"
+    )]
+    Superseded,
+    /// It needs an operator: the disk fails, or the directory is not its own.
+    #[error("{0}")]
+    Fatal(String),
+    /// Its disk has no room for something that cannot wait.
+    #[error("the disk is full")]
+    Full,
+    /// Its set has been drained and removed, so it has nothing more to do, ever.
+    #[error("this server's set has been removed from the cluster")]
+    Removed,
+    /// A machine with a later tenure has its seat.
+    #[error("another machine has replaced this one, which stops")]
+    Replaced,
+}
+
+impl From<StoreError> for Stop {
+    fn from(error: StoreError) -> Stop {
+        match error {
+            StoreError::Damaged(_) => Stop::Restart(error.to_string()),
+            StoreError::Full => Stop::Full,
+            _ => Stop::Fatal(error.to_string()),
+        }
+    }
+}
+
+impl From<IndexError> for Stop {
+    fn from(error: IndexError) -> Stop {
+        match error {
+            IndexError::Damaged(_) => Stop::Restart(error.to_string()),
+            IndexError::Full => Stop::Full,
+            IndexError::Invalid(_)
+            | IndexError::Failed(_)
+            | IndexError::Unsupported(_)
+            | IndexError::Uncached
+            | IndexError::Foreign(_) => Stop::Fatal(error.to_string()),
+        }
+    }
+}
+
+impl From<Contradiction> for Stop {
+    fn from(error: Contradiction) -> Stop {
+        Stop::Fatal(error.to_string())
+    }
+}
+
+impl From<std::io::Error> for Stop {
+    fn from(error: std::io::Error) -> Stop {
+        Stop::Fatal(format!("the data directory cannot be used: {error}"))
+    }
+}

@@ -1,0 +1,60 @@
+//! Everything outside a server, which the binary and the simulator each supply in their own way.
+
+use std::sync::Arc;
+
+use shardwright_core::ids::{Generation, Owner};
+use shardwright_core::index::{self, Index};
+use shardwright_env::{Disk, Env, Network};
+use shardwright_store::{IndexSizes, LsmIndex};
+
+/// Everything outside a server.
+#[derive(Clone)]
+pub struct Surroundings {
+    /// Time, tasks and randomness.
+    pub env: Env,
+    /// The data directory.
+    pub disk: Arc<dyn Disk>,
+    /// The index, which is part of a voter's data directory.
+    pub index: Arc<dyn IndexDir>,
+    /// The other servers.
+    pub network: Arc<dyn Network>,
+    /// The `host:port` at which they can reach this one.
+    pub address: String,
+    /// The cluster's generation, as the configuration has it. The disk or a peer may know a later one.
+    pub generation: Generation,
+}
+
+/// Where the index is kept. A server has an [`LsmDir`], which the simulator wraps to observe it.
+pub trait IndexDir: Send + Sync {
+    /// Makes a durable, empty index, in place of any old one.
+    fn create(&self) -> index::Result<Arc<dyn Index>>;
+    /// Opens the index at its last checkpoint.
+    fn open(&self) -> index::Result<Arc<dyn Index>>;
+}
+
+/// The index in a data directory.
+pub struct LsmDir {
+    /// The data directory.
+    pub disk: Arc<dyn Disk>,
+    /// Whose it is.
+    pub owner: Owner,
+    /// The sizes of the index's parts.
+    pub sizes: IndexSizes,
+}
+
+impl LsmDir {
+    /// With the sizes that a real server uses.
+    pub fn new(disk: Arc<dyn Disk>, owner: Owner) -> LsmDir {
+        LsmDir { disk, owner, sizes: IndexSizes::default() }
+    }
+}
+
+impl IndexDir for LsmDir {
+    fn create(&self) -> index::Result<Arc<dyn Index>> {
+        Ok(Arc::new(LsmIndex::create(self.disk.clone(), self.owner, self.sizes)?))
+    }
+
+    fn open(&self) -> index::Result<Arc<dyn Index>> {
+        Ok(Arc::new(LsmIndex::open(self.disk.clone(), self.owner, self.sizes)?))
+    }
+}
