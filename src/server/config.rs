@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use shardwright_core::ids::{Generation, ServerId, SetId};
 use shardwright_erasure::Shape;
 use shardwright_net::Credentials;
-use shardwright_node::{Seat, Settings};
+use shardwright_node::{Identity, Settings};
 use shardwright_s3::{AccessLog, Https, Monitor, TrustedProxies};
 
 use super::logging::{LogFormat, LogLevel};
@@ -123,7 +123,7 @@ impl Config {
     }
 
     pub fn check(&self) -> Result<()> {
-        self.seat()?;
+        self.identity()?;
         self.settings()?;
         self.trusted_proxies()?;
         check_address(&self.s3_listen).context("s3_listen")?;
@@ -152,7 +152,7 @@ impl Config {
         Ok(())
     }
 
-    pub fn seat(&self) -> Result<Seat> {
+    pub fn identity(&self) -> Result<Identity> {
         let cluster = u64::from_str_radix(&self.cluster, 16)
             .context("cluster: must be the hexadecimal id that `cluster init` made")?;
         let shape = Shape::new(self.peers.len()).context("peers")?;
@@ -167,7 +167,7 @@ impl Config {
             ensure!(usize::from(me.0) > last, "voters: is only for servers outside the first set");
             ensure!(me.set(shape).exists_in(shape), "id: is too large");
         }
-        Ok(Seat { cluster, me, shape })
+        Ok(Identity { cluster, me, shape })
     }
 
     pub fn set(&self) -> SetId {
@@ -176,7 +176,7 @@ impl Config {
 
     /// Where the others reach this server.
     pub fn address(&self) -> Result<&str> {
-        Ok(&self.peers[self.id.place(self.seat()?.shape)])
+        Ok(&self.peers[self.id.place(self.identity()?.shape)])
     }
 
     pub fn settings(&self) -> Result<Settings> {
@@ -203,7 +203,7 @@ impl Config {
 
     /// Reads the TLS files, so the configuration must have come from [`Config::load`].
     pub fn mesh_options(&self) -> Result<shardwright_net::Options> {
-        let shape = self.seat()?.shape;
+        let shape = self.identity()?.shape;
         Ok(shardwright_net::Options {
             me: self.id,
             listen: self.peer_listen.clone(),
@@ -304,7 +304,7 @@ pub(super) mod tests {
         assert_eq!(config.data_dir, dir.path().join("data"));
         assert_eq!(config.tls.key, dir.path().join("tls/me.key"));
         assert_eq!(config.tls.ca, Path::new("/etc/ca.pem"));
-        assert_eq!(config.seat().unwrap().cluster, 0xff00_0000_0000_0001);
+        assert_eq!(config.identity().unwrap().cluster, 0xff00_0000_0000_0001);
     }
 
     #[test]

@@ -28,7 +28,7 @@ pub fn run(args: Args) -> Result<()> {
     super::process::keep_files_private();
     if args.abandon_history {
         let DataDir { disk, index } = DataDir::lock(&config)?;
-        shardwright_node::abandon_history(config.seat()?, &disk, &*index)
+        shardwright_node::abandon_history(config.identity()?, &disk, &*index)
             .map_err(|stop| refusal(&config, stop))?;
     } else {
         format(&config)?;
@@ -41,7 +41,7 @@ pub fn run(args: Args) -> Result<()> {
 /// Makes a server a founding member of its cluster.
 pub(super) fn format(config: &Config) -> Result<()> {
     let DataDir { disk, index } = DataDir::lock(config)?;
-    shardwright_node::format(config.seat()?, config.generation, &disk, &*index)
+    shardwright_node::format(config.identity()?, config.generation, &disk, &*index)
         .map_err(|stop| refusal(config, stop))
 }
 
@@ -61,6 +61,6 @@ impl DataDir {
         let path = &config.data_dir;
         let disk = OsDisk::open(path).with_context(|| format!("cannot use {}", path.display()))?;
         let disk = Arc::new(disk);
-        Ok(DataDir { index: Arc::new(LsmDir::new(disk.clone(), config.seat()?.owner())), disk })
+        Ok(DataDir { index: Arc::new(LsmDir::new(disk.clone(), config.identity()?.owner())), disk })
     }
 }

@@ -127,7 +127,7 @@ async fn serve(
         address: config.address()?.into(),
         generation: config.generation,
     };
-    let node = Node::start(config.seat()?, config.settings()?, surroundings);
+    let node = Node::start(config.identity()?, config.settings()?, surroundings);
     mesh.start(node.clone());
     let watched = (node.clone(), mesh.clone());
     s3_options.monitor.metrics =

@@ -24,7 +24,7 @@ def writing(target, directory, endpoints):
 
     def write(endpoint):
         def lent():
-            return sum(target.metric(endpoint, "lent_packs_total").values())
+            return sum(target.metric(endpoint, "fan_out_packs_total").values())
 
         before = most = lent()
         with reader.open() as recorder:

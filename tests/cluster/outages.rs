@@ -22,7 +22,7 @@ async fn values_written_with_twelve_down_outlive_twelve_of_their_thirteen_holder
     for id in cluster.running() {
         let metrics = watch(&cluster, id, "metrics").await;
         let count =
-            metrics.lines().find_map(|line| line.strip_prefix("shardwright_lent_packs_total "));
+            metrics.lines().find_map(|line| line.strip_prefix("shardwright_fan_out_packs_total "));
         lent += count.unwrap().parse::<u32>().unwrap();
     }
     assert!(lent > 0);

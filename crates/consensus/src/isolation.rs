@@ -28,7 +28,7 @@ const WIDENING: usize = 5;
 
 /// Keeps the verdict up to date.
 pub async fn watch(context: Arc<Context>, order: Order) {
-    let Context { env, peers, isolation, settings, seat, .. } = &*context;
+    let Context { env, peers, isolation, settings, identity, .. } = &*context;
     let (interval, step) = (settings.ping_interval(), settings.ping_interval() / STEPS_PER_PING);
     let mut grace_ends = env.now() + step * GRACE_STEPS;
     // Since when the voters have been asked in vain, and for how many steps.
@@ -48,7 +48,7 @@ pub async fn watch(context: Arc<Context>, order: Order) {
             asking = None;
             env.sleep(doubt_at - now).await;
             doubt_at - now
-        } else if seat.is_voter() || isolation.has_slow_requests() || is_cut_off {
+        } else if identity.is_voter() || isolation.has_slow_requests() || is_cut_off {
             let (since, steps) = asking.get_or_insert((now, 0));
             // Nobody else is asked while the first answers may well be on their way.
             if *steps == 0 || now >= *since + round_trip(&context, &order) {
@@ -80,11 +80,12 @@ fn round_trip(context: &Context, order: &Order) -> Duration {
 /// Whom to ask after this many steps without an answer. Every voter that a subscriber asks costs a
 /// connection, so it begins with its relay. All are asked again once in each interval between pings.
 fn voters_to_ask(context: &Context, order: &Order, steps: u32) -> impl Iterator<Item = ServerId> {
-    let seat = context.seat;
-    let mut voters: Vec<_> = SetId::FIRST.servers(seat.shape).filter(|&id| id != seat.me).collect();
+    let identity = context.identity;
+    let mut voters: Vec<_> =
+        SetId::FIRST.servers(identity.shape).filter(|&id| id != identity.me).collect();
     let count = match (order, steps) {
         (Order::Subscriber(subscriber), 0..STEPS_PER_PING) => {
-            voters.rotate_left(subscriber.relay().place(seat.shape));
+            voters.rotate_left(subscriber.relay().place(identity.shape));
             if steps.is_multiple_of(2) { WIDENING.pow(steps / 2) } else { 0 }
         }
         _ if steps.is_multiple_of(STEPS_PER_PING) => voters.len(),

@@ -8,9 +8,9 @@
 
 #![allow(missing_docs)]
 
-pub mod follower;
 pub mod isolation;
 pub mod order;
+pub mod pack_table;
 pub mod relay;
 pub mod sponsor;
 pub mod subscriber;

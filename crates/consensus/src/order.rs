@@ -83,10 +83,10 @@ impl Order {
     }
 
     /// Proposes a record once, for those who will notice by themselves if it is lost.
-    pub fn suggest(&self, record: Record) {
+    pub fn propose_once(&self, record: Record) {
         match self {
-            Order::Voter(voter) => voter.suggest(record),
-            Order::Subscriber(subscriber) => subscriber.suggest(record),
+            Order::Voter(voter) => voter.propose_once(record),
+            Order::Subscriber(subscriber) => subscriber.propose_once(record),
         }
     }
 
@@ -109,7 +109,7 @@ impl Order {
     /// is strained, and in a large set for the leader: every request waits for its messages, and
     /// those would queue behind the bytes.
     pub fn is_spared(&self, context: &Context, server: ServerId, bytes: usize) -> bool {
-        let is_large_set = strain::most_strained(context.seat.shape) > 0;
+        let is_large_set = strain::most_strained(context.identity.shape) > 0;
         is_large_set && bytes >= BULK_BYTES && self.leader() == Some(server)
             || !context.peers.is_handy(server)
     }

@@ -20,7 +20,7 @@ use shardwright_core::room::Room;
 use shardwright_runtime::budget::Budget;
 use shardwright_runtime::context::Context;
 use shardwright_runtime::rpc::message::{
-    Errand, Follow, News, Relayed, Reply, Stale, Standing, Update,
+    Follow, FollowReply, RelayReply, RelayRequest, RelayStatus, Reply, StaleRows, Update,
 };
 use shardwright_runtime::rpc::peers::Responder;
 use shardwright_runtime::{divergence, lag};
@@ -29,7 +29,7 @@ use tokio::sync::Semaphore;
 use crate::voter::Voter;
 
 /// Errands beyond this many are refused.
-const ERRANDS: usize = 16_384;
+const MAX_REQUESTS: usize = 16_384;
 /// So are records beyond this many bytes. While nothing commits, each is sent several times.
 const RECORD_BYTES: u64 = 64 << 20;
 /// More lookups than this get a thread, even if they are cached.
@@ -44,63 +44,64 @@ const KEEP_PACE: Duration = Duration::from_millis(100);
 pub struct Relay {
     context: Arc<Context>,
     voter: Arc<Voter>,
-    errands: Arc<Semaphore>,
+    relay_requests: Arc<Semaphore>,
     records: Budget,
 }
 
 impl Relay {
     pub fn new(context: &Arc<Context>, voter: &Arc<Voter>) -> Arc<Relay> {
         let (context, voter) = (context.clone(), voter.clone());
-        let errands = Arc::new(Semaphore::new(ERRANDS));
+        let relay_requests = Arc::new(Semaphore::new(MAX_REQUESTS));
         Arc::new(Relay {
             records: Budget::new(context.env.clone(), RECORD_BYTES),
             context,
             voter,
-            errands,
+            relay_requests,
         })
     }
 
-    pub fn run(self: &Arc<Self>, errand: Errand, responder: Responder) {
-        let Ok(permit) = self.errands.clone().try_acquire_owned() else {
+    pub fn run(self: &Arc<Self>, request: RelayRequest, responder: Responder) {
+        let Ok(permit) = self.relay_requests.clone().try_acquire_owned() else {
             return responder.reply(Reply::Refused);
         };
-        self.context.counters.errands.inc();
+        self.context.counters.relay_requests.inc();
         let (relay, asker) = (self.clone(), responder.asker);
         let limit = self.context.settings.request_timeout();
         self.context.env.spawn(async move {
-            let done = relay.context.env.timeout(limit, relay.perform(asker, errand)).await;
+            let done = relay.context.env.timeout(limit, relay.perform(asker, request)).await;
             responder.reply(done.flatten().map_or(Reply::Refused, Reply::Relay));
             drop(permit);
         });
     }
 
-    async fn perform(&self, asker: ServerId, errand: Errand) -> Option<Relayed> {
-        let set = asker.set(self.context.seat.shape);
-        Some(match errand {
-            Errand::Probe { since, stale } => {
+    async fn perform(&self, asker: ServerId, request: RelayRequest) -> Option<RelayReply> {
+        let set = asker.set(self.context.identity.shape);
+        Some(match request {
+            RelayRequest::Probe { since, stale } => {
                 self.catch_up(since).await?;
-                Relayed::Probe(self.standing(stale).await)
+                RelayReply::Probe(self.status(stale).await)
             }
-            Errand::Propose(record) => {
+            RelayRequest::Propose(record) => {
                 let bytes = postcard::experimental::serialized_size(&record).ok()?;
                 let _memory = self.records.try_reserve(bytes as u64)?;
-                Relayed::Propose(self.voter.propose(&record, |head| record.effect(head)).await)
+                RelayReply::Propose(self.voter.propose(&record, |head| record.effect(head)).await)
             }
-            Errand::Ask(questions) => Relayed::Ask(self.answer(questions).await?),
-            Errand::Follow(follow) => {
+            RelayRequest::Ask(questions) => RelayReply::Ask(self.answer(questions).await?),
+            RelayRequest::Follow(follow) => {
                 let news = self.news(asker, follow).await?;
-                let stale = if let News::Update(update) = &news { update.stale } else { None };
-                Relayed::Follow(self.standing(stale).await, news)
+                let stale =
+                    if let FollowReply::Update(update) = &news { update.stale } else { None };
+                RelayReply::Follow(self.status(stale).await, news)
             }
-            Errand::IsRemoved => {
-                Relayed::IsRemoved(self.voter.state().head.catalog.is(set, Phase::Removed))
+            RelayRequest::IsRemoved => {
+                RelayReply::IsRemoved(self.voter.state().head.catalog.is(set, Phase::Removed))
             }
-            Errand::PackTable { from, followed } => {
+            RelayRequest::PackTable { from, followed } => {
                 let state = self.state_after(asker, &followed).await?;
                 let excerpt = state.head.excerpt(set).filter(|_| from < PackId::END)?;
                 let rows = self.context.settings.feed_rows as usize;
                 let page = self.voter.read(move || state.pack_page(set, from..PackId::END, rows));
-                Relayed::PackTable(Box::new(excerpt), page.await.ok()?)
+                RelayReply::PackTable(Box::new(excerpt), page.await.ok()?)
             }
         })
     }
@@ -114,23 +115,24 @@ impl Relay {
         (relation == Relation::Consistent).then_some(state)
     }
 
-    async fn standing(&self, stale: Option<Stale>) -> Standing {
+    async fn status(&self, stale: Option<StaleRows>) -> RelayStatus {
         let keeps_pace = self.keeps_pace().await;
         // It may have restarted while the asker was away. Most of the other voters have not.
-        let has_forgotten =
-            |Stale { as_of, .. }| as_of > 0 && !self.voter.backlist.lock().knows_ranges(as_of);
+        let has_forgotten = |StaleRows { as_of, .. }| {
+            as_of > 0 && !self.voter.change_log.lock().knows_ranges(as_of)
+        };
         let is_busy = self.voter.is_leader()
             || !keeps_pace
             || stale.is_some_and(has_forgotten)
-            || !self.context.peers.is_fit(self.context.seat.me)
-            || self.context.peers.is_lagging(self.context.seat.me)
+            || !self.context.peers.is_fit(self.context.identity.me)
+            || self.context.peers.is_lagging(self.context.identity.me)
             || self.voter.own_room() == Room::None && self.voter.room() != Room::None;
-        Standing { leader: self.voter.leader(), is_busy, room: self.voter.room() }
+        RelayStatus { leader: self.voter.leader(), is_busy, room: self.voter.room() }
     }
 
     /// Its subscribers learn no outcome before it has applied it, so they are as slow as it is.
     async fn keeps_pace(&self) -> bool {
-        let usual = lag::usual_progress(self.context.peers.of_serving_peers(|peer| peer.trail));
+        let usual = lag::usual_progress(self.context.peers.of_serving_peers(|peer| peer.progress));
         let reached = self.voter.wait(|head| (head.applied >= usual).then_some(()));
         self.context.env.timeout(KEEP_PACE, reached).await.is_some()
     }
@@ -162,8 +164,8 @@ impl Relay {
         self.voter.query(reach, state, answer).await.ok()
     }
 
-    async fn news(&self, asker: ServerId, follow: Follow) -> Option<News> {
-        let set = asker.set(self.context.seat.shape);
+    async fn news(&self, asker: ServerId, follow: Follow) -> Option<FollowReply> {
+        let set = asker.set(self.context.identity.shape);
         let voter = &self.voter;
         if follow.is_urgent {
             voter.current().await;
@@ -173,12 +175,12 @@ impl Relay {
         assert!(state.head.applied >= follow.since, "a subscriber is never sent an older state");
         let Some(excerpt) = state.head.excerpt(set) else {
             let is_removed = state.head.catalog.is(set, Phase::Removed);
-            return Some(if is_removed { News::Removed } else { News::Unknown });
+            return Some(if is_removed { FollowReply::Removed } else { FollowReply::Unknown });
         };
         if follow.since == excerpt.applied && follow.stale.is_none() {
-            return Some(News::None);
+            return Some(FollowReply::None);
         }
-        let changes = voter.backlist.lock().between(set, follow.since, excerpt.applied);
+        let changes = voter.change_log.lock().between(set, follow.since, excerpt.applied);
         let mut update = Update {
             catalog: (excerpt.catalog.changed_at > follow.since).then(|| excerpt.catalog.clone()),
             excerpt,
@@ -187,11 +189,11 @@ impl Relay {
             changes: changes.unwrap_or_default(),
             pages: Vec::new(),
         };
-        if let Some(Stale { from, as_of, .. }) = update.stale {
+        if let Some(StaleRows { from, as_of, .. }) = update.stale {
             if from >= PackId::END {
                 return None;
             }
-            let changed = voter.backlist.lock().changed(set, as_of, from);
+            let changed = voter.change_log.lock().changed(set, as_of, from);
             if changed.0.first().is_none_or(|ids| ids.end < PackId::END) {
                 tracing::debug!("sent only the parts of the pack table that have changed");
             }
@@ -199,19 +201,19 @@ impl Relay {
             let add = move || add_pages(&mut update, &state, set, changed, rows).map(|()| update);
             update = voter.read(add).await.ok()?;
         }
-        Some(News::Update(Box::new(update)))
+        Some(FollowReply::Update(Box::new(update)))
     }
 }
 
 /// What a subscriber lacks if the latest changes cannot be told. A pass that is under way is not
 /// begun again, or a long one might never end. The next one has only what changed meanwhile.
-fn after_gap(&Follow { since, stale, .. }: &Follow) -> Stale {
+fn after_gap(&Follow { since, stale, .. }: &Follow) -> StaleRows {
     match stale {
-        None => Stale::whole_table(since),
+        None => StaleRows::whole_table(since),
         Some(stale) if stale.from == PackId::FIRST || Flaw::KeepOutdatedPages.is_planted() => stale,
         Some(stale) => {
             tracing::debug!("a subscriber missed changes while it loaded the pack table");
-            Stale { again: stale.again.or(Some(since)), ..stale }
+            StaleRows { again: stale.again.or(Some(since)), ..stale }
         }
     }
 }
@@ -236,8 +238,8 @@ fn add_pages(
         }
     }
     update.stale = update.stale.and_then(|stale| match next {
-        PackId::END => stale.again.map(Stale::whole_table),
-        from => Some(Stale { from, ..stale }),
+        PackId::END => stale.again.map(StaleRows::whole_table),
+        from => Some(StaleRows { from, ..stale }),
     });
     Ok(())
 }

@@ -6,7 +6,7 @@ use shardwright_core::ids::ServerId;
 use shardwright_core::room::Room;
 use shardwright_runtime::context::Context;
 use shardwright_runtime::divergence;
-use shardwright_runtime::roll::roll;
+use shardwright_runtime::set_report;
 
 use crate::order::Order;
 
@@ -28,7 +28,7 @@ pub async fn in_time<T>(
 pub fn timed_out(context: &Context, order: Option<&Order>) -> Error {
     let fallback = || match order.map(Order::room) {
         Some(Room::None) => Error::LogFull.to_string(),
-        _ if context.peers.is_lagging(context.seat.me) => LAGGING.into(),
+        _ if context.peers.is_lagging(context.identity.me) => LAGGING.into(),
         _ => "too few servers answered in time".into(),
     };
     Error::Unavailable(problem(context, order).unwrap_or_else(fallback))
@@ -42,8 +42,11 @@ pub fn lagging(context: &Context, order: &Order) -> Error {
 /// Why this server cannot serve, as far as it can tell without asking anyone.
 pub fn problem(context: &Context, order: Option<&Order>) -> Option<String> {
     let is_cut_off = context.isolation.is_cut_off();
-    let of_set =
-        || roll(context).problem(context.seat.shape).or_else(|| is_cut_off.then(|| CUT_OFF.into()));
+    let of_set = || {
+        set_report::gather(context)
+            .problem(context.identity.shape)
+            .or_else(|| is_cut_off.then(|| CUT_OFF.into()))
+    };
     // A voter goes on without checkpoints for a while.
     let is_stuck = order.and_then(Order::voter).is_some_and(|voter| voter.own_room() == Room::None);
     let wait = context.room_waits.gravest().filter(|&what| what != RoomFor::Checkpoint || is_stuck);
@@ -51,7 +54,9 @@ pub fn problem(context: &Context, order: Option<&Order>) -> Option<String> {
         _ if let Some(problem) = divergence::problem(context) => Some(problem),
         _ if let Some(what) = wait => Some(context.room_waits.explain(what)),
         // A learner takes the sender of a snapshot for the leader, though that may have been deposed.
-        Some(Order::Voter(_)) if roll(context).diskless > context.seat.shape.faults().into() => {
+        Some(Order::Voter(_))
+            if set_report::gather(context).diskless > context.identity.shape.faults().into() =>
+        {
             of_set()
         }
         Some(order) if order.leader().is_some() && !is_cut_off => None,
@@ -60,7 +65,7 @@ pub fn problem(context: &Context, order: Option<&Order>) -> Option<String> {
             Some([problem].into_iter().chain(explain_wait(&voter.awaited())).join("; "))
         }
         Some(Order::Subscriber(_)) => Some("no voter that knows of a leader can be reached".into()),
-        None => Some(match (of_set(), context.booting.obstacle()) {
+        None => Some(match (of_set(), context.startup_status.obstacle()) {
             (Some(of_set), Some(own)) => format!("{of_set}; here, {own}"),
             (Some(problem), None) | (None, Some(problem)) => problem,
             (None, None) => "this server is starting".into(),

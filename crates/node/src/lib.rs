@@ -28,7 +28,7 @@ mod startup;
 mod telemetry;
 mod write;
 
-pub use shardwright_runtime::identity::Seat;
+pub use shardwright_runtime::identity::Identity;
 pub use shardwright_runtime::settings::Settings;
 pub use shardwright_runtime::stop::Stop;
 pub use shardwright_runtime::surroundings::{IndexDir, LsmDir, Surroundings};

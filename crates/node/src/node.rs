@@ -8,7 +8,7 @@ use shardwright_core::head::Head;
 use shardwright_core::ids::ServerId;
 use shardwright_env::{Inbox, Lane};
 use shardwright_runtime::context::Context;
-use shardwright_runtime::identity::Seat;
+use shardwright_runtime::identity::Identity;
 use shardwright_runtime::settings::Settings;
 use shardwright_runtime::stop::Stop;
 use shardwright_runtime::surroundings::Surroundings;
@@ -29,24 +29,25 @@ pub struct Node {
 
 impl Node {
     /// Starts a server. It loads its disk, or rejoins without one, in the background.
-    pub fn start(seat: Seat, settings: Settings, surroundings: Surroundings) -> Arc<Node> {
-        let context = Arc::new(Context::new(seat, settings, surroundings));
+    pub fn start(identity: Identity, settings: Settings, surroundings: Surroundings) -> Arc<Node> {
+        let context = Arc::new(Context::new(identity, settings, surroundings));
         let keeper = Keeper::new(context.env.clone());
         let node = Arc::new(Node { context: context.clone(), server: Watch::new(None), keeper });
         context.spawn_vital(startup::await_recovery(context.clone()));
-        let booting = node.clone();
+        let startup_status = node.clone();
         context.spawn_vital(async move {
-            let context = &booting.context;
+            let context = &startup_status.context;
             let start = async {
-                startup::launch(context, &booting.keeper, startup::load(context).await?).await
+                startup::launch(context, &startup_status.keeper, startup::load(context).await?)
+                    .await
             };
             let server = tokio::select! {
                 biased;
                 server = start => server?,
                 never = startup::announce(context) => match never {},
             };
-            booting.keeper.start(&server.order);
-            booting.server.set(Some(server));
+            startup_status.keeper.start(&server.order);
+            startup_status.server.set(Some(server));
             Ok(())
         });
         node

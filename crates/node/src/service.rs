@@ -16,7 +16,7 @@ use shardwright_core::question::TokensAfter;
 use shardwright_core::record::Action;
 use shardwright_runtime::context::Context;
 use shardwright_runtime::errors;
-use shardwright_runtime::roll::roll;
+use shardwright_runtime::set_report;
 
 use crate::node::Node;
 use crate::server::Server;
@@ -194,7 +194,7 @@ impl Service for Node {
     }
 
     async fn health(&self) -> Result<()> {
-        let Context { env, peers, isolation, seat, .. } = &*self.context;
+        let Context { env, peers, isolation, identity, .. } = &*self.context;
         if peers.is_leaving() {
             return Err(errors::stopping());
         }
@@ -203,12 +203,12 @@ impl Service for Node {
         }
         let server = self.server.get().filter(|server| server.order.leader().is_some());
         let server = server.ok_or_else(|| self.timed_out())?;
-        if peers.is_lagging(seat.me) {
+        if peers.is_lagging(identity.me) {
             return Err(unavailable::lagging(&self.context, &server.order));
         }
         // Such a subscriber serves what it can through other sets, but any other server does better.
-        if !seat.is_voter()
-            && let Some(problem) = roll(&self.context).problem(seat.shape)
+        if !identity.is_voter()
+            && let Some(problem) = set_report::gather(&self.context).problem(identity.shape)
         {
             return Err(Error::Unavailable(format!("in this server's set, {problem}")));
         }

@@ -8,20 +8,20 @@ use shardwright_core::recovery::lineage::Lineage;
 use shardwright_env::{CpuPressure, Disk, Env, Network};
 use shardwright_erasure::Code;
 
-use crate::booting::Booting;
 use crate::counters::Counters;
 use crate::hedges::HedgeBudget;
-use crate::identity::Seat;
+use crate::identity::Identity;
 use crate::isolation::Isolation;
 use crate::rpc::peers::Peers;
 use crate::settings::Settings;
 use crate::space::RoomWaits;
+use crate::startup_status::StartupStatus;
 use crate::stop::Stop;
 use crate::surroundings::{IndexDir, Surroundings};
 use crate::watch::Watch;
 
 pub struct Context {
-    pub seat: Seat,
+    pub identity: Identity,
     pub settings: Settings,
     pub env: Env,
     pub disk: Arc<dyn Disk>,
@@ -35,7 +35,7 @@ pub struct Context {
     pub cpu_pressure: CpuPressure,
     pub counters: Counters,
     pub meter: Meter,
-    pub booting: Booting,
+    pub startup_status: StartupStatus,
     /// On a subscriber, the end of the history that it has followed, in this run or earlier ones.
     pub followed: Mutex<Lineage>,
     pub room_waits: RoomWaits,
@@ -45,13 +45,13 @@ pub struct Context {
 }
 
 impl Context {
-    pub fn new(seat: Seat, settings: Settings, surroundings: Surroundings) -> Context {
+    pub fn new(identity: Identity, settings: Settings, surroundings: Surroundings) -> Context {
         let Surroundings { env, disk, index, network, address, generation } = surroundings;
-        let peers = Arc::new(Peers::new(seat, &settings, env.clone(), network.clone()));
+        let peers = Arc::new(Peers::new(identity, &settings, env.clone(), network.clone()));
         peers.enter_generation(generation);
-        let code = Code::new(seat.shape);
+        let code = Code::new(identity.shape);
         Context {
-            seat,
+            identity,
             settings,
             env,
             disk,
@@ -63,9 +63,9 @@ impl Context {
             isolation: Isolation::new(),
             hedges: HedgeBudget::default(),
             cpu_pressure: CpuPressure::default(),
-            counters: Counters::new(seat.shape),
+            counters: Counters::new(identity.shape),
             meter: Meter::default(),
-            booting: Booting::new(),
+            startup_status: StartupStatus::new(),
             followed: Mutex::default(),
             room_waits: RoomWaits::default(),
             has_recorded_divergence: Watch::new(false),

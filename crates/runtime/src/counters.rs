@@ -24,7 +24,7 @@ pub struct Counters {
     pub held_back_bytes: ByClass<IntCounter>,
     pub held_back_seconds: ByClass<Counter>,
     pub bulk_pause_seconds: Counter,
-    pub lent_packs: IntCounter,
+    pub fan_out_packs: IntCounter,
     pub guest_packs: IntCounter,
     pub abandoned_volumes: IntCounter,
     pub merged_bytes: IntCounter,
@@ -39,7 +39,7 @@ pub struct Counters {
     pub elections: IntCounter,
     pub snapshot_bytes_sent: IntCounter,
     pub snapshot_bytes_received: IntCounter,
-    pub errands: IntCounter,
+    pub relay_requests: IntCounter,
     pub early_lookups: IntCounter,
     pub expiry_reads: IntCounter,
     pub relay_changes: IntCounter,
@@ -126,8 +126,8 @@ impl Counters {
                 "late_covers_total",
                 "Covers that took further layers, because more servers straggled than the slack.",
             ),
-            lent_packs: all.counter(
-                "lent_packs_total",
+            fan_out_packs: all.counter(
+                "fan_out_packs_total",
                 "Packs that the last K servers passed among themselves.",
             ),
             guest_packs: all
@@ -160,7 +160,8 @@ impl Counters {
                 .counter("snapshot_sent_bytes_total", "Bytes of tables sent to other voters."),
             snapshot_bytes_received: all
                 .counter("snapshot_received_bytes_total", "Bytes of tables copied from them."),
-            errands: all.counter("relay_errands_total", "Errands taken on for subscribers."),
+            relay_requests: all
+                .counter("relay_requests_total", "Errands taken on for subscribers."),
             early_lookups: all.counter(
                 "early_lookups_total",
                 "Uncached keys that were looked up ahead of applying.",

@@ -7,6 +7,6 @@ pub fn stopping() -> Error {
 }
 
 /// The error for a request to which another server gave an impossible answer.
-pub fn nonsense() -> Error {
+pub fn invalid_peer_reply() -> Error {
     Error::Unavailable("a voter's answer made no sense".into())
 }

@@ -6,7 +6,7 @@ use shardwright_erasure::Shape;
 
 /// Which server of which cluster this is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Seat {
+pub struct Identity {
     /// A random number, so that a data directory is never used in the wrong cluster.
     pub cluster: u64,
     /// This server.
@@ -15,7 +15,7 @@ pub struct Seat {
     pub shape: Shape,
 }
 
-impl Seat {
+impl Identity {
     /// The name that this server's files and checksums bear.
     pub fn owner(&self) -> Owner {
         self.owner_of(self.me)

@@ -32,7 +32,7 @@ impl Drop for SlowRequest<'_> {
 }
 
 impl Isolation {
-    pub fn new() -> Isolation {
+    pub(crate) fn new() -> Isolation {
         Isolation {
             is_cut_off: Watch::new(false),
             slow_requests: AtomicUsize::new(0),

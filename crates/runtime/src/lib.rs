@@ -5,7 +5,6 @@
 
 #![allow(missing_docs)]
 
-pub mod booting;
 pub mod budget;
 pub mod context;
 pub mod counters;
@@ -17,10 +16,11 @@ pub mod isolation;
 pub mod lag;
 pub mod link_rate;
 pub mod notes;
-pub mod roll;
 pub mod rpc;
+pub mod set_report;
 pub mod settings;
 pub mod space;
+pub mod startup_status;
 pub mod stop;
 pub mod surroundings;
 pub mod watch;

@@ -11,7 +11,7 @@ use crate::stop::Stop;
 
 /// Reads a note that the server can do without, if it is there and undamaged.
 pub fn recall<T: DeserializeOwned>(context: &Context, name: &str) -> Result<Option<T>, Stop> {
-    match note::load(&*context.disk, context.seat.owner(), name) {
+    match note::load(&*context.disk, context.identity.owner(), name) {
         Err(StoreError::Damaged(_)) => Ok(None),
         value => Ok(value?),
     }
@@ -24,7 +24,7 @@ pub async fn save_note<T: Serialize + Send + 'static>(
     value: T,
 ) -> Result<bool, Stop> {
     let save =
-        move |context: &Context| note::save(&*context.disk, context.seat.owner(), name, &value);
+        move |context: &Context| note::save(&*context.disk, context.identity.owner(), name, &value);
     match on_disk(context, save).await {
         Ok(()) => Ok(true),
         Err(StoreError::Full) => Ok(false),

@@ -8,7 +8,7 @@ use shardwright_api::{NodeState, NodeStatus, Service};
 use shardwright_core::ids::{Generation, Owner, ServerId};
 use shardwright_env::{Env, MemoryDisk};
 use shardwright_erasure::Shape;
-use shardwright_node::{IndexDir, LsmDir, Node, Seat, Settings, Stop, Surroundings};
+use shardwright_node::{Identity, IndexDir, LsmDir, Node, Settings, Stop, Surroundings};
 use shardwright_store::IndexSizes;
 
 use crate::check::Oracle;
@@ -173,7 +173,7 @@ impl Cluster {
         for id in 0..cluster.servers.len() {
             let disk = cluster.disk(id);
             shardwright_node::format(
-                cluster.seat(id),
+                cluster.identity(id),
                 Generation(0),
                 &disk.shared(),
                 &cluster.index_on(id, &disk),
@@ -279,7 +279,7 @@ impl Cluster {
         };
         let capacity_bytes = server.quota_bytes.unwrap_or(self.settings.capacity_bytes);
         let settings = Settings { capacity_bytes, ..self.settings.clone() };
-        let node = Node::start(self.seat(id), settings, surroundings);
+        let node = Node::start(self.identity(id), settings, surroundings);
         self.wires.listen(id, pid, node.clone());
         server.process = Some((pid, node.clone()));
         let cluster = self.clone();
@@ -371,8 +371,8 @@ impl Cluster {
         }
     }
 
-    pub fn seat(&self, id: usize) -> Seat {
-        Seat { cluster: owner(id).cluster, me: ServerId(id as u16), shape: self.shape }
+    pub fn identity(&self, id: usize) -> Identity {
+        Identity { cluster: owner(id).cluster, me: ServerId(id as u16), shape: self.shape }
     }
 
     /// The index on a server's disk, or on a copy of it.

@@ -57,7 +57,7 @@ struct Addition<'a> {
 pub async fn run(args: Args) -> Result<()> {
     let (dir, hosts) = (Directory::open(&args.dir)?, args.hosts.list()?);
     let (voter, path) = (dir.read_config(ServerId(0))?, dir.path().display());
-    let (shape, is_local) = (voter.seat()?.shape, dir.born_path().exists());
+    let (shape, is_local) = (voter.identity()?.shape, dir.born_path().exists());
     ensure!(voter.https.is_some() || !args.overrides.https, "--https is for a whole cluster");
     if is_local {
         ensure!(hosts.is_empty(), "the cluster in {path} is on loopback, so it can have no hosts");

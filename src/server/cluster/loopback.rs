@@ -29,7 +29,7 @@ impl Loopback {
     pub fn of(first: &Config) -> Result<Loopback> {
         let (port, peer_port) = (port_of(&first.s3_listen)?, port_of(&first.peer_listen)?);
         let founders = peer_port.get().abs_diff(port.get()).into();
-        Ok(Loopback { shape: first.seat()?.shape, port, founders })
+        Ok(Loopback { shape: first.identity()?.shape, port, founders })
     }
 
     pub fn place(self, set: SetId) -> Result<Vec<Placement>> {

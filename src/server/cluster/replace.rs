@@ -40,7 +40,7 @@ pub fn run(args: Args) -> Result<()> {
     let at = at.with_context(|| format!("the cluster in {path} has no server {id}"))?;
     let configs = nodes.iter().map(|node| dir.read_config(ServerId(node.id)));
     let mut configs = configs.collect::<Result<Vec<_>>>()?;
-    let shape = configs[at].seat()?.shape;
+    let shape = configs[at].identity()?.shape;
 
     let mut taken = Vec::new();
     for (node, config) in nodes.iter().zip(&configs).filter(|(node, _)| node.id != id.0) {

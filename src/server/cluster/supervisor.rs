@@ -36,7 +36,7 @@ pub struct Supervisor<'a> {
 
 impl<'a> Supervisor<'a> {
     pub fn new(dir: &'a Directory, voter: &Config, roster: Roster) -> Result<Supervisor<'a>> {
-        let (shape, voter) = (voter.seat()?.shape, voter.clone());
+        let (shape, voter) = (voter.identity()?.shape, voter.clone());
         let (members, servers) = Default::default();
         Ok(Supervisor { dir, shape, voter, roster, members, servers })
     }

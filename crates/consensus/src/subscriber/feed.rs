@@ -13,12 +13,14 @@ use shardwright_core::ledger::{Contradiction, Page};
 use shardwright_core::set::{Excerpt, Size};
 use shardwright_env::Lane;
 use shardwright_runtime::context::Context;
-use shardwright_runtime::rpc::message::{Changes, Errand, Follow, News, Relayed, Stale, Update};
+use shardwright_runtime::rpc::message::{
+    Changes, Follow, FollowReply, RelayReply, RelayRequest, StaleRows, Update,
+};
 use shardwright_runtime::stop::Stop;
 
 use super::Subscriber;
 use super::uplink::Uplink;
-use crate::follower::Follower;
+use crate::pack_table::PackTableObserver;
 use crate::superseded::is_superseded;
 
 const INTERVAL: Duration = Duration::from_millis(250);
@@ -26,11 +28,11 @@ const INTERVAL: Duration = Duration::from_millis(250);
 pub struct Feed {
     context: Arc<Context>,
     uplink: Arc<Uplink>,
-    follower: Arc<dyn Follower>,
+    observer: Arc<dyn PackTableObserver>,
     /// The last that has come.
     excerpt: Option<Excerpt>,
     pub(super) sizes: BTreeMap<SetId, Size>,
-    stale: Option<Stale>,
+    stale: Option<StaleRows>,
     patience: Duration,
     /// A relay has not heard of the set. If it is stuck it never will, so only a current answer counts.
     is_enlisting: bool,
@@ -47,16 +49,16 @@ impl Feed {
     pub(super) fn new(
         context: Arc<Context>,
         uplink: Arc<Uplink>,
-        follower: Arc<dyn Follower>,
+        observer: Arc<dyn PackTableObserver>,
     ) -> Feed {
         Feed {
             context,
             patience: uplink.patience(),
             uplink,
-            follower,
+            observer,
             excerpt: None,
             sizes: BTreeMap::new(),
-            stale: Some(Stale::whole_table(0)),
+            stale: Some(StaleRows::whole_table(0)),
             is_enlisting: false,
         }
     }
@@ -73,26 +75,31 @@ impl Feed {
         let env = self.context.env.clone();
         let since = self.excerpt.as_ref().map_or(0, |last| last.applied);
         let followed = self.context.followed.lock().clone();
-        let errand = Errand::Follow(Follow { since, followed, is_urgent, stale: self.stale });
+        let request =
+            RelayRequest::Follow(Follow { since, followed, is_urgent, stale: self.stale });
         let asked_at = env.now();
-        let answer = self.uplink.try_once(Lane::Background, errand, &mut self.patience).await;
-        let Some(Relayed::Follow(_, news)) = answer else { return Ok(Step::Unanswered) };
+        let answer = self.uplink.try_once(Lane::Background, request, &mut self.patience).await;
+        let Some(RelayReply::Follow(_, news)) = answer else { return Ok(Step::Unanswered) };
         // An answer seems to have come later than it was waited for only if this server was paused.
         let waited = env.since(asked_at).min(self.patience);
         self.patience = self.uplink.patience().max(waited * 2);
         match news {
-            News::None => return Ok(Step::Unchanged),
-            News::Unknown => {
+            FollowReply::None => return Ok(Step::Unchanged),
+            FollowReply::Unknown => {
                 self.is_enlisting = true;
-                self.uplink.suggest(self.context.settings.enlistment(self.context.seat.set()));
+                self.uplink
+                    .propose_once(self.context.settings.enlistment(self.context.identity.set()));
             }
-            News::Removed => return Err(Stop::Removed),
-            News::Update(update) if self.is_sound(&update, since) => match self.take(*update).await
-            {
-                Ok(excerpt) => return Ok(Step::Later(excerpt)),
-                Err(why) => tracing::warn!("a relay's update was refused: {why}"),
-            },
-            News::Update(_) => tracing::warn!("a relay's update was refused: it is malformed"),
+            FollowReply::Removed => return Err(Stop::Removed),
+            FollowReply::Update(update) if self.is_sound(&update, since) => {
+                match self.take(*update).await {
+                    Ok(excerpt) => return Ok(Step::Later(excerpt)),
+                    Err(why) => tracing::warn!("a relay's update was refused: {why}"),
+                }
+            }
+            FollowReply::Update(_) => {
+                tracing::warn!("a relay's update was refused: it is malformed")
+            }
         }
         env.sleep(INTERVAL).await;
         Ok(Step::Unanswered)
@@ -101,7 +108,7 @@ impl Feed {
     /// Whether an update has the right form. The ledger then checks that it can follow the last.
     fn is_sound(&self, update: &Update, since: u64) -> bool {
         let Update { excerpt, catalog, changes, pages, stale, .. } = update;
-        let shape = self.context.seat.shape;
+        let shape = self.context.identity.shape;
         let mut sets = catalog.iter().flat_map(|catalog| catalog.phases.keys());
         excerpt.shape == shape
             && excerpt.applied >= since
@@ -119,15 +126,15 @@ impl Feed {
         let known = self.excerpt.as_ref().map(|last| last.catalog.clone());
         excerpt.catalog = catalog.or(known).unwrap_or_default();
         if pages.is_empty() && stale.is_none() {
-            self.follower.follow(excerpt.clone(), changes)?;
+            self.observer.follow(excerpt.clone(), changes)?;
         } else {
             match self.stale {
                 Some(_) if self.excerpt.is_none() => {}
                 Some(_) => tracing::debug!("loaded a further page of the pack table"),
                 None => tracing::debug!("missed too many changes, and goes over the pack table"),
             }
-            let (follower, later) = (self.follower.clone(), excerpt.clone());
-            let load = move || load(&*follower, later, changes, &pages, stale.is_none());
+            let (observer, later) = (self.observer.clone(), excerpt.clone());
+            let load = move || load(&*observer, later, changes, &pages, stale.is_none());
             self.context.env.blocking(load).await?;
         }
         (self.excerpt, self.sizes, self.stale) = (Some(excerpt.clone()), sizes, stale);
@@ -136,20 +143,20 @@ impl Feed {
 }
 
 fn load(
-    follower: &dyn Follower,
+    observer: &dyn PackTableObserver,
     later: Excerpt,
     changes: Changes,
     pages: &[Page],
     is_last: bool,
 ) -> Result<(), Contradiction> {
-    follower.absorb(&later, &changes)?;
+    observer.absorb(&later, &changes)?;
     for page in pages {
         let mut from = page.ids.start;
         while from < page.ids.end {
-            from = follower.load(&later, page, from)?;
+            from = observer.load(&later, page, from)?;
         }
     }
-    if is_last { follower.follow(later, Changes::new()) } else { Ok(()) }
+    if is_last { observer.follow(later, Changes::new()) } else { Ok(()) }
 }
 
 pub(super) async fn run(
@@ -158,15 +165,15 @@ pub(super) async fn run(
     mut feed: Feed,
 ) -> Result<(), Stop> {
     let (context, mut urgent) = (&subscriber.context, Vec::new());
-    let check_seat = |excerpt: &Excerpt| {
+    let check_incarnation = |excerpt: &Excerpt| {
         let tenure = context.network.tenure();
-        match is_superseded(excerpt, context.seat.me, incarnation, tenure)? {
+        match is_superseded(excerpt, context.identity.me, incarnation, tenure)? {
             true => Err(Stop::Superseded),
             false => Ok(()),
         }
     };
     // The excerpt that was loaded at the start may already name a successor.
-    check_seat(&subscriber.excerpt())?;
+    check_incarnation(&subscriber.excerpt())?;
     loop {
         urgent.append(&mut subscriber.urgent.take());
         urgent.retain(|caller| !caller.is_closed());
@@ -174,7 +181,7 @@ pub(super) async fn run(
             Step::Unanswered => continue,
             Step::Unchanged => {}
             Step::Later(excerpt) => {
-                check_seat(&excerpt)?;
+                check_incarnation(&excerpt)?;
                 let is_later = excerpt.applied >= subscriber.excerpt().applied;
                 assert!(is_later, "a subscriber's state never goes back");
                 *subscriber.sizes.lock() = feed.sizes.clone();

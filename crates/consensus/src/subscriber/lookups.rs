@@ -10,7 +10,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use shardwright_core::question::AnyQuestion;
 use shardwright_env::Lane;
-use shardwright_runtime::rpc::message::{Errand, Relayed};
+use shardwright_runtime::rpc::message::{RelayReply, RelayRequest};
 use tokio::sync::{Notify, oneshot};
 
 use super::Subscriber;
@@ -56,14 +56,15 @@ impl Subscriber {
         let mut patience = self.uplink.patience();
         lookups.truncate(MOST_LOOKUPS);
         while !lookups.is_empty() {
-            let errand =
-                || Errand::Ask(lookups.iter().map(|(question, _)| question.clone()).collect());
+            let request = || {
+                RelayRequest::Ask(lookups.iter().map(|(question, _)| question.clone()).collect())
+            };
             let relayed = tokio::select! {
                 biased;
-                relayed = self.uplink.try_once(Lane::Order, errand(), &mut patience) => relayed,
-                Some(relayed) = self.uplink.hedge(errand) => Some(relayed),
+                relayed = self.uplink.try_once(Lane::Order, request(), &mut patience) => relayed,
+                Some(relayed) = self.uplink.hedge(request) => Some(relayed),
             };
-            if let Some(Relayed::Ask(answers)) = relayed {
+            if let Some(RelayReply::Ask(answers)) = relayed {
                 let answered = lookups.into_iter().zip(answers);
                 return answered.for_each(|((_, caller), answer)| drop(caller.send(answer)));
             }

@@ -24,8 +24,8 @@ use shardwright_core::room::Room;
 use shardwright_core::set::{Excerpt, Size};
 use shardwright_env::Lane;
 use shardwright_runtime::context::Context;
-use shardwright_runtime::errors::nonsense;
-use shardwright_runtime::rpc::message::{Errand, Relayed};
+use shardwright_runtime::errors::invalid_peer_reply;
+use shardwright_runtime::rpc::message::{RelayReply, RelayRequest};
 use shardwright_runtime::stop::Stop;
 use shardwright_runtime::watch::Watch;
 use tokio::sync::oneshot;
@@ -33,7 +33,7 @@ use tokio::sync::oneshot;
 use self::feed::Feed;
 use self::lookups::Waiting;
 use self::uplink::Uplink;
-use crate::follower::Follower;
+use crate::pack_table::PackTableObserver;
 
 const PAGE_PATIENCE: Duration = Duration::from_secs(2);
 
@@ -52,10 +52,10 @@ impl Subscriber {
     /// [`Subscriber::start`].
     pub async fn connect(
         context: &Arc<Context>,
-        follower: Arc<dyn Follower>,
+        observer: Arc<dyn PackTableObserver>,
     ) -> Result<(Arc<Subscriber>, Feed), Stop> {
         let uplink = Uplink::start(context);
-        let mut feed = Feed::new(context.clone(), uplink.clone(), follower);
+        let mut feed = Feed::new(context.clone(), uplink.clone(), observer);
         let excerpt = feed.first_excerpt().await?;
         let subscriber = Subscriber {
             context: context.clone(),
@@ -105,27 +105,31 @@ impl Subscriber {
             Reach::Page => self.ask_alone(question.into()).await?,
         };
         let answer = postcard::from_bytes::<Result<Q::Found, Refusal>>(&answer);
-        Ok(answer.map_err(|_| nonsense())??)
+        Ok(answer.map_err(|_| invalid_peer_reply())??)
     }
 
     async fn ask_alone(&self, question: AnyQuestion) -> Result<Bytes> {
-        match self.uplink.send(Lane::Background, Errand::Ask(vec![question]), PAGE_PATIENCE).await {
-            Relayed::Ask(mut answers) => answers.pop().ok_or(Error::Overloaded),
-            _ => Err(nonsense()),
+        match self
+            .uplink
+            .send(Lane::Background, RelayRequest::Ask(vec![question]), PAGE_PATIENCE)
+            .await
+        {
+            RelayReply::Ask(mut answers) => answers.pop().ok_or(Error::Overloaded),
+            _ => Err(invalid_peer_reply()),
         }
     }
 
     pub async fn propose(&self, record: Record) -> Effect {
         // The relay repeats it by itself, so this need only make up for a lost message.
         let patience = self.uplink.patience() * 2;
-        match self.uplink.send(Lane::Order, Errand::Propose(record), patience).await {
-            Relayed::Propose(effect) => effect,
+        match self.uplink.send(Lane::Order, RelayRequest::Propose(record), patience).await {
+            RelayReply::Propose(effect) => effect,
             _ => Effect::Fenced,
         }
     }
 
-    pub fn suggest(&self, record: Record) {
-        self.uplink.suggest(record);
+    pub fn propose_once(&self, record: Record) {
+        self.uplink.propose_once(record);
     }
 
     pub fn relay(&self) -> ServerId {

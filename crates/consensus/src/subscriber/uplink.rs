@@ -16,7 +16,9 @@ use shardwright_core::record::Record;
 use shardwright_core::room::Room;
 use shardwright_env::{Lane, Moment};
 use shardwright_runtime::context::Context;
-use shardwright_runtime::rpc::message::{Errand, Notice, Relayed, Reply, Request, Stale, Standing};
+use shardwright_runtime::rpc::message::{
+    Notice, RelayReply, RelayRequest, RelayStatus, Reply, Request, StaleRows,
+};
 use shardwright_runtime::watch::Watch;
 use tokio::sync::Notify;
 
@@ -60,7 +62,7 @@ struct Known {
     /// The Raft index that this server has followed up to.
     applied: u64,
     /// The part of its pack table that is older than that.
-    stale: Option<Stale>,
+    stale: Option<StaleRows>,
     /// The voters' room, as a relay last gave it.
     room: Room,
 }
@@ -88,9 +90,14 @@ impl Uplink {
     }
 
     /// Sends an errand to one relay after another, until one has done it.
-    pub(super) async fn send(&self, lane: Lane, errand: Errand, mut patience: Duration) -> Relayed {
+    pub(super) async fn send(
+        &self,
+        lane: Lane,
+        request: RelayRequest,
+        mut patience: Duration,
+    ) -> RelayReply {
         loop {
-            if let Some(relayed) = self.try_once(lane, errand.clone(), &mut patience).await {
+            if let Some(relayed) = self.try_once(lane, request.clone(), &mut patience).await {
                 return relayed;
             }
         }
@@ -100,12 +107,12 @@ impl Uplink {
     pub(super) async fn try_once(
         &self,
         lane: Lane,
-        errand: Errand,
+        request: RelayRequest,
         patience: &mut Duration,
-    ) -> Option<Relayed> {
+    ) -> Option<RelayReply> {
         let (env, relay, sent_at) = (&self.context.env, self.relay.get(), self.context.env.now());
         let mut needs_leader = lane == Lane::Order;
-        if let Errand::Follow(follow) = &errand {
+        if let RelayRequest::Follow(follow) = &request {
             let mut known = self.known.lock();
             known.applied = follow.since.max(follow.followed.last_index());
             known.stale = follow.stale;
@@ -115,7 +122,7 @@ impl Uplink {
             self.known.lock().waiting_since.get_or_insert(sent_at);
         }
         let attempt = async {
-            let reply = self.context.peers.call(relay, lane, Request::Relay(errand));
+            let reply = self.context.peers.call(relay, lane, Request::Relay(request));
             let reply = env.timeout(*patience, reply).await;
             if let Some(Reply::Relay(relayed)) = reply {
                 self.known.lock().waiting_since.take_if(|_| needs_leader);
@@ -138,19 +145,19 @@ impl Uplink {
 
     /// Waits until an errand is late, and then sends it to a second voter. A relay whose machine is
     /// starved for a moment is not worth leaving, but all its subscribers' reads would wait for it.
-    pub(super) async fn hedge(&self, errand: impl FnOnce() -> Errand) -> Option<Relayed> {
+    pub(super) async fn hedge(&self, request: impl FnOnce() -> RelayRequest) -> Option<RelayReply> {
         let late = LEAST_HEDGE.max(self.known.lock().usual_wait * 4);
         self.context.env.sleep(late).await;
         let voter = *self.others(self.relay.get(), 0).first()?;
         tracing::debug!("a relay is late, so a second voter is asked too");
-        match self.context.peers.call(voter, Lane::Order, Request::Relay(errand())).await {
+        match self.context.peers.call(voter, Lane::Order, Request::Relay(request())).await {
             Reply::Relay(relayed) => Some(relayed),
             _ => None,
         }
     }
 
-    pub(super) fn suggest(&self, record: Record) {
-        self.context.peers.notify(self.relay.get(), Notice::Suggest(record));
+    pub(super) fn propose_once(&self, record: Record) {
+        self.context.peers.notify(self.relay.get(), Notice::ProposeOnce(record));
     }
 
     pub(super) fn relay(&self) -> ServerId {
@@ -171,9 +178,9 @@ impl Uplink {
         self.known.lock().room
     }
 
-    fn note(&self, relay: ServerId, lane: Lane, relayed: &Relayed, waited: Duration) {
+    fn note(&self, relay: ServerId, lane: Lane, relayed: &RelayReply, waited: Duration) {
         let (now, mut known) = (self.context.env.now(), self.known.lock());
-        if let Relayed::Follow(Standing { leader, is_busy, room }, _) = *relayed {
+        if let RelayReply::Follow(RelayStatus { leader, is_busy, room }, _) = *relayed {
             known.room = room;
             known.leader = leader.map(|leader| (leader, now)).or(known.leader);
             drop(known);
@@ -211,7 +218,7 @@ impl Uplink {
             } else if is_idle && relay != usual {
                 self.probe(vec![usual], PROBE_WAIT)
                     .await
-                    .filter(|(standing, _)| standing.is_good())
+                    .filter(|(status, _)| status.is_good())
                     .map(|_| usual)
             } else {
                 continue;
@@ -242,11 +249,10 @@ impl Uplink {
     async fn search(&self, relay: ServerId, misses: u32) -> Option<ServerId> {
         // Over a slow link every answer would otherwise come too late.
         let wait = LONGEST_PATIENCE.min(PROBE_WAIT * (1 + misses / 4));
-        let present = self.probe(vec![relay], wait).await.map(|(standing, _)| standing);
+        let present = self.probe(vec![relay], wait).await.map(|(status, _)| status);
         let is_stuck = self.is_stuck();
-        let is_electing = |standing: Standing| standing.leader.is_none() && self.leader().is_some();
-        if present.is_some_and(|standing| standing.is_good() && !is_stuck || is_electing(standing))
-        {
+        let is_electing = |status: RelayStatus| status.leader.is_none() && self.leader().is_some();
+        if present.is_some_and(|status| status.is_good() && !is_stuck || is_electing(status)) {
             return Some(relay);
         }
         match (present, self.probe(self.others(relay, misses), wait).await) {
@@ -263,11 +269,11 @@ impl Uplink {
     /// The next few voters to try. Each server has its own order, and keeps to it, so that the
     /// connections of one search serve the next.
     fn others(&self, relay: ServerId, misses: u32) -> Vec<ServerId> {
-        let (seat, leader) = (self.context.seat, self.leader());
+        let (identity, leader) = (self.context.identity, self.leader());
         let mut voters: Vec<_> =
-            SetId::FIRST.servers(seat.shape).filter(|&voter| voter != relay).collect();
-        let start =
-            seat.me.place(seat.shape) + (usize::from(seat.set().0) + misses as usize) * PROBES;
+            SetId::FIRST.servers(identity.shape).filter(|&voter| voter != relay).collect();
+        let start = identity.me.place(identity.shape)
+            + (usize::from(identity.set().0) + misses as usize) * PROBES;
         let start = start % voters.len().max(1);
         voters.rotate_left(start);
         voters.truncate(PROBES);
@@ -276,10 +282,14 @@ impl Uplink {
     }
 
     /// The first of these voters to say that it would make a good relay, or else the best that answers.
-    async fn probe(&self, voters: Vec<ServerId>, wait: Duration) -> Option<(Standing, ServerId)> {
+    async fn probe(
+        &self,
+        voters: Vec<ServerId>,
+        wait: Duration,
+    ) -> Option<(RelayStatus, ServerId)> {
         let probe = async |voter| {
             let Known { applied: since, stale, .. } = *self.known.lock();
-            let request = || Request::Relay(Errand::Probe { since, stale });
+            let request = || Request::Relay(RelayRequest::Probe { since, stale });
             let on = |lane| self.context.peers.call(voter, lane, request());
             // Errands use both lanes, and the connection of one can fail while the other works.
             let (reply, _) = tokio::join!(on(Lane::Order), on(Lane::Background));
@@ -289,20 +299,20 @@ impl Uplink {
             (voters.into_iter().map(probe).collect::<FuturesUnordered<_>>(), Vec::new());
         let gather = async {
             while let Some((voter, reply)) = replies.next().await {
-                if let Reply::Relay(Relayed::Probe(standing)) = reply {
-                    found.push((standing, voter));
-                    if standing.is_good() {
+                if let Reply::Relay(RelayReply::Probe(status)) = reply {
+                    found.push((status, voter));
+                    if status.is_good() {
                         break;
                     }
                 }
             }
         };
         self.context.env.timeout(wait, gather).await;
-        found.into_iter().max_by_key(|(standing, _)| standing.rank())
+        found.into_iter().max_by_key(|(status, _)| status.rank())
     }
 }
 
 fn usual_relay(context: &Context) -> ServerId {
-    let shape = context.seat.shape;
-    SetId::FIRST.server(shape, context.seat.me.place(shape))
+    let shape = context.identity.shape;
+    SetId::FIRST.server(shape, context.identity.me.place(shape))
 }

@@ -21,17 +21,17 @@ use shardwright_runtime::stop::Stop;
 use tokio::sync::{mpsc, oneshot};
 
 use super::Voter;
-use super::briefing::Briefing;
 use super::event::Event;
 use super::log::{ENTRY_OVERHEAD_BYTES, cost};
-use crate::follower::Follower;
+use super::table_loader::PackTableLoader;
+use crate::pack_table::PackTableObserver;
 use crate::superseded::is_superseded;
 
 /// The longest that applied entries wait for a checkpoint.
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(5);
 /// While room is scarce, each task looks again this often. A round without entries begins a
 /// checkpoint that the leader may be waiting for.
-const CRAMPED_INTERVAL: Duration = Duration::from_millis(100);
+const LOW_DISK_INTERVAL: Duration = Duration::from_millis(100);
 const COMPACTION_POLL: Duration = Duration::from_millis(10);
 /// On a disk that is nearly full, compaction may take a flush's room for a moment. That is no news.
 const FLUSH_PATIENCE: Duration = Duration::from_secs(2);
@@ -58,7 +58,7 @@ struct Applier {
     voter: Arc<Voter>,
     incarnation: Incarnation,
     machine: Machine,
-    briefing: Briefing,
+    table_loader: PackTableLoader,
     work: VecDeque<Apply>,
     /// What has been applied since the last checkpoint, and since when.
     dirty: Option<(u64, Moment)>,
@@ -72,7 +72,7 @@ pub(super) fn start(
     voter: &Arc<Voter>,
     incarnation: Incarnation,
     machine: Machine,
-    follower: Arc<dyn Follower>,
+    observer: Arc<dyn PackTableObserver>,
 ) -> mpsc::UnboundedSender<Apply> {
     let (applies, queue) = mpsc::unbounded_channel();
     let (checkpoints, heads) = mpsc::channel(1);
@@ -81,7 +81,7 @@ pub(super) fn start(
         voter: voter.clone(),
         incarnation,
         machine,
-        briefing: Briefing::new(follower, voter.context.settings.upkeep_packs as usize),
+        table_loader: PackTableLoader::new(observer, voter.context.settings.upkeep_packs as usize),
         work: VecDeque::new(),
         dirty: None,
         sealed,
@@ -102,8 +102,8 @@ async fn run(
     let env = &voter.context.env;
     loop {
         let mut work = Vec::new();
-        let idle = if voter.is_cramped() { CRAMPED_INTERVAL } else { CHECKPOINT_INTERVAL };
-        let is_due = applier.briefing.is_loading() && queue.is_empty();
+        let idle = if voter.is_low_on_disk() { LOW_DISK_INTERVAL } else { CHECKPOINT_INTERVAL };
+        let is_due = applier.table_loader.is_loading() && queue.is_empty();
         if !is_due && env.timeout(idle, queue.recv_many(&mut work, 64)).await == Some(0) {
             return Ok(());
         }
@@ -115,7 +115,7 @@ async fn run(
                 env.blocking(move || applier.round().map(|lacks| (lacks, applier))).await?;
             if lacks_room {
                 wait.get_or_insert_with(|| voter.context.room_waits.begin(RoomFor::Snapshot));
-                env.sleep(CRAMPED_INTERVAL).await;
+                env.sleep(LOW_DISK_INTERVAL).await;
             } else if applier.work.is_empty() {
                 break;
             } else {
@@ -157,16 +157,16 @@ impl Applier {
             }
         }
         let (state, changes) = self.machine.publish();
-        let (mut ours, mut backlist) = (Vec::new(), self.voter.backlist.lock());
+        let (mut ours, mut change_log) = (Vec::new(), self.voter.change_log.lock());
         for ((set, id), pack) in changes {
             match set {
                 SetId::FIRST => ours.push((id, pack)),
-                _ => backlist.push(state.head.applied, set, id, pack),
+                _ => change_log.push(state.head.applied, set, id, pack),
             }
         }
-        backlist.retain(|set| state.head.sets.contains_key(&set));
-        drop(backlist);
-        self.briefing.tell(&state, ours)?;
+        change_log.retain(|set| state.head.sets.contains_key(&set));
+        drop(change_log);
+        self.table_loader.tell(&state, ours)?;
         self.publish(state)?;
         self.voter.watches.announce(puts);
         self.checkpoint_if_due();
@@ -192,12 +192,12 @@ impl Applier {
     }
 
     fn resume_from_snapshot(&mut self) -> Result<(), Stop> {
-        self.machine = Machine::open(self.voter.index.clone(), self.voter.context.seat.shape)?;
+        self.machine = Machine::open(self.voter.index.clone(), self.voter.context.identity.shape)?;
         let (state, _) = self.machine.publish();
         tracing::info!(index = state.head.applied, "installed a snapshot");
         self.dirty = Some((0, self.voter.context.env.now()));
-        self.voter.backlist.lock().restart(state.head.applied);
-        self.briefing.restart();
+        self.voter.change_log.lock().restart(state.head.applied);
+        self.table_loader.restart();
         self.voter.watches.drop_all();
         Ok(())
     }
@@ -205,7 +205,7 @@ impl Applier {
     fn publish(&self, state: State) -> Result<(), Stop> {
         let (context, excerpt) = (&self.voter.context, state.head.voters_excerpt());
         let tenure = context.network.tenure();
-        if is_superseded(&excerpt, context.seat.me, self.incarnation, tenure)? {
+        if is_superseded(&excerpt, context.identity.me, self.incarnation, tenure)? {
             self.voter.is_superseded.store(true, Ordering::Relaxed);
         }
         let is_later = state.head.applied >= self.voter.state.peek(|last| last.head.applied);
@@ -220,8 +220,11 @@ impl Applier {
         // The log lets go of nothing after the last checkpoint, and takes no more once overdrawn.
         let log_bytes = bytes + head.applied.saturating_sub(self.sealed) * ENTRY_OVERHEAD_BYTES;
         let limits = self.voter.limits();
-        let most_log_bytes =
-            if self.voter.is_cramped() { limits.checkpoint_log_bytes } else { limits.log_bytes };
+        let most_log_bytes = if self.voter.is_low_on_disk() {
+            limits.checkpoint_log_bytes
+        } else {
+            limits.log_bytes
+        };
         let due = bytes >= context.settings.checkpoint_bytes
             || log_bytes >= most_log_bytes
             || head.membership != self.voter.checkpoint.get().membership
@@ -238,7 +241,7 @@ impl Applier {
 async fn flush(voter: Arc<Voter>, mut sealed: mpsc::Receiver<Arc<Head>>) -> Result<(), Stop> {
     let env = &voter.context.env;
     while let Some(head) = sealed.recv().await {
-        while voter.is_cramped() {
+        while voter.is_low_on_disk() {
             let index = voter.index.clone();
             if !env.blocking(move || index.must_compact_first()).await? {
                 break;
@@ -257,7 +260,7 @@ async fn flush(voter: Arc<Voter>, mut sealed: mpsc::Receiver<Arc<Head>>) -> Resu
             if env.since(began) >= FLUSH_PATIENCE {
                 wait.get_or_insert_with(|| voter.context.room_waits.begin(RoomFor::Checkpoint));
             }
-            env.sleep(CRAMPED_INTERVAL).await;
+            env.sleep(LOW_DISK_INTERVAL).await;
         }
         drop(wait);
         assert!(head.applied >= voter.checkpoint.get().applied, "checkpoints never go back");
@@ -275,7 +278,7 @@ async fn compact(voter: Arc<Voter>, applies: mpsc::UnboundedSender<Apply>) -> Re
         let index = voter.index.clone();
         if !env.blocking(move || index.compact()).await? {
             let next_flush = voter.checkpoint.wait(|head| (head.applied != flushed).then_some(()));
-            let pause = if voter.is_cramped() { CRAMPED_INTERVAL } else { COMPACTION_PAUSE };
+            let pause = if voter.is_low_on_disk() { LOW_DISK_INTERVAL } else { COMPACTION_PAUSE };
             env.timeout(pause, next_flush).await;
         } else {
             // The state that was last published pins the tables that compaction has replaced.
@@ -287,7 +290,7 @@ async fn compact(voter: Arc<Voter>, applies: mpsc::UnboundedSender<Apply>) -> Re
 /// Once a checkpoint shows this incarnation as a voter, it holds all that was committed before the
 /// rejoin, and so all that the index of any earlier incarnation held.
 async fn remove_replaced(voter: Arc<Voter>, incarnation: Incarnation) -> Result<(), Stop> {
-    let id = raft_id(voter.context.seat.me, incarnation);
+    let id = raft_id(voter.context.identity.me, incarnation);
     voter.checkpoint.wait(|head| head.membership.voters.contains(&id).then_some(())).await;
     let index = voter.index.clone();
     Ok(voter.context.env.blocking(move || index.remove_replaced()).await?)

@@ -78,7 +78,7 @@ impl Confirmation {
             echoes: BTreeMap::new(),
             echo_count: 0,
             heard: (0, 0),
-            voters: context.seat.shape.servers(),
+            voters: context.identity.shape.servers(),
             spares: context.settings.read_spares as usize,
         }
     }

@@ -94,12 +94,17 @@ impl Driver {
         };
         let persistence = Persistence::new(writes, recovered.ballot.commit);
         let log = Log::new(recovered, archived, &head.membership, context.env.now());
-        let (seat, run) = (context.seat, context.peers.run());
+        let (identity, run) = (context.identity, context.peers.run());
         let quiet = slog::Logger::root(slog::Discard, slog::o!());
         Driver {
             raft: RawNode::new(&config, log, &quiet).expect("Raft's configuration is valid"),
             election: Election::new(context.clone()),
-            recovery: Recovery::new(seat.shape, seat.me, run, context.settings.silence_limit()),
+            recovery: Recovery::new(
+                identity.shape,
+                identity.me,
+                run,
+                context.settings.silence_limit(),
+            ),
             answers: BTreeMap::new(),
             votes: Votes::new(run),
             history: History::new(context.clone(), head.lineage.clone()),
@@ -186,7 +191,7 @@ impl Driver {
             }
             Event::Checkpointed(index) => {
                 self.backpressure.note_checkpoint(index);
-                if self.voter.is_cramped() {
+                if self.voter.is_low_on_disk() {
                     self.compact_log();
                 }
             }
@@ -247,10 +252,11 @@ impl Driver {
         }
         let context = &self.voter.context;
         let is_superseded = self.voter.is_superseded.load(Ordering::Relaxed);
-        let is_due = || TICK.mul_f64(self.ticks as f64) >= context.booting.retirement_delay.get();
+        let is_due =
+            || TICK.mul_f64(self.ticks as f64) >= context.startup_status.retirement_delay.get();
         if is_superseded
             && is_due()
-            && should_retire(context.seat.shape, context.peers.seated_peers())
+            && should_retire(context.identity.shape, context.peers.settled_voters())
         {
             return Err(Stop::Superseded);
         }
@@ -265,7 +271,7 @@ impl Driver {
 
     fn tick_recovery(&mut self) {
         let (voter, state) = (self.voter.clone(), recovery::state(&self.raft.raft));
-        let (seat, peers) = (voter.context.seat, &voter.context.peers);
+        let (identity, peers) = (voter.context.identity, &voter.context.peers);
         peers.set_stage(self.recovery.stage(state));
         if self.ticks % RECOVERY_TICKS != 1 {
             return;
@@ -274,11 +280,11 @@ impl Driver {
         let actions = self.recovery.tick(state, elapsed, |voter| peers.stage_of(voter));
         self.carry_out(actions);
         let mut awaited = self.recovery.awaited(state);
-        awaited.retain(|&voter| voter != seat.me);
+        awaited.retain(|&voter| voter != identity.me);
         if awaited.is_empty() && state.leader.is_none() {
             let can_vote =
                 |peer| matches!(peers.stage_of(peer), Some(Stage::Electing | Stage::Running));
-            awaited.extend(seat.peers().filter(|&peer| !can_vote(peer)));
+            awaited.extend(identity.peers().filter(|&peer| !can_vote(peer)));
         }
         voter.awaited.set(awaited);
     }
@@ -441,7 +447,7 @@ impl Driver {
     fn advance(&mut self, mut fetched: Option<Fetched>) -> Result<(), Stop> {
         loop {
             // What little room is left could be gone before the next tick.
-            if self.voter.is_cramped() {
+            if self.voter.is_low_on_disk() {
                 self.judge_room();
             }
             self.pacing.update(&self.voter, &self.raft.raft, self.ticks);

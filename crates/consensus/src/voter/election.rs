@@ -96,7 +96,7 @@ impl Election {
     /// quickest voter.
     pub(super) fn hand_over_if_unfit(&mut self, node: &mut RawNode<Log>) {
         let (raft, peers) = (&node.raft, &self.context.peers);
-        let is_strained = peers.report_of(self.context.seat.me).0.status.strained;
+        let is_strained = peers.report_of(self.context.identity.me).0.status.strained;
         let is_leaving = peers.is_leaving();
         let is_due = is_leaving || is_strained && self.hand_over_rest == 0;
         if raft.state != StateRole::Leader || raft.lead_transferee.is_some() || !is_due {
@@ -127,12 +127,13 @@ impl Election {
 
     /// How many servers go before this one. The order changes with the term.
     fn turn(&self, raft: &Raft<Log>) -> usize {
-        let seat = self.context.seat;
+        let identity = self.context.identity;
         let rank =
-            |server: ServerId| (u64::from(server.0) + raft.term) % seat.shape.servers() as u64;
+            |server: ServerId| (u64::from(server.0) + raft.term) % identity.shape.servers() as u64;
         let is_leader =
             |peer| raft.leader_id != raft::INVALID_ID && server_of(raft.leader_id) == peer;
-        let ahead = seat.peers().filter(|&peer| rank(peer) < rank(seat.me) && !is_leader(peer));
+        let ahead =
+            identity.peers().filter(|&peer| rank(peer) < rank(identity.me) && !is_leader(peer));
         // Servers that disagree about who is alive could otherwise collide time after time.
         let jitter = usize::from(!self.context.env.random().is_multiple_of(2));
         ahead.filter(|&peer| self.context.peers.is_serving(peer)).count() + jitter

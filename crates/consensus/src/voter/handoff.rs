@@ -59,7 +59,7 @@ impl Handoff {
                 let state =
                     state.map_err(|error| Stop::Fatal(format!("Raft entry {index}: {error}")))?;
                 membership = Some(wire::membership(state));
-                retire_if_unseated(&mut node.raft);
+                step_down_if_removed(&mut node.raft);
             }
             committed.push(Committed { index, term, data, membership });
         }
@@ -84,7 +84,7 @@ impl Handoff {
 }
 
 /// The library lets a leader stay in office after its own removal, and then panics.
-fn retire_if_unseated(raft: &mut Raft<Log>) {
+fn step_down_if_removed(raft: &mut Raft<Log>) {
     if !raft.promotable() && raft.state != StateRole::Follower {
         raft.become_follower(raft.term, raft::INVALID_ID);
     }

@@ -1,7 +1,7 @@
 //! What only the leader does: batch proposals, answer reads, and seat new incarnations.
 //!
 //! A round of Raft costs a message to and from every voter, and a sync on each, however little it
-//! carries. So under load the rounds keep to a [`Beat`], and whatever arrives shares the next one.
+//! carries. So under load the rounds keep to a [`RoundSpacing`], and whatever arrives shares the next one.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -20,15 +20,15 @@ use shardwright_env::Moment;
 use shardwright_runtime::context::Context;
 use shardwright_runtime::rpc::message::{Commit, Notice, Reply};
 
-use super::beat::{self, Beat};
 use super::confirmation::Confirmation;
 use super::log::{Log, cost};
+use super::spacing::{self, RoundSpacing};
 use super::{Voter, wire};
 
 /// Rounds of proposals that may be uncommitted before the next waits for one of them, or a tick.
 const ROUNDS_IN_FLIGHT: usize = 2;
 /// A round of reads alone writes nothing and asks fewer voters, so its beat is this many times shorter.
-const READ_BEAT_DIVISOR: u32 = 10;
+const READ_INTERVAL_DIVISOR: u32 = 10;
 /// This many writes make a round cheap for each, so they do not wait for the beat. Otherwise it would
 /// cap the rate of clients that wait for each answer.
 const FULL_ROUND_WRITES: usize = 200;
@@ -61,9 +61,9 @@ pub(super) struct Leading {
     /// The last index of each uncommitted round, and the servers that wait for it.
     rounds: VecDeque<(u64, BTreeSet<ServerId>)>,
     /// Spaces all rounds while there are many writes, so that reads share the writes' rounds.
-    write_beat: Beat,
+    write_spacing: RoundSpacing,
     /// Spaces rounds of reads while there are few writes.
-    read_beat: Beat,
+    read_spacing: RoundSpacing,
     /// The commit index that everyone has been told.
     announced: u64,
     /// The followers that have reads waiting for puts, and until when each is told of every commit.
@@ -91,8 +91,8 @@ impl Leading {
             proposal_writes: 0,
             held_back: None,
             rounds: VecDeque::new(),
-            write_beat: Beat::new(context.settings.beat_from_requests),
-            read_beat: Beat::new(context.settings.beat_from_requests),
+            write_spacing: RoundSpacing::new(context.settings.beat_from_requests),
+            read_spacing: RoundSpacing::new(context.settings.beat_from_requests),
             announced: 0,
             eager: BTreeMap::new(),
             announced_to_eager: 0,
@@ -118,7 +118,7 @@ impl Leading {
         self.proposal_writes += proposal.writes;
         self.proposals.push_back(proposal);
         if self.proposal_writes >= FULL_ROUND_WRITES {
-            self.write_beat.skip();
+            self.write_spacing.skip();
         }
     }
 
@@ -144,9 +144,9 @@ impl Leading {
     /// When [`Leading::flush`] is due, if anything waits for a beat.
     pub(super) fn due(&self, confirmation: &Confirmation) -> Option<Moment> {
         if confirmation.has_waiting() {
-            self.write_beat.next().or(self.read_beat.next())
+            self.write_spacing.next().or(self.read_spacing.next())
         } else {
-            self.write_beat.next().filter(|_| !self.proposals.is_empty())
+            self.write_spacing.next().filter(|_| !self.proposals.is_empty())
         }
     }
 
@@ -177,7 +177,7 @@ impl Leading {
         self.held_back = (allowance_bytes == 0).then(|| self.held_back.take().unwrap_or_default());
         let (now, ticked) = (context.env.now(), std::mem::take(&mut self.ticked));
         let commit = Commit { index: node.raft.raft_log.committed, term: node.raft.term };
-        let may_append = self.write_beat.allows(now);
+        let may_append = self.write_spacing.allows(now);
         let mut owed = self.take_owed(commit, ticked && may_append, voter);
 
         // Records that nobody waits for go with the next round, or at the next tick.
@@ -185,7 +185,7 @@ impl Leading {
         if ticked && !may_append && !self.proposals.is_empty() {
             tracing::debug!("proposals wait for the beat");
         }
-        let may_read = self.read_beat.allows(now) && may_append;
+        let may_read = self.read_spacing.allows(now) && may_append;
         let is_appending = may_append
             && !self.proposals.is_empty()
             && (ticked || self.rounds.len() < ROUNDS_IN_FLIGHT && is_awaited())
@@ -201,11 +201,11 @@ impl Leading {
         if (may_read || is_appending)
             && let Some(reads) = confirmation.begin(&mut node.raft, is_appending)
         {
-            self.read_beat.begin(now, reads, beat::period(context) / READ_BEAT_DIVISOR);
+            self.read_spacing.begin(now, reads, spacing::period(context) / READ_INTERVAL_DIVISOR);
         }
         // A lone voter confirms a round as soon as it begins.
         answer_reads(confirmation, &node.raft, commit, &mut owed);
-        for server in owed.into_iter().filter(|&server| server != context.seat.me) {
+        for server in owed.into_iter().filter(|&server| server != context.identity.me) {
             context.peers.notify(server, Notice::Committed(commit));
         }
     }
@@ -227,7 +227,7 @@ impl Leading {
             owed.extend(self.eager.keys());
         }
         if ticked && !std::mem::take(&mut self.is_busy) && self.announced < commit.index {
-            owed.extend(voter.context.seat.peers());
+            owed.extend(voter.context.identity.peers());
             self.announced = commit.index;
         }
         owed
@@ -253,7 +253,7 @@ impl Leading {
             node.step(Message { msg_type, from, entries: entries.into(), ..Message::default() });
         self.rounds.push_back((node.raft.raft_log.last_index(), waiters));
         self.proposal_writes -= writes;
-        self.write_beat.begin(now, writes, beat::period(&voter.context));
+        self.write_spacing.begin(now, writes, spacing::period(&voter.context));
     }
 
     /// Raft follows every heartbeat that finds entries in flight with an empty append, in case they

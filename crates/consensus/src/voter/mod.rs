@@ -6,11 +6,9 @@
 //! record, to get a state that is current, and to follow the pack table.
 
 mod applier;
-mod backlist;
 mod backpressure;
-mod beat;
-mod briefing;
 mod catch_up;
+mod change_log;
 mod confirmation;
 mod driver;
 mod election;
@@ -27,6 +25,8 @@ mod recovery;
 mod retention;
 mod room;
 mod snapshot;
+mod spacing;
+mod table_loader;
 mod unpersisted;
 mod votes;
 mod watches;
@@ -63,7 +63,7 @@ use shardwright_store::archive::{self, ArchiveFile};
 use shardwright_store::{Base, LogWrite, RaftLog, Recovered};
 use tokio::sync::mpsc;
 
-use self::backlist::Backlist;
+use self::change_log::ChangeLog;
 use self::driver::Driver;
 use self::event::Event;
 use self::leading::Proposal;
@@ -74,7 +74,7 @@ pub use self::room::Limits;
 use self::snapshot::source::Exports;
 use self::watches::Watches;
 pub use self::wire::record_bytes;
-use crate::follower::Follower;
+use crate::pack_table::PackTableObserver;
 
 /// Messages beyond this many are dropped, as if the network had lost them.
 const EVENT_QUEUE: usize = 16_384;
@@ -84,7 +84,7 @@ const FIRST_RETRY: Duration = Duration::from_millis(500);
 const LAST_RETRY: Duration = Duration::from_secs(4);
 
 /// A voter's part of the data directory.
-pub struct Durable {
+pub struct VoterStorage {
     log: RaftLog,
     recovered: Recovered,
     archived: Vec<ArchiveFile>,
@@ -96,13 +96,14 @@ pub struct Durable {
     limits: Limits,
 }
 
-impl Durable {
-    pub fn load(context: &Context) -> Result<Durable, Stop> {
-        let (mut log, mut recovered) = RaftLog::open(context.disk.clone(), context.seat.owner())?;
+impl VoterStorage {
+    pub fn load(context: &Context) -> Result<VoterStorage, Stop> {
+        let (mut log, mut recovered) =
+            RaftLog::open(context.disk.clone(), context.identity.owner())?;
         let limits = Limits::new(&context.settings, context.disk.space()?.total_bytes);
         log.limit_segment_bytes(limits.log_bytes / 4);
         let index = context.index_dir.open()?;
-        let mut machine = Machine::open(index.clone(), context.seat.shape)?;
+        let mut machine = Machine::open(index.clone(), context.identity.shape)?;
         let (state, _) = machine.publish();
         let applied = Base { index: state.head.applied, term: state.head.term };
         let Some(offset) = applied.index.checked_sub(recovered.base.index) else {
@@ -124,8 +125,8 @@ impl Durable {
             owed = vec![LogWrite::Reset(applied), LogWrite::Ballot(*ballot)];
             (recovered.base, recovered.entries) = (applied, Vec::new());
         }
-        let archived = archive::open(&*context.disk, context.seat.owner(), recovered.base)?;
-        Ok(Durable { log, recovered, archived, owed, index, machine, state, limits })
+        let archived = archive::open(&*context.disk, context.identity.owner(), recovered.base)?;
+        Ok(VoterStorage { log, recovered, archived, owed, index, machine, state, limits })
     }
 
     /// The incarnation whose votes and entries are in the Raft log.
@@ -163,7 +164,7 @@ pub struct Voter {
     lookahead: Lookahead,
     reads: Reads,
     watches: Watches,
-    pub(crate) backlist: Mutex<Backlist>,
+    pub(crate) change_log: Mutex<ChangeLog>,
     exports: Exports,
     /// A leader's latest offer of a snapshot, until the driver has been given one.
     offered: Watch<Option<raft::eraftpb::Message>>,
@@ -183,16 +184,17 @@ impl Voter {
     pub fn start(
         context: &Arc<Context>,
         incarnation: Incarnation,
-        durable: Durable,
-        follower: Arc<dyn Follower>,
+        durable: VoterStorage,
+        observer: Arc<dyn PackTableObserver>,
     ) -> Arc<Voter> {
-        let Durable { log, recovered, archived, owed, index, machine, state, limits } = durable;
+        let VoterStorage { log, recovered, archived, owed, index, machine, state, limits } =
+            durable;
         let (events, inbox) = mpsc::channel(EVENT_QUEUE);
         let voter = Arc::new(Voter {
             context: context.clone(),
             events,
             index,
-            backlist: Mutex::new(Backlist::new(
+            change_log: Mutex::new(ChangeLog::new(
                 state.head.applied,
                 context.settings.feed_rows as usize,
             )),
@@ -214,8 +216,8 @@ impl Voter {
             gauge: Gauge::new(limits),
         });
         let writes = writer::start(&voter, log, owed);
-        let applies = applier::start(&voter, incarnation, machine, follower);
-        let id = raft_id(context.seat.me, incarnation);
+        let applies = applier::start(&voter, incarnation, machine, observer);
+        let id = raft_id(context.identity.me, incarnation);
         let driver = Driver::new(voter.clone(), id, recovered, archived, writes, applies);
         // Even a cached lookup can wait for a lock, so none shares Raft's thread.
         context.env.spawn_alone("raft", Box::pin(context.vital(driver.run(inbox))));
@@ -306,7 +308,7 @@ impl Voter {
     }
 
     /// Sends a record to the leader once, for those who will notice by themselves if it is lost.
-    pub fn suggest(&self, record: Record) {
+    pub fn propose_once(&self, record: Record) {
         if let Some(leader) = self.leader() {
             self.context.peers.notify(leader, Notice::Propose(record));
         }
@@ -344,12 +346,12 @@ impl Voter {
     }
 
     pub fn is_leader(&self) -> bool {
-        self.leader() == Some(self.context.seat.me)
+        self.leader() == Some(self.context.identity.me)
     }
 
     /// Whether an incarnation votes, and would know so after a restart. Until then the voters could
     /// all forget that its swap is over, and go on needing the vote of the disk that it replaced.
-    pub fn is_seated(&self, id: RaftId) -> bool {
+    pub fn is_settled_voter(&self, id: RaftId) -> bool {
         !self.is_superseded.load(Ordering::Relaxed)
             && self.checkpoint.get().membership.is_settled_voter(id)
     }
@@ -369,7 +371,7 @@ impl Voter {
     }
 
     /// Puts a record in the log, if this server leads.
-    pub fn order(&self, proposer: ServerId, record: Record) {
+    pub fn take_proposal(&self, proposer: ServerId, record: Record) {
         // The last of the room is for elections, and for the records that a server needs after a start.
         // A server that cannot see their effect keeps asking, which must not use that room up.
         let is_needed_to_start = || {
@@ -385,7 +387,7 @@ impl Voter {
         self.offer(Event::Propose(Proposal { data: Bytes::from(record.encode()), waiter, writes }));
     }
 
-    pub fn learn(&self, commit: Commit) {
+    pub fn learn_commit(&self, commit: Commit) {
         self.offer(Event::Committed(commit));
     }
 
@@ -417,7 +419,7 @@ impl Voter {
     }
 
     /// The connection to a peer has broken.
-    pub fn lost(&self, peer: ServerId) {
+    pub fn connection_broken(&self, peer: ServerId) {
         self.offer(Event::Lost(peer));
     }
 

@@ -39,9 +39,10 @@ impl Pacing {
             *self = Pacing::default();
             return;
         }
-        let Context { seat, peers, .. } = &*voter.context;
+        let Context { identity, peers, .. } = &*voter.context;
         let since = |peer| (peer, *self.pausing.get(&peer).unwrap_or(&ticks));
-        self.pausing = seat.peers().filter(|&peer| peers.wants_pause(peer)).map(since).collect();
+        self.pausing =
+            identity.peers().filter(|&peer| peers.wants_pause(peer)).map(since).collect();
         self.is_paused = voter.index_room().wants_pause
             || self.pausing.values().any(|since| ticks - since < PATIENCE_TICKS);
 

@@ -45,7 +45,7 @@ impl Voter {
             biased;
             reply = reply => if let Reply::ReadIndex(commit) = reply {
                 if self.state().head.applied < commit.index {
-                    self.learn(commit);
+                    self.learn_commit(commit);
                 }
                 return Some(commit.index);
             },

@@ -112,7 +112,7 @@ impl Retention {
     }
 
     fn demand(&mut self, voter: &Voter, log: &Log, now: Moment) -> Demand {
-        let Context { seat, peers, settings, .. } = &*voter.context;
+        let Context { identity, peers, settings, .. } = &*voter.context;
         let (base, mut of_live) = (log.base().index, u64::MAX);
         let need = |peer| {
             // One that has not been heard since this server started may need all that there is.
@@ -127,7 +127,7 @@ impl Retention {
             }
             Need { checkpointed, away }
         };
-        let needs = seat.peers().map(need).collect();
+        let needs = identity.peers().map(need).collect();
         let ArchiveRoom { room_bytes, cheap_bytes } = voter.archive_room();
         let budget = Budget {
             room_bytes,
@@ -153,7 +153,7 @@ impl Retention {
         }
         let limits = voter.limits();
         // Whoever leads next must have all that a follower which kept pace may lack.
-        let least_bytes = if voter.is_cramped() { 2 * limits.backlog_bytes() } else { 0 };
+        let least_bytes = if voter.is_low_on_disk() { 2 * limits.backlog_bytes() } else { 0 };
         // With no room for an archive, a longer tail is all that can save a voter from a snapshot, or
         // follow one.
         let most_bytes = limits.log_bytes * (TAIL_OVERDRAFT - 1);
@@ -186,7 +186,7 @@ impl Retention {
             if let Err(error) = archive::remove(disk, &unwanted) {
                 tracing::warn!(%error, "a file of the archive stays until the next start");
             }
-            let new_file = |after, term| ArchiveFile::new(context.seat.owner(), after, term);
+            let new_file = |after, term| ArchiveFile::new(context.identity.owner(), after, term);
             let mut files = Vec::from_iter(open);
             let outcome = store(disk, &mut files, after, &entries, new_file);
             Archived { after, last, files, outcome }

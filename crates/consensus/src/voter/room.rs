@@ -228,7 +228,7 @@ impl Voter {
     }
 
     /// Whether room is scarce, for this server or for most.
-    pub(super) fn is_cramped(&self) -> bool {
+    pub(super) fn is_low_on_disk(&self) -> bool {
         self.own_room().max(self.room()) != Room::Plenty
     }
 
@@ -247,20 +247,20 @@ impl Voter {
         // Or a full voter with broken links would take the few that it reaches for the only majority.
         voters
             .resize(voters.len() + self.context.peers.heard_only_by_others(), IndexRoom::default());
-        let room = common_room(voters, self.context.seat.shape.threshold());
+        let room = common_room(voters, self.context.identity.shape.threshold());
         self.gauge.majority.update(|majority| *majority = room);
     }
 
     /// Whether this server is waiting for room, and so are too many others for a successor to do
     /// any better.
     pub(super) fn is_majority_waiting_for_room(&self) -> bool {
-        let Context { peers, room_waits, seat, .. } = &*self.context;
+        let Context { peers, room_waits, identity, .. } = &*self.context;
         let can_write = |report: &Report| {
             report.index.room != Room::None && report.status.waits_for_room.is_none()
         };
         let writers = peers.of_serving_peers(can_write).into_iter().filter(|&can| can).count();
         room_waits.gravest().is_some()
-            && writers + peers.heard_only_by_others() < seat.shape.threshold()
+            && writers + peers.heard_only_by_others() < identity.shape.threshold()
     }
 
     /// Measures this server's room. It waits for the disk. A disk that cannot say keeps its last
@@ -300,7 +300,7 @@ impl Voter {
             .min(if room == Room::None { 0 } else { space.total_bytes / ARCHIVE_DIVISOR });
         let sizes = self.state().head.sizes();
         let live_bytes = sizes.values().map(|size| size.live_bytes).fold(0, u64::saturating_add);
-        let voters = self.context.seat.shape.servers() as u64;
+        let voters = self.context.identity.shape.servers() as u64;
         let cheap_bytes = (live_bytes / voters / CHEAP_LIVE_DIVISOR)
             .max(self.index.stored_bytes())
             .max(limits.log_bytes / CHEAP_TAIL_DIVISOR);

@@ -100,7 +100,7 @@ fn commit(
     log: &mut RaftLog,
     writes: &[LogWrite],
 ) -> Result<Option<DeadSegments>, StoreError> {
-    let outcome = match voter.is_cramped() {
+    let outcome = match voter.is_low_on_disk() {
         true => log.commit(writes).map(|()| None),
         false => log.commit_without_removing(writes).map(Some),
     };

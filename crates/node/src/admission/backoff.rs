@@ -10,7 +10,7 @@
 
 use std::time::Duration;
 
-use shardwright_runtime::rpc::message::Writing;
+use shardwright_runtime::rpc::message::WriteClasses;
 
 use super::limiter::LEAST_BYTES;
 
@@ -34,7 +34,7 @@ pub(super) fn queueing_delay(cover_time: Duration, round_trip: Duration) -> Dura
 ///
 /// All the gateways that import fill the same queues. So each pauses in proportion to their number,
 /// and the set as a whole then has a few packs in flight, however many of its gateways take part.
-pub(super) fn pause(delay: Duration, gateways: &[Writing], queued_bytes: u64) -> Duration {
+pub(super) fn pause(delay: Duration, gateways: &[WriteClasses], queued_bytes: u64) -> Duration {
     if !gateways.iter().any(|gateway| gateway.live) {
         return Duration::ZERO;
     }
@@ -48,8 +48,8 @@ pub(super) fn pause(delay: Duration, gateways: &[Writing], queued_bytes: u64) ->
 mod tests {
     use super::*;
 
-    const LIVE: Writing = Writing { live: true, bulk: false };
-    const BULK: Writing = Writing { live: false, bulk: true };
+    const LIVE: WriteClasses = WriteClasses { live: true, bulk: false };
+    const BULK: WriteClasses = WriteClasses { live: false, bulk: true };
 
     fn ms(ms: u64) -> Duration {
         Duration::from_millis(ms)

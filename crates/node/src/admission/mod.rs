@@ -28,7 +28,7 @@ use shardwright_api::{Client, Error, Result, WriteClass};
 use shardwright_env::Moment;
 use shardwright_runtime::budget::Budget;
 use shardwright_runtime::context::Context;
-use shardwright_runtime::rpc::message::Writing;
+use shardwright_runtime::rpc::message::WriteClasses;
 
 pub(crate) use self::buffer::{Buffer, WRITE_OVERHEAD_BYTES};
 pub(crate) use self::limiter::{Limiter, Permit};
@@ -98,11 +98,11 @@ impl WriteAdmission {
     }
 
     /// The classes of write that this gateway has had lately.
-    pub(crate) fn writing(&self) -> Writing {
+    pub(crate) fn write_classes(&self) -> WriteClasses {
         let has_writes = |queue: &Queue| {
             queue.last_started_at.lock().is_some_and(|at| self.context.env.since(at) < LATELY)
         };
-        Writing { live: has_writes(&self.live), bulk: has_writes(&self.bulk) }
+        WriteClasses { live: has_writes(&self.live), bulk: has_writes(&self.bulk) }
     }
 
     /// Gives back the permit of a bulk pack that took `cover_time` from leaving this server to being
@@ -111,7 +111,7 @@ impl WriteAdmission {
         let Context { env, peers, counters, .. } = &*self.context;
         let delay = backoff::queueing_delay(cover_time, peers.least_round_trip());
         let waiting_bytes = self.bulk.waiting_bytes.load(Ordering::Relaxed);
-        let pause = backoff::pause(delay, &peers.writing(), waiting_bytes);
+        let pause = backoff::pause(delay, &peers.write_classes(), waiting_bytes);
         if pause.is_zero() {
             return;
         }
@@ -155,8 +155,8 @@ impl WriteAdmission {
     ) -> Result<Permit> {
         // An import that began at full speed would fill the queues before its first pack had measured them.
         if class == WriteClass::Bulk
-            && !self.writing().bulk
-            && self.context.peers.writing().iter().any(|gateway| gateway.live)
+            && !self.write_classes().bulk
+            && self.context.peers.write_classes().iter().any(|gateway| gateway.live)
         {
             self.bulk.limiter.restart();
         }

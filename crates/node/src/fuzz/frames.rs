@@ -22,9 +22,9 @@ use shardwright_core::room::Purpose;
 use shardwright_core::rows::Pack;
 use shardwright_env::{Env, Frame, Inbox, Lane, MemoryDisk, Network, TokioRuntime};
 use shardwright_erasure::Shape;
-use shardwright_runtime::identity::Seat;
+use shardwright_runtime::identity::Identity;
 use shardwright_runtime::rpc::message::{
-    Body, Envelope, Errand, Follow, Loans, Notice, Request, SnapshotRequest, Stale,
+    Body, Envelope, FanOutPlan, Follow, Notice, RelayRequest, Request, SnapshotRequest, StaleRows,
 };
 use shardwright_runtime::settings::Settings;
 use shardwright_runtime::surroundings::{LsmDir, Surroundings};
@@ -67,14 +67,14 @@ pub(super) fn start(
     settings: Settings,
     wire: &mpsc::UnboundedSender<Sent>,
 ) -> Arc<Node> {
-    let seat = Seat { cluster: 1, me, shape: Shape::new(SERVERS.into()).unwrap() };
+    let identity = Identity { cluster: 1, me, shape: Shape::new(SERVERS.into()).unwrap() };
     let disk = MemoryDisk::new(1).shared();
-    let index = Arc::new(LsmDir::new(disk.clone(), seat.owner()));
-    format(seat, Generation(0), &disk, &*index).unwrap();
+    let index = Arc::new(LsmDir::new(disk.clone(), identity.owner()));
+    format(identity, Generation(0), &disk, &*index).unwrap();
     let (env, network) = (Env::new(TokioRuntime::current()), Arc::new(Port(me, wire.clone())));
     let settings = Settings { segment_bytes: 1 << 20, ..settings };
     Node::start(
-        seat,
+        identity,
         settings,
         Surroundings {
             env,
@@ -131,8 +131,8 @@ impl Meddler {
             });
             let mutant = Envelope::decode(&frame).map(|envelope| envelope.body);
             let from = match &mutant {
-                Some(Body::Notice(Notice::Propose(_) | Notice::Suggest(_))) => continue,
-                Some(Body::Request(_, Request::Relay(Errand::Propose(_)))) => continue,
+                Some(Body::Notice(Notice::Propose(_) | Notice::ProposeOnce(_))) => continue,
+                Some(Body::Request(_, Request::Relay(RelayRequest::Propose(_)))) => continue,
                 Some(Body::Notice(Notice::Raft(message))) => {
                     if server_of(message.from) == STRANGER {
                         continue;
@@ -140,14 +140,15 @@ impl Meddler {
                     STRANGER
                 }
                 // A server that shows a made-up history is lying, and rightly halts a voter.
-                Some(Body::Request(_, Request::Relay(Errand::Follow(follow))))
+                Some(Body::Request(_, Request::Relay(RelayRequest::Follow(follow))))
                     if follow.followed != Lineage::default() =>
                 {
                     continue;
                 }
-                Some(Body::Request(_, Request::Relay(Errand::PackTable { followed, .. })))
-                    if *followed != Lineage::default() =>
-                {
+                Some(Body::Request(
+                    _,
+                    Request::Relay(RelayRequest::PackTable { followed, .. }),
+                )) if *followed != Lineage::default() => {
                     continue;
                 }
                 Some(
@@ -173,22 +174,22 @@ fn rare_requests(body: &Body) -> impl Iterator<Item = Body> + use<> {
             Pack { serial: 1, len, checksum, level: 1, live_bytes, value_bytes, born_s, is_volume };
         requests = vec![
             Request::Share { pack: *id, pack_len: len, start: 0, end: 1 },
-            Request::Lend { pack: *id, start: 0, bytes: bytes.clone() },
-            Request::Borrow {
+            Request::FanOutPart { pack: *id, start: 0, bytes: bytes.clone() },
+            Request::FanOutGather {
                 to: Incarnation::FIRST,
                 purpose: Purpose::Write,
                 pack: *id,
-                loans: Loans {
+                plan: FanOutPlan {
                     len,
                     checksum: pack.checksum,
                     level: 1,
-                    lenders: vec![ServerId(0); 3],
+                    sources: vec![ServerId(0); 3],
                 },
             },
             Request::Doubt { pack: *id },
-            Request::Roll,
+            Request::SetReport,
             Request::Probe,
-            Request::Relay(Errand::Ask(vec![
+            Request::Relay(RelayRequest::Ask(vec![
                 Name::Position(1).into(),
                 SurvivorsIn {
                     set: SetId::FIRST,
@@ -197,12 +198,12 @@ fn rare_requests(body: &Body) -> impl Iterator<Item = Body> + use<> {
                 .into(),
                 SearchFor { packs: [*id].into(), from: vec![b'm'] }.into(),
             ])),
-            Request::Relay(Errand::PackTable { from: *id, followed: Lineage::default() }),
-            Request::Relay(Errand::Follow(Follow {
+            Request::Relay(RelayRequest::PackTable { from: *id, followed: Lineage::default() }),
+            Request::Relay(RelayRequest::Follow(Follow {
                 since: 1,
                 followed: Lineage::default(),
                 is_urgent: true,
-                stale: Some(Stale { from: *id, as_of: 1, again: Some(1) }),
+                stale: Some(StaleRows { from: *id, as_of: 1, again: Some(1) }),
             })),
             Request::Extent {
                 extent: pack.extent(Default::default(), *id),

@@ -18,7 +18,7 @@ const RETRACT_INTERVAL: Duration = Duration::from_millis(250);
 impl Holder {
     /// This server's marks, if the log has other ones.
     pub(super) fn unannounced(&self, ledger: &Ledger<Shares>) -> Option<Marks> {
-        let (marks, me) = (ledger.marks(), ledger.excerpt().member(self.context.seat.me));
+        let (marks, me) = (ledger.marks(), ledger.excerpt().member(self.context.identity.me));
         (me.incarnation != self.incarnation || me.marks != marks).then_some(marks)
     }
 }
@@ -29,7 +29,11 @@ pub(super) async fn run(holder: Arc<Holder>, order: Order) {
     loop {
         let marks = holder.unannounced(&holder.ledger.lock());
         if let Some(marks) = marks {
-            order.suggest(Record::Marks(holder.context.seat.me, holder.incarnation, marks));
+            order.propose_once(Record::Marks(
+                holder.context.identity.me,
+                holder.incarnation,
+                marks,
+            ));
         }
         holder.env().tick(holder.context.settings.ping_interval() * PINGS_PER_ANNOUNCEMENT).await;
     }
@@ -38,7 +42,7 @@ pub(super) async fn run(holder: Arc<Holder>, order: Order) {
 /// Retracts this server's acknowledgements whenever it may have lost the share of an uncommitted
 /// pack. That takes one record, so the server never waits for a slow upload to end.
 pub(super) async fn retract(holder: Arc<Holder>, order: Order) {
-    let (server, incarnation) = (holder.context.seat.me, holder.incarnation);
+    let (server, incarnation) = (holder.context.identity.me, holder.incarnation);
     loop {
         if holder.ledger.lock().begin_retraction() {
             let record =

@@ -100,9 +100,9 @@ impl Intake {
 impl Holder {
     /// How long a share is likely to wait for the disk.
     pub(crate) fn disk_lag(&self) -> Duration {
-        let writing = self.intake.writing_since.lock().map(|since| self.env().since(since));
+        let write_classes = self.intake.writing_since.lock().map(|since| self.env().since(since));
         // One sync that has hung says more than the average does; one that is a bit slow, less.
-        self.intake.usual_write.lock().max(writing.unwrap_or_default() / 4)
+        self.intake.usual_write.lock().max(write_classes.unwrap_or_default() / 4)
     }
 
     pub(crate) fn take_in(
@@ -166,7 +166,7 @@ impl Holder {
     }
 
     fn is_intact(&self, Delivery { pack, first_layer, layers }: &Delivery) -> bool {
-        let (owner, shape) = (self.context.seat.owner(), self.context.seat.shape);
+        let (owner, shape) = (self.context.identity.owner(), self.context.identity.shape);
         let fits = usize::from(*first_layer) + layers.len() <= shape.threshold();
         let opens = |(sealed, layer): (&Sealed, Level)| {
             sealed.open(Label { pack: *pack, owner, layer }, 0).is_ok()
@@ -186,7 +186,10 @@ impl Holder {
         };
         for (Delivery { pack, .. }, (reply, _memory)) in deliveries.iter().zip(waiting) {
             let level = self.shares.level(*pack);
-            assert!(level <= Some(self.context.seat.shape.faults()), "no share is above level F");
+            assert!(
+                level <= Some(self.context.identity.shape.faults()),
+                "no share is above level F"
+            );
             reply(if stored { Reply::Store(level) } else { Reply::Full });
         }
         let mut ledger = self.ledger.lock();

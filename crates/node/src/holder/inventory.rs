@@ -36,7 +36,7 @@ impl Holder {
         packs: &[PackId],
     ) -> BTreeMap<PackId, Loss> {
         assert!(packs.len() <= MAX_LISTED_PACKS, "a request about packs stays small");
-        let shape = self.context.seat.shape;
+        let shape = self.context.identity.shape;
         let mut holdings = vec![vec![Holding::Unknown; shape.servers()]; packs.len()];
         let mut replies = self.context.peers.ask_own_set(|| Request::Levels(packs.to_vec()));
         while let Some((place, reply)) = replies.next().await {

@@ -111,8 +111,8 @@ impl LossSearch {
     async fn keep_lost(&self, suspects: Vec<Suspect>) -> Result<Vec<LostValue>> {
         let mut by_set: BTreeMap<SetId, BTreeSet<PackId>> = BTreeMap::new();
         for &(set, pack) in suspects.iter().flat_map(|suspect| &suspect.packs) {
-            if !set.exists_in(self.context.seat.shape) {
-                return Err(errors::nonsense());
+            if !set.exists_in(self.context.identity.shape) {
+                return Err(errors::invalid_peer_reply());
             }
             by_set.entry(set).or_default().insert(pack);
         }
@@ -139,7 +139,7 @@ impl LossSearch {
 
     /// `None` if no server of the set answers.
     async fn ask_set(&self, set: SetId, query: LossQuery) -> Option<LostPacks> {
-        if set == self.context.seat.set() {
+        if set == self.context.identity.set() {
             return Some(self.lost_packs(query).await);
         }
         let (peers, request) = (&self.context.peers, || Request::LostPacks(query.clone()));

@@ -72,7 +72,7 @@ impl Holder {
         let (context, pack) = (&self.context, self.ledger.lock().pack(id)?);
         let level = self.shares.level(id)?;
         let mut helpers: Vec<_> =
-            context.seat.peers().filter(|&peer| context.peers.is_serving(peer)).collect();
+            context.identity.peers().filter(|&peer| context.peers.is_serving(peer)).collect();
         helpers.sort_by_cached_key(|_| context.env.random());
 
         let coded = self.code_afresh(helpers.pop()?, id, pack, level).await?;
@@ -103,7 +103,7 @@ impl Holder {
             return None;
         };
         let opens = |(sealed, layer): (&Sealed, Level)| {
-            sealed.open(Label { pack: id, owner: context.seat.owner(), layer }, 0).is_ok()
+            sealed.open(Label { pack: id, owner: context.identity.owner(), layer }, 0).is_ok()
         };
         let is_intact = layers.len() == usize::from(level) + 1 && layers.iter().zip(0..).all(opens);
         is_intact.then_some(layers)

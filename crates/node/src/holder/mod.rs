@@ -19,8 +19,8 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use shardwright_api::{Loss, NodeState, NodeStatus};
-use shardwright_consensus::follower::Follower;
 use shardwright_consensus::order::Order;
+use shardwright_consensus::pack_table::PackTableObserver;
 use shardwright_core::flaws::Flaw;
 use shardwright_core::ids::{Incarnation, PackId};
 use shardwright_core::ledger::{Backlog, Contradiction, Ledger, Page, Shelf};
@@ -93,9 +93,9 @@ impl Holder {
         shares: ShareStore,
     ) -> Arc<Holder> {
         let (shares, step_packs) = (Arc::new(shares), context.settings.upkeep_packs as usize);
-        let mut ledger = Ledger::new(Shares(shares.clone()), context.seat.shape, step_packs);
+        let mut ledger = Ledger::new(Shares(shares.clone()), context.identity.shape, step_packs);
         shares.packs_set_aside().into_iter().for_each(|pack| ledger.review(pack));
-        if context.seat.is_voter() || !Flaw::TrustOldShares.is_planted() {
+        if context.identity.is_voter() || !Flaw::TrustOldShares.is_planted() {
             ledger.doubt_acknowledgements();
         }
         Arc::new(Holder {
@@ -252,8 +252,8 @@ impl Holder {
     }
 
     fn repair_level(&self) -> Level {
-        let seat = self.context.seat;
-        self.context.peers.takers().repair_level(seat.me.place(seat.shape))
+        let identity = self.context.identity;
+        self.context.peers.takers().repair_level(identity.me.place(identity.shape))
     }
 
     /// Whether background work can take what it needs without anyone noticing.
@@ -277,7 +277,7 @@ fn answer(context: &Context, responder: Responder, reply: Option<Reply>) {
     responder.reply(reply.unwrap_or(Reply::Refused));
 }
 
-impl Follower for Holder {
+impl PackTableObserver for Holder {
     fn follow(&self, excerpt: Excerpt, changes: Changes) -> Result<(), Contradiction> {
         self.absorb(&excerpt, &changes)?;
         self.ledger.lock().follow(excerpt, std::iter::empty())

@@ -105,7 +105,7 @@ impl Holder {
     /// A strained server puts off its repairs for the clients' sake. But strain may never end, so
     /// it does not while they are quiet, nor while it counts as a failure.
     fn is_resting(&self) -> bool {
-        !self.context.peers.is_fit(self.context.seat.me)
+        !self.context.peers.is_fit(self.context.identity.me)
             && !self.is_quiet()
             && !self.ledger.lock().is_recovering()
     }
@@ -114,10 +114,10 @@ impl Holder {
         if !self.headroom().admits(Purpose::Upkeep) || self.is_resting() {
             return Vec::new();
         }
-        let seat = self.context.seat;
-        let serving: Vec<_> = seat
+        let identity = self.context.identity;
+        let serving: Vec<_> = identity
             .set()
-            .servers(seat.shape)
+            .servers(identity.shape)
             .map(|server| self.context.peers.is_serving(server))
             .collect();
         let level = self.repair_level();

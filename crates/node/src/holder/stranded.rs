@@ -15,7 +15,7 @@ use shardwright_core::ids::{PackId, ServerId};
 use shardwright_core::ledger::Page;
 use shardwright_core::set::Excerpt;
 use shardwright_env::Lane;
-use shardwright_runtime::rpc::message::{Errand, Relayed, Reply, Request};
+use shardwright_runtime::rpc::message::{RelayReply, RelayRequest, Reply, Request};
 use shardwright_runtime::rpc::peers::Peers;
 
 use super::Holder;
@@ -33,7 +33,7 @@ pub(super) async fn run(holder: &Arc<Holder>, order: &Order) {
         let mut from = PackId::FIRST;
         while from < PackId::END
             && context.room_waits.gravest().is_some()
-            && context.peers.is_lagging(context.seat.me)
+            && context.peers.is_lagging(context.identity.me)
         {
             let began = env.now();
             match prune_page(holder, order, from).await {
@@ -66,15 +66,15 @@ async fn prune_page(holder: &Arc<Holder>, order: &Order, from: PackId) -> Option
 }
 
 async fn fetch_page(holder: &Holder, order: &Order, from: PackId) -> Option<(Box<Excerpt>, Page)> {
-    let (context, shape) = (&holder.context, holder.context.seat.shape);
+    let (context, shape) = (&holder.context, holder.context.identity.shape);
     let keeps_up =
         |peers: &Peers, peer: ServerId| peers.is_serving(peer) && !peers.is_lagging(peer);
     let peer = context.peers.any(keeps_up)?;
     let followed = order.excerpt().lineage();
-    let request = Request::Relay(Errand::PackTable { from, followed });
+    let request = Request::Relay(RelayRequest::PackTable { from, followed });
     let reply = context.peers.call(peer, Lane::Background, request);
     let reply = context.env.timeout(context.settings.request_timeout(), reply).await?;
-    let Reply::Relay(Relayed::PackTable(later, page)) = reply else { return None };
+    let Reply::Relay(RelayReply::PackTable(later, page)) = reply else { return None };
     let is_sound = later.shape == shape && later.set.is_sound(shape, later.applied);
     (is_sound && page.is_sound()).then_some((later, page))
 }

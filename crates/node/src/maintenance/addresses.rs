@@ -47,7 +47,7 @@ pub(crate) async fn learn(
             }
             // The configuration may know a better way than the server itself does.
             let is_configured =
-                [SetId::FIRST, context.seat.set()].contains(&peer.set(context.seat.shape));
+                [SetId::FIRST, context.identity.set()].contains(&peer.set(context.identity.shape));
             if address.has_moved || !is_configured {
                 direct(context, peer, address);
             }
@@ -72,7 +72,7 @@ fn direct(context: &Context, peer: ServerId, address: &Address) {
 }
 
 pub(crate) async fn announce(context: Arc<Context>, order: Order, incarnation: Incarnation) {
-    let me = context.seat.me;
+    let me = context.identity.me;
     let (at, tenure) = (&context.address, context.network.tenure());
     loop {
         let catalog = order.excerpt().catalog;
@@ -81,7 +81,7 @@ pub(crate) async fn announce(context: Arc<Context>, order: Order, incarnation: I
             .get(&me)
             .is_some_and(|known| (&known.at, known.tenure) == (at, tenure));
         if !is_known {
-            order.suggest(Record::Locate(me, incarnation, at.clone(), tenure));
+            order.propose_once(Record::Locate(me, incarnation, at.clone(), tenure));
         }
         context.env.tick(if is_known { INTERVAL } else { INTERVAL / 4 }).await;
     }

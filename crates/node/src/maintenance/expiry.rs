@@ -30,7 +30,7 @@ pub(crate) async fn run(context: Arc<Context>, voter: Arc<Voter>) {
             biased;
             () = deposed => {}
             // The index has failed, and the server is stopping.
-            _ = lead(&context, &voter), if leader == context.seat.me => return,
+            _ = lead(&context, &voter), if leader == context.identity.me => return,
         }
     }
 }

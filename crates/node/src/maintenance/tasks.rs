@@ -29,19 +29,22 @@ const REMOVE_AFTER: u32 = 4;
 /// Fences the set's silent gateways. In the first set that is the leader's job; in another, that of
 /// the first server that is up, if it hears a majority and so is not itself the one cut off.
 pub(crate) async fn fence(context: Arc<Context>, order: Order) {
-    let (seat, peers) = (context.seat, &context.peers);
+    let (identity, peers) = (context.identity, &context.peers);
     let (mut away, mut unchanged) = (BTreeMap::new(), BTreeMap::new());
     loop {
         context.env.tick(INTERVAL).await;
-        let up: Vec<_> = seat.peers().filter(|&peer| peers.is_serving(peer)).collect();
+        let up: Vec<_> = identity.peers().filter(|&peer| peers.is_serving(peer)).collect();
         let is_in_charge = match order.voter() {
             Some(voter) => voter.is_leader(),
-            None => up.len() >= seat.shape.faults().into() && up.iter().all(|&peer| peer > seat.me),
+            None => {
+                up.len() >= identity.shape.faults().into()
+                    && up.iter().all(|&peer| peer > identity.me)
+            }
         };
         let set = order.excerpt().set;
         let sessions = set.sessions.iter().filter(|_| is_in_charge);
         let (guests, own): (Vec<_>, Vec<_>) =
-            sessions.partition(|(_, open)| seat.is_foreign(open.server));
+            sessions.partition(|(_, open)| identity.is_foreign(open.server));
         let is_silent =
             |server| !peers.is_serving(server) && !peers.is_heard_only_by_others(server);
         let silent = own.iter().filter(|(_, open)| is_silent(open.server)).map(|&(&id, _)| id);
@@ -49,7 +52,7 @@ pub(crate) async fn fence(context: Arc<Context>, order: Order) {
         let guests = guests.map(|&(&id, open)| (id, open.released().below));
         let idle = lasting(&mut unchanged, guests, FENCE_GUEST_AFTER).into_iter().map(|(id, _)| id);
         for session in lasting(&mut away, silent, FENCE_AFTER).into_iter().chain(idle) {
-            order.suggest(Record::CloseSession(seat.set(), session));
+            order.propose_once(Record::CloseSession(identity.set(), session));
         }
     }
 }
@@ -70,7 +73,7 @@ pub(crate) async fn tidy(context: Arc<Context>, voter: Arc<Voter>) {
             .filter(|&set| head.catalog.is_leaving(set))
             .filter(|set| head.sets[set].size.packs == 0 || Flaw::RemoveUnemptied.is_planted());
         for set in lasting(&mut empty, drained, REMOVE_AFTER) {
-            voter.suggest(Record::Remove(set));
+            voter.propose_once(Record::Remove(set));
         }
         env.timeout(INTERVAL, tidy_to(&voter, voter.limits().caps)).await;
     }

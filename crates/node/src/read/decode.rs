@@ -38,7 +38,7 @@ impl Reader {
         self.context.counters.share_decodes.inc();
         tracing::debug!("fewer than K servers gave a pack's fragments, so upper layers are read");
         // Shares can be as large as a client's pack, and several may come before enough have.
-        let shape = self.context.seat.shape;
+        let shape = self.context.identity.shape;
         let decoded_bytes = (cut.columns.len() * shape.threshold()) as u64;
         let bytes = decoded_bytes.max(extent.pack_len.min(MAX_PACK_BYTES).into()) * 4;
         let _memory = self.decodes.reserve(bytes).await.ok()?;
@@ -63,7 +63,7 @@ impl Reader {
     /// sealed. Which one is not known, so this gathers all that it can, and tries them in many orders.
     pub(super) async fn search_shares(&self, extent: &Extent, lane: Lane) -> Option<Bytes> {
         tracing::error!(pack = %extent.pack, "intact fragments gave the wrong bytes; trying others");
-        let (env, servers) = (&self.context.env, self.context.seat.shape.servers());
+        let (env, servers) = (&self.context.env, self.context.identity.shape.servers());
         let _memory =
             self.decodes.reserve(u64::from(extent.pack_len) * servers as u64).await.ok()?;
         let gather = async |cut: Cut| {
@@ -100,7 +100,7 @@ impl Reader {
     /// Tells the holders of these rows to check their shares. If no plain fragment was wrong, any other
     /// layer that was used may have been, so all are told.
     fn raise_doubts(&self, extent: &Extent, rows: Vec<usize>) {
-        let (shape, pack) = (self.context.seat.shape, extent.pack);
+        let (shape, pack) = (self.context.identity.shape, extent.pack);
         for row in (0..shape.servers()).filter(|row| rows.is_empty() || rows.contains(row)) {
             let server = extent.set.server(shape, pack.place(shape, row));
             drop(self.context.peers.call(server, Lane::Background, Request::Doubt { pack }));
@@ -120,7 +120,7 @@ impl Reader {
         columns: &Range<usize>,
         lane: Lane,
     ) -> impl Stream<Item = Share> + Unpin + use<'_> {
-        let (shape, extent) = (self.context.seat.shape, *extent);
+        let (shape, extent) = (self.context.identity.shape, *extent);
         let Extent { pack, pack_len, .. } = extent;
         let by_layer = self.context.code.columns_by_layer(pack_len as usize, columns.clone());
         let (start, end) = (columns.start as u32, columns.end as u32);

@@ -103,7 +103,10 @@ impl Reader {
         source: Source,
         rank: Rank,
     ) -> Result<Option<Claim>> {
-        assert!(extent.is_sound(self.context.seat.shape), "an extent is checked before it is read");
+        assert!(
+            extent.is_sound(self.context.identity.shape),
+            "an extent is checked before it is read"
+        );
         assert!(range.end <= extent.len as usize, "a read stays inside its extent");
         let memory = self.shelf.reserve(client, range.len() as u64).await?;
         if let Some(value) = self.cache.get(extent) {
@@ -206,7 +209,7 @@ impl Reader {
         range: Range<usize>,
         rank: Rank,
     ) -> Fetched {
-        if extent.set == self.context.seat.set() {
+        if extent.set == self.context.identity.set() {
             Ok(self.fetch(extent, range, rank).await)
         } else {
             Ok(self.ask_foreign_set(extent, range, rank).await?.map(|bytes| vec![bytes]))
@@ -254,7 +257,8 @@ impl Reader {
     ) -> Option<Bytes> {
         let layer_len = self.context.code.layer_len(extent.pack_len as usize, layer);
         let blocks = whole_blocks(range.clone(), layer_len);
-        let label = Label { pack: extent.pack, owner: self.context.seat.owner_of(server), layer };
+        let label =
+            Label { pack: extent.pack, owner: self.context.identity.owner_of(server), layer };
         let bytes =
             sealed.open(label, blocks.start).ok().filter(|bytes| bytes.len() == blocks.len())?;
         Some(bytes.slice(range.start - blocks.start..range.end - blocks.start))

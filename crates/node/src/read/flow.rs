@@ -206,7 +206,7 @@ async fn fetch(
             && value.info.position == portion.position
             && let Some(&extent) = value.extents.get(portion.number)
             && (extent.len, extent.checksum) == (portion.extent.len, portion.extent.checksum)
-            && extent.is_sound(reader.context.seat.shape)
+            && extent.is_sound(reader.context.identity.shape)
         {
             if extent.set != portion.extent.set {
                 tracing::debug!("a download followed its value to another set");

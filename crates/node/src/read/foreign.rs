@@ -21,7 +21,7 @@ const FEW_FRAGMENTS: usize = 2;
 impl Reader {
     /// The holder of an extent's first byte. Asking always that one makes a set's caches add up.
     pub(super) fn first_holder(&self, extent: &Extent) -> ServerId {
-        let (shape, start) = (self.context.seat.shape, extent.offset as usize);
+        let (shape, start) = (self.context.identity.shape, extent.offset as usize);
         let first = self.context.code.locate(extent.pack_len as usize, start..start + 1).next();
         extent.set.server(shape, extent.pack.place(shape, first.map_or(0, |(row, _)| row)))
     }

@@ -56,12 +56,12 @@ impl Reader {
     pub(super) fn home(&self, extent: &Extent) -> Option<ServerId> {
         let (context, home) = (&self.context, self.first_holder(extent));
         let pays = self.homes.pays() || extent.checksum.is_multiple_of(SAMPLE);
-        let is_handy = home != context.seat.me && context.peers.is_fit(home);
+        let is_handy = home != context.identity.me && context.peers.is_fit(home);
         (pays && is_handy && self.is_scattered(extent)).then_some(home)
     }
 
     pub(super) fn is_home_of(&self, extent: &Extent) -> bool {
-        self.first_holder(extent) == self.context.seat.me && self.is_scattered(extent)
+        self.first_holder(extent) == self.context.identity.me && self.is_scattered(extent)
     }
 
     fn is_scattered(&self, extent: &Extent) -> bool {
@@ -115,12 +115,12 @@ impl Reader {
     }
 
     fn is_sane(&self, extent: &Extent, range: &Range<u32>) -> bool {
-        let seat = self.context.seat;
-        extent.set == seat.me.set(seat.shape)
+        let identity = self.context.identity;
+        extent.set == identity.me.set(identity.shape)
             && !range.is_empty()
             && range.end <= extent.len
             && extent.len <= MAX_PACK_BYTES
-            && extent.is_sound(seat.shape)
+            && extent.is_sound(identity.shape)
     }
 }
 

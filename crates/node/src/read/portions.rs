@@ -91,8 +91,8 @@ impl Rest {
             let numbers = self.parts.iter().take(PAGE_PARTS).map(|part| part.number).collect();
             let (order, page) = (reader.order.clone(), PartValues { upload, numbers });
             for value in reader.apart(async move { order.ask(page).await }).await? {
-                if value.layout.is_some() || !value.is_sound(reader.context.seat.shape) {
-                    return Err(errors::nonsense());
+                if value.layout.is_some() || !value.is_sound(reader.context.identity.shape) {
+                    return Err(errors::invalid_peer_reply());
                 }
                 let part = self.parts.pop_front().filter(|part| part.size == value.info.size);
                 let WantedPart { number, range, .. } = part.ok_or(Refusal::Gone)?;

@@ -30,7 +30,7 @@ impl Reader {
     /// A whole extent, verified. A peer may have named it.
     pub(crate) async fn read_in_background(&self, extent: &Extent) -> Option<Bytes> {
         let (code, len, lane) = (&self.context.code, extent.len as usize, Lane::Background);
-        if !extent.is_sound(self.context.seat.shape) {
+        if !extent.is_sound(self.context.identity.shape) {
             return None;
         }
         let cuts = Cut::across(code, extent, 0..len);
@@ -58,7 +58,7 @@ impl Reader {
         if !(1..=MAX_TABLE_BYTES as usize).contains(&range.len()) {
             return None;
         }
-        let extent = pack.extent(self.context.seat.set(), id);
+        let extent = pack.extent(self.context.identity.set(), id);
         Some(self.fetch(&extent, range, self.background_rank()).await?.concat())
     }
 
@@ -96,7 +96,7 @@ impl Reader {
         responder: Responder,
     ) {
         let (reader, context, server) = (self.clone(), self.context.clone(), responder.asker);
-        let (shape, level) = (context.seat.shape, *layers.end());
+        let (shape, level) = (context.identity.shape, *layers.end());
         let is_sane = pack.is_sound(shape) && !layers.is_empty() && level <= shape.faults();
         if !is_sane || context.code.share_len(pack.len as usize, level) > MAX_FRAME_BYTES / 2 {
             return responder.reply(Reply::Refused);
@@ -110,7 +110,7 @@ impl Reader {
                     let mut share = context.code.encode_row(&bytes, row, level);
                     // A plain fragment would keep the whole pack in memory while it waits to be sent.
                     share[0] = Bytes::copy_from_slice(&share[0]);
-                    seal_layers(id, context.seat.owner_of(server), &share, layers)
+                    seal_layers(id, context.identity.owner_of(server), &share, layers)
                 };
                 Some(Reply::Rebuild(reader.compute(pack.len, code).await))
             };

@@ -43,7 +43,7 @@ impl Reader {
                 && !self.order.is_spared(context, *gateway, info.size as usize)
         };
         Duration::from_millis(context.env.wall_ms().saturating_sub(info.modified_ms)) < RECENT
-            && (*gateway == context.seat.me || is_worth_asking())
+            && (*gateway == context.identity.me || is_worth_asking())
     }
 
     /// A whole value, in one reply.
@@ -66,7 +66,7 @@ impl Reader {
 
     /// Answers such a request with the bytes that this server has, if any.
     pub(crate) fn serve_recent(&self, bytes: Option<Bytes>, responder: Responder) {
-        let is_reader = responder.lane == Lane::Read && responder.asker != self.context.seat.me;
+        let is_reader = responder.lane == Lane::Read && responder.asker != self.context.identity.me;
         let is_busy = || is_reader && self.context.peers.outbound.backlog() > BUSY;
         responder.reply(match bytes {
             Some(bytes) if bytes.len() > ALWAYS_BYTES && is_busy() => Reply::Busy,

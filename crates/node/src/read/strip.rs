@@ -78,7 +78,7 @@ impl<'a> Strip<'a> {
             columns: cut.columns.clone(),
             wanted: cut.pieces.iter().map(|piece| (piece.clone(), None)).collect(),
             rows: Vec::new(),
-            asked: vec![false; reader.context.seat.shape.servers()],
+            asked: vec![false; reader.context.identity.shape.servers()],
             expected: 0,
             replies: FuturesUnordered::new(),
         }
@@ -231,11 +231,11 @@ impl<'a> Strip<'a> {
     }
 
     fn server(&self, row: usize) -> ServerId {
-        let shape = self.reader.context.seat.shape;
+        let shape = self.reader.context.identity.shape;
         self.extent.set.server(shape, self.extent.pack.place(shape, row))
     }
 
     fn threshold(&self) -> usize {
-        self.reader.context.seat.shape.threshold()
+        self.reader.context.identity.shape.threshold()
     }
 }

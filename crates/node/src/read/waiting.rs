@@ -112,7 +112,7 @@ impl Waiting {
             while self.table.lock().keys.is_empty() {
                 self.key_added.notified().await;
             }
-            let (voter, replaced) = self.order.nearest_voter(self.context.seat.me);
+            let (voter, replaced) = self.order.nearest_voter(self.context.identity.me);
             let id = self.context.env.random();
             let registration = Registration { waiting: &self, voter, id };
             tokio::select! {

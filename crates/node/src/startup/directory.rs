@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use shardwright_consensus::voter::Durable;
+use shardwright_consensus::voter::VoterStorage;
 use shardwright_core::flaws::Flaw;
 use shardwright_core::ids::{Generation, Incarnation};
 use shardwright_core::index::IndexError;
@@ -14,7 +14,7 @@ use shardwright_core::machine::Machine;
 use shardwright_env::Disk;
 use shardwright_runtime::context::Context;
 use shardwright_runtime::divergence::DIVERGED;
-use shardwright_runtime::identity::Seat;
+use shardwright_runtime::identity::Identity;
 use shardwright_runtime::stop::Stop;
 use shardwright_runtime::surroundings::IndexDir;
 use shardwright_store::{Base, RaftLog, ShareStore, StoreError, archive, note};
@@ -32,15 +32,15 @@ const SUSPECT: &str = "suspect";
 const SUPERSEDED: &str = "superseded";
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct Identity {
+pub(super) struct IdentityFile {
     /// First, so that it can be read whatever follows.
     version: u8,
-    seat: Seat,
+    identity: Identity,
     pub(super) generation: Generation,
     pub(super) incarnation: Incarnation,
 }
 
-impl Identity {
+impl IdentityFile {
     /// The incarnation that a voter runs as, if its Raft log is that of `of_log`.
     ///
     /// A log that was out of sight may come back after a rejoin. Its votes are those of the former
@@ -58,18 +58,18 @@ impl Identity {
 pub(crate) struct Contents {
     pub(crate) incarnation: Incarnation,
     /// Only a voter has this.
-    pub(crate) durable: Option<Durable>,
+    pub(crate) durable: Option<VoterStorage>,
     pub(crate) shares: ShareStore,
 }
 
 /// Prepares the directory of one of a cluster's founding servers. It may wait for the disk.
 pub fn format(
-    seat: Seat,
+    identity: Identity,
     generation: Generation,
     disk: &Arc<dyn Disk>,
     index: &dyn IndexDir,
 ) -> Result<(), Stop> {
-    if seat.is_voter() && generation > Generation(0) {
+    if identity.is_voter() && generation > Generation(0) {
         let advice = "start the server on the empty directory, and it rejoins";
         return Err(Stop::Fatal(format!("the first set has been founded already; {advice}")));
     }
@@ -77,12 +77,16 @@ pub fn format(
         let advice = "only an empty directory can be formatted";
         return Err(Stop::Fatal(format!("the data directory already holds `{name}`; {advice}")));
     }
-    create(seat, generation, Incarnation::FIRST, disk, index)
+    create(identity, generation, Incarnation::FIRST, disk, index)
 }
 
 /// Gives a voter whose history has diverged an empty Raft log and index, and leaves it its vote. It
 /// then helps the other history's voters to a majority. It may wait for the disk.
-pub fn abandon_history(seat: Seat, disk: &Arc<dyn Disk>, index: &dyn IndexDir) -> Result<(), Stop> {
+pub fn abandon_history(
+    identity: Identity,
+    disk: &Arc<dyn Disk>,
+    index: &dyn IndexDir,
+) -> Result<(), Stop> {
     let names = disk.list("")?;
     if !names.iter().any(|name| name == DIVERGED) {
         return Err(Stop::Fatal("this server has not stopped for a diverged history".into()));
@@ -90,8 +94,8 @@ pub fn abandon_history(seat: Seat, disk: &Arc<dyn Disk>, index: &dyn IndexDir) -
     if let Some(name) = names.iter().find(|name| ["raft", "index"].contains(&name.as_str())) {
         return Err(Stop::Fatal(format!("move `{name}` out of the data directory first")));
     }
-    let incarnation = load_identity(seat, &**disk)?;
-    create_log(seat, incarnation, disk)?;
+    let incarnation = load_identity(identity, &**disk)?;
+    create_log(identity, incarnation, disk)?;
     index.create()?;
     [SUSPECT, DIVERGED].into_iter().try_for_each(|name| remove(&**disk, name))
 }
@@ -100,7 +104,7 @@ pub fn abandon_history(seat: Seat, disk: &Arc<dyn Disk>, index: &dyn IndexDir) -
 pub(super) fn recreate(context: &Context, incarnation: Incarnation) -> Result<(), Stop> {
     check_origin(context)?;
     let generation = context.peers.generation();
-    create(context.seat, generation, incarnation, &context.disk, &*context.index_dir)
+    create(context.identity, generation, incarnation, &context.disk, &*context.index_dir)
 }
 
 /// Replaces the identity and the Raft log. A crash leaves the old directory whole, or no identity.
@@ -108,91 +112,95 @@ pub(super) fn recreate(context: &Context, incarnation: Incarnation) -> Result<()
 /// It keeps the shares, and the index if that is sound. An index holds only what is committed, so it is
 /// as good as a snapshot, and copying a large one takes hours.
 pub(super) fn create(
-    seat: Seat,
+    identity: Identity,
     generation: Generation,
     incarnation: Incarnation,
     disk: &Arc<dyn Disk>,
     index: &dyn IndexDir,
 ) -> Result<(), Stop> {
-    if seat.is_voter()
+    if identity.is_voter()
         && generation > Generation(0)
-        && let Some(earlier) = generation_of_voter(seat, &**disk, index)?
+        && let Some(earlier) = generation_of_voter(identity, &**disk, index)?
         && earlier < generation
     {
         generation::retire_voter(&**disk, earlier)?;
     }
     remove(&**disk, IDENTITY)?;
-    if seat.is_voter() {
+    if identity.is_voter() {
         match index.open().and_then(|index| index.scrub(u64::MAX)) {
             Ok(()) => tracing::info!("the index is sound, and is kept"),
             Err(IndexError::Damaged(_)) => _ = index.create()?,
             Err(error) => return Err(error.into()),
         }
-        create_log(seat, incarnation, disk)?;
+        create_log(identity, incarnation, disk)?;
     }
-    seal(seat, generation, incarnation, &**disk)
+    seal(identity, generation, incarnation, &**disk)
 }
 
 /// The generation of a voter's Raft log and index, by its identity or else by the index itself.
 fn generation_of_voter(
-    seat: Seat,
+    identity: Identity,
     disk: &dyn Disk,
     index: &dyn IndexDir,
 ) -> Result<Option<Generation>, Stop> {
-    match read_identity(seat, disk) {
+    match read_identity(identity, disk) {
         Err(Stop::Restart(_)) => {
-            let machine = index.open().and_then(|index| Machine::open(index, seat.shape));
+            let machine = index.open().and_then(|index| Machine::open(index, identity.shape));
             let head = machine.ok().map(|mut machine| machine.publish().0.head);
             Ok(head.filter(|head| head.applied > 0).map(|head| head.generation()))
         }
-        identity => Ok(Some(identity?.generation)),
+        stored => Ok(Some(stored?.generation)),
     }
 }
 
 /// Writes the identity, which makes a directory usable. All else must be durable by now.
 pub(super) fn seal(
-    seat: Seat,
+    identity: Identity,
     generation: Generation,
     incarnation: Incarnation,
     disk: &dyn Disk,
 ) -> Result<(), Stop> {
     [SUSPECT, SUPERSEDED].into_iter().try_for_each(|name| remove(disk, name))?;
-    note::save(disk, seat.owner(), VERSION_NOTE, &VERSION)?;
-    let identity = Identity { version: VERSION, seat, generation, incarnation };
-    Ok(note::save(disk, seat.owner(), IDENTITY, &identity)?)
+    note::save(disk, identity.owner(), VERSION_NOTE, &VERSION)?;
+    let stored = IdentityFile { version: VERSION, identity, generation, incarnation };
+    Ok(note::save(disk, identity.owner(), IDENTITY, &stored)?)
 }
 
-fn create_log(seat: Seat, incarnation: Incarnation, disk: &Arc<dyn Disk>) -> Result<(), Stop> {
-    archive::clear(&**disk, seat.owner())?;
-    RaftLog::create(disk.clone(), seat.owner(), incarnation, Base::default())?;
+fn create_log(
+    identity: Identity,
+    incarnation: Incarnation,
+    disk: &Arc<dyn Disk>,
+) -> Result<(), Stop> {
+    archive::clear(&**disk, identity.owner())?;
+    RaftLog::create(disk.clone(), identity.owner(), incarnation, Base::default())?;
     Ok(())
 }
 
 /// Refuses a directory that another version or another server wrote, and brings the directory and
 /// the server to the same generation. This comes before all else.
 pub(super) fn check_origin(context: &Context) -> Result<(), Stop> {
-    let (seat, disk) = (context.seat, &*context.disk);
-    check_format(seat, disk)?;
-    let of_identity = match read_identity(seat, disk) {
+    let (identity, disk) = (context.identity, &*context.disk);
+    check_format(identity, disk)?;
+    let of_identity = match read_identity(identity, disk) {
         Err(Stop::Restart(_)) => Generation(0),
-        identity => identity?.generation,
+        stored => stored?.generation,
     };
-    let known = generation::known(disk, seat.owner())?.max(of_identity);
+    let known = generation::known(disk, identity.owner())?.max(of_identity);
     if !context.peers.enter_generation(known) {
         // The volume was mounted late. An error alone would only make the server ask to rejoin.
         let stop = Stop::Restart(format!("the data directory is of generation {known}"));
         context.stop(stop.clone());
         return Err(stop);
     }
-    generation::enter(disk, seat.owner(), context.peers.generation())
+    generation::enter(disk, identity.owner(), context.peers.generation())
 }
 
 /// Another version's or another server's files would look like damage, and damage is cured by
 /// overwriting it.
-pub(super) fn check_format(seat: Seat, disk: &dyn Disk) -> Result<(), Stop> {
+pub(super) fn check_format(identity: Identity, disk: &dyn Disk) -> Result<(), Stop> {
     // Either note will do, if the other is lost.
     for name in [VERSION_NOTE, IDENTITY] {
-        let found = match note::load::<u8>(disk, seat.owner(), name) {
+        let found = match note::load::<u8>(disk, identity.owner(), name) {
             Err(StoreError::Damaged(_)) => None,
             found => found?,
         };
@@ -203,12 +211,12 @@ pub(super) fn check_format(seat: Seat, disk: &dyn Disk) -> Result<(), Stop> {
             )));
         }
     }
-    Ok(ShareStore::check_owner(disk, seat.owner())?)
+    Ok(ShareStore::check_owner(disk, identity.owner())?)
 }
 
 /// A rejoin could not replace such an index, so the server must not ask for one.
 pub(super) fn refuse_foreign_index(context: &Context) -> Result<(), Stop> {
-    match context.seat.is_voter().then(|| context.index_dir.open()) {
+    match context.identity.is_voter().then(|| context.index_dir.open()) {
         Some(Err(error @ (IndexError::Foreign(_) | IndexError::Unsupported(_)))) => {
             Err(error.into())
         }
@@ -219,45 +227,46 @@ pub(super) fn refuse_foreign_index(context: &Context) -> Result<(), Stop> {
 /// Opens everything. [`Stop::Restart`] says why the directory cannot be used as it is.
 pub(super) fn load(context: &Context) -> Result<Contents, Stop> {
     check_origin(context)?;
-    let (seat, disk) = (context.seat, &*context.disk);
-    let identity = read_identity(seat, disk)?;
-    if identity.generation < context.peers.generation() {
+    let (identity, disk) = (context.identity, &*context.disk);
+    let stored = read_identity(identity, disk)?;
+    if stored.generation < context.peers.generation() {
         return Err(Stop::Restart("this disk is from before the cluster was recovered".into()));
     }
-    let mut incarnation = identity.incarnation;
+    let mut incarnation = stored.incarnation;
     let mut durable = None;
-    if seat.is_voter() {
-        let loaded = Durable::load(context)?;
+    if identity.is_voter() {
+        let loaded = VoterStorage::load(context)?;
         if exists(disk, SUSPECT)? {
             loaded.verify()?;
         }
-        incarnation = identity.incarnation_with(loaded.incarnation()).map_err(Stop::Restart)?;
+        incarnation = stored.incarnation_with(loaded.incarnation()).map_err(Stop::Restart)?;
         durable = Some(loaded);
     }
     let options = context.settings.share_options(disk.space()?.total_bytes);
     let shares =
-        ShareStore::open(context.disk.clone(), seat.owner(), context.env.random(), options)?;
+        ShareStore::open(context.disk.clone(), identity.owner(), context.env.random(), options)?;
     [SUSPECT, SUPERSEDED].into_iter().try_for_each(|name| remove(disk, name))?;
     Ok(Contents { incarnation, durable, shares })
 }
 
-pub(super) fn load_identity(expected: Seat, disk: &dyn Disk) -> Result<Incarnation, Stop> {
+pub(super) fn load_identity(expected: Identity, disk: &dyn Disk) -> Result<Incarnation, Stop> {
     Ok(read_identity(expected, disk)?.incarnation)
 }
 
-pub(super) fn read_identity(expected: Seat, disk: &dyn Disk) -> Result<Identity, Stop> {
-    let Some(identity @ Identity { seat, .. }) = note::load(disk, expected.owner(), IDENTITY)?
+pub(super) fn read_identity(expected: Identity, disk: &dyn Disk) -> Result<IdentityFile, Stop> {
+    let Some(stored @ IdentityFile { identity, .. }) =
+        note::load(disk, expected.owner(), IDENTITY)?
     else {
         return Err(Stop::Restart("the data directory has no identity".into()));
     };
-    if seat != expected {
-        let Seat { cluster, me, shape } = seat;
+    if identity != expected {
+        let Identity { cluster, me, shape } = identity;
         return Err(Stop::Fatal(format!(
             "the data directory belongs to server {me} of the {} in cluster {cluster:x}",
             shape.servers()
         )));
     }
-    Ok(identity)
+    Ok(stored)
 }
 
 pub(super) fn is_superseded(context: &Context) -> Result<bool, Stop> {

@@ -20,7 +20,7 @@ use shardwright_env::Lane;
 use shardwright_runtime::context::{Context, on_disk};
 use shardwright_runtime::divergence;
 use shardwright_runtime::notes::recall;
-use shardwright_runtime::rpc::message::{Errand, Relayed, Reply, Report, Request};
+use shardwright_runtime::rpc::message::{RelayReply, RelayRequest, Reply, Report, Request};
 use shardwright_runtime::rpc::peers::Peers;
 use shardwright_runtime::stop::Stop;
 
@@ -49,7 +49,7 @@ pub(crate) async fn load(context: &Arc<Context>) -> Result<Loaded, Stop> {
     tokio::select! {
         biased;
         loaded = start(context) => loaded,
-        () = await_removal(context), if !context.seat.is_voter() => Err(Stop::Removed),
+        () = await_removal(context), if !context.identity.is_voter() => Err(Stop::Removed),
     }
 }
 
@@ -58,7 +58,7 @@ pub(crate) async fn announce(context: &Context) -> Infallible {
     loop {
         let status = NodeStatus {
             state: NodeState::Recovering,
-            incarnation: context.booting.incarnation.get().0,
+            incarnation: context.startup_status.incarnation.get().0,
             waits_for_room: context.room_waits.gravest(),
             ..NodeStatus::default()
         };
@@ -68,7 +68,7 @@ pub(crate) async fn announce(context: &Context) -> Infallible {
 }
 
 async fn start(context: &Arc<Context>) -> Result<Loaded, Stop> {
-    let (seat, env, peers) = (context.seat, &context.env, &context.peers);
+    let (identity, env, peers) = (context.identity, &context.env, &context.peers);
     on_disk(context, directory::check_origin).await?;
     // Before anything is heard, or a machine that has been replaced might be.
     let moves = on_disk(context, addresses::recall).await?;
@@ -77,7 +77,7 @@ async fn start(context: &Arc<Context>) -> Result<Loaded, Stop> {
 
     let is_superseded = on_disk(context, directory::is_superseded).await?;
     let (mut startup, mut action) =
-        Startup::new(seat.me, context.settings.silence_limit(), env.random(), is_superseded);
+        Startup::new(identity.me, context.settings.silence_limit(), env.random(), is_superseded);
     let mut contents = None;
     loop {
         let began = env.now();
@@ -100,8 +100,12 @@ async fn start(context: &Arc<Context>) -> Result<Loaded, Stop> {
             Action::Serve => {
                 let contents = contents.expect("a server starts only after loading its directory");
                 tracing::info!(incarnation = %contents.incarnation, "loaded the data directory");
-                peers.set_stage(if seat.is_voter() { Stage::Restarted } else { Stage::Running });
-                context.booting.retirement_delay.set(startup.retirement_delay());
+                peers.set_stage(if identity.is_voter() {
+                    Stage::Restarted
+                } else {
+                    Stage::Running
+                });
+                context.startup_status.retirement_delay.set(startup.retirement_delay());
                 return Ok(Loaded { contents, moves });
             }
             Action::Leave => return Err(Stop::Removed),
@@ -139,7 +143,7 @@ async fn try_load(context: &Arc<Context>) -> Result<Option<Contents>, Stop> {
     on_disk(context, directory::refuse_foreign_index).await?;
     on_disk(context, directory::plant_discarded_identity).await?;
     context.peers.set_stage(Stage::Diskless);
-    context.booting.explain(format!(
+    context.startup_status.explain(format!(
         "{why}; this server keeps its files and looks again, and if nothing changes it asks to \
          rejoin as a new incarnation"
     ));
@@ -147,9 +151,9 @@ async fn try_load(context: &Arc<Context>) -> Result<Option<Contents>, Stop> {
 }
 
 fn adopt(context: &Arc<Context>, contents: &Contents) {
-    context.booting.incarnation.set(contents.incarnation);
-    context.booting.obstacle.set(None);
-    if !context.seat.is_voter() {
+    context.startup_status.incarnation.set(contents.incarnation);
+    context.startup_status.obstacle.set(None);
+    if !context.identity.is_voter() {
         context.spawn_vital(followed::keep(context.clone()));
     }
     if context.settings.scrub_bytes_per_s > 0 {
@@ -162,7 +166,7 @@ async fn ask_to_rejoin(context: &Context, rejoin: Rejoin) -> Option<Effect> {
     let (env, peers) = (&context.env, &context.peers);
     peers.set_stage(Stage::Diskless);
     env.sleep(PING_INTERVAL).await;
-    let voter = match context.seat.is_voter() {
+    let voter = match context.identity.is_voter() {
         true => peers.any(Peers::is_serving)?,
         false => any_voter(context),
     };
@@ -177,9 +181,12 @@ async fn ask_to_rejoin(context: &Context, rejoin: Rejoin) -> Option<Effect> {
 async fn await_removal(context: &Context) {
     loop {
         context.env.sleep(REMOVAL_INTERVAL).await;
-        let reply =
-            context.peers.call(any_voter(context), Lane::Order, Request::Relay(Errand::IsRemoved));
-        if let Some(Reply::Relay(Relayed::IsRemoved(true))) =
+        let reply = context.peers.call(
+            any_voter(context),
+            Lane::Order,
+            Request::Relay(RelayRequest::IsRemoved),
+        );
+        if let Some(Reply::Relay(RelayReply::IsRemoved(true))) =
             context.env.timeout(REMOVAL_INTERVAL, reply).await
         {
             return;
@@ -188,7 +195,7 @@ async fn await_removal(context: &Context) {
 }
 
 fn any_voter(context: &Context) -> ServerId {
-    let shape = context.seat.shape;
+    let shape = context.identity.shape;
     SetId::FIRST.server(shape, context.env.random() as usize % shape.servers())
 }
 
@@ -196,7 +203,8 @@ fn any_voter(context: &Context) -> ServerId {
 async fn scrub_identity(context: Arc<Context>) -> Result<(), Stop> {
     loop {
         context.env.sleep(SCRUB_INTERVAL).await;
-        on_disk(&context, |context| directory::load_identity(context.seat, &*context.disk)).await?;
+        on_disk(&context, |context| directory::load_identity(context.identity, &*context.disk))
+            .await?;
     }
 }
 

@@ -11,7 +11,7 @@ use shardwright_core::record::Record;
 use shardwright_core::refounding::{DiskReport, History, LAST_GENERATION, Plan};
 use shardwright_env::Disk;
 use shardwright_runtime::divergence::DIVERGED;
-use shardwright_runtime::identity::Seat;
+use shardwright_runtime::identity::Identity;
 use shardwright_runtime::stop::Stop;
 use shardwright_runtime::surroundings::IndexDir;
 use shardwright_store::{Ballot, Base, LogWrite, RaftLog, ShareStore, archive};
@@ -31,42 +31,46 @@ struct Replayed {
 /// recovery from a damaged one could not finish.
 ///
 /// It fails if the directory may be sound and cannot be read, as with a wrong permission.
-pub fn inspect(seat: Seat, disk: &Arc<dyn Disk>, index: &dyn IndexDir) -> Result<DiskReport, Stop> {
+pub fn inspect(
+    identity: Identity,
+    disk: &Arc<dyn Disk>,
+    index: &dyn IndexDir,
+) -> Result<DiskReport, Stop> {
     let disk = &**disk;
-    directory::check_format(seat, disk)?;
-    let replayed = unless_damaged(replay(seat, disk, index).and_then(|replayed| {
+    directory::check_format(identity, disk)?;
+    let replayed = unless_damaged(replay(identity, disk, index).and_then(|replayed| {
         replayed.index.scrub(u64::MAX)?;
         Ok(replayed)
     }))?;
     let history = replayed.map(|replayed| replayed.history);
-    let identity = unless_damaged(read_identity(seat, disk))?;
-    let generation = generation::known(disk, seat.owner())?
-        .max(identity.as_ref().map_or(Generation(0), |identity| identity.generation))
+    let stored = unless_damaged(read_identity(identity, disk))?;
+    let generation = generation::known(disk, identity.owner())?
+        .max(stored.as_ref().map_or(Generation(0), |stored| stored.generation))
         .max(history.as_ref().map_or(Generation(0), |history| history.generation));
-    let log = unless_damaged(RaftLog::read(disk, seat.owner()).map_err(Stop::from))?;
-    let vote = match (identity, log, &history) {
+    let log = unless_damaged(RaftLog::read(disk, identity.owner()).map_err(Stop::from))?;
+    let vote = match (stored, log, &history) {
         (Err(why), ..) | (_, Err(why), _) => Err(why),
         (_, _, Err(why)) => Err(why.clone()),
-        (Ok(identity), ..) if identity.generation < generation => {
+        (Ok(stored), ..) if stored.generation < generation => {
             Err("a recovery has fenced it".into())
         }
-        (Ok(identity), Ok((of_log, _)), _) => identity.incarnation_with(of_log),
+        (Ok(stored), Ok((of_log, _)), _) => stored.incarnation_with(of_log),
     };
     Ok(DiskReport {
-        cluster: seat.cluster,
-        server: seat.me,
+        cluster: identity.cluster,
+        server: identity.me,
         generation,
         vote,
         has_diverged: exists(disk, DIVERGED)?,
         history: history.ok().filter(|history| history.index > 0),
-        has_shares: ShareStore::has_segments(disk, seat.owner())?,
+        has_shares: ShareStore::has_segments(disk, identity.owner())?,
     })
 }
 
 /// Makes a stopped voter's directory that of a founder of the plan's generation. It keeps its shares.
 /// Returns `false` if that had been done already. After a crash, the same call finishes the work.
 pub fn refound(
-    seat: Seat,
+    identity: Identity,
     plan: &Plan,
     disk: &Arc<dyn Disk>,
     index: &dyn IndexDir,
@@ -74,29 +78,29 @@ pub fn refound(
     let refuse = |why: &str| Err(Stop::Fatal(why.into()));
     let is_possible = plan.generation <= LAST_GENERATION
         && (Incarnation::FIRST.0 + 1..u32::MAX / 4).contains(&plan.incarnation.0);
-    if plan.cluster != seat.cluster || !seat.is_voter() || !is_possible {
+    if plan.cluster != identity.cluster || !identity.is_voter() || !is_possible {
         return refuse("the plan is not for this server's cluster and set");
     }
-    directory::check_format(seat, &**disk)?;
-    if generation::known(&**disk, seat.owner())? > plan.generation {
+    directory::check_format(identity, &**disk)?;
+    if generation::known(&**disk, identity.owner())? > plan.generation {
         return refuse("this server knows of a later recovery than the plan's");
     }
-    let identity = unless_damaged(read_identity(seat, &**disk))?;
-    if identity.is_ok_and(|identity| identity.generation >= plan.generation) {
+    let stored = unless_damaged(read_identity(identity, &**disk))?;
+    if stored.is_ok_and(|stored| stored.generation >= plan.generation) {
         // An earlier attempt may have been killed before the identity's name was durable.
         disk.sync_dir("")?;
         return Ok(false);
     }
-    let replayed = unless_damaged(replay(seat, &**disk, index))?;
-    if seat.me == plan.source {
-        continue_history(seat, plan, disk, replayed.map_err(Stop::Fatal)?)?;
+    let replayed = unless_damaged(replay(identity, &**disk, index))?;
+    if identity.me == plan.source {
+        continue_history(identity, plan, disk, replayed.map_err(Stop::Fatal)?)?;
     } else if replayed.is_ok_and(|replayed| replayed.history.generation >= plan.generation) {
         // It would forget the votes that it has cast since.
         return refuse("the plan has been applied here before; start the server, and it rejoins");
     } else {
-        generation::enter(&**disk, seat.owner(), plan.generation)?;
+        generation::enter(&**disk, identity.owner(), plan.generation)?;
         remove(&**disk, MOVES)?;
-        directory::create(seat, plan.generation, plan.incarnation, disk, index)?;
+        directory::create(identity, plan.generation, plan.incarnation, disk, index)?;
     }
     Ok(true)
 }
@@ -104,7 +108,7 @@ pub fn refound(
 /// Turns the source's history into the first state of the new generation. The Raft log is replaced
 /// only once the index durably holds all of its entries.
 fn continue_history(
-    seat: Seat,
+    identity: Identity,
     plan: &Plan,
     disk: &Arc<dyn Disk>,
     Replayed { index, mut machine, history }: Replayed,
@@ -118,7 +122,7 @@ fn continue_history(
         ));
     }
     // From here on the directory cannot be started until its identity is that of the new generation.
-    generation::enter(&**disk, seat.owner(), plan.generation)?;
+    generation::enter(&**disk, identity.owner(), plan.generation)?;
     if !is_checkpointed {
         machine.refound(plan);
     }
@@ -129,21 +133,21 @@ fn continue_history(
     }
     let head = machine.publish().0.head;
     let base = Base { index: head.applied, term: head.term };
-    archive::clear(&**disk, seat.owner())?;
-    let mut log = RaftLog::create(disk.clone(), seat.owner(), plan.incarnation, base)?;
+    archive::clear(&**disk, identity.owner())?;
+    let mut log = RaftLog::create(disk.clone(), identity.owner(), plan.incarnation, base)?;
     log.commit(&[LogWrite::Ballot(Ballot { term: base.term, vote: 0, commit: base.index })])?;
     remove(&**disk, MOVES)?;
-    directory::seal(seat, plan.generation, plan.incarnation, &**disk)
+    directory::seal(identity, plan.generation, plan.incarnation, &**disk)
 }
 
 /// Applies every entry of the Raft log that continues the index's checkpoint. A log that is missing
 /// or damaged adds nothing, and leaves the checkpoint as the history.
-fn replay(seat: Seat, disk: &dyn Disk, index: &dyn IndexDir) -> Result<Replayed, Stop> {
+fn replay(identity: Identity, disk: &dyn Disk, index: &dyn IndexDir) -> Result<Replayed, Stop> {
     let index = index.open()?;
-    let mut machine = Machine::open(index.clone(), seat.shape)?;
+    let mut machine = Machine::open(index.clone(), identity.shape)?;
     let head = machine.publish().0.head;
     let checkpoint = Base { index: head.applied, term: head.term };
-    let log = unless_damaged(RaftLog::read(disk, seat.owner()).map_err(Stop::from))?;
+    let log = unless_damaged(RaftLog::read(disk, identity.owner()).map_err(Stop::from))?;
     let log = log.map(|(_, log)| log).unwrap_or_default();
     let (mut continues, mut written_ms) = (log.base == checkpoint, None);
     for entry in log.entries {

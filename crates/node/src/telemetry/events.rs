@@ -12,8 +12,8 @@ use shardwright_api::{Error, NodeState, NodeStatus, Phase};
 use shardwright_consensus::unavailable;
 use shardwright_core::ids::{ServerId, SetId};
 use shardwright_env::Moment;
-use shardwright_runtime::roll::roll;
-use shardwright_runtime::rpc::message::Roll;
+use shardwright_runtime::rpc::message::SetReport;
+use shardwright_runtime::set_report;
 use tracing::{error, info, warn};
 
 use crate::server::Server;
@@ -52,13 +52,13 @@ impl Events {
             return;
         }
         self.looked_at = Some(now);
-        let roll = roll(context);
+        let set_report = set_report::gather(context);
         self.of_leader(server.order.leader());
         self.of_election(server.order.voter().map(|voter| voter.awaited()).unwrap_or_default());
-        self.of_servers(&roll, roll.spare_failures(context.seat.shape));
+        self.of_servers(&set_report, set_report.spare_failures(context.identity.shape));
         self.of_sets(&server.order.excerpt().catalog.phases);
         self.of_voters(server.order.room().check_write(true).err());
-        let me = &roll.nodes[context.seat.me.place(context.seat.shape)];
+        let me = &set_report.nodes[context.identity.me.place(context.identity.shape)];
         self.of_repair(now, me);
         self.of_health(me);
         self.me = me.clone();
@@ -80,10 +80,11 @@ impl Events {
         self.awaited = awaited;
     }
 
-    fn of_servers(&mut self, roll: &Roll, spare_failures: i16) {
-        let before = replace(&mut self.states, roll.nodes.iter().map(|node| node.state).collect());
+    fn of_servers(&mut self, set_report: &SetReport, spare_failures: i16) {
+        let before =
+            replace(&mut self.states, set_report.nodes.iter().map(|node| node.state).collect());
         let turned = |state| {
-            let nodes = roll.nodes.iter().enumerate();
+            let nodes = set_report.nodes.iter().enumerate();
             let turned =
                 nodes.filter(|&(at, node)| node.state == state && before.get(at) != Some(&state));
             let ids: Vec<_> = turned.map(|(_, node)| node.id.to_string()).collect();

@@ -8,7 +8,7 @@ use shardwright_core::membership::raft_id;
 use shardwright_core::room::Room;
 use shardwright_core::strain::Strain;
 use shardwright_runtime::context::Context;
-use shardwright_runtime::lag::Lag;
+use shardwright_runtime::lag::LagDetector;
 
 use super::events::Events;
 use super::growth::Growth;
@@ -18,7 +18,7 @@ use crate::server::Server;
 pub(crate) async fn run(server: Arc<Server>) {
     let (context, mut strain) = (&server.context, Strain::default());
     let (mut window, mut events) = (Window::default(), Events::default());
-    let mut behind = Lag::default();
+    let mut behind = LagDetector::default();
     let mut growth = Growth::default();
     for turn in 0.. {
         if let Some(total_wait) = context.env.cpu_wait() {
@@ -26,9 +26,9 @@ pub(crate) async fn run(server: Arc<Server>) {
         }
         let mut report = server.holder.report();
         let applied = server.order.excerpt().applied;
-        report.trail = behind.advance(context.env.now(), applied);
+        report.progress = behind.advance(context.env.now(), applied);
         report.is_lagging =
-            behind.judge(applied, &context.peers.of_serving_peers(|peer| peer.trail));
+            behind.judge(applied, &context.peers.of_serving_peers(|peer| peer.progress));
         if report.is_lagging {
             (report.status.state, report.settled_at) = (NodeState::Recovering, None);
         }
@@ -40,18 +40,19 @@ pub(crate) async fn run(server: Arc<Server>) {
             report.settled_at.take_if(|_| voter.has_excess_archive());
             report.status.index_full = report.index.room >= Room::Reserve;
             report.status.snapshot = voter.snapshot_progress();
-            report.is_seated = voter.is_seated(raft_id(context.seat.me, server.incarnation));
+            report.is_settled_voter =
+                voter.is_settled_voter(raft_id(context.identity.me, server.incarnation));
             let is_stranded = context.room_waits.gravest() == Some(RoomFor::Snapshot);
-            if !report.is_seated || is_stranded || context.peers.is_halted() {
+            if !report.is_settled_voter || is_stranded || context.peers.is_halted() {
                 (report.status.state, report.settled_at) = (NodeState::Recovering, None);
             }
-            if !report.is_seated {
+            if !report.is_settled_voter {
                 // An index that is being copied grows at the speed of the network.
                 growth = Growth::default();
             }
             let (bytes, free_bytes) = voter.index_and_free_bytes();
             growth.note(context.env.now(), bytes);
-            let (server, seconds_left) = (context.seat.me.0, growth.seconds_to_add(free_bytes));
+            let (server, seconds_left) = (context.identity.me.0, growth.seconds_to_add(free_bytes));
             report.status.index = Some(IndexSpace { server, bytes, free_bytes, seconds_left });
         }
         report.unheard = context.peers.unheard();
@@ -59,8 +60,8 @@ pub(crate) async fn run(server: Arc<Server>) {
         let lag = context.peers.round_trip().max(server.holder.disk_lag());
         report.lag_us = micros(lag);
         report.status.strained =
-            strain.judge(context.seat.shape, context.env.now(), lag, &peers_lags(context));
-        report.writing = server.gateway.admission().writing();
+            strain.judge(context.identity.shape, context.env.now(), lag, &peers_lags(context));
+        report.write_classes = server.gateway.admission().write_classes();
         *report.tally = window.advance(context.env.now(), context.meter.read());
         let index_room = report.index;
         context.peers.ping_in_turn(report, turn);
@@ -81,7 +82,7 @@ fn micros(time: Duration) -> u32 {
 }
 
 fn peers_lags(context: &Context) -> Vec<(Duration, bool)> {
-    let reports = context.seat.peers().map(|peer| context.peers.report_of(peer));
+    let reports = context.identity.peers().map(|peer| context.peers.report_of(peer));
     let serving = reports.filter(|(report, alive)| *alive && report.serving);
     serving
         .map(|(report, _)| (Duration::from_micros(report.lag_us.into()), report.status.strained))

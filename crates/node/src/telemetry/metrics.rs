@@ -9,7 +9,7 @@ use shardwright_consensus::order::Order;
 use shardwright_runtime::context::Context;
 use shardwright_runtime::counters::{VALID, named};
 use shardwright_runtime::divergence;
-use shardwright_runtime::roll::roll;
+use shardwright_runtime::set_report;
 
 use super::survey;
 use crate::server::Server;
@@ -22,7 +22,7 @@ pub(crate) fn of_server(context: &Context, server: Option<&Server>) -> Vec<Metri
     snapshot.of_link(context);
     let leader = server.and_then(|server| server.order.leader());
     snapshot.flag("has_leader", "Whether this server knows of a leader.", leader.is_some());
-    snapshot.flag("is_leader", "Whether it leads.", leader == Some(context.seat.me));
+    snapshot.flag("is_leader", "Whether it leads.", leader == Some(context.identity.me));
     let help = "Whether it, or a voter that it hears, has stopped for a diverged history.";
     snapshot.flag("history_diverged", help, divergence::problem(context).is_some());
     if let Some(server) = server {
@@ -35,7 +35,7 @@ pub(crate) fn of_server(context: &Context, server: Option<&Server>) -> Vec<Metri
 /// What each bucket holds, if this server is the leader. If every server exported these, 10,000
 /// buckets and 1,000 servers would make twenty million series.
 pub(crate) async fn of_buckets(context: &Context, server: Option<&Server>) -> Vec<MetricFamily> {
-    let me = context.seat.me;
+    let me = context.identity.me;
     let Some(server) = server.filter(|server| server.order.leader() == Some(me)) else {
         return Vec::new();
     };
@@ -57,8 +57,8 @@ struct Snapshot(Vec<MetricFamily>);
 
 impl Snapshot {
     fn of_set(&mut self, context: &Context) {
-        let (seat, roll) = (context.seat, roll(context));
-        let (id, set) = (seat.me.to_string(), seat.set().0.to_string());
+        let (identity, set_report) = (context.identity, set_report::gather(context));
+        let (id, set) = (identity.me.to_string(), identity.set().0.to_string());
         let labels = [&*id, &set, env!("CARGO_PKG_VERSION")];
         self.gauges("info", "Which server this is.", ["server", "set", "version"], [(labels, 1.)]);
         let states = [
@@ -70,20 +70,20 @@ impl Snapshot {
             "set_servers",
             "The servers of this one's set, as it sees them.",
             ["set", "state"],
-            states.map(|(state, name)| ([&*set, name], roll.count(state) as f64)),
+            states.map(|(state, name)| ([&*set, name], set_report.count(state) as f64)),
         );
         self.gauges(
             "set_spare_failures",
             "How many more servers the set can lose: F, less those that are down or recovering.",
             ["set"],
-            [([&*set], roll.spare_failures(seat.shape).into())],
+            [([&*set], set_report.spare_failures(identity.shape).into())],
         );
         for (name, help, packs) in [
-            ("set_lost_packs", "Packs of which too few shares are left.", roll.lost_packs()),
+            ("set_lost_packs", "Packs of which too few shares are left.", set_report.lost_packs()),
             (
                 "set_unreachable_packs",
                 "Packs that cannot be rebuilt without servers that do not answer.",
-                roll.unreachable_packs(),
+                set_report.unreachable_packs(),
             ),
         ] {
             self.gauges(name, help, ["set"], [([&*set], packs as f64)]);
@@ -91,7 +91,7 @@ impl Snapshot {
     }
 
     fn of_report(&mut self, context: &Context) {
-        let (report, _) = context.peers.report_of(context.seat.me);
+        let (report, _) = context.peers.report_of(context.identity.me);
         let me = report.status;
         let is_recovering = me.state != NodeState::Up;
         self.flag("recovering", "Whether it still counts as a failure.", is_recovering);
@@ -143,7 +143,7 @@ impl Snapshot {
     }
 
     fn of_order(&mut self, server: &Server) {
-        let (excerpt, set) = (server.order.excerpt(), server.context.seat.set());
+        let (excerpt, set) = (server.order.excerpt(), server.context.identity.set());
         self.gauge("applied_index", "The last Raft entry that it knows.", excerpt.applied);
         self.gauge("position", "The last position that it knows.", excerpt.position);
         let is_refused = |adds_rows| server.order.room().check_write(adds_rows).is_err().into();

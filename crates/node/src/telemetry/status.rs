@@ -3,14 +3,14 @@
 use shardwright_api::{IndexSpace, NodeState, NodeStatus, Status};
 use shardwright_consensus::unavailable::problem;
 use shardwright_runtime::context::Context;
-use shardwright_runtime::roll::roll;
+use shardwright_runtime::set_report;
 
 use super::window::WINDOW;
 use crate::server::Server;
 
 /// The status of this server's own set.
 pub(crate) fn status(context: &Context, server: Option<&Server>) -> Status {
-    let (roll, order) = (roll(context), server.map(|server| &server.order));
+    let (set_report, order) = (set_report::gather(context), server.map(|server| &server.order));
     let mut status = Status { problem: problem(context, order), ..Status::default() };
     if let Some(order) = order {
         let excerpt = order.excerpt();
@@ -21,14 +21,14 @@ pub(crate) fn status(context: &Context, server: Option<&Server>) -> Status {
             order.sizes().values().map(|size| size.live_bytes).fold(0, u64::saturating_add);
         status.settled = status.problem.is_none()
             && !excerpt.retained.is_untidy(context.settings.caps())
-            && roll.is_settled_at(excerpt.changed_at);
+            && set_report.is_settled_at(excerpt.changed_at);
     }
-    status.spare_failures = roll.spare_failures(context.seat.shape);
-    status.lost_packs = roll.lost_packs();
-    status.traffic = roll.tally.traffic(WINDOW);
-    status.index = scarcest_index(&roll.nodes);
-    status.index_bytes = index_bytes(&roll.nodes);
-    Status { nodes: roll.nodes, ..status }
+    status.spare_failures = set_report.spare_failures(context.identity.shape);
+    status.lost_packs = set_report.lost_packs();
+    status.traffic = set_report.tally.traffic(WINDOW);
+    status.index = scarcest_index(&set_report.nodes);
+    status.index_bytes = index_bytes(&set_report.nodes);
+    Status { nodes: set_report.nodes, ..status }
 }
 
 /// The room of the running voter whose index will fill first.

@@ -8,8 +8,8 @@ use shardwright_core::ids::SetId;
 use shardwright_core::question::AllUsage;
 use shardwright_env::Lane;
 use shardwright_erasure::Shape;
-use shardwright_runtime::roll::roll;
-use shardwright_runtime::rpc::message::{Reply, Request, Roll};
+use shardwright_runtime::rpc::message::{Reply, Request, SetReport};
+use shardwright_runtime::set_report;
 
 use super::status;
 use super::window::WINDOW;
@@ -20,53 +20,64 @@ const WAIT: Duration = Duration::from_millis(1000);
 
 pub(crate) async fn survey(server: &Server) -> Status {
     let (context, order) = (&server.context, &server.order);
-    let (seat, env) = (context.seat, &context.env);
+    let (identity, env) = (context.identity, &context.env);
     // A subscriber hears of its own clients' writes a moment late, and would call that settled.
     let is_current = order.voter().is_some() || env.timeout(WAIT, order.current()).await.is_some();
     let (mut status, excerpt, sizes) =
         (status::status(context, Some(server)), order.excerpt(), order.sizes());
-    let roll_of = async |(&set, &phase): (&SetId, &Phase)| match phase {
+    let report_of_set = async |(&set, &phase): (&SetId, &Phase)| match phase {
         Phase::Removed => None,
-        _ if set == seat.set() => Some(roll(context)),
+        _ if set == identity.set() => Some(set_report::gather(context)),
         _ => {
-            let take = |reply| if let Reply::Roll(roll) = reply { Some(roll) } else { None };
+            let take = |reply| {
+                if let Reply::SetReport(set_report) = reply { Some(set_report) } else { None }
+            };
             let contacts = context.peers.contacts(set, None, order.leader());
-            let asked =
-                context.peers.ask_any(contacts, (Lane::Background, || Request::Roll), HEDGE, take);
+            let asked = context.peers.ask_any(
+                contacts,
+                (Lane::Background, || Request::SetReport),
+                HEDGE,
+                take,
+            );
             Some(
-                env.timeout(WAIT, asked)
-                    .await
-                    .flatten()
-                    .unwrap_or_else(|| silent_roll(server, set)),
+                env.timeout(WAIT, asked).await.flatten().unwrap_or_else(|| silent_set(server, set)),
             )
         }
     };
-    let rolls = join_all(excerpt.catalog.phases.iter().map(roll_of));
-    let (rolls, buckets) = join(rolls, bucket_usage(server)).await;
+    let set_reports = join_all(excerpt.catalog.phases.iter().map(report_of_set));
+    let (set_reports, buckets) = join(set_reports, bucket_usage(server)).await;
     status.buckets = buckets;
     (status.sets, status.nodes) = (Vec::new(), Vec::new());
     status.settled &= is_current;
     let mut tally = Tally::default();
-    for ((&set, &phase), roll) in excerpt.catalog.phases.iter().zip(rolls) {
+    for ((&set, &phase), set_report) in excerpt.catalog.phases.iter().zip(set_reports) {
         let size = sizes.get(&set).copied().unwrap_or_default();
         let phase = size.shown_phase(set, phase);
-        let problem = roll.as_ref().and_then(|roll| all_problems(roll, seat.shape));
+        let problem =
+            set_report.as_ref().and_then(|set_report| all_problems(set_report, identity.shape));
         status.sets.push(SetStatus {
             id: set.0,
             phase,
             live_bytes: size.live_bytes,
             packs: size.packs,
-            spare_failures: roll.as_ref().map_or(0, |roll| roll.spare_failures(seat.shape)),
-            lost_packs: roll.as_ref().map_or(0, Roll::lost_packs),
-            unreachable_packs: roll.as_ref().map_or(0, Roll::unreachable_packs),
-            traffic: roll.as_ref().map(|roll| roll.tally.traffic(WINDOW)).unwrap_or_default(),
+            spare_failures: set_report
+                .as_ref()
+                .map_or(0, |set_report| set_report.spare_failures(identity.shape)),
+            lost_packs: set_report.as_ref().map_or(0, SetReport::lost_packs),
+            unreachable_packs: set_report.as_ref().map_or(0, SetReport::unreachable_packs),
+            traffic: set_report
+                .as_ref()
+                .map(|set_report| set_report.tally.traffic(WINDOW))
+                .unwrap_or_default(),
             problem,
         });
-        if let Some(roll) = roll {
-            status.settled &= phase != Phase::Draining && roll.is_settled_at(excerpt.changed_at);
-            status.spare_failures = status.spare_failures.min(roll.spare_failures(seat.shape));
-            tally = tally.plus(*roll.tally);
-            status.nodes.extend(roll.nodes);
+        if let Some(set_report) = set_report {
+            status.settled &=
+                phase != Phase::Draining && set_report.is_settled_at(excerpt.changed_at);
+            status.spare_failures =
+                status.spare_failures.min(set_report.spare_failures(identity.shape));
+            tally = tally.plus(*set_report.tally);
+            status.nodes.extend(set_report.nodes);
         }
     }
     status.lost_packs = status.sets.iter().map(|set| set.lost_packs).fold(0, u64::saturating_add);
@@ -93,19 +104,19 @@ fn packs(count: u64) -> String {
     if count == 1 { "1 pack".to_owned() } else { format!("{count} packs") }
 }
 
-fn all_problems(roll: &Roll, shape: Shape) -> Option<String> {
-    let of_servers = roll.problem(shape).or_else(|| loss(roll, shape));
-    let gone = (roll.lost_packs() > 0).then(|| {
+fn all_problems(set_report: &SetReport, shape: Shape) -> Option<String> {
+    let of_servers = set_report.problem(shape).or_else(|| loss(set_report, shape));
+    let gone = (set_report.lost_packs() > 0).then(|| {
         format!(
             "at least {} cannot be rebuilt, because too few shares are left: `shardwright \
                  lost` lists the keys",
-            packs(roll.lost_packs())
+            packs(set_report.lost_packs())
         )
     });
-    let unreachable = (roll.unreachable_packs() > 0).then(|| {
+    let unreachable = (set_report.unreachable_packs() > 0).then(|| {
         format!(
             "at least {} cannot be read until servers that do not answer are back",
-            packs(roll.unreachable_packs())
+            packs(set_report.unreachable_packs())
         )
     });
     [of_servers, gone, unreachable].into_iter().flatten().reduce(|a, b| format!("{a}; {b}"))
@@ -113,11 +124,11 @@ fn all_problems(roll: &Roll, shape: Shape) -> Option<String> {
 
 /// Outside the first set, any number of empty disks can rejoin. What shows that too many were
 /// lost is that they cannot be refilled.
-fn loss(roll: &Roll, shape: Shape) -> Option<String> {
+fn loss(set_report: &SetReport, shape: Shape) -> Option<String> {
     let is_refilling = |node: &&NodeStatus| {
         node.state == NodeState::Recovering && node.incarnation > 1 && node.repair_packs > 0
     };
-    let (lost, faults) = (roll.nodes.iter().filter(is_refilling).count(), shape.faults());
+    let (lost, faults) = (set_report.nodes.iter().filter(is_refilling).count(), shape.faults());
     (lost > faults.into()).then(|| {
         format!(
             "{lost} of {} servers have lost their disks, and at most {faults} may; values may \
@@ -128,8 +139,8 @@ fn loss(roll: &Roll, shape: Shape) -> Option<String> {
 }
 
 /// The roll of a set in which nobody answers.
-fn silent_roll(server: &Server, set: SetId) -> Roll {
-    let servers = set.servers(server.context.seat.shape);
+fn silent_set(server: &Server, set: SetId) -> SetReport {
+    let servers = set.servers(server.context.identity.shape);
     let nodes = servers.map(|id| NodeStatus { id: id.0, set: set.0, ..NodeStatus::default() });
-    Roll { nodes: nodes.collect(), settled_at: Vec::new(), diskless: 0, tally: Box::default() }
+    SetReport { nodes: nodes.collect(), settled_at: Vec::new(), diskless: 0, tally: Box::default() }
 }

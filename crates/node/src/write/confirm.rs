@@ -35,7 +35,7 @@ impl Gateway {
             let id = |number| PackId { batch: ticket.id, number };
             let old =
                 chunk.iter().map(|(number, pack)| (id(*number), pack.cover.clone())).collect();
-            let renewed = match ticket.set == self.context.seat.set() {
+            let renewed = match ticket.set == self.context.identity.set() {
                 true => self.confirm(old).await,
                 false => self.confirm_in(ticket.set, old).await?,
             };

@@ -19,7 +19,7 @@ use shardwright_core::rows::MAX_PACK_BYTES;
 use shardwright_core::seal::{checksum, seal_layers};
 use shardwright_env::Lane;
 use shardwright_erasure::Level;
-use shardwright_runtime::rpc::message::{Loans, Reply, Request};
+use shardwright_runtime::rpc::message::{FanOutPlan, Reply, Request};
 use shardwright_store::Delivery;
 
 use super::Gateway;
@@ -35,7 +35,7 @@ impl Gateway {
     /// Whether lending is worth two more round trips. At lower levels it is not: a server would have to
     /// borrow at least three times what it keeps.
     pub(super) fn is_worth_lending(&self, pack_bytes: u64, level: Level) -> bool {
-        let faults = self.context.seat.shape.faults();
+        let faults = self.context.identity.shape.faults();
         let spared_bytes = pack_bytes * u64::from(faults.saturating_sub(1));
         level + 1 >= faults && spared_bytes >= self.context.settings.lending_bytes
     }
@@ -46,49 +46,56 @@ impl Gateway {
         pack: PackId,
         bytes: &Bytes,
         dispersal: &Dispersal,
-    ) -> Option<Loans> {
-        let (context, shape) = (&self.context, self.context.seat.shape);
+    ) -> Option<FanOutPlan> {
+        let (context, shape) = (&self.context, self.context.identity.shape);
         let level = dispersal.level();
         if !self.is_worth_lending(bytes.len() as u64, level) {
             return None;
         }
-        let lenders = dispersal.present().map(|at| context.seat.set().server(shape, at)).collect();
-        let loans = Loans { len: bytes.len() as u32, checksum: checksum(bytes), level, lenders };
+        let sources =
+            dispersal.present().map(|at| context.identity.set().server(shape, at)).collect();
+        let plan =
+            FanOutPlan { len: bytes.len() as u32, checksum: checksum(bytes), level, sources };
         // So that this server need not borrow back what it has lent.
         self.recent.add(pack, 0, bytes.clone(), context.env.now());
         let lend = |(lender, Range { start, end })| {
             let bytes = bytes.slice(start as usize..end as usize);
-            context.peers.call(lender, Lane::Write, Request::Lend { pack, start, bytes })
+            context.peers.call(lender, Lane::Write, Request::FanOutPart { pack, start, bytes })
         };
-        let replies = join_all(loans.runs().map(lend)).await;
-        replies.iter().all(|reply| matches!(reply, Reply::Lend)).then_some(loans)
+        let replies = join_all(plan.runs().map(lend)).await;
+        replies.iter().all(|reply| matches!(reply, Reply::FanOutPart)).then_some(plan)
     }
 
     pub(crate) fn keep_loan(&self, pack: PackId, start: u32, bytes: &[u8]) {
         // A copy, since a gateway's loan to itself would keep the whole pack in memory, uncounted.
-        self.loans.add(pack, start, Bytes::copy_from_slice(bytes), self.context.env.now());
+        self.fan_out_parts.add(pack, start, Bytes::copy_from_slice(bytes), self.context.env.now());
     }
 
     /// This server's share of a pack that has been lent out.
-    pub(crate) async fn borrow(self: Arc<Self>, pack: PackId, loans: Loans) -> Option<Delivery> {
-        let (context, seat) = (&self.context, self.context.seat);
-        let is_sane = (1..=MAX_PACK_BYTES).contains(&loans.len)
-            && (1..=seat.shape.servers()).contains(&loans.lenders.len())
-            && loans.level <= seat.shape.faults();
+    pub(crate) async fn borrow(
+        self: Arc<Self>,
+        pack: PackId,
+        plan: FanOutPlan,
+    ) -> Option<Delivery> {
+        let (context, identity) = (&self.context, self.context.identity);
+        let is_sane = (1..=MAX_PACK_BYTES).contains(&plan.len)
+            && (1..=identity.shape.servers()).contains(&plan.sources.len())
+            && plan.level <= identity.shape.faults();
         // The runs, the pack that they make, and the share.
         let _memory =
-            self.borrowed.reserve(is_sane.then_some(u64::from(loans.len) * 3)?).await.ok()?;
+            self.borrowed.reserve(is_sane.then_some(u64::from(plan.len) * 3)?).await.ok()?;
         let runs =
-            try_join_all(loans.runs().map(|(lender, run)| self.borrow_run(pack, lender, run)));
+            try_join_all(plan.runs().map(|(lender, run)| self.borrow_run(pack, lender, run)));
         let runs = context.env.timeout(context.settings.request_timeout(), runs).await?.ok()?;
         let bytes = Bytes::from(runs.concat());
-        if (bytes.len(), checksum(&bytes)) != (loans.len as usize, loans.checksum) {
+        if (bytes.len(), checksum(&bytes)) != (plan.len as usize, plan.checksum) {
             return None;
         }
         tracing::debug!("borrowed a pack to code its own share");
-        let (row, level) = (pack.row(seat.shape, seat.me.place(seat.shape)), loans.level);
+        let (row, level) =
+            (pack.row(identity.shape, identity.me.place(identity.shape)), plan.level);
         let share = context.code.encode_row(&bytes, row, level);
-        let layers = seal_layers(pack, seat.owner(), &share, 0..=level);
+        let layers = seal_layers(pack, identity.owner(), &share, 0..=level);
         Some(Delivery { pack, first_layer: 0, layers })
     }
 

@@ -50,15 +50,15 @@ impl Placement {
 impl Gateway {
     /// That of this server's own set.
     pub(crate) fn fitness(&self) -> Fitness {
-        let (seat, catalog) = (self.context.seat, self.order.excerpt().catalog);
-        let phase = catalog.phases.get(&seat.set()).copied().unwrap_or(Phase::Removed);
+        let (identity, catalog) = (self.context.identity, self.order.excerpt().catalog);
+        let phase = catalog.phases.get(&identity.set()).copied().unwrap_or(Phase::Removed);
         self.context.peers.takers().fitness(phase)
     }
 
     /// The set for the next pack.
     pub(super) async fn place(&self, purpose: Purpose) -> SetId {
         loop {
-            let (own, catalog) = (self.context.seat.set(), self.order.excerpt().catalog);
+            let (own, catalog) = (self.context.identity.set(), self.order.excerpt().catalog);
             let is_move_within = purpose == Purpose::Upkeep && !catalog.is(own, Phase::Draining);
             if catalog.phases.len() == 1 || is_move_within {
                 return own;
@@ -92,7 +92,7 @@ impl Gateway {
     pub(super) async fn may_find_room(&self) -> bool {
         let is_alone = self.order.excerpt().catalog.phases.len() == 1;
         !is_alone
-            && (self.place(Purpose::Write).await != self.context.seat.set()
+            && (self.place(Purpose::Write).await != self.context.identity.set()
                 || self.fitness() != Fitness::Unable)
     }
 
@@ -130,7 +130,7 @@ impl Gateway {
 
 pub(super) async fn run(gateway: Arc<Gateway>) {
     let (placement, env, own) =
-        (&gateway.placement, &gateway.context.env, gateway.context.seat.set());
+        (&gateway.placement, &gateway.context.env, gateway.context.identity.set());
     loop {
         placement.wanted.notified().await;
         let ((searches, last), catalog) = (placement.found.get(), gateway.order.excerpt().catalog);

@@ -89,7 +89,7 @@ impl Sessions {
 
     async fn reside(self: Arc<Self>) {
         loop {
-            match self.open(self.context.seat.set()).await {
+            match self.open(self.context.identity.set()).await {
                 Some(resident) => {
                     self.resident.set(Some(resident.clone()));
                     self.tend(&resident).await;
@@ -102,7 +102,7 @@ impl Sessions {
     }
 
     async fn open(&self, set: SetId) -> Option<Arc<Session>> {
-        let (server, nonce) = (self.context.seat.me, self.context.env.random());
+        let (server, nonce) = (self.context.identity.me, self.context.env.random());
         let seen = self.order.current().await.applied;
         match self.order.propose(Record::OpenSession { set, server, nonce, seen }).await {
             Effect::Opened(id) => {
@@ -126,7 +126,11 @@ impl Sessions {
             }
             let replicated = excerpt.set.sessions.get(&resident.id);
             if replicated.is_some_and(|open| !open.released().includes(&before)) {
-                self.order.suggest(Record::Release(resident.set, resident.id, release.clone()));
+                self.order.propose_once(Record::Release(
+                    resident.set,
+                    resident.id,
+                    release.clone(),
+                ));
             }
             before = release;
         }
@@ -162,7 +166,7 @@ impl Sessions {
                 // A long upload is under way. Spending a number shows the host that we are alive.
                 batches.next += 1;
                 drop(batches);
-                self.order.suggest(Record::Release(guest.set, guest.id, guest.release()));
+                self.order.propose_once(Record::Release(guest.set, guest.id, guest.release()));
             }
         }
     }

@@ -56,8 +56,8 @@ impl Gateway {
     /// How many bytes of values [`Gateway::relocate`] can put in one pack, with the servers that
     /// are away just now. A single value may be larger.
     pub(crate) fn volume_bytes(&self, recipients: &Recipients) -> u64 {
-        let (seat, settings) = (self.context.seat, &self.context.settings);
-        if self.order.excerpt().catalog.is(seat.set(), Phase::Draining) {
+        let (identity, settings) = (self.context.identity, &self.context.settings);
+        if self.order.excerpt().catalog.is(identity.set(), Phase::Draining) {
             // A pack travels to another set in one frame. That set will merge it in its turn.
             return settings.volume_bytes.min(settings.joined_bytes());
         }
@@ -100,7 +100,7 @@ impl Gateway {
 
     /// How many shares of this level rebuild a pack.
     fn parts(&self, level: Level) -> u64 {
-        self.context.seat.shape.threshold() as u64 - u64::from(level)
+        self.context.identity.shape.threshold() as u64 - u64::from(level)
     }
 
     /// The highest level at which these values may be covered in one pack. Shares may run a quarter
@@ -110,7 +110,7 @@ impl Gateway {
         let fits = |&level: &Level| {
             extents.len() == 1 || bytes <= self.bytes_fitting_shares(level) * 5 / 4
         };
-        (0..=self.context.seat.shape.faults()).rev().find(fits)
+        (0..=self.context.identity.shape.faults()).rev().find(fits)
     }
 
     fn feared_level(&self) -> Level {
@@ -139,7 +139,7 @@ impl Gateway {
             let set = self.place(Purpose::Upkeep).await;
             let Some(ticket) = self.ticket(set).await else { continue };
             let id = PackId { batch: ticket.id, number: 0 };
-            let pack = if set == self.context.seat.set() {
+            let pack = if set == self.context.identity.set() {
                 self.disperse_volume(id, &bytes, recipients, top_level).await?
             } else if bytes.len() > MAX_PACK_BYTES as usize {
                 return Err(abandoned("its set has begun to be drained"));
@@ -194,7 +194,7 @@ impl Gateway {
                 let feared_level = self.feared_level().saturating_sub(1);
                 self.volumes.feared_level.store(feared_level, Ordering::Relaxed);
                 let cover = Cover { level, absent, roster: excerpt.applied };
-                let stands = excerpt.set.is_covered(context.seat.shape, &cover);
+                let stands = excerpt.set.is_covered(context.identity.shape, &cover);
                 assert!(
                     stands,
                     "a cover passes the voters' rule, in the state that it was made in"
@@ -218,10 +218,11 @@ impl Gateway {
     ) -> Vec<Shipment> {
         let (context, bytes) = (self.context.clone(), bytes.clone());
         let code = move || {
-            let (seat, shares) = (context.seat, context.code.encode(&bytes, level));
+            let (identity, shares) = (context.identity, context.code.encode(&bytes, level));
             let seal = |(place, layers): (usize, RangeInclusive<Level>)| {
-                let owner = seat.owner_of(seat.set().server(seat.shape, place));
-                let (share, first_layer) = (&shares[pack.row(seat.shape, place)], *layers.start());
+                let owner = identity.owner_of(identity.set().server(identity.shape, place));
+                let (share, first_layer) =
+                    (&shares[pack.row(identity.shape, place)], *layers.start());
                 Shipment { place, first_layer, layers: seal_layers(pack, owner, share, layers) }
             };
             sends.into_iter().map(seal).collect()
@@ -237,8 +238,8 @@ impl Gateway {
         recipients: &Recipients,
         excerpt: &Excerpt,
     ) -> (usize, Option<Level>) {
-        let (context, seat) = (&self.context, self.context.seat);
-        let server = seat.set().server(seat.shape, place);
+        let (context, identity) = (&self.context, self.context.identity);
+        let server = identity.set().server(identity.shape, place);
         let to = excerpt.member(server).incarnation;
         let purpose = recipients.purpose(place);
         let request = Request::Store { to, purpose, pack, first_layer, layers };

@@ -132,7 +132,7 @@ async fn keep(
         } else if helper == Some(id) {
             ["raft", "index"].into_iter().for_each(move_away);
             let index = cluster.index_on(id, &disk);
-            shardwright_node::abandon_history(cluster.seat(id), &disk.shared(), &index)
+            shardwright_node::abandon_history(cluster.identity(id), &disk.shared(), &index)
                 .expect("a voter of the other side can help");
         } else {
             let names = disk.list("").expect("a sound disk");

@@ -124,7 +124,7 @@ fn recover(cluster: &Cluster, dice: &mut Dice, voters: &[usize]) {
             let disk = cluster.disk(id);
             let operations = (disk.files(), disk.used_bytes());
             let report = shardwright_node::inspect(
-                cluster.seat(id),
+                cluster.identity(id),
                 &disk.shared(),
                 &cluster.index_on(id, &disk),
             );
@@ -160,7 +160,7 @@ fn apply(cluster: &Cluster, dice: &mut Dice, id: usize, plan: &Plan) -> bool {
         disk.die_after(dice.spread(1..=300));
     }
     let index = cluster.index_on(id, &disk);
-    let outcome = shardwright_node::refound(cluster.seat(id), plan, &disk.shared(), &index);
+    let outcome = shardwright_node::refound(cluster.identity(id), plan, &disk.shared(), &index);
     assert!(outcome.is_ok() || disk.is_dead(), "lost in recovery: server {id} says {outcome:?}");
     match outcome.is_ok() || dice.chance(0.5) {
         true => cluster.disk(id).crash(),

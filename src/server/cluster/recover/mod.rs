@@ -88,7 +88,7 @@ fn recover_cluster(args: &Args) -> Result<()> {
     let dir = open_directory(args.dir.as_deref().unwrap_or(ClusterFile::DEFAULT_DIR.as_ref()))?;
     let _pen = args.yes.then(|| Pen::take(dir.path())).transpose()?;
     let configs = read_configs(&dir)?;
-    let shape = configs[0].seat()?.shape;
+    let shape = configs[0].identity()?.shape;
     let known = configs.iter().map(|config| config.generation).max().unwrap_or_default();
     let is_local = args.reports.is_empty();
     let voters = if is_local { lock_voters(&dir, &configs[0])? } else { Vec::new() };
@@ -256,7 +256,7 @@ fn lock_voters(dir: &Directory, first: &Config) -> Result<Vec<Voter>> {
         "the voters' disks are on other machines, so compare their --reports; see {RUNBOOK}"
     );
     let lock = |id| Voter::lock(Config::load(&dir.config_path(id))?);
-    let voters = SetId::FIRST.servers(first.seat()?.shape).map(lock).collect::<Result<_>>();
+    let voters = SetId::FIRST.servers(first.identity()?.shape).map(lock).collect::<Result<_>>();
     match dir.is_locked() {
         true => voters.map_err(|error| anyhow!("{error:#}; stop `cluster up`, and run this again")),
         false => voters,
@@ -264,15 +264,15 @@ fn lock_voters(dir: &Directory, first: &Config) -> Result<Vec<Voter>> {
 }
 
 fn read_reports(paths: &[PathBuf], first: &Config) -> Result<Vec<DiskReport>> {
-    let (seat, mut reports) = (first.seat()?, Vec::<DiskReport>::new());
+    let (identity, mut reports) = (first.identity()?, Vec::<DiskReport>::new());
     for path in paths {
         // A shell leaves an empty file for a host that could not be reached.
         if read_text(path)?.trim().is_empty() {
             continue;
         }
         let (report, path): (DiskReport, _) = (read_json(path)?, path.display());
-        let is_voter = report.server.set(seat.shape) == SetId::FIRST;
-        ensure!(report.cluster == seat.cluster && is_voter, "{path} is of another cluster");
+        let is_voter = report.server.set(identity.shape) == SetId::FIRST;
+        ensure!(report.cluster == identity.cluster && is_voter, "{path} is of another cluster");
         let is_new = reports.iter().all(|other| other.server != report.server);
         ensure!(is_new, "{path} is a second report of server {}; keep one", report.server);
         reports.push(report);
@@ -314,10 +314,10 @@ impl Voter {
     }
 
     fn inspect(&self) -> Result<DiskReport> {
-        let (seat, path) = (self.config.seat()?, self.config.data_dir.display());
+        let (identity, path) = (self.config.identity()?, self.config.data_dir.display());
         let report = match &self.data_dir {
-            Some(DataDir { disk, index }) => shardwright_node::inspect(seat, disk, &**index),
-            None => Ok(DiskReport::of_empty_disk(seat.owner())),
+            Some(DataDir { disk, index }) => shardwright_node::inspect(identity, disk, &**index),
+            None => Ok(DiskReport::of_empty_disk(identity.owner())),
         };
         // An error says nothing about the bytes, so only the operator can give this disk up.
         report.map_err(|stop| {
@@ -329,7 +329,7 @@ impl Voter {
     fn refound(self, plan: &Plan) -> Result<bool> {
         let Voter { config, data_dir } = self;
         let DataDir { disk, index } = data_dir.map_or_else(|| DataDir::lock(&config), Ok)?;
-        shardwright_node::refound(config.seat()?, plan, &disk, &*index)
+        shardwright_node::refound(config.identity()?, plan, &disk, &*index)
             .map_err(|stop| anyhow!("cannot recover {}: {}", config.data_dir.display(), why(stop)))
     }
 }

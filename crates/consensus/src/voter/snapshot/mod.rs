@@ -259,9 +259,9 @@ fn choose_source(voter: &Voter, least: u64, failures: &BTreeMap<ServerId, u32>) 
     let sources = peers.of_serving_peers(|report| report.status.snapshot.map(|copy| copy.source));
     let rank = |&peer: &ServerId| {
         let report = peers.report_of(peer).0;
-        let is_behind = !report.is_seated
+        let is_behind = !report.is_settled_voter
             || report.checkpointed < least && !failures.is_empty()
-            || !report.trail.has_reached(least)
+            || !report.progress.has_reached(least)
             || is_slow(voter, peer)
             || report.status.snapshot.is_some()
             || report.status.waits_for_room.is_some();
@@ -270,7 +270,7 @@ fn choose_source(voter: &Voter, least: u64, failures: &BTreeMap<ServerId, u32>) 
         let load = (!peers.is_fit(peer), copiers, report.index.room);
         (!peers.is_serving(peer), failures, is_behind, leads, load, env.random())
     };
-    voter.context.seat.peers().min_by_key(rank).expect("an offer comes from a peer")
+    voter.context.identity.peers().min_by_key(rank).expect("an offer comes from a peer")
 }
 
 /// Removes what this voter no longer needs of other indexes, and returns how many bytes are free.
@@ -281,7 +281,7 @@ fn choose_source(voter: &Voter, least: u64, failures: &BTreeMap<ServerId, u32>) 
 fn free_room(voter: &Voter, needed_bytes: u64) -> Result<u64, Stop> {
     let context = &voter.context;
     voter.index.discard_copies();
-    let is_held_elsewhere = context.peers.seated_peers() >= context.seat.shape.threshold();
+    let is_held_elsewhere = context.peers.settled_voters() >= context.identity.shape.threshold();
     if context.disk.space()?.free_bytes < needed_bytes && is_held_elsewhere {
         voter.index.remove_replaced()?;
     }

@@ -173,7 +173,7 @@ impl<'a> Pass<'a> {
         let staged = self.staged.clone();
         let row = context.env.blocking(move || staged.view()?.get(rows::HEAD)).await;
         let row = row.map_err(|error| self.judge(error, total_bytes))?;
-        snapshot::check_head(context.seat.shape, applied, row.as_deref())
+        snapshot::check_head(context.identity.shape, applied, row.as_deref())
             .map_err(|why| self.refuse(why))
     }
 

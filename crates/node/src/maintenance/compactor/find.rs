@@ -55,7 +55,7 @@ impl Search {
 
 impl Compactor {
     pub(super) async fn find(&self, packs: &[(PackId, Pack)]) -> Result<Found> {
-        let seat = self.context.seat;
+        let identity = self.context.identity;
         let read = async |(id, pack): (PackId, Pack)| {
             let table = self.reader.read_contents(id, &pack).await;
             (id, table.as_deref().map(contents::decode).unwrap_or_default())
@@ -72,16 +72,16 @@ impl Compactor {
                 page.push(table);
             }
             let ids: Vec<_> = page.iter().map(|&(id, _)| id).collect();
-            let answers = self.order.ask(SurvivorsIn { set: seat.set(), tables: page }).await?;
+            let answers = self.order.ask(SurvivorsIn { set: identity.set(), tables: page }).await?;
             if answers.len() != ids.len() {
-                return Err(errors::nonsense());
+                return Err(errors::invalid_peer_reply());
             }
             for (id, survivors) in ids.into_iter().zip(answers) {
                 found.packs.push((id, survivors.missing_bytes == 0));
                 found.values.extend(survivors.found);
             }
         }
-        found.values.retain(|value| value.is_sound(seat.shape));
+        found.values.retain(|value| value.is_sound(identity.shape));
         Ok(found)
     }
 
@@ -109,7 +109,7 @@ impl Compactor {
                 None => search.sought.clear(),
             }
         }
-        values.retain(|value| value.is_sound(self.context.seat.shape));
+        values.retain(|value| value.is_sound(self.context.identity.shape));
         Ok(values)
     }
 }

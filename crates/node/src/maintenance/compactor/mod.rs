@@ -90,7 +90,7 @@ pub(crate) async fn run(
     };
     let mut wait = INTERVAL;
     loop {
-        let (order, set) = (&compactor.order, compactor.context.seat.set());
+        let (order, set) = (&compactor.order, compactor.context.identity.set());
         let is_busy = if order.excerpt().catalog.is(set, Phase::Draining) {
             let round = compactor.plan_draining();
             has_more(compactor.empty(round).await)

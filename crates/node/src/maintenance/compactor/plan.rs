@@ -45,9 +45,11 @@ impl Compactor {
         let (absent, room) = (takers.absent(Purpose::Upkeep), takers.least_room());
         let per_mille = match takers.lack_room(Purpose::Write) {
             true => compaction::REFUSING_DEAD_PER_MILLE,
-            false => {
-                compaction::allowance_per_mille(context.seat.shape, absent, room != Room::Plenty)
-            }
+            false => compaction::allowance_per_mille(
+                context.identity.shape,
+                absent,
+                room != Room::Plenty,
+            ),
         };
         let live_bytes =
             set.size.live_bytes.saturating_mul(partitions.len() as u64) / u64::from(PARTITIONS);
@@ -104,7 +106,7 @@ impl Compactor {
     /// The packs that have waited longest, unless more are worth waiting for.
     pub(super) fn plan_merging(&mut self) -> Option<Round> {
         let (context, short_since) = (self.context.clone(), self.short_since.take());
-        let (shape, takers) = (context.seat.shape, context.peers.takers());
+        let (shape, takers) = (context.identity.shape, context.peers.takers());
         // Copies take room for a while and free none. A set that is this full takes few new packs.
         if !takers.are_roomy() {
             return None;
@@ -114,7 +116,7 @@ impl Compactor {
         // Every request waits for the leader's messages, which would queue behind its volumes.
         if strain::most_strained(shape) > 0 {
             let leader = self.order.leader();
-            workers.retain(|&place| Some(context.seat.set().server(shape, place)) != leader);
+            workers.retain(|&place| Some(context.identity.set().server(shape, place)) != leader);
         }
         let (now_s, age_ms) = (self.now_s(), context.settings.merge_after_ms);
         let age_s = u32::try_from(age_ms.div_ceil(1000)).unwrap_or(u32::MAX);
@@ -159,7 +161,11 @@ impl Compactor {
 
     /// This server's part of the work that the servers at these places share.
     fn partitions(&self, workers: &[usize]) -> Vec<Partition> {
-        let seat = self.context.seat;
-        candidates::partitions_of(seat.me.place(seat.shape), workers, seat.shape.servers())
+        let identity = self.context.identity;
+        candidates::partitions_of(
+            identity.me.place(identity.shape),
+            workers,
+            identity.shape.servers(),
+        )
     }
 }

@@ -2,7 +2,7 @@
 
 mod raft;
 mod relay;
-mod roll;
+mod set_report;
 mod watch;
 
 use std::collections::BTreeMap;
@@ -28,12 +28,14 @@ use shardwright_env::{Frame, MAX_FRAME_BYTES};
 use shardwright_erasure::Level;
 
 pub use self::raft::RaftMessage;
-pub use self::relay::{Changes, Errand, Follow, News, Relayed, Stale, Standing, Update};
-pub use self::roll::Roll;
+pub use self::relay::{
+    Changes, Follow, FollowReply, RelayReply, RelayRequest, RelayStatus, StaleRows, Update,
+};
+pub use self::set_report::SetReport;
 pub use self::watch::{
     KeyHash, MAX_WATCHED_KEYS, POLL_HOLD, WatchAction, WatchReply, WatchRequest,
 };
-use crate::lag::Trail;
+use crate::lag::ApplyProgress;
 
 // A pack travels in one frame, and so does a share, which with its checksums can be a little larger.
 const _: () = assert!(2 * MAX_PACK_BYTES as usize <= MAX_FRAME_BYTES);
@@ -94,7 +96,7 @@ pub struct Report {
     /// It has loaded its disk, and takes shares.
     pub serving: bool,
     /// It is a voter with no change of its seat under way.
-    pub is_seated: bool,
+    pub is_settled_voter: bool,
     /// The leader that a voter follows.
     pub leader: Option<ServerId>,
     /// The servers of its set that it cannot reach.
@@ -109,7 +111,7 @@ pub struct Report {
     /// The Raft index of a voter's last checkpoint. The others keep their logs from there on.
     pub checkpointed: u64,
     /// How far it had applied the order a while ago.
-    pub trail: Trail,
+    pub progress: ApplyProgress,
     /// It is seconds behind the others in applying the order.
     pub is_lagging: bool,
     /// How long it makes others wait: its typical round trip, or its disk's delay if that is more.
@@ -120,14 +122,14 @@ pub struct Report {
     /// The same index, if it has nothing to compact either.
     pub settled_at: Option<u64>,
     /// The classes of write that its clients have made lately.
-    pub writing: Writing,
+    pub write_classes: WriteClasses,
     /// What it has answered lately. Boxed, since every message is as large as the largest.
     pub tally: Box<Tally>,
 }
 
 /// The classes of write that a gateway has had lately. It is sent in pings.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Writing {
+pub struct WriteClasses {
     pub live: bool,
     pub bulk: bool,
 }
@@ -166,7 +168,7 @@ pub enum Notice {
         is_own: bool,
     },
     /// From a subscriber to its relay: pass this on to the leader, once.
-    Suggest(Record),
+    ProposeOnce(Record),
     /// To the leader: reads wait at the sender, so tell it of each commit at once for a while.
     WantCommits,
 }
@@ -185,9 +187,9 @@ pub enum Request {
         layers: Vec<Sealed>,
     },
     /// Keep this run of a pack in memory, for others to borrow.
-    Lend { pack: PackId, start: u32, bytes: Bytes },
-    /// Borrow this pack, and store a share of the level in `loans`. The reply is that of `Store`.
-    Borrow { to: Incarnation, purpose: Purpose, pack: PackId, loans: Loans },
+    FanOutPart { pack: PackId, start: u32, bytes: Bytes },
+    /// Borrow this pack, and store a share of the level in `plan`. The reply is that of `Store`.
+    FanOutGather { to: Incarnation, purpose: Purpose, pack: PackId, plan: FanOutPlan },
     /// The blocks of layer 0 that hold these bytes.
     Fragment { pack: PackId, start: u32, end: u32, priority: Priority },
     /// To a pack's gateway or lender: these bytes of it, if it is still in memory.
@@ -207,13 +209,13 @@ pub enum Request {
     /// To a server of the extent's set: these bytes of the extent, through its cache.
     Extent { extent: Extent, start: u32, end: u32, priority: Priority },
     /// From a subscriber to its relay.
-    Relay(Errand),
+    Relay(RelayRequest),
     /// Some padding, with which the asker measures its link.
     Probe,
     /// How good a place is the receiver's set for new packs?
     Fitness,
     /// How are the servers of the receiver's set doing?
-    Roll,
+    SetReport,
     /// Which level of each of these packs does the receiver have on disk?
     Levels(Vec<PackId>),
     /// From a guest: give each of these packs a cover that stands now, in place of its old one.
@@ -230,18 +232,18 @@ pub enum Request {
 
 /// Where a pack can be borrowed: from these servers, in equal runs.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Loans {
+pub struct FanOutPlan {
     pub len: u32,
     pub checksum: u32,
     /// The level of the share to make.
     pub level: Level,
-    pub lenders: Vec<ServerId>,
+    pub sources: Vec<ServerId>,
 }
 
-impl Loans {
+impl FanOutPlan {
     pub fn runs(&self) -> impl Iterator<Item = (ServerId, Range<u32>)> {
-        let bound = |at: u64| (u64::from(self.len) * at / self.lenders.len() as u64) as u32;
-        self.lenders.iter().zip(0..).map(move |(&lender, at)| (lender, bound(at)..bound(at + 1)))
+        let bound = |at: u64| (u64::from(self.len) * at / self.sources.len() as u64) as u32;
+        self.sources.iter().zip(0..).map(move |(&lender, at)| (lender, bound(at)..bound(at + 1)))
     }
 }
 
@@ -289,7 +291,7 @@ impl Request {
 
     /// Whether a server of another set may ask this. The rest concern the shares of one set.
     pub fn is_for_anyone(&self) -> bool {
-        use Request::{Disperse, Extent, Fitness, Recent, Rejoin, Relay, Roll};
+        use Request::{Disperse, Extent, Fitness, Recent, Rejoin, Relay, SetReport};
         matches!(
             self,
             Disperse { .. }
@@ -298,7 +300,7 @@ impl Request {
                 | Rejoin(_)
                 | Relay(_)
                 | Fitness
-                | Roll
+                | SetReport
                 | Request::Confirm(_)
                 | Request::LostPacks(_)
                 | Request::MajorityAge
@@ -327,7 +329,7 @@ pub enum Reply {
     Disperse(Cover),
     /// The level that is now on disk.
     Store(Option<Level>),
-    Lend,
+    FanOutPart,
     Fragment(Sealed),
     Recent(Bytes),
     Share(Vec<Sealed>),
@@ -351,10 +353,10 @@ pub enum Reply {
     Short,
     /// The server has too much to do.
     Busy,
-    Relay(Relayed),
+    Relay(RelayReply),
     Probe(Bytes),
     Fitness(Fitness),
-    Roll(Roll),
+    SetReport(SetReport),
     Levels(Incarnation, Vec<Option<Level>>),
     Confirm(Vec<Option<Cover>>),
     Marks(Marks),
@@ -386,7 +388,10 @@ impl Envelope {
     fn bulk(&mut self) -> Vec<&mut Bytes> {
         match &mut self.body {
             Body::PassOn { frame, .. } | Body::PassedOn { frame, .. } => vec![frame],
-            Body::Request(_, Request::Disperse { bytes, .. } | Request::Lend { bytes, .. })
+            Body::Request(
+                _,
+                Request::Disperse { bytes, .. } | Request::FanOutPart { bytes, .. },
+            )
             | Body::Reply(_, Reply::Extent { bytes, .. } | Reply::Chunk { bytes, .. })
             | Body::Reply(_, Reply::Fragment(Sealed { bytes, .. }) | Reply::Recent(bytes))
             | Body::Reply(_, Reply::Probe(bytes)) => {

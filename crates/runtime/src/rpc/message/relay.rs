@@ -19,11 +19,11 @@ use shardwright_core::set::{Excerpt, Size};
 /// Rows of one set's pack table that have changed. `None` means that the pack is dead.
 pub type Changes = Vec<(PackId, Option<Pack>)>;
 
-/// What a relay is asked to do. Each gets the [`Relayed`] of the same name, or a refusal.
+/// What a relay is asked to do. Each gets the [`RelayReply`] of the same name, or a refusal.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Errand {
+pub enum RelayRequest {
     /// Would it make a good relay for a server that has followed up to this Raft index?
-    Probe { since: u64, stale: Option<Stale> },
+    Probe { since: u64, stale: Option<StaleRows> },
     /// Propose this until it has had its effect.
     Propose(Record),
     /// Answer these from a state that is current.
@@ -46,12 +46,12 @@ pub struct Follow {
     /// The answer must be from a state that is current.
     pub is_urgent: bool,
     /// The part of its pack table that has not got as far as `since`.
-    pub stale: Option<Stale>,
+    pub stale: Option<StaleRows>,
 }
 
 /// How far a subscriber has got with a pass over the pack table, in the order of its ids.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Stale {
+pub struct StaleRows {
     /// The pass goes on at this id.
     pub from: PackId,
     /// The rows from there on are right as of this Raft index. At 0 there were none.
@@ -61,19 +61,19 @@ pub struct Stale {
     pub again: Option<u64>,
 }
 
-impl Stale {
-    pub fn whole_table(as_of: u64) -> Stale {
-        Stale { from: PackId::FIRST, as_of, again: None }
+impl StaleRows {
+    pub fn whole_table(as_of: u64) -> StaleRows {
+        StaleRows { from: PackId::FIRST, as_of, again: None }
     }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub enum Relayed {
-    Probe(Standing),
+pub enum RelayReply {
+    Probe(RelayStatus),
     Propose(Effect),
     /// The answers to the first so many. The rest did not fit, or there was no time for them.
     Ask(Vec<Bytes>),
-    Follow(Standing, News),
+    Follow(RelayStatus, FollowReply),
     IsRemoved(bool),
     /// Both are from the same state.
     PackTable(Box<Excerpt>, Page),
@@ -81,7 +81,7 @@ pub enum Relayed {
 
 /// How a voter is placed to relay.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Standing {
+pub struct RelayStatus {
     pub leader: Option<ServerId>,
     /// It leads, is strained or leaving, applies more slowly than most voters, has a full disk, or would
     /// have to send the asker its whole pack table. So another would do better.
@@ -90,7 +90,7 @@ pub struct Standing {
     pub room: Room,
 }
 
-impl Standing {
+impl RelayStatus {
     pub fn rank(self) -> (bool, bool) {
         (self.leader.is_some(), !self.is_busy)
     }
@@ -101,7 +101,7 @@ impl Standing {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub enum News {
+pub enum FollowReply {
     None,
     /// The set has not enlisted yet.
     Unknown,
@@ -120,5 +120,5 @@ pub struct Update {
     /// The next parts of the table that the asker needs.
     pub pages: Vec<Page>,
     /// What it lacks even with these.
-    pub stale: Option<Stale>,
+    pub stale: Option<StaleRows>,
 }

@@ -79,7 +79,7 @@ impl Peers {
         let id = self.calls.next_id.fetch_add(1, Ordering::Relaxed);
         let (reply, replied) = oneshot::channel();
         self.calls.waiting.lock().insert(id, Waiting { to, lane, reply });
-        if to == self.seat.me {
+        if to == self.identity.me {
             self.request(to, lane, id, request);
         } else {
             let peers = self.clone();
@@ -101,11 +101,11 @@ impl Peers {
         self: &Arc<Self>,
         request: impl Fn() -> Request,
     ) -> impl Stream<Item = (usize, Reply)> + Unpin {
-        let shape = self.seat.shape;
+        let shape = self.identity.shape;
         let ask = |server: ServerId| {
             self.call(server, Lane::Read, request()).map(move |reply| (server.place(shape), reply))
         };
-        let alive = self.seat.set().servers(shape).filter(|&server| self.is_serving(server));
+        let alive = self.identity.set().servers(shape).filter(|&server| self.is_serving(server));
         let replies: FuturesUnordered<_> = alive.map(ask).collect();
         replies.take_until(Box::pin(self.env.sleep(ANSWER_WAIT)))
     }

@@ -30,7 +30,7 @@ pub(super) struct Contacts {
 impl Peers {
     /// Whether it is worth asking this very server, of any set, when another could do instead.
     pub fn is_handy(&self, server: ServerId) -> bool {
-        if !self.seat.is_foreign(server) {
+        if !self.identity.is_foreign(server) {
             return self.is_fit(server);
         }
         let (now, contacts) = (self.env.now(), &mut *self.contacts.lock());
@@ -60,11 +60,11 @@ impl Peers {
         first: Option<ServerId>,
         spare: Option<ServerId>,
     ) -> Vec<ServerId> {
-        let (shape, now) = (self.seat.shape, self.env.now());
+        let (shape, now) = (self.identity.shape, self.env.now());
         let first = first.filter(|&first| self.is_handy(first));
         let (mut servers, contacts) =
             (set.servers(shape).collect::<Vec<_>>(), self.contacts.lock());
-        servers.rotate_left(self.seat.me.place(shape));
+        servers.rotate_left(self.identity.me.place(shape));
         servers.sort_by_key(|&server| {
             (contacts.is_suspected(server, now), Some(server) == spare, Some(server) != first)
         });

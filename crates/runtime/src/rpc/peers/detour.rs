@@ -17,7 +17,7 @@ use crate::rpc::message::{Body, Report};
 impl Peers {
     /// The peers that do not seem to be alive.
     pub fn unheard(&self) -> Vec<ServerId> {
-        self.seat.peers().filter(|&peer| self.stage_of(peer).is_none()).collect()
+        self.identity.peers().filter(|&peer| self.stage_of(peer).is_none()).collect()
     }
 
     /// Whether a peer is alive, although its link to this server is broken.
@@ -29,17 +29,18 @@ impl Peers {
     /// The follower through which to send to a voter, if that cannot be reached directly and one of the
     /// two leads. It is the one that has been heard for longest, so that the route rarely changes.
     pub(super) fn detour(&self, to: ServerId) -> Option<ServerId> {
-        if !self.seat.is_voter() || self.seat.is_foreign(to) || self.stage_of(to).is_some() {
+        if !self.identity.is_voter() || self.identity.is_foreign(to) || self.stage_of(to).is_some()
+        {
             return None;
         }
         let may_lead = self.reaches_majority();
         let joins = |report: &Report| {
-            let is_leader = |leader| leader == to || leader == self.seat.me && may_lead;
+            let is_leader = |leader| leader == to || leader == self.identity.me && may_lead;
             report.leader.is_some_and(is_leader) && !report.unheard.contains(&to)
         };
         let heard_for =
             |peer| -> Option<(Duration, ServerId)> { Some((self.heard_for(peer, joins)?, peer)) };
-        self.seat.peers().filter_map(heard_for).max().map(|(_, peer)| peer)
+        self.identity.peers().filter_map(heard_for).max().map(|(_, peer)| peer)
     }
 
     /// Whether to take a frame that has been passed on.
@@ -47,17 +48,19 @@ impl Peers {
     /// A leader that does not reach a majority by itself must make way for one that does. It sends
     /// nothing by detours, so it must not stay in office on answers that have come by them either.
     pub(super) fn accepts_detour(&self, from: ServerId) -> bool {
-        let leads = self.report.lock().leader == Some(self.seat.me);
-        from != self.seat.me && !self.seat.is_foreign(from) && (!leads || self.reaches_majority())
+        let leads = self.report.lock().leader == Some(self.identity.me);
+        from != self.identity.me
+            && !self.identity.is_foreign(from)
+            && (!leads || self.reaches_majority())
     }
 
     fn reaches_majority(&self) -> bool {
-        self.unheard().len() <= self.seat.shape.faults().into()
+        self.unheard().len() <= self.identity.shape.faults().into()
     }
 
     /// Passes a frame on to the voter that it is meant for.
     pub(super) fn pass_on(&self, from: ServerId, to: ServerId, frame: Bytes) {
-        if to != self.seat.me && !self.seat.is_foreign(to) {
+        if to != self.identity.me && !self.identity.is_foreign(to) {
             self.send(to, Lane::Order, Body::PassedOn { from, frame });
         }
     }

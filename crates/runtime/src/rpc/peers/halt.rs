@@ -54,13 +54,13 @@ impl Peers {
     /// Sends both histories to the other voters. Whoever has committed part of either disagrees with
     /// the other, and halts too.
     pub(crate) fn show_divergence(&self, divergence: &Divergence) {
-        for peer in self.seat.peers() {
+        for peer in self.identity.peers() {
             self.send(peer, Lane::Order, Body::Halted(divergence.histories.to_vec()));
         }
     }
 
     pub(super) fn heard_of_halt(&self, from: ServerId, histories: Vec<Lineage>) {
-        if from.set(self.seat.shape) != SetId::FIRST {
+        if from.set(self.identity.shape) != SetId::FIRST {
             return;
         }
         *self.halted_peer.lock() = Some((from, self.env.now()));

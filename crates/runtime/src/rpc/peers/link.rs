@@ -35,7 +35,7 @@ impl Peers {
         bytes: u64,
     ) -> impl Future<Output = ()> + use<> {
         let is_large = bytes >= SMALL_BYTES;
-        let turn = (is_large && from != self.seat.me).then(|| self.inbound.turn(rank, bytes));
+        let turn = (is_large && from != self.identity.me).then(|| self.inbound.turn(rank, bytes));
         OptionFuture::from(turn).map(drop)
     }
 
@@ -108,7 +108,7 @@ impl Peers {
             (Lane::Read, Body::Request(_, request)) => request.asks_for_bytes(),
             _ => false,
         };
-        is_small && !self.seat.is_foreign(to)
+        is_small && !self.identity.is_foreign(to)
     }
 }
 

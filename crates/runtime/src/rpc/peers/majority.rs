@@ -11,7 +11,7 @@ use shardwright_core::ids::ServerId;
 use shardwright_env::{Lane, Moment};
 
 use super::Peers;
-use crate::identity::Seat;
+use crate::identity::Identity;
 use crate::rpc::message::{Body, Reply, Request};
 
 /// Moments, in microseconds. Nearly every reply sets one, so they take no lock.
@@ -23,8 +23,8 @@ pub(super) struct MajorityContact {
 }
 
 impl MajorityContact {
-    pub(super) fn new(seat: Seat) -> MajorityContact {
-        let heard_at_us = (0..seat.shape.servers()).map(|_| AtomicU64::new(0)).collect();
+    pub(super) fn new(identity: Identity) -> MajorityContact {
+        let heard_at_us = (0..identity.shape.servers()).map(|_| AtomicU64::new(0)).collect();
         MajorityContact { heard_at_us, vouched_at_us: AtomicU64::new(0) }
     }
 }
@@ -48,14 +48,14 @@ impl Peers {
     }
 
     fn majority_heard_at(&self) -> Option<Moment> {
-        if !self.seat.is_voter() {
+        if !self.identity.is_voter() {
             return None;
         }
         let heard_at = |peer: ServerId| {
-            let at_us = &self.majority.heard_at_us[peer.place(self.seat.shape)];
+            let at_us = &self.majority.heard_at_us[peer.place(self.identity.shape)];
             Duration::from_micros(at_us.load(Ordering::Relaxed))
         };
-        let mut moments: Vec<_> = self.seat.peers().map(heard_at).collect();
+        let mut moments: Vec<_> = self.identity.peers().map(heard_at).collect();
         moments.push(self.env.now());
         let middle = moments.len() / 2;
         Some(*moments.select_nth_unstable(middle).1)
@@ -69,7 +69,7 @@ impl Peers {
             _ => false,
         };
         if hears_us {
-            let at_us = &self.majority.heard_at_us[from.place(self.seat.shape)];
+            let at_us = &self.majority.heard_at_us[from.place(self.identity.shape)];
             at_us.store(self.env.now().as_micros() as u64, Ordering::Relaxed);
         }
     }

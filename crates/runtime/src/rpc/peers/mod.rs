@@ -30,7 +30,7 @@ pub use self::link::SMALL_BYTES;
 use self::majority::MajorityContact;
 use self::pings::Heard;
 pub use self::pings::Presence;
-use crate::identity::Seat;
+use crate::identity::Identity;
 use crate::rpc::message::{Body, Envelope, Notice, Reply, Report, Request};
 use crate::settings::Settings;
 use crate::watch::Watch;
@@ -43,7 +43,7 @@ pub trait Handler: Send + Sync {
 }
 
 pub struct Peers {
-    seat: Seat,
+    identity: Identity,
     env: Env,
     network: Arc<dyn Network>,
     /// What this server sends, to peers and to clients, waits here for its turn.
@@ -80,12 +80,17 @@ pub struct Peers {
 }
 
 impl Peers {
-    pub fn new(seat: Seat, settings: &Settings, env: Env, network: Arc<dyn Network>) -> Peers {
+    pub fn new(
+        identity: Identity,
+        settings: &Settings,
+        env: Env,
+        network: Arc<dyn Network>,
+    ) -> Peers {
         let [outbound, inbound] = [(); 2].map(|()| LinkQueue::new(env.clone()));
         env.spawn(outbound.clone().run());
         env.spawn(inbound.clone().run());
         Peers {
-            seat,
+            identity,
             network,
             outbound,
             inbound,
@@ -97,9 +102,9 @@ impl Peers {
             presence: Mutex::new(Presence::Staying),
             heard: Mutex::default(),
             distance: Mutex::default(),
-            majority: MajorityContact::new(seat),
+            majority: MajorityContact::new(identity),
             contacts: Mutex::default(),
-            silence: pings::silence(seat, settings),
+            silence: pings::silence(identity, settings),
             most_contacts: settings.foreign_contacts as usize,
             contact_idle: Duration::from_millis(settings.foreign_idle_ms),
             calls: Calls::new(env.random()),
@@ -166,7 +171,7 @@ impl Peers {
             Body::Request(id, _) => return self.refuse_as_halted(from, lane, id),
             _ => return,
         }
-        if self.seat.is_foreign(from) {
+        if self.identity.is_foreign(from) {
             return self.receive_foreign(from, lane, body);
         }
         self.note_direct_contact(from, &body);
@@ -193,7 +198,7 @@ impl Peers {
             Body::Request(id, request) if request.is_for_anyone() => {
                 self.request(from, lane, id, request)
             }
-            Body::Notice(Notice::Suggest(_)) | Body::Reply(..) => self.deliver(from, body),
+            Body::Notice(Notice::ProposeOnce(_)) | Body::Reply(..) => self.deliver(from, body),
             _ => {}
         }
     }
@@ -224,7 +229,7 @@ impl Peers {
         if self.silenced.load(Ordering::SeqCst) || self.is_halted() && !body.is_harmless() {
             return false;
         }
-        if to == self.seat.me {
+        if to == self.identity.me {
             self.deliver(to, body);
             return true;
         }

@@ -13,8 +13,8 @@ use shardwright_core::takers::{Ability, Takers};
 use shardwright_env::{Lane, Moment};
 
 use super::Peers;
-use crate::identity::Seat;
-use crate::rpc::message::{Body, Clock, Report, Writing};
+use crate::identity::Identity;
+use crate::rpc::message::{Body, Clock, Report, WriteClasses};
 use crate::settings::Settings;
 
 /// A server is taken to be down when its ping is overdue by this many intervals.
@@ -23,12 +23,12 @@ const OVERDUE_INTERVALS: u32 = 3;
 const SUBSCRIBER_INTERVALS: u32 = 4;
 
 /// How long a peer may go without pinging.
-pub(super) fn silence(seat: Seat, settings: &Settings) -> Duration {
-    settings.ping_interval() * (intervals_between_pings(seat) + OVERDUE_INTERVALS)
+pub(super) fn silence(identity: Identity, settings: &Settings) -> Duration {
+    settings.ping_interval() * (intervals_between_pings(identity) + OVERDUE_INTERVALS)
 }
 
-fn intervals_between_pings(seat: Seat) -> u32 {
-    if seat.is_voter() { 1 } else { SUBSCRIBER_INTERVALS }
+fn intervals_between_pings(identity: Identity) -> u32 {
+    if identity.is_voter() { 1 } else { SUBSCRIBER_INTERVALS }
 }
 
 impl Report {
@@ -72,20 +72,20 @@ pub(super) struct Heard {
 impl Peers {
     /// Tells every peer how this server is doing.
     pub fn ping_all(&self, report: Report) {
-        self.set_report(report);
-        self.seat.peers().for_each(|peer| self.ping(peer));
+        self.store_report(report);
+        self.identity.peers().for_each(|peer| self.ping(peer));
     }
 
     /// Tells those peers whose turn it is. Call this once in every interval, and count them.
     pub fn ping_in_turn(&self, report: Report, interval: usize) {
-        let has_news = self.set_report(report);
+        let has_news = self.store_report(report);
         let round_trip = self.round_trip();
         if !round_trip.is_zero() {
             self.distance.lock().note(self.env.now(), round_trip);
         }
-        let turns = intervals_between_pings(self.seat) as usize;
-        for peer in self.seat.peers() {
-            let is_due = peer.place(self.seat.shape) % turns == interval % turns;
+        let turns = intervals_between_pings(self.identity) as usize;
+        for peer in self.identity.peers() {
+            let is_due = peer.place(self.identity.shape) % turns == interval % turns;
             if is_due || has_news || !self.is_serving(peer) {
                 self.ping(peer);
             }
@@ -93,7 +93,7 @@ impl Peers {
     }
 
     /// Returns whether the report has news.
-    fn set_report(&self, mut report: Report) -> bool {
+    fn store_report(&self, mut report: Report) -> bool {
         let presence = self.presence.lock();
         report.leaving = *presence != Presence::Staying;
         if *presence == Presence::Gone {
@@ -135,8 +135,8 @@ impl Peers {
 
     /// The same for all of them. Each is looked at once, so that no decision mixes two of its reports.
     pub fn takers(&self) -> Takers {
-        let servers = self.seat.set().servers(self.seat.shape);
-        Takers::new(self.seat.shape, servers.map(|server| self.ability(server)).collect())
+        let servers = self.identity.set().servers(self.identity.shape);
+        Takers::new(self.identity.shape, servers.map(|server| self.ability(server)).collect())
     }
 
     /// Whether a server is likely to answer a request.
@@ -155,15 +155,15 @@ impl Peers {
     }
 
     /// What each of the set's servers that is alive has been writing, this one included.
-    pub fn writing(&self) -> Vec<Writing> {
-        let writing = |report: &Report, alive: bool| alive.then_some(report.writing);
-        let servers = self.seat.set().servers(self.seat.shape);
-        servers.filter_map(|server| self.look(server, writing)?).collect()
+    pub fn write_classes(&self) -> Vec<WriteClasses> {
+        let write_classes = |report: &Report, alive: bool| alive.then_some(report.write_classes);
+        let servers = self.identity.set().servers(self.identity.shape);
+        servers.filter_map(|server| self.look(server, write_classes)?).collect()
     }
 
     /// One of the peers that pass a test, such as [`Peers::is_fit`], at random.
     pub fn any(&self, passes: fn(&Peers, ServerId) -> bool) -> Option<ServerId> {
-        let found: Vec<_> = self.seat.peers().filter(|&peer| passes(self, peer)).collect();
+        let found: Vec<_> = self.identity.peers().filter(|&peer| passes(self, peer)).collect();
         found.get(self.env.random() as usize % found.len().max(1)).copied()
     }
 
@@ -197,24 +197,24 @@ impl Peers {
     /// One thing from the report of each peer that is serving.
     pub fn of_serving_peers<T>(&self, pick: impl Fn(&Report) -> T) -> Vec<T> {
         let pick = |report: &Report, alive: bool| (alive && report.serving).then(|| pick(report));
-        self.seat.peers().filter_map(|peer| self.look(peer, pick)?).collect()
+        self.identity.peers().filter_map(|peer| self.look(peer, pick)?).collect()
     }
 
     /// How many voters this one cannot reach, although a peer that it can reach says that they are alive.
     pub fn heard_only_by_others(&self) -> usize {
-        self.seat.peers().filter(|&voter| self.is_heard_only_by_others(voter)).count()
+        self.identity.peers().filter(|&voter| self.is_heard_only_by_others(voter)).count()
     }
 
     /// Says in every ping from now on how far this server has got, and pings at once if that is news.
     pub fn set_stage(&self, stage: Stage) {
         if std::mem::replace(&mut *self.stage.lock(), stage) != stage {
-            self.seat.peers().for_each(|peer| self.ping(peer));
+            self.identity.peers().for_each(|peer| self.ping(peer));
         }
     }
 
     /// How far a server of this set has got with starting, if it seems to be alive.
     pub fn stage_of(&self, server: ServerId) -> Option<Stage> {
-        if server == self.seat.me {
+        if server == self.identity.me {
             return Some(*self.stage.lock());
         }
         let all = self.heard.lock();
@@ -233,9 +233,12 @@ impl Peers {
     }
 
     /// How many other voters are alive, and have no change of their seats under way.
-    pub fn seated_peers(&self) -> usize {
-        let is_seated = |report: &Report, alive| alive && report.is_seated;
-        self.seat.peers().filter(|&peer| self.look(peer, is_seated) == Some(true)).count()
+    pub fn settled_voters(&self) -> usize {
+        let is_settled_voter = |report: &Report, alive| alive && report.is_settled_voter;
+        self.identity
+            .peers()
+            .filter(|&peer| self.look(peer, is_settled_voter) == Some(true))
+            .count()
     }
 
     pub(super) fn pinged(
@@ -284,7 +287,7 @@ impl Peers {
     }
 
     fn look<T>(&self, server: ServerId, at: impl FnOnce(&Report, bool) -> T) -> Option<T> {
-        if server == self.seat.me {
+        if server == self.identity.me {
             return Some(at(&self.report.lock(), true));
         }
         let all = self.heard.lock();

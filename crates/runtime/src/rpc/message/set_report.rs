@@ -6,7 +6,7 @@ use shardwright_erasure::Shape;
 
 /// The servers of one set, as one of them sees them.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Roll {
+pub struct SetReport {
     pub nodes: Vec<NodeStatus>,
     /// For each that is alive, the Raft index at which it has nothing left to do, if there is one.
     pub settled_at: Vec<Option<u64>>,
@@ -16,7 +16,7 @@ pub struct Roll {
     pub tally: Box<Tally>,
 }
 
-impl Roll {
+impl SetReport {
     pub fn count(&self, state: NodeState) -> usize {
         self.nodes.iter().filter(|node| node.state == state).count()
     }

@@ -15,21 +15,21 @@ const FULL_VOTERS: usize = 25;
 
 /// The least time between two rounds of writes under load, as things stand.
 pub(super) fn period(context: &Context) -> Duration {
-    let voters = context.seat.shape.servers().min(FULL_VOTERS);
+    let voters = context.identity.shape.servers().min(FULL_VOTERS);
     let longest = Duration::from_millis(context.settings.beat_ms);
     context.cpu_pressure.batching_time(longest * voters as u32 / FULL_VOTERS as u32)
 }
 
-pub(super) struct Beat {
+pub(super) struct RoundSpacing {
     /// A round that serves this many requests shows that the cluster is under load.
     loaded_requests: u64,
     /// The earliest start of the next round, until that is seen to have passed.
     next: Option<Moment>,
 }
 
-impl Beat {
-    pub(super) fn new(loaded_requests: u64) -> Beat {
-        Beat { loaded_requests, next: None }
+impl RoundSpacing {
+    pub(super) fn new(loaded_requests: u64) -> RoundSpacing {
+        RoundSpacing { loaded_requests, next: None }
     }
 
     /// Notes that a round begins now. The period runs alongside the round, so it costs no time where
@@ -49,7 +49,7 @@ impl Beat {
         self.next.is_none()
     }
 
-    /// When to ask [`Beat::allows`] again, if it has yet to say yes.
+    /// When to ask [`RoundSpacing::allows`] again, if it has yet to say yes.
     pub(super) fn next(&self) -> Option<Moment> {
         self.next
     }
@@ -62,14 +62,14 @@ mod tests {
     #[test]
     fn only_a_round_under_load_delays_the_next() {
         let ms = Duration::from_millis;
-        let mut beat = Beat::new(8);
-        beat.begin(ms(7), 7, ms(2));
-        assert!(beat.allows(ms(7)));
+        let mut spacing = RoundSpacing::new(8);
+        spacing.begin(ms(7), 7, ms(2));
+        assert!(spacing.allows(ms(7)));
 
-        beat.begin(ms(7), 8, ms(2));
-        assert!(!beat.allows(ms(8)));
-        assert_eq!(beat.next(), Some(ms(9)));
-        assert!(beat.allows(ms(9)));
-        assert_eq!(beat.next(), None);
+        spacing.begin(ms(7), 8, ms(2));
+        assert!(!spacing.allows(ms(8)));
+        assert_eq!(spacing.next(), Some(ms(9)));
+        assert!(spacing.allows(ms(9)));
+        assert_eq!(spacing.next(), None);
     }
 }

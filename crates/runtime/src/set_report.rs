@@ -5,12 +5,12 @@ use shardwright_core::ids::ServerId;
 use shardwright_core::recovery::Stage;
 
 use crate::context::Context;
-use crate::rpc::message::Roll;
+use crate::rpc::message::SetReport;
 
-pub fn roll(context: &Context) -> Roll {
-    let (set, mut settled_at) = (context.seat.set(), Vec::new());
+pub fn gather(context: &Context) -> SetReport {
+    let (set, mut settled_at) = (context.identity.set(), Vec::new());
     let mut tally = Box::<Tally>::default();
-    let nodes = set.servers(context.seat.shape).map(|id| {
+    let nodes = set.servers(context.identity.shape).map(|id| {
         let (report, alive) = context.peers.report_of(id);
         settled_at.extend(alive.then_some(report.settled_at));
         if alive {
@@ -20,6 +20,6 @@ pub fn roll(context: &Context) -> Roll {
         NodeStatus { id: id.0, set: set.0, state, ..report.status }
     });
     let is_diskless = |&id: &ServerId| context.peers.stage_of(id) == Some(Stage::Diskless);
-    let diskless = set.servers(context.seat.shape).filter(is_diskless).count();
-    Roll { nodes: nodes.collect(), settled_at, diskless, tally }
+    let diskless = set.servers(context.identity.shape).filter(is_diskless).count();
+    SetReport { nodes: nodes.collect(), settled_at, diskless, tally }
 }

@@ -7,7 +7,7 @@ use shardwright_core::ids::Incarnation;
 use crate::watch::Watch;
 
 /// What a server that is not running yet has to say for itself.
-pub struct Booting {
+pub struct StartupStatus {
     /// It is 0 until a data directory has been loaded.
     pub incarnation: Watch<Incarnation>,
     pub obstacle: Watch<Option<String>>,
@@ -15,9 +15,9 @@ pub struct Booting {
     pub retirement_delay: Watch<Duration>,
 }
 
-impl Booting {
-    pub fn new() -> Booting {
-        Booting {
+impl StartupStatus {
+    pub(crate) fn new() -> StartupStatus {
+        StartupStatus {
             incarnation: Watch::new(Incarnation::default()),
             obstacle: Watch::new(None),
             retirement_delay: Watch::new(Duration::ZERO),

@@ -20,7 +20,7 @@ const RANGES_PER_ROW: usize = 16;
 /// Finding a range in the index is taken to cost as much as reading this many rows.
 const SEEK_ROWS: usize = 32;
 
-pub(crate) struct Backlist {
+pub(crate) struct ChangeLog {
     /// The most changes that are kept for one set.
     limit: usize,
     /// The Raft index at which this began.
@@ -40,9 +40,9 @@ struct Recent {
     forgotten: u64,
 }
 
-impl Backlist {
-    pub(crate) fn new(start: u64, limit: usize) -> Backlist {
-        Backlist {
+impl ChangeLog {
+    pub(crate) fn new(start: u64, limit: usize) -> ChangeLog {
+        ChangeLog {
             limit,
             start,
             sets: BTreeMap::new(),
@@ -53,7 +53,7 @@ impl Backlist {
 
     /// The state has jumped, by changes that nobody here has seen.
     pub(crate) fn restart(&mut self, start: u64) {
-        *self = Backlist::new(start, self.limit);
+        *self = ChangeLog::new(start, self.limit);
     }
 
     pub(crate) fn push(&mut self, applied: u64, set: SetId, id: PackId, pack: Option<Pack>) {
@@ -159,46 +159,46 @@ mod tests {
 
     #[test]
     fn changes_are_given_whole_or_not_at_all() {
-        let mut backlist = Backlist::new(10, 3);
-        let count = |backlist: &Backlist, since, until| {
-            backlist.between(SET, since, until).map(|changes| changes.len())
+        let mut change_log = ChangeLog::new(10, 3);
+        let count = |change_log: &ChangeLog, since, until| {
+            change_log.between(SET, since, until).map(|changes| changes.len())
         };
-        assert_eq!([9, 10].map(|since| count(&backlist, since, 10)), [None, Some(0)]);
+        assert_eq!([9, 10].map(|since| count(&change_log, since, 10)), [None, Some(0)]);
         for (applied, sequence) in [12, 12, 15, 20].into_iter().zip(0..) {
-            backlist.push(applied, SET, id(1, sequence), None);
+            change_log.push(applied, SET, id(1, sequence), None);
         }
-        let found = [11, 12, 14, 15].map(|since| count(&backlist, since, 20));
+        let found = [11, 12, 14, 15].map(|since| count(&change_log, since, 20));
         assert_eq!(found, [None, Some(2), Some(2), Some(1)]);
-        assert_eq!(count(&backlist, 12, 15), Some(1));
+        assert_eq!(count(&change_log, 12, 15), Some(1));
     }
 
     #[test]
     fn after_a_long_absence_only_the_ranges_that_changed_are_named() {
         // Each of five sessions writes a pack in every round, 150 times as many as the limit.
-        let mut backlist = Backlist::new(0, 32_768);
+        let mut change_log = ChangeLog::new(0, 32_768);
         for round in 1..=1_000_000 {
-            (1..=5).for_each(|session| backlist.push(round, SET, id(session, round), None));
+            (1..=5).for_each(|session| change_log.push(round, SET, id(session, round), None));
         }
-        backlist.push(1_000_000, SET, id(2, 300), None);
-        backlist.push(1_000_000, SetId(2), id(6, 0), None);
-        assert_eq!(backlist.between(SET, 512_000, 1_000_000), None);
+        change_log.push(1_000_000, SET, id(2, 300), None);
+        change_log.push(1_000_000, SetId(2), id(6, 0), None);
+        assert_eq!(change_log.between(SET, 512_000, 1_000_000), None);
 
         let mut expected: Vec<_> = (1..=5).map(|at| id(at, 512_000)..id(at, 1_000_192)).collect();
         expected.insert(1, id(2, 256)..id(2, 512));
-        assert_eq!(backlist.changed(SET, 512_000, PackId::FIRST), (expected, PackId::END));
+        assert_eq!(change_log.changed(SET, 512_000, PackId::FIRST), (expected, PackId::END));
     }
 
     #[test]
     fn no_change_is_missed_when_ranges_are_forgotten_or_named_a_few_at_a_time() {
-        let (mut backlist, changed_in) =
-            (Backlist::new(0, 2), |round| id(round % 3, round * 7 % 50));
+        let (mut change_log, changed_in) =
+            (ChangeLog::new(0, 2), |round| id(round % 3, round * 7 % 50));
         for round in 1..200 {
-            backlist.push(round, SET, changed_in(round), None);
-            assert!(backlist.ranges.len() <= 2 * RANGES_PER_ROW);
+            change_log.push(round, SET, changed_in(round), None);
+            assert!(change_log.ranges.len() <= 2 * RANGES_PER_ROW);
             for since in 0..round {
                 let (mut ranges, mut from) = (Vec::new(), PackId::FIRST);
                 while from < PackId::END {
-                    let (more, next) = backlist.changed(SET, since, from);
+                    let (more, next) = change_log.changed(SET, since, from);
                     ranges.extend(more);
                     from = next;
                 }

@@ -6,7 +6,7 @@ use shardwright_core::set::Excerpt;
 use shardwright_runtime::rpc::message::Changes;
 
 /// Whoever follows the set's pack table. While that is being loaded, it lags the state that others read.
-pub trait Follower: Send + Sync {
+pub trait PackTableObserver: Send + Sync {
     /// Moves on to a later state, of whose table it has every row once it has these changes.
     fn follow(&self, excerpt: Excerpt, changes: Changes) -> Result<(), Contradiction>;
     /// Takes in some rows of a later state, without moving on to it.

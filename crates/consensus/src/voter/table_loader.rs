@@ -11,18 +11,18 @@ use shardwright_core::query::State;
 use shardwright_runtime::rpc::message::Changes;
 use shardwright_runtime::stop::Stop;
 
-use crate::follower::Follower;
+use crate::pack_table::PackTableObserver;
 
-pub(super) struct Briefing {
-    follower: Arc<dyn Follower>,
+pub(super) struct PackTableLoader {
+    observer: Arc<dyn PackTableObserver>,
     page_rows: usize,
     /// The follower's rows from this id on may be out of date.
     stale_from: PackId,
 }
 
-impl Briefing {
-    pub(super) fn new(follower: Arc<dyn Follower>, page_rows: usize) -> Briefing {
-        Briefing { follower, page_rows, stale_from: PackId::FIRST }
+impl PackTableLoader {
+    pub(super) fn new(observer: Arc<dyn PackTableObserver>, page_rows: usize) -> PackTableLoader {
+        PackTableLoader { observer, page_rows, stale_from: PackId::FIRST }
     }
 
     /// The state has jumped, by changes that nobody here has seen.
@@ -38,15 +38,15 @@ impl Briefing {
     pub(super) fn tell(&mut self, state: &State, mut changes: Changes) -> Result<(), Stop> {
         let excerpt = state.head.voters_excerpt();
         if self.is_loading() {
-            self.follower.absorb(&excerpt, &std::mem::take(&mut changes))?;
+            self.observer.absorb(&excerpt, &std::mem::take(&mut changes))?;
             let page =
                 state.pack_page(SetId::FIRST, self.stale_from..PackId::END, self.page_rows)?;
-            self.stale_from = self.follower.load(&excerpt, &page, self.stale_from)?;
+            self.stale_from = self.observer.load(&excerpt, &page, self.stale_from)?;
         }
         if self.is_loading() {
             tracing::debug!("the ledger needs a further page of the index");
             return Ok(());
         }
-        Ok(self.follower.follow(excerpt, changes)?)
+        Ok(self.observer.follow(excerpt, changes)?)
     }
 }
