@@ -1,7 +1,7 @@
 # Lookups ahead of applying
 
 **What holds now.** Once the index has 1 GiB, a voter looks up the keys of each Raft entry as soon as it is appended, on a fixed pool of
-16 threads (`consensus/src/voter/lookahead.rs`). That fills the index's caches, and the applier then makes its own lookups as before.
+16 threads (`consensus/src/voter/apply/lookahead.rs`). That fills the index's caches, and the applier then makes its own lookups as before.
 Raft has a thread to itself, and the threads that serve the network read only rows that are cached.
 
 ## The problem

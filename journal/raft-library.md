@@ -36,7 +36,7 @@ What we did about its faults:
   this cluster wrote.
 - **The randomness.** We overwrite the election timeout before every tick. That turned out useful:
   with 12 down a candidate needs all 13 votes, so any two candidates at once waste a term, and we have
-  the servers take turns instead of drawing lots (`voter/election.rs`).
+  the servers take turns instead of drawing lots (`voter/driver/election.rs`).
 - **Its age.** The library is confined to `consensus/src/voter`. Nothing stored depends on it except the
   bytes of a configuration change.
 
@@ -59,7 +59,7 @@ for what would follow, and found only a delay:
 - If the leader still has those entries, it sends them again. The follower acknowledges them, or answers with its commit index, and each answer moves `next_idx` forward. The cost
   is one heartbeat for each repeated append.
 - If it no longer has them, it offers a snapshot that the follower does not need. The library would then wait for ever, since only an acknowledgement beyond `matched` ends that state.
-  But our leader declares every offer failed five times a second, because offers may be lost (`voter/leading.rs`), and that resets `next_idx` to `matched + 1`.
+  But our leader declares every offer failed five times a second, because offers may be lost (`voter/driver/leading.rs`), and that resets `next_idx` to `matched + 1`.
 
 We also counted it in the simulator, with a temporary probe: it did not happen once in 250 seeds of one set. So we carry no patch. Whoever removes the repeated
 failure of offers must add upstream's bound.

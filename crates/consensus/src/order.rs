@@ -100,7 +100,7 @@ impl Order {
     /// The room that a majority of the voters has for the Raft log and the index.
     pub fn room(&self) -> Room {
         match self {
-            Order::Voter(voter) => voter.room(),
+            Order::Voter(voter) => voter.disk_budget().room(),
             Order::Subscriber(subscriber) => subscriber.room(),
         }
     }

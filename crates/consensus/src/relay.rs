@@ -118,16 +118,16 @@ impl Relay {
     async fn status(&self, stale: Option<StaleRows>) -> RelayStatus {
         let keeps_pace = self.keeps_pace().await;
         // It may have restarted while the asker was away. Most of the other voters have not.
-        let has_forgotten = |StaleRows { as_of, .. }| {
-            as_of > 0 && !self.voter.change_log.lock().knows_ranges(as_of)
-        };
+        let has_forgotten =
+            |StaleRows { as_of, .. }| as_of > 0 && !self.voter.change_log().knows_ranges(as_of);
         let is_busy = self.voter.is_leader()
             || !keeps_pace
             || stale.is_some_and(has_forgotten)
             || !self.context.peers.is_fit(self.context.identity.me)
             || self.context.peers.is_lagging(self.context.identity.me)
-            || self.voter.own_room() == Room::None && self.voter.room() != Room::None;
-        RelayStatus { leader: self.voter.leader(), is_busy, room: self.voter.room() }
+            || self.voter.disk_budget().own_room() == Room::None
+                && self.voter.disk_budget().room() != Room::None;
+        RelayStatus { leader: self.voter.leader(), is_busy, room: self.voter.disk_budget().room() }
     }
 
     /// Its subscribers learn no outcome before it has applied it, so they are as slow as it is.
@@ -180,7 +180,7 @@ impl Relay {
         if follow.since == excerpt.applied && follow.stale.is_none() {
             return Some(FollowReply::None);
         }
-        let changes = voter.change_log.lock().between(set, follow.since, excerpt.applied);
+        let changes = voter.change_log().between(set, follow.since, excerpt.applied);
         let mut update = Update {
             catalog: (excerpt.catalog.changed_at > follow.since).then(|| excerpt.catalog.clone()),
             excerpt,
@@ -193,7 +193,7 @@ impl Relay {
             if from >= PackId::END {
                 return None;
             }
-            let changed = voter.change_log.lock().changed(set, as_of, from);
+            let changed = voter.change_log().changed(set, as_of, from);
             if changed.0.first().is_none_or(|ids| ids.end < PackId::END) {
                 tracing::debug!("sent only the parts of the pack table that have changed");
             }

@@ -48,7 +48,9 @@ pub fn problem(context: &Context, order: Option<&Order>) -> Option<String> {
             .or_else(|| is_cut_off.then(|| CUT_OFF.into()))
     };
     // A voter goes on without checkpoints for a while.
-    let is_stuck = order.and_then(Order::voter).is_some_and(|voter| voter.own_room() == Room::None);
+    let is_stuck = order
+        .and_then(Order::voter)
+        .is_some_and(|voter| voter.disk_budget().own_room() == Room::None);
     let wait = context.room_waits.gravest().filter(|&what| what != RoomFor::Checkpoint || is_stuck);
     match order {
         _ if let Some(problem) = divergence::problem(context) => Some(problem),

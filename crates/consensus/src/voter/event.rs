@@ -1,16 +1,20 @@
-//! What the other tasks tell the [driver](super::driver).
+//! What the other tasks tell the driver.
 
+use std::sync::Arc;
+
+use bytes::Bytes;
+use raft::eraftpb::Message;
 use shardwright_core::ids::ServerId;
+use shardwright_core::index::Staged;
+use shardwright_core::membership::RaftId;
 use shardwright_core::recovery::lineage::Lineage;
 use shardwright_core::recovery::restart;
 use shardwright_runtime::rpc::message::Commit;
 use shardwright_runtime::rpc::peers::Responder;
+use shardwright_store::archive::{ArchiveFile, Bookmark};
+use shardwright_store::{Base, Entry, StoreError};
 use tokio::sync::oneshot;
 
-use super::catch_up::Page;
-use super::leading::Proposal;
-use super::retention::Archived;
-use super::snapshot::Fetched;
 use super::wire::Received;
 
 pub(super) enum Event {
@@ -42,4 +46,38 @@ pub(super) enum Event {
     Page(Box<Page>),
     /// A snapshot has arrived. The sender is told when Raft has taken it or declined it.
     Fetched(Box<Fetched>, oneshot::Sender<()>),
+}
+
+/// A record that is not in the log yet.
+pub(super) struct Proposal {
+    pub(super) data: Bytes,
+    /// The server that waits for it to commit.
+    pub(super) waiter: Option<ServerId>,
+    /// The number of writes in it.
+    pub(super) writes: usize,
+}
+
+/// What a job has added to the archive.
+pub(super) struct Archived {
+    /// The start of the tail when the job began, and the last entry that it took.
+    pub(super) after: Base,
+    pub(super) last: Base,
+    pub(super) files: Vec<ArchiveFile>,
+    pub(super) outcome: Result<(), StoreError>,
+}
+
+/// What has been read from the archive for one follower.
+pub(super) struct Page {
+    pub(super) to: RaftId,
+    pub(super) first: u64,
+    pub(super) entries: Result<Vec<Entry>, StoreError>,
+    pub(super) bookmark: Bookmark,
+}
+
+/// A snapshot that has arrived, and the message with which to show it to Raft.
+pub(super) struct Fetched {
+    pub(super) message: Message,
+    pub(super) source: ServerId,
+    pub(super) history: Lineage,
+    pub(super) staged: Arc<dyn Staged>,
 }

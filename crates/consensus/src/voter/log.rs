@@ -1,5 +1,5 @@
 //! The Raft log as Raft sees it: a tail in memory, and before that the names of the archive's files.
-//! Raft never waits for a disk to read it; see [`catch_up`](super::catch_up).
+//! Raft never waits for a disk to read it; see `driver/catch_up.rs`.
 
 use std::collections::VecDeque;
 
@@ -14,6 +14,9 @@ use super::wire;
 
 /// What an entry costs in memory beyond its data, roughly.
 pub(super) const ENTRY_OVERHEAD_BYTES: u64 = 96;
+
+/// The tail may grow to this many times its limit for a snapshot's sake, or a slow applier's.
+pub(super) const TAIL_OVERDRAFT: u64 = 4;
 
 pub(super) struct Log {
     initial: RaftState,

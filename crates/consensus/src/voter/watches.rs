@@ -23,16 +23,17 @@ use shardwright_runtime::rpc::message::{
 use shardwright_runtime::rpc::peers::Responder;
 use tokio::sync::Notify;
 
-use super::Voter;
-use super::leading::COMMIT_LEASE;
+use super::shared::Shared;
 
+/// For how long a follower that has asked for it is told of each commit at once.
+pub(super) const COMMIT_LEASE: Duration = Duration::from_secs(2);
 /// A registration is dropped if its server has not been heard from for this long.
 const REGISTRATION_LEASE: Duration = Duration::from_secs(5);
 /// How often the registrations and held polls are checked.
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
-#[derive(Default)]
 pub(super) struct Watches {
+    shared: Arc<Shared>,
     table: Mutex<Table>,
     changed: Notify,
 }
@@ -57,6 +58,14 @@ struct Registration {
 }
 
 impl Watches {
+    pub(super) fn new(shared: &Arc<Shared>) -> Arc<Watches> {
+        Arc::new(Watches {
+            shared: shared.clone(),
+            table: Mutex::default(),
+            changed: Notify::new(),
+        })
+    }
+
     /// Adds the keys that these writes have put to `puts`, unless nobody watches any key. A watch
     /// that begins later loses nothing, since its reader's next read sees all that is committed.
     pub(super) fn collect(&self, writes: &[Op], puts: &mut Vec<KeyHash>) {
@@ -113,11 +122,11 @@ impl Table {
     }
 }
 
-impl Voter {
-    pub fn serve_watch(&self, request: WatchRequest, responder: Responder) {
+impl Watches {
+    pub(super) fn serve(&self, request: WatchRequest, responder: Responder) {
         let WatchRequest { registration: id, sequence, action } = request;
-        let (server, now) = (responder.asker, self.context.env.now());
-        let mut table = self.watches.table.lock();
+        let (server, now) = (responder.asker, self.shared.context.env.now());
+        let mut table = self.table.lock();
         if table.registrations.get(&server).is_none_or(|known| known.id != id) {
             if sequence > 0 || matches!(action, WatchAction::Poll) {
                 return responder.reply(Reply::Refused);
@@ -149,20 +158,20 @@ impl Voter {
             _ => return responder.reply(Reply::Refused),
         }
         if sequence == 0 || !registration.written.is_empty() {
-            self.watches.changed.notify_one();
+            self.changed.notify_one();
         }
     }
 
     fn watch_reply(&self, written: Vec<KeyHash>) -> Reply {
-        let catalog_changed_at = self.peek_catalog(|catalog| catalog.changed_at);
+        let catalog_changed_at = self.shared.peek_catalog(|catalog| catalog.changed_at);
         Reply::Watch(WatchReply { written, catalog_changed_at })
     }
 
     /// Answers the polls that are due, and drops the registrations that have lapsed. Returns
     /// whether any are left.
     fn answer_polls(&self) -> bool {
-        let (now, mut lapsed) = (self.context.env.now(), Vec::new());
-        let mut table = self.watches.table.lock();
+        let (now, mut lapsed) = (self.shared.context.env.now(), Vec::new());
+        let mut table = self.table.lock();
         for (&server, registration) in &mut table.registrations {
             let waited = now.saturating_sub(registration.polled_at);
             let is_due = waited >= POLL_HOLD || !registration.written.is_empty();
@@ -182,27 +191,27 @@ impl Voter {
     /// away. This asks each leader in turn to send word at once.
     async fn keep_asking_for_commits(&self) {
         loop {
-            let (leader, deposed) = self.await_leader().await;
-            self.context.peers.notify(leader, Notice::WantCommits);
-            self.context.env.timeout(COMMIT_LEASE / 2, deposed).await;
+            let (leader, deposed) = self.shared.await_leader().await;
+            self.shared.context.peers.notify(leader, Notice::WantCommits);
+            self.shared.context.env.timeout(COMMIT_LEASE / 2, deposed).await;
         }
     }
-}
 
-/// Does nothing while no server is registered.
-pub(super) async fn run(voter: Arc<Voter>) {
-    let changed = &voter.watches.changed;
-    loop {
-        changed.notified().await;
-        let answer = async {
-            while voter.answer_polls() {
-                voter.context.env.timeout(CHECK_INTERVAL, changed.notified()).await;
+    /// Does nothing while no server is registered.
+    pub(super) async fn run(self: Arc<Self>) {
+        let changed = &self.changed;
+        loop {
+            changed.notified().await;
+            let answer = async {
+                while self.answer_polls() {
+                    self.shared.context.env.timeout(CHECK_INTERVAL, changed.notified()).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                () = answer => {}
+                () = self.keep_asking_for_commits() => {}
             }
-        };
-        tokio::select! {
-            biased;
-            () = answer => {}
-            () = voter.keep_asking_for_commits() => {}
         }
     }
 }

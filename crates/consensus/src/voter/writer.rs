@@ -12,8 +12,8 @@ use shardwright_runtime::stop::Stop;
 use shardwright_store::{DeadSegments, LogWrite, RaftLog, StoreError, ballast};
 use tokio::sync::{mpsc, oneshot};
 
-use super::Voter;
 use super::event::Event;
+use super::shared::Shared;
 
 const FULL_RETRY: Duration = Duration::from_millis(200);
 /// Each release of ballast adds this part of those before it, since what a commit leaves may be lost.
@@ -35,27 +35,27 @@ pub(super) struct Job {
 
 /// The driver bounds the queue, by taking no more entries while too many are unpersisted.
 pub(super) fn start(
-    voter: &Arc<Voter>,
+    shared: &Arc<Shared>,
     log: RaftLog,
     owed: Vec<LogWrite>,
 ) -> mpsc::UnboundedSender<Job> {
     let (jobs, queue) = mpsc::unbounded_channel();
     let log = Arc::new(Mutex::new(log));
     let (removals, dead) = mpsc::channel(QUEUED_REMOVALS);
-    voter.context.spawn_vital(write(voter.clone(), log.clone(), owed, queue, removals));
-    voter.context.env.spawn(remove(voter.clone(), dead));
-    voter.context.spawn_vital(scrub(voter.clone(), log));
+    shared.context.spawn_vital(write(shared.clone(), log.clone(), owed, queue, removals));
+    shared.context.env.spawn(remove(shared.clone(), dead));
+    shared.context.spawn_vital(scrub(shared.clone(), log));
     jobs
 }
 
 async fn write(
-    voter: Arc<Voter>,
+    shared: Arc<Shared>,
     log: Arc<Mutex<RaftLog>>,
     mut writes: Vec<LogWrite>,
     mut queue: mpsc::UnboundedReceiver<Job>,
     removals: mpsc::Sender<DeadSegments>,
 ) -> Result<(), Stop> {
-    let (env, mut jobs) = (&voter.context.env, Vec::new());
+    let (env, mut jobs) = (&shared.context.env, Vec::new());
     while let count @ 1.. = queue.recv_many(&mut jobs, 1024).await {
         for job in jobs.drain(..) {
             if let Some(installed) = job.after
@@ -68,18 +68,18 @@ async fn write(
         let writes = Arc::new(std::mem::take(&mut writes));
         let mut wait = None;
         let dead = loop {
-            let (shared, log, writes) = (voter.clone(), log.clone(), writes.clone());
-            match env.blocking(move || commit(&shared, &mut log.lock(), &writes)).await {
+            let (cloned, log, writes) = (shared.clone(), log.clone(), writes.clone());
+            match env.blocking(move || commit(&cloned, &mut log.lock(), &writes)).await {
                 // Raft goes on without this server, as it would for a slow disk.
                 Err(StoreError::Full) => {
-                    wait.get_or_insert_with(|| voter.context.room_waits.begin(RoomFor::Log));
+                    wait.get_or_insert_with(|| shared.context.room_waits.begin(RoomFor::Log));
                     env.sleep(FULL_RETRY).await;
                 }
                 result => break result?,
             }
         };
         drop(wait);
-        voter.tell(Event::Persisted(count)).await;
+        shared.tell(Event::Persisted(count)).await;
         if let Some(dead) = dead.filter(|dead| !dead.is_empty()) {
             _ = removals.send(dead).await;
         }
@@ -87,42 +87,42 @@ async fn write(
     Ok(())
 }
 
-async fn remove(voter: Arc<Voter>, mut queue: mpsc::Receiver<DeadSegments>) {
+async fn remove(shared: Arc<Shared>, mut queue: mpsc::Receiver<DeadSegments>) {
     while let Some(dead) = queue.recv().await {
-        voter.context.env.blocking(move || dead.remove()).await;
+        shared.context.env.blocking(move || dead.remove()).await;
     }
 }
 
 /// Returns the files that are left to remove. While room is scarce there are none, since the next
 /// commit may need their blocks.
 fn commit(
-    voter: &Voter,
+    shared: &Shared,
     log: &mut RaftLog,
     writes: &[LogWrite],
 ) -> Result<Option<DeadSegments>, StoreError> {
-    let outcome = match voter.is_low_on_disk() {
+    let outcome = match shared.disk_budget.is_low_on_disk() {
         true => log.commit(writes).map(|()| None),
         false => log.commit_without_removing(writes).map(Some),
     };
     let dead = outcome.or_else(|error| {
-        let outcome = commit_with_ballast(voter, log, writes, error);
-        voter.measure_room();
+        let outcome = commit_with_ballast(shared, log, writes, error);
+        shared.disk_budget.measure_room();
         outcome.map(|()| None)
     })?;
-    voter.log_disk_bytes.store(log.disk_bytes(), Ordering::Relaxed);
+    shared.log_disk_bytes.store(log.disk_bytes(), Ordering::Relaxed);
     Ok(dead)
 }
 
 /// Repeats a commit that failed for lack of room, with more and more of the ballast released.
 fn commit_with_ballast(
-    voter: &Voter,
+    shared: &Shared,
     log: &mut RaftLog,
     writes: &[LogWrite],
     error: StoreError,
 ) -> Result<(), StoreError> {
     let mut outcome = Err(error);
-    let (limits, disk) = (voter.limits(), &*voter.context.disk);
-    let is_electing = voter.is_electing.load(Ordering::Relaxed);
+    let (limits, disk) = (shared.disk_budget.limits(), &*shared.context.disk);
+    let is_electing = shared.is_electing.load(Ordering::Relaxed);
     let kept_bytes = if is_electing { 0 } else { limits.election_bytes() };
     let mut released_bytes = 0;
     while outcome == Err(StoreError::Full) {
@@ -138,14 +138,14 @@ fn commit_with_ballast(
 }
 
 /// Rot in the log or the index would otherwise lie unseen until a restart, perhaps of many servers.
-async fn scrub(voter: Arc<Voter>, log: Arc<Mutex<RaftLog>>) -> Result<(), Stop> {
-    let (env, rate) = (&voter.context.env, voter.context.settings.scrub_bytes_per_s);
+async fn scrub(shared: Arc<Shared>, log: Arc<Mutex<RaftLog>>) -> Result<(), Stop> {
+    let (env, rate) = (&shared.context.env, shared.context.settings.scrub_bytes_per_s);
     if rate == 0 {
         return Ok(());
     }
     loop {
         env.sleep(SCRUB_INTERVAL).await;
-        let (log, index) = (log.clone(), voter.index.clone());
+        let (log, index) = (log.clone(), shared.index.clone());
         env.blocking(move || log.lock().scrub(SCRUB_BYTES.min(rate))).await?;
         let index_bytes = rate.div_ceil(4).max(index.stored_bytes() / LONGEST_SCRUB_ROUND_S);
         env.blocking(move || index.scrub(index_bytes)).await?;

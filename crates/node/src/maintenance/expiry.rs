@@ -58,7 +58,7 @@ async fn lead(context: &Context, voter: &Voter) -> Result<()> {
 }
 
 async fn expire_some(context: &Context, voter: &Voter, mut search: Search) -> Result<Search> {
-    let factor = if voter.room() >= Room::Reserve { RESERVE_RUN_FACTOR } else { 1 };
+    let factor = if voter.disk_budget().room() >= Room::Reserve { RESERVE_RUN_FACTOR } else { 1 };
     let run_keys = context.settings.expiry_run_keys as usize * factor;
     let (now_ms, nonce) = (context.env.wall_ms(), context.env.random());
     let (state, read_before) = (voter.state(), search.read_rows());

@@ -75,7 +75,7 @@ pub(crate) async fn tidy(context: Arc<Context>, voter: Arc<Voter>) {
         for set in lasting(&mut empty, drained, REMOVE_AFTER) {
             voter.propose_once(Record::Remove(set));
         }
-        env.timeout(INTERVAL, tidy_to(&voter, voter.limits().caps)).await;
+        env.timeout(INTERVAL, tidy_to(&voter, voter.disk_budget().limits().caps)).await;
     }
 }
 
@@ -84,13 +84,13 @@ pub(crate) async fn tidy(context: Arc<Context>, voter: Arc<Voter>) {
 pub(crate) async fn hold_history(context: Arc<Context>, voter: Arc<Voter>) {
     let env = &context.env;
     loop {
-        voter.room_down_to(Room::Reserve).await;
+        voter.disk_budget().room_down_to(Room::Reserve).await;
         let mut held = None;
-        while voter.room() >= Room::Reserve {
+        while voter.disk_budget().room() >= Room::Reserve {
             if voter.is_leader() {
                 // A follower would have measured too little if it was behind, as after a rejoin.
                 let held_bytes = *held.get_or_insert(voter.state().head.retained.history_bytes);
-                let Limits { mut caps, least_history_bytes, .. } = voter.limits();
+                let Limits { mut caps, least_history_bytes, .. } = voter.disk_budget().limits();
                 caps.history_bytes = caps.history_bytes.min(held_bytes.max(least_history_bytes));
                 env.timeout(INTERVAL, tidy_to(&voter, caps)).await;
             }

@@ -35,9 +35,9 @@ pub(crate) async fn run(server: Arc<Server>) {
         if let Some(voter) = server.order.voter() {
             report.status.disk_bytes += voter.disk_bytes();
             report.leader = voter.leader();
-            report.index = voter.index_room();
+            report.index = voter.disk_budget().index_room();
             report.checkpointed = voter.checkpointed();
-            report.settled_at.take_if(|_| voter.has_excess_archive());
+            report.settled_at.take_if(|_| voter.disk_budget().has_excess_archive());
             report.status.index_full = report.index.room >= Room::Reserve;
             report.status.snapshot = voter.snapshot_progress();
             report.is_settled_voter =
@@ -50,7 +50,7 @@ pub(crate) async fn run(server: Arc<Server>) {
                 // An index that is being copied grows at the speed of the network.
                 growth = Growth::default();
             }
-            let (bytes, free_bytes) = voter.index_and_free_bytes();
+            let (bytes, free_bytes) = voter.disk_budget().index_and_free_bytes();
             growth.note(context.env.now(), bytes);
             let (server, seconds_left) = (context.identity.me.0, growth.seconds_to_add(free_bytes));
             report.status.index = Some(IndexSpace { server, bytes, free_bytes, seconds_left });
@@ -70,7 +70,10 @@ pub(crate) async fn run(server: Arc<Server>) {
         let interval = context.settings.ping_interval();
         match server.order.voter() {
             Some(voter) => {
-                _ = context.env.timeout(interval, voter.index_room_changed(index_room)).await
+                _ = context
+                    .env
+                    .timeout(interval, voter.disk_budget().index_room_changed(index_room))
+                    .await
             }
             None => context.env.tick(interval).await,
         }

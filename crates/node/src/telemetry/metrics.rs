@@ -157,7 +157,7 @@ impl Snapshot {
             Order::Voter(voter) => {
                 self.gauge("term", "This voter's Raft term.", voter.term());
                 let help = "The Raft log that it keeps on disk for voters that lack it.";
-                self.gauge("log_archive_bytes", help, voter.archive_bytes());
+                self.gauge("log_archive_bytes", help, voter.disk_budget().archive_bytes());
             }
             Order::Subscriber(subscriber) => self.gauge(
                 "relay",

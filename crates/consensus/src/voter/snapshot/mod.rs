@@ -20,20 +20,21 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use raft::eraftpb::Message;
-use shardwright_api::{RoomFor, SnapshotProgress};
+use shardwright_api::RoomFor;
 use shardwright_core::head::Head;
 use shardwright_core::ids::ServerId;
 use shardwright_core::index::Staged;
-use shardwright_core::recovery::lineage::Lineage;
 use shardwright_core::snapshot::{self, Offer};
 use shardwright_env::Moment;
 use shardwright_runtime::stop::Stop;
 use shardwright_store::Base;
 use tokio::sync::oneshot;
 
-use self::pass::{Failure, Pass, Whole};
-use super::event::Event;
-use super::{Voter, wire};
+use self::pass::{Failure, Pass, Whole, is_slow};
+use super::event::{Event, Fetched};
+use super::shared::Shared;
+use super::wire;
+use crate::voter::reads::Reads;
 
 /// The rest before a pass, if the one before it was of no use.
 const RETRY_WAIT: Duration = Duration::from_millis(100);
@@ -42,70 +43,46 @@ const CHECKPOINT_WAIT: Duration = Duration::from_secs(6);
 /// A source with one rotten table still gives new ones at every pass, and so never seems overdue. It
 /// is given up after this many such passes. One alone may be the fault of this server's own disk.
 const UNSOUND_PASSES: u32 = 3;
-/// A source is slow if its lag is over this, and this many times that of another voter.
-const SLOW_LAG: Duration = Duration::from_millis(250);
-const SLOW_FACTOR: u32 = 10;
 /// How long a server that has no room for a snapshot waits before it tries again.
 const ROOM_WAIT: Duration = Duration::from_secs(2);
 
-/// A snapshot that has arrived, and the message with which to show it to Raft.
-pub(super) struct Fetched {
-    pub(super) message: Message,
-    pub(super) source: ServerId,
-    pub(super) history: Lineage,
-    pub(super) staged: Arc<dyn Staged>,
-}
-
-impl Voter {
-    /// How far this voter has got with copying a snapshot, if it is copying one.
-    pub fn snapshot_progress(&self) -> Option<SnapshotProgress> {
-        self.copying.get()
-    }
-
-    /// The latest offer of a snapshot, unless this voter has got that far without one.
-    fn unmet_offer(&self) -> Option<Message> {
-        let applied = self.state.peek(|state| state.head.applied);
-        self.offered.get().filter(|offer| offer.index > applied)
-    }
-}
-
 /// Takes up the leaders' offers, and hands what it copies to the driver.
-pub(super) async fn run(voter: Arc<Voter>) -> Result<(), Stop> {
-    let env = &voter.context.env;
-    let offered = || voter.offered.wait(|offer| offer.as_ref().map(drop));
+pub(super) async fn run(shared: Arc<Shared>, reads: Arc<Reads>) -> Result<(), Stop> {
+    let env = &shared.context.env;
+    let offered = || shared.offered.wait(|offer| offer.as_ref().map(drop));
     loop {
         // Tables from an earlier attempt are kept until it is certain that none is needed.
         let is_current = tokio::select! {
             biased;
             () = offered() => false,
-            _ = voter.current() => true,
+            _ = reads.current() => true,
         };
         if is_current {
-            discard_copies(&voter).await;
+            discard_copies(&shared).await;
             offered().await;
         }
-        let fetched = fetch(&voter).await?;
-        voter.copying.set(None);
+        let fetched = fetch(&shared).await?;
+        shared.copying.set(None);
         let Some(fetched) = fetched else {
-            voter.offered.set(None);
+            shared.offered.set(None);
             continue;
         };
         // If Raft declines it, its tables are back in the index's care before another pass begins.
         let (done, decided) = oneshot::channel();
-        voter.tell(Event::Fetched(Box::new(fetched), done)).await;
+        shared.tell(Event::Fetched(Box::new(fetched), done)).await;
         let _ = decided.await;
         env.sleep(RETRY_WAIT).await;
     }
 }
 
-async fn stage(voter: &Voter) -> Arc<dyn Staged> {
-    let index = voter.index.clone();
-    voter.context.env.blocking(move || index.stage()).await
+async fn stage(shared: &Shared) -> Arc<dyn Staged> {
+    let index = shared.index.clone();
+    shared.context.env.blocking(move || index.stage()).await
 }
 
-async fn discard_copies(voter: &Voter) {
-    let index = voter.index.clone();
-    voter.context.env.blocking(move || index.discard_copies()).await;
+async fn discard_copies(shared: &Shared) {
+    let index = shared.index.clone();
+    shared.context.env.blocking(move || index.discard_copies()).await;
 }
 
 /// The peer that is being copied from.
@@ -128,18 +105,18 @@ impl Source {
 }
 
 /// Makes passes until one meets the latest offer, or no snapshot is needed any more.
-async fn fetch(voter: &Arc<Voter>) -> Result<Option<Fetched>, Stop> {
-    let (env, settings) = (&voter.context.env, &voter.context.settings);
-    let mut staged = stage(voter).await;
+async fn fetch(shared: &Arc<Shared>) -> Result<Option<Fetched>, Stop> {
+    let (env, settings) = (&shared.context.env, &shared.context.settings);
+    let mut staged = stage(shared).await;
     let mut source = staged.held().map(|(server, _)| Source::new(server, 0, env.now()));
     let (mut failures, mut room_wait, mut whole) = (BTreeMap::new(), None, None);
-    while let Some(offer) = voter.unmet_offer() {
+    while let Some(offer) = shared.unmet_offer() {
         let from = source.get_or_insert_with(|| {
-            Source::new(choose_source(voter, offer.index, &failures), offer.index, env.now())
+            Source::new(choose_source(shared, offer.index, &failures), offer.index, env.now())
         });
         // A slow source gets a second turn if the others do no better, and is then put up with.
         let is_choosy = !failures.contains_key(&from.server);
-        let mut pass = Pass::new(voter, &staged, from.server, is_choosy);
+        let mut pass = Pass::new(shared, &staged, from.server, is_choosy);
         let began = env.now();
         let earlier = whole.take();
         let outcome = pass.run(from.least, earlier.as_ref(), || room_wait = None).await;
@@ -156,13 +133,13 @@ async fn fetch(voter: &Arc<Voter>) -> Result<Option<Fetched>, Stop> {
                     whole = Some(Whole { head, tables: pass.tables, fetched_bytes: bytes });
                     continue;
                 }
-                match answer_offer(voter, from.server, head, &staged) {
+                match answer_offer(shared, from.server, head, &staged) {
                     None => CHECKPOINT_WAIT,
                     fetched => return Ok(fetched),
                 }
             }
             Err(Failure::Costly) => {
-                match earlier.and_then(|it| answer_offer(voter, from.server, it.head, &staged)) {
+                match earlier.and_then(|it| answer_offer(shared, from.server, it.head, &staged)) {
                     None => continue,
                     fetched => return Ok(fetched),
                 }
@@ -183,11 +160,11 @@ async fn fetch(voter: &Arc<Voter>) -> Result<Option<Fetched>, Stop> {
             Err(Failure::Disk | Failure::Needless) => Duration::MAX,
             Err(Failure::NoRoom { needed_bytes }) => {
                 let wait = room_wait
-                    .get_or_insert_with(|| voter.context.room_waits.begin(RoomFor::Snapshot));
-                voter.copying.set(None);
+                    .get_or_insert_with(|| shared.context.room_waits.begin(RoomFor::Snapshot));
+                shared.copying.set(None);
                 drop(staged);
-                let shared = voter.clone();
-                let free_bytes = env.blocking(move || free_room(&shared, needed_bytes)).await?;
+                let cloned = shared.clone();
+                let free_bytes = env.blocking(move || free_room(&cloned, needed_bytes)).await?;
                 // The index may grow before the copy ends, and the Raft log needs room too.
                 let wanted_bytes = needed_bytes.saturating_add(needed_bytes / 8);
                 wait.set_shortfall(wanted_bytes.saturating_sub(free_bytes));
@@ -196,13 +173,13 @@ async fn fetch(voter: &Arc<Voter>) -> Result<Option<Fetched>, Stop> {
                 env.sleep(ROOM_WAIT).await;
                 // Nobody keeps the log for a voter that waits for room, so the wait must end before the
                 // next copy begins, or that copy may be outdated before its first table is stored.
-                let disk = voter.context.disk.clone();
+                let disk = shared.context.disk.clone();
                 let space = env.blocking(move || disk.space()).await;
                 let has_room = space.is_ok_and(|space| space.free_bytes >= wanted_bytes);
                 if free_bytes < wanted_bytes && has_room {
                     room_wait = None;
                 }
-                (staged, source) = (stage(voter).await, None);
+                (staged, source) = (stage(shared).await, None);
                 continue;
             }
         };
@@ -224,12 +201,12 @@ async fn fetch(voter: &Arc<Voter>) -> Result<Option<Fetched>, Stop> {
 
 /// The checkpoint that has been copied, if it meets the latest offer.
 fn answer_offer(
-    voter: &Voter,
+    shared: &Shared,
     source: ServerId,
     head: Head,
     staged: &Arc<dyn Staged>,
 ) -> Option<Fetched> {
-    let message = accept(voter.unmet_offer()?, &head)?;
+    let message = accept(shared.unmet_offer()?, &head)?;
     Some(Fetched { message, source, history: head.lineage, staged: staged.clone() })
 }
 
@@ -243,34 +220,25 @@ fn accept(mut offer: Message, head: &Head) -> Option<Message> {
     })
 }
 
-/// Whether a voter's disk or links are far slower than another's. It would answer every request in the
-/// end, so nothing else would make the copy turn to that other one.
-fn is_slow(voter: &Voter, peer: ServerId) -> bool {
-    let peers = &voter.context.peers;
-    let lag = Duration::from_micros(peers.report_of(peer).0.lag_us.into());
-    let least_us = peers.of_serving_peers(|report| report.lag_us).into_iter().min();
-    least_us.is_some_and(|us| lag > SLOW_LAG.max(Duration::from_micros(us.into()) * SLOW_FACTOR))
-}
-
 /// Prefers a follower that keeps up and has time and room to spare, and gives every voter its turn.
 /// One whose checkpoint is before `least` may be about to take another, and so gets the first turn only.
-fn choose_source(voter: &Voter, least: u64, failures: &BTreeMap<ServerId, u32>) -> ServerId {
-    let (peers, env) = (&voter.context.peers, &voter.context.env);
+fn choose_source(shared: &Shared, least: u64, failures: &BTreeMap<ServerId, u32>) -> ServerId {
+    let (peers, env) = (&shared.context.peers, &shared.context.env);
     let sources = peers.of_serving_peers(|report| report.status.snapshot.map(|copy| copy.source));
     let rank = |&peer: &ServerId| {
         let report = peers.report_of(peer).0;
         let is_behind = !report.is_settled_voter
             || report.checkpointed < least && !failures.is_empty()
             || !report.progress.has_reached(least)
-            || is_slow(voter, peer)
+            || is_slow(shared, peer)
             || report.status.snapshot.is_some()
             || report.status.waits_for_room.is_some();
-        let (failures, leads) = (failures.get(&peer).copied(), voter.leader() == Some(peer));
+        let (failures, leads) = (failures.get(&peer).copied(), shared.leader() == Some(peer));
         let copiers = sources.iter().filter(|&&source| source == Some(peer.0)).count();
         let load = (!peers.is_fit(peer), copiers, report.index.room);
         (!peers.is_serving(peer), failures, is_behind, leads, load, env.random())
     };
-    voter.context.identity.peers().min_by_key(rank).expect("an offer comes from a peer")
+    shared.context.identity.peers().min_by_key(rank).expect("an offer comes from a peer")
 }
 
 /// Removes what this voter no longer needs of other indexes, and returns how many bytes are free.
@@ -278,12 +246,12 @@ fn choose_source(voter: &Voter, least: u64, failures: &BTreeMap<ServerId, u32>) 
 /// A voter that has rejoined still has the files of its former incarnation's index, which it cannot
 /// use. If the snapshot does not fit beside them, they go early, but only while the other voters are a
 /// majority by themselves. Those committed the rejoin record, so they hold all that the files held.
-fn free_room(voter: &Voter, needed_bytes: u64) -> Result<u64, Stop> {
-    let context = &voter.context;
-    voter.index.discard_copies();
+fn free_room(shared: &Shared, needed_bytes: u64) -> Result<u64, Stop> {
+    let context = &shared.context;
+    shared.index.discard_copies();
     let is_held_elsewhere = context.peers.settled_voters() >= context.identity.shape.threshold();
     if context.disk.space()?.free_bytes < needed_bytes && is_held_elsewhere {
-        voter.index.remove_replaced()?;
+        shared.index.remove_replaced()?;
     }
     Ok(context.disk.space()?.free_bytes)
 }

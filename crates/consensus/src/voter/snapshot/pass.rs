@@ -17,7 +17,7 @@ use shardwright_env::{Lane, Moment};
 use shardwright_runtime::rpc::message::{Reply, Request, SnapshotRequest};
 use shardwright_store::COPY_OVERHEAD_BYTES;
 
-use crate::voter::Voter;
+use crate::voter::shared::Shared;
 
 /// While one table is verified and synced, the others keep the link busy.
 const TABLES_AT_ONCE: usize = 4;
@@ -25,6 +25,9 @@ const CHUNKS_OF_A_TABLE_AT_ONCE: usize = 2;
 /// A request is repeated after this long, and then ever less often.
 const FIRST_WAIT: Duration = Duration::from_secs(1);
 const ATTEMPTS: u32 = 4;
+/// A source is slow if its lag is over this, and this many times that of another voter.
+const SLOW_LAG: Duration = Duration::from_millis(250);
+const SLOW_FACTOR: u32 = 10;
 
 /// Why a pass did not end with a whole checkpoint. The tables that it finished are kept.
 #[derive(Clone, Copy)]
@@ -55,7 +58,7 @@ pub(super) struct Whole {
 }
 
 pub(super) struct Pass<'a> {
-    voter: &'a Voter,
+    shared: &'a Shared,
     staged: &'a Arc<dyn Staged>,
     source: ServerId,
     /// Whether to give up if the source is much slower than another voter.
@@ -71,14 +74,14 @@ pub(super) struct Pass<'a> {
 
 impl<'a> Pass<'a> {
     pub(super) fn new(
-        voter: &'a Voter,
+        shared: &'a Shared,
         staged: &'a Arc<dyn Staged>,
         source: ServerId,
         is_choosy: bool,
     ) -> Pass<'a> {
-        let id = voter.context.env.random();
+        let id = shared.context.env.random();
         Pass {
-            voter,
+            shared,
             staged,
             source,
             is_choosy,
@@ -108,7 +111,7 @@ impl<'a> Pass<'a> {
         earlier: Option<&Whole>,
         mut on_table: impl FnMut(),
     ) -> Result<Head, Failure> {
-        let (context, source) = (&self.voter.context, self.source);
+        let (context, source) = (&self.shared.context, self.source);
         let (applied, tables) = self.list().await?;
         if applied < least {
             return Err(Failure::Behind);
@@ -140,7 +143,7 @@ impl<'a> Pass<'a> {
         }
         let show = |copied_bytes| {
             let progress = SnapshotProgress { source: source.0, copied_bytes, total_bytes };
-            self.voter.copying.set(Some(progress));
+            self.shared.copying.set(Some(progress));
         };
         show(held_bytes);
 
@@ -159,7 +162,7 @@ impl<'a> Pass<'a> {
                     show(held_bytes + stored_bytes);
                     on_table();
                     // A later checkpoint will be needed, and may not have the tables that are left.
-                    if let Some(offer) = self.voter.unmet_offer().filter(|it| it.index > applied) {
+                    if let Some(offer) = self.shared.unmet_offer().filter(|it| it.index > applied) {
                         failure.lock().get_or_insert(Failure::Outdated { least: offer.index });
                     }
                 }
@@ -197,7 +200,7 @@ impl<'a> Pass<'a> {
     }
 
     async fn copy_table(&self, table: Listed, total_bytes: u64) -> Result<(), Failure> {
-        let (context, staged, source) = (&self.voter.context, self.staged.clone(), self.source);
+        let (context, staged, source) = (&self.shared.context, self.staged.clone(), self.source);
         let judge = |error| self.judge(error, total_bytes);
         let receive = context.env.blocking(move || staged.receive(source, &table));
         let mut file = receive.await.map_err(judge)?;
@@ -217,8 +220,8 @@ impl<'a> Pass<'a> {
     }
 
     async fn fetch_chunk(&self, table: Listed, offset: u64) -> Result<Bytes, Failure> {
-        let context = &self.voter.context;
-        if self.voter.unmet_offer().is_none() {
+        let context = &self.shared.context;
+        if self.shared.unmet_offer().is_none() {
             return Err(Failure::Needless);
         }
         let len = context.settings.snapshot_page_bytes.min(table.bytes - offset);
@@ -236,7 +239,7 @@ impl<'a> Pass<'a> {
 
     /// Waits until so many more bytes are within the rate. Idle time earns no burst.
     async fn pace(&self, bytes: u64) {
-        let (env, settings) = (&self.voter.context.env, &self.voter.context.settings);
+        let (env, settings) = (&self.shared.context.env, &self.shared.context.settings);
         let wait = {
             let (mut next, now) = (self.next_chunk_at.lock(), env.now());
             let wait = next.saturating_sub(now);
@@ -255,9 +258,9 @@ impl<'a> Pass<'a> {
         request: SnapshotRequest,
         accept: impl Fn(Reply) -> Option<T>,
     ) -> Result<T, Failure> {
-        let context = &self.voter.context;
+        let context = &self.shared.context;
         for attempt in 1..=ATTEMPTS {
-            if self.is_choosy && super::is_slow(self.voter, self.source) {
+            if self.is_choosy && is_slow(self.shared, self.source) {
                 break;
             }
             match context.env.timeout(FIRST_WAIT * attempt, self.call(request)).await {
@@ -275,7 +278,7 @@ impl<'a> Pass<'a> {
 
     fn call(&self, request: SnapshotRequest) -> impl Future<Output = Reply> + use<> {
         let request = Request::Snapshot { pass: self.id, request };
-        self.voter.context.peers.call(self.source, Lane::Background, request)
+        self.shared.context.peers.call(self.source, Lane::Background, request)
     }
 
     fn judge(&self, error: IndexError, needed_bytes: u64) -> Failure {
@@ -298,4 +301,13 @@ impl<'a> Pass<'a> {
         tracing::warn!(source = %self.source, "a snapshot was refused: {why}");
         Failure::Unsound
     }
+}
+
+/// Whether a voter's disk or links are far slower than another's. It would answer every request in the
+/// end, so nothing else would make the copy turn to that other one.
+pub(super) fn is_slow(shared: &Shared, peer: ServerId) -> bool {
+    let peers = &shared.context.peers;
+    let lag = Duration::from_micros(peers.report_of(peer).0.lag_us.into());
+    let least_us = peers.of_serving_peers(|report| report.lag_us).into_iter().min();
+    least_us.is_some_and(|us| lag > SLOW_LAG.max(Duration::from_micros(us.into()) * SLOW_FACTOR))
 }

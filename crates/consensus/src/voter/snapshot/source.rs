@@ -21,7 +21,7 @@ use shardwright_runtime::settings::MAX_SNAPSHOT_PAGE_BYTES;
 use shardwright_runtime::stop::Stop;
 use tokio::sync::Semaphore;
 
-use crate::voter::Voter;
+use crate::voter::shared::Shared;
 
 /// A pass that has asked for nothing for this long is over.
 const LINGER: Duration = Duration::from_secs(15);
@@ -32,15 +32,10 @@ const PIN_DIVISOR: u64 = 4;
 const REQUESTS_AT_ONCE: usize = 64;
 
 /// The checkpoints that are being copied: at most one for each peer.
-pub(in crate::voter) struct Exports {
+pub(in crate::voter) struct SnapshotSource {
+    shared: Arc<Shared>,
     pins: Mutex<BTreeMap<ServerId, Pin>>,
     slots: Arc<Semaphore>,
-}
-
-impl Default for Exports {
-    fn default() -> Exports {
-        Exports { pins: Mutex::default(), slots: Arc::new(Semaphore::new(REQUESTS_AT_ONCE)) }
-    }
 }
 
 #[derive(Clone)]
@@ -56,18 +51,18 @@ struct Pin {
 
 impl Pin {
     /// Pins the last checkpoint, if there is one.
-    fn new(voter: &Voter, pass: u64) -> index::Result<Option<Pin>> {
-        let checkpoint = voter.index.export()?;
+    fn new(shared: &Shared, pass: u64) -> index::Result<Option<Pin>> {
+        let checkpoint = shared.index.export()?;
         let Some(head) = checkpoint.view().get(rows::HEAD)? else { return Ok(None) };
         let summary = Summary::of(rows::decode_head(&head)?.applied, checkpoint.tables());
         let places = Arc::new(checkpoint.tables().iter().map(|table| table.id).zip(0..).collect());
-        let now = voter.context.env.now();
+        let now = shared.context.env.now();
         Ok(Some(Pin { pass, summary, checkpoint, places, began: now, used: now }))
     }
 }
 
 // Dropping a pin may free large tables, so each is dropped outside the lock.
-impl Exports {
+impl SnapshotSource {
     fn begin(&self, asker: ServerId, pin: Pin) {
         let _earlier = self.pins.lock().insert(asker, pin);
     }
@@ -95,91 +90,96 @@ impl Exports {
     }
 }
 
-impl Voter {
-    pub fn serve_snapshot(
+impl SnapshotSource {
+    pub(in crate::voter) fn new(shared: &Arc<Shared>) -> Arc<SnapshotSource> {
+        let slots = Arc::new(Semaphore::new(REQUESTS_AT_ONCE));
+        Arc::new(SnapshotSource { shared: shared.clone(), pins: Mutex::default(), slots })
+    }
+
+    pub(in crate::voter) fn serve(
         self: &Arc<Self>,
         pass: u64,
         request: SnapshotRequest,
         responder: Responder,
     ) {
-        let Ok(slot) = self.exports.slots.clone().try_acquire_owned() else { return };
-        let voter = self.clone();
-        self.context.env.spawn_blocking(Box::new(move || {
-            match answer(&voter, responder.asker, pass, request) {
+        let Ok(slot) = self.slots.clone().try_acquire_owned() else { return };
+        let source = self.clone();
+        self.shared.context.env.spawn_blocking(Box::new(move || {
+            match source.answer(responder.asker, pass, request) {
                 Ok(reply) => responder.reply(reply.unwrap_or(Reply::Refused)),
-                Err(error) => voter.context.stop(error.into()),
+                Err(error) => source.shared.context.stop(error.into()),
             }
             drop(slot);
         }));
     }
-}
 
-fn answer(
-    voter: &Arc<Voter>,
-    asker: ServerId,
-    pass: u64,
-    request: SnapshotRequest,
-) -> index::Result<Option<Reply>> {
-    let pin = match voter.exports.find(asker, pass, voter.context.env.now()) {
-        None if request == (SnapshotRequest::Tables { from: 0 }) => {
-            Pin::new(voter, pass)?.inspect(|pin| voter.exports.begin(asker, pin.clone()))
-        }
-        found => found,
-    };
-    let Some(Pin { summary, checkpoint, places, .. }) = pin else { return Ok(None) };
-    match request {
-        SnapshotRequest::Tables { from } => {
-            let count =
-                (voter.context.settings.snapshot_page_bytes as usize).div_ceil(size_of::<Listed>());
-            let tables = checkpoint.tables().iter().skip(from as usize).take(count);
-            Ok(Some(Reply::Tables { summary, tables: tables.copied().collect() }))
-        }
-        SnapshotRequest::Chunk { table, offset, len } => {
-            let Some(&at) = places.get(&table) else { return Ok(None) };
-            let left_bytes = checkpoint.tables()[at].bytes.saturating_sub(offset);
-            if !(1..=left_bytes.min(MAX_SNAPSHOT_PAGE_BYTES)).contains(&len.into()) {
-                return Ok(None);
+    fn answer(
+        &self,
+        asker: ServerId,
+        pass: u64,
+        request: SnapshotRequest,
+    ) -> index::Result<Option<Reply>> {
+        let pin = match self.find(asker, pass, self.shared.context.env.now()) {
+            None if request == (SnapshotRequest::Tables { from: 0 }) => {
+                Pin::new(&self.shared, pass)?.inspect(|pin| self.begin(asker, pin.clone()))
             }
-            let bytes = checkpoint.read(at, offset, len as usize)?;
-            voter.context.counters.snapshot_bytes_sent.inc_by(len.into());
-            let sum = snapshot::chunk_sum(table, offset, &bytes);
-            Ok(Some(Reply::Chunk { bytes: bytes.into(), sum }))
-        }
-        SnapshotRequest::Release => {
-            voter.exports.release(asker, pass);
-            Ok(None)
+            found => found,
+        };
+        let Some(Pin { summary, checkpoint, places, .. }) = pin else { return Ok(None) };
+        match request {
+            SnapshotRequest::Tables { from } => {
+                let count = (self.shared.context.settings.snapshot_page_bytes as usize)
+                    .div_ceil(size_of::<Listed>());
+                let tables = checkpoint.tables().iter().skip(from as usize).take(count);
+                Ok(Some(Reply::Tables { summary, tables: tables.copied().collect() }))
+            }
+            SnapshotRequest::Chunk { table, offset, len } => {
+                let Some(&at) = places.get(&table) else { return Ok(None) };
+                let left_bytes = checkpoint.tables()[at].bytes.saturating_sub(offset);
+                if !(1..=left_bytes.min(MAX_SNAPSHOT_PAGE_BYTES)).contains(&len.into()) {
+                    return Ok(None);
+                }
+                let bytes = checkpoint.read(at, offset, len as usize)?;
+                self.shared.context.counters.snapshot_bytes_sent.inc_by(len.into());
+                let sum = snapshot::chunk_sum(table, offset, &bytes);
+                Ok(Some(Reply::Chunk { bytes: bytes.into(), sum }))
+            }
+            SnapshotRequest::Release => {
+                self.release(asker, pass);
+                Ok(None)
+            }
         }
     }
-}
 
-/// Keeps the pins within their limits.
-pub(in crate::voter) async fn run(voter: Arc<Voter>) -> Result<(), Stop> {
-    let env = &voter.context.env;
-    loop {
-        env.tick(CHECK_INTERVAL).await;
-        if !voter.exports.pins.lock().is_empty() {
-            let voter = voter.clone();
-            env.blocking(move || limit_pins(&voter)).await?;
+    /// Keeps the pins within their limits.
+    pub(in crate::voter) async fn run(self: Arc<Self>) -> Result<(), Stop> {
+        let env = &self.shared.context.env;
+        loop {
+            env.tick(CHECK_INTERVAL).await;
+            if !self.pins.lock().is_empty() {
+                let source = self.clone();
+                env.blocking(move || source.limit_pins()).await?;
+            }
         }
     }
-}
 
-fn limit_pins(voter: &Voter) -> index::Result<()> {
-    let (context, pins) = (&voter.context, voter.exports.pins.lock().clone());
-    let free_bytes = context.disk.space().map_or(0, |space| space.free_bytes);
-    let mut room_bytes = context.settings.snapshot_pin_bytes.min(free_bytes / PIN_DIVISOR);
-    let longest = Duration::from_millis(context.settings.snapshot_pin_ms);
-    for (asker, Pin { pass, checkpoint, began, used, .. }) in pins {
-        let replaced_bytes = checkpoint.replaced_bytes();
-        if context.env.since(used) >= LINGER {
-            tracing::info!(%asker, "released a snapshot whose receiver has fallen silent");
-            voter.exports.release(asker, pass);
-        } else if replaced_bytes <= room_bytes && context.env.since(began) < longest {
-            room_bytes -= replaced_bytes;
-        } else if let Some(pin) = Pin::new(voter, pass)? {
-            tracing::debug!(%asker, replaced_bytes, "let go of a snapshot's replaced tables");
-            voter.exports.renew(asker, pin);
+    fn limit_pins(&self) -> index::Result<()> {
+        let (context, pins) = (&self.shared.context, self.pins.lock().clone());
+        let free_bytes = context.disk.space().map_or(0, |space| space.free_bytes);
+        let mut room_bytes = context.settings.snapshot_pin_bytes.min(free_bytes / PIN_DIVISOR);
+        let longest = Duration::from_millis(context.settings.snapshot_pin_ms);
+        for (asker, Pin { pass, checkpoint, began, used, .. }) in pins {
+            let replaced_bytes = checkpoint.replaced_bytes();
+            if context.env.since(used) >= LINGER {
+                tracing::info!(%asker, "released a snapshot whose receiver has fallen silent");
+                self.release(asker, pass);
+            } else if replaced_bytes <= room_bytes && context.env.since(began) < longest {
+                room_bytes -= replaced_bytes;
+            } else if let Some(pin) = Pin::new(&self.shared, pass)? {
+                tracing::debug!(%asker, replaced_bytes, "let go of a snapshot's replaced tables");
+                self.renew(asker, pin);
+            }
         }
+        Ok(())
     }
-    Ok(())
 }

@@ -2,17 +2,16 @@
 
 use std::sync::Arc;
 
-use protobuf::Message as _;
-use raft::eraftpb::{self, ConfChangeV2, EntryType};
-use raft::{Raft, RawNode, StateRole};
+use raft::eraftpb::{self, EntryType};
 use shardwright_core::index::Staged;
 use shardwright_runtime::stop::Stop;
 use shardwright_store::{Base, Entry};
 use tokio::sync::{mpsc, oneshot};
 
-use super::applier::{Apply, Committed};
-use super::log::Log;
-use super::{Voter, wire};
+use crate::voter::apply::{Apply, Committed};
+use crate::voter::library::RaftNode;
+use crate::voter::log::Log;
+use crate::voter::shared::Shared;
 
 pub(super) struct Handoff {
     applies: mpsc::UnboundedSender<Apply>,
@@ -42,7 +41,7 @@ impl Handoff {
     /// already, so ordinary entries go at once: a slow disk here need not slow this server's clients.
     pub(super) fn commit(
         &mut self,
-        node: &mut RawNode<Log>,
+        raft: &mut RaftNode,
         entries: Vec<eraftpb::Entry>,
     ) -> Result<(), Stop> {
         let mut committed = Vec::new();
@@ -54,16 +53,12 @@ impl Handoff {
             self.handed = index;
             let mut membership = None;
             if entry_type == EntryType::EntryConfChangeV2 {
-                let change = ConfChangeV2::parse_from_bytes(&data).map_err(raft::Error::from);
-                let state = change.and_then(|change| node.apply_conf_change(&change));
-                let state =
-                    state.map_err(|error| Stop::Fatal(format!("Raft entry {index}: {error}")))?;
-                membership = Some(wire::membership(state));
-                step_down_if_removed(&mut node.raft);
+                let fatal = |error| Stop::Fatal(format!("Raft entry {index}: {error}"));
+                membership = Some(raft.apply_membership(&data).map_err(fatal)?);
             }
             committed.push(Committed { index, term, data, membership });
         }
-        let ahead = node.store().between(self.handed, node.raft.raft_log.committed);
+        let ahead = raft.log().between(self.handed, raft.committed());
         for entry in ahead.take_while(|entry| entry.kind == EntryType::EntryNormal as u8) {
             let Entry { index, term, data, .. } = entry.clone();
             committed.push(Committed { index, term, data, membership: None });
@@ -76,16 +71,9 @@ impl Handoff {
     }
 
     /// Whether the applier has been handed more than a checkpoint's worth that it has yet to apply.
-    pub(super) fn is_applier_behind(&self, voter: &Voter, log: &Log) -> bool {
-        let applied = voter.state.peek(|state| state.head.applied);
+    pub(super) fn is_applier_behind(&self, shared: &Shared, log: &Log) -> bool {
+        let applied = shared.state.peek(|state| state.head.applied);
         let waiting_bytes = log.bytes_after(applied).saturating_sub(log.bytes_after(self.handed));
-        waiting_bytes > voter.context.settings.checkpoint_bytes
-    }
-}
-
-/// The library lets a leader stay in office after its own removal, and then panics.
-fn step_down_if_removed(raft: &mut Raft<Log>) {
-    if !raft.promotable() && raft.state != StateRole::Follower {
-        raft.become_follower(raft.term, raft::INVALID_ID);
+        waiting_bytes > shared.context.settings.checkpoint_bytes
     }
 }

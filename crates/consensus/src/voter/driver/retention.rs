@@ -7,7 +7,6 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use shardwright_core::ids::ServerId;
@@ -17,14 +16,12 @@ use shardwright_runtime::context::Context;
 use shardwright_store::archive::{self, ArchiveFile};
 use shardwright_store::{Base, Entry, StoreError};
 
-use super::Voter;
-use super::event::Event;
-use super::log::Log;
-use super::room::ArchiveRoom;
+use crate::voter::disk_budget::ArchiveRoom;
+use crate::voter::event::{Archived, Event};
+use crate::voter::log::{Log, TAIL_OVERDRAFT};
+use crate::voter::shared::Shared;
 
-/// The tail may grow to this many times its limit for a snapshot's sake, or a slow applier's.
-pub(super) const TAIL_OVERDRAFT: u64 = 4;
-// A tail that is kept for a snapshot may use all but one part, and must still exceed its limit.
+// A tail that is kept for a snapshot may use all but one part of the overdraft, and must still exceed its limit.
 const _: () = assert!(TAIL_OVERDRAFT > 2);
 /// How long an entry stays in memory, if there is room.
 const TAIL_AGE: Duration = Duration::from_secs(30);
@@ -34,15 +31,6 @@ const FILES_PER_ARCHIVE: u64 = 8;
 const MAX_FILE_BYTES: u64 = 64 << 20;
 /// Entries that are due for the archive wait for no more removals than this.
 const REMOVALS_PER_JOB: usize = 8;
-
-/// What a job has added to the archive.
-pub(super) struct Archived {
-    /// The start of the tail when the job began, and the last entry that it took.
-    after: Base,
-    last: Base,
-    files: Vec<ArchiveFile>,
-    outcome: Result<(), StoreError>,
-}
 
 /// What the other voters need of this one's log, and what it can afford.
 struct Demand {
@@ -79,12 +67,12 @@ impl Retention {
     /// all that follows `expendable`. Returns its new base, if it has one.
     pub(super) fn trim(
         &mut self,
-        voter: &Arc<Voter>,
+        shared: &Arc<Shared>,
         log: &mut Log,
         expendable: u64,
     ) -> Option<Base> {
-        let now = voter.context.env.now();
-        let demand = self.demand(voter, log, now);
+        let now = shared.context.env.now();
+        let demand = self.demand(shared, log, now);
         while let Some(last) = log.archive.end_of_oldest(log.tail_base())
             && !demand.wants(log, last, log.archive.bytes())
         {
@@ -93,7 +81,7 @@ impl Retention {
             }
             self.unwanted.extend(log.archive.pop_oldest());
         }
-        let due = self.due(voter, log, &demand, expendable, now);
+        let due = self.due(shared, log, &demand, expendable, now);
         let (mut dropped, mut stored) = (None, None);
         match due {
             Some(due) if demand.wants(log, due.index, 0) => stored = Some(due),
@@ -105,14 +93,14 @@ impl Retention {
             None => {}
         }
         if !self.is_busy && (stored.is_some() || !self.unwanted.is_empty()) {
-            self.begin_job(voter, log, stored, demand.budget);
+            self.begin_job(shared, log, stored, demand.budget);
         }
-        self.report(voter, log);
+        self.report(shared, log);
         dropped
     }
 
-    fn demand(&mut self, voter: &Voter, log: &Log, now: Moment) -> Demand {
-        let Context { identity, peers, settings, .. } = &*voter.context;
+    fn demand(&mut self, shared: &Shared, log: &Log, now: Moment) -> Demand {
+        let Context { identity, peers, settings, .. } = &*shared.context;
         let (base, mut of_live) = (log.base().index, u64::MAX);
         let need = |peer| {
             // One that has not been heard since this server started may need all that there is.
@@ -128,7 +116,7 @@ impl Retention {
             Need { checkpointed, away }
         };
         let needs = identity.peers().map(need).collect();
-        let ArchiveRoom { room_bytes, cheap_bytes } = voter.archive_room();
+        let ArchiveRoom { room_bytes, cheap_bytes } = shared.disk_budget.archive_room();
         let budget = Budget {
             room_bytes,
             keep_bytes: settings.log_keep_bytes - settings.log_tail_bytes(),
@@ -142,7 +130,7 @@ impl Retention {
     /// The last entry that should leave the tail now.
     fn due(
         &self,
-        voter: &Voter,
+        shared: &Shared,
         log: &Log,
         demand: &Demand,
         expendable: u64,
@@ -151,9 +139,10 @@ impl Retention {
         if self.is_storing {
             return None;
         }
-        let limits = voter.limits();
+        let limits = shared.disk_budget.limits();
         // Whoever leads next must have all that a follower which kept pace may lack.
-        let least_bytes = if voter.is_low_on_disk() { 2 * limits.backlog_bytes() } else { 0 };
+        let least_bytes =
+            if shared.disk_budget.is_low_on_disk() { 2 * limits.backlog_bytes() } else { 0 };
         // With no room for an archive, a longer tail is all that can save a voter from a snapshot, or
         // follow one.
         let most_bytes = limits.log_bytes * (TAIL_OVERDRAFT - 1);
@@ -169,18 +158,19 @@ impl Retention {
         })
     }
 
-    fn begin_job(&mut self, voter: &Arc<Voter>, log: &Log, last: Option<Base>, budget: Budget) {
+    fn begin_job(&mut self, shared: &Arc<Shared>, log: &Log, last: Option<Base>, budget: Budget) {
         let count = self.unwanted.len().min(REMOVALS_PER_JOB);
         let unwanted: Vec<_> = self.unwanted.drain(..count).collect();
         let after = log.tail_base();
         let last = last.unwrap_or(after);
         let entries: Vec<_> = log.between(after.index, last.index).cloned().collect();
-        let most_bytes = budget.room_bytes.min(budget.keep_bytes.max(voter.limits().log_bytes));
+        let most_bytes =
+            budget.room_bytes.min(budget.keep_bytes.max(shared.disk_budget.limits().log_bytes));
         let file_bytes = (most_bytes / FILES_PER_ARCHIVE).min(MAX_FILE_BYTES);
         let open = self.open.filter(|open| open.bytes < file_bytes && log.archive.ends_with(open));
         (self.is_busy, self.is_storing) = (true, !entries.is_empty());
 
-        let (voter, context) = (voter.clone(), voter.context.clone());
+        let (shared, context) = (shared.clone(), shared.context.clone());
         let work = move || {
             let disk = &*context.disk;
             if let Err(error) = archive::remove(disk, &unwanted) {
@@ -191,9 +181,9 @@ impl Retention {
             let outcome = store(disk, &mut files, after, &entries, new_file);
             Archived { after, last, files, outcome }
         };
-        voter.context.env.clone().spawn(async move {
-            let archived = voter.context.env.blocking(work).await;
-            voter.tell(Event::Archived(Box::new(archived))).await;
+        shared.context.env.clone().spawn(async move {
+            let archived = shared.context.env.blocking(work).await;
+            shared.tell(Event::Archived(Box::new(archived))).await;
         });
     }
 
@@ -237,9 +227,9 @@ impl Retention {
         }
     }
 
-    fn report(&self, voter: &Voter, log: &Log) {
+    fn report(&self, shared: &Shared, log: &Log) {
         let unwanted_bytes: u64 = self.unwanted.iter().map(|file| file.bytes).sum();
-        voter.archive_bytes.store(log.archive.bytes() + unwanted_bytes, Ordering::Relaxed);
+        shared.disk_budget.set_archive_bytes(log.archive.bytes() + unwanted_bytes);
     }
 }
 

@@ -1,13 +1,11 @@
 //! Holding granted votes back from Raft until the core's [`Tally`] says that they elect this server.
 
 use raft::eraftpb::{Message, MessageType};
-use raft::{Raft, StateRole};
 use shardwright_core::membership::RaftId;
 use shardwright_core::recovery::Run;
 use shardwright_core::recovery::election::{Tally, VoteCheck};
 
-use super::log::Log;
-use super::{recovery, wire};
+use crate::voter::library::RaftNode;
 
 pub(super) struct Votes {
     run: Run,
@@ -21,39 +19,38 @@ impl Votes {
     }
 
     /// Counts a vote that this run of a voter has granted.
-    pub(super) fn grant(&mut self, raft: &Raft<Log>, grant: &Message, run: Run) {
+    pub(super) fn grant(&mut self, raft: &RaftNode, grant: &Message, run: Run) {
         if let Some(tally) = self.tally(raft).filter(|tally| tally.term() == grant.term) {
             tally.grant(grant.from, run);
         }
     }
 
     /// The checks that must be sent, since the votes that have come make a majority.
-    pub(super) fn checks(&mut self, raft: &Raft<Log>) -> Vec<(RaftId, VoteCheck)> {
+    pub(super) fn checks(&mut self, raft: &RaftNode) -> Vec<(RaftId, VoteCheck)> {
         let Some(tally) = self.tally(raft) else { return Vec::new() };
-        tally.check(&wire::membership(raft.prs().conf().to_conf_state()), recovery::log_end(raft))
+        tally.check(&raft.membership(), raft.log_end())
     }
 
     /// Takes a check that has come back. Returns the votes for Raft, if they now elect this server.
-    pub(super) fn confirm(&mut self, raft: &Raft<Log>, check: VoteCheck) -> Vec<Message> {
+    pub(super) fn confirm(&mut self, raft: &RaftNode, check: VoteCheck) -> Vec<Message> {
         self.tally(raft).into_iter().for_each(|tally| tally.confirm(check));
         self.winning(raft)
     }
 
     /// The votes for Raft, if they elect this server.
-    pub(super) fn winning(&mut self, raft: &Raft<Log>) -> Vec<Message> {
-        let voters = || wire::membership(raft.prs().conf().to_conf_state());
-        let Some(tally) = self.tally(raft).filter(|tally| tally.is_won(&voters())) else {
+    pub(super) fn winning(&mut self, raft: &RaftNode) -> Vec<Message> {
+        let Some(tally) = self.tally(raft).filter(|tally| tally.is_won(&raft.membership())) else {
             return Vec::new();
         };
-        let (msg_type, to, term) = (MessageType::MsgRequestVoteResponse, raft.id, raft.term);
+        let (msg_type, to, term) = (MessageType::MsgRequestVoteResponse, raft.id(), raft.term());
         let vote = |from| Message { msg_type, from, to, term, ..Message::default() };
         tally.granted().map(vote).collect()
     }
 
-    fn tally(&mut self, raft: &Raft<Log>) -> Option<&mut Tally> {
-        let is_candidate = raft.state == StateRole::Candidate;
-        self.tally.take_if(|tally| !is_candidate || tally.term() != raft.term);
+    fn tally(&mut self, raft: &RaftNode) -> Option<&mut Tally> {
+        let is_candidate = raft.is_candidate();
+        self.tally.take_if(|tally| !is_candidate || tally.term() != raft.term());
         is_candidate
-            .then(|| self.tally.get_or_insert_with(|| Tally::new(raft.id, self.run, raft.term)))
+            .then(|| self.tally.get_or_insert_with(|| Tally::new(raft.id(), self.run, raft.term())))
     }
 }

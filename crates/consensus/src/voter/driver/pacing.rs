@@ -8,14 +8,13 @@
 
 use std::collections::BTreeMap;
 
-use raft::{Raft, StateRole};
 use shardwright_core::ids::ServerId;
 use shardwright_core::membership::server_of;
 use shardwright_core::room::Room;
 use shardwright_runtime::context::Context;
 
-use super::Voter;
-use super::log::Log;
+use crate::voter::library::RaftNode;
+use crate::voter::shared::Shared;
 
 /// A follower that has got no further for this many ticks, or has wanted a pause for as long, is no
 /// longer waited for: five seconds.
@@ -34,25 +33,25 @@ pub(super) struct Pacing {
 
 impl Pacing {
     /// Finds out afresh whom the leader is waiting for.
-    pub(super) fn update(&mut self, voter: &Voter, raft: &Raft<Log>, ticks: u64) {
-        if raft.state != StateRole::Leader || voter.room() == Room::Plenty {
+    pub(super) fn update(&mut self, shared: &Shared, raft: &RaftNode, ticks: u64) {
+        if !raft.is_leader() || shared.disk_budget.room() == Room::Plenty {
             *self = Pacing::default();
             return;
         }
-        let Context { identity, peers, .. } = &*voter.context;
+        let Context { identity, peers, .. } = &*shared.context;
         let since = |peer| (peer, *self.pausing.get(&peer).unwrap_or(&ticks));
         self.pausing =
             identity.peers().filter(|&peer| peers.wants_pause(peer)).map(since).collect();
-        self.is_paused = voter.index_room().wants_pause
+        self.is_paused = shared.disk_budget.index_room().wants_pause
             || self.pausing.values().any(|since| ticks - since < PATIENCE_TICKS);
 
-        let least = self.abandoned_before.max(raft.store().tail_base().index);
+        let least = self.abandoned_before.max(raft.log().tail_base().index);
         let is_counted =
-            |id, matched| id != raft.id && matched >= least && peers.is_serving(server_of(id));
-        let counted = raft.prs().iter().filter(|&(&id, peer)| is_counted(id, peer.matched));
-        let slowest = counted.map(|(_, peer)| peer.matched).min();
+            |id, matched| id != raft.id() && matched >= least && peers.is_serving(server_of(id));
+        let counted = raft.replicas().filter(|peer| is_counted(peer.id, peer.matched));
+        let slowest = counted.map(|peer| peer.matched).min();
         self.slowest = match (slowest, self.slowest) {
-            (Some(now), _) if now == raft.raft_log.last_index() => Some((now, ticks)),
+            (Some(now), _) if now == raft.last_index() => Some((now, ticks)),
             (Some(now), Some((before, since))) if now == before => {
                 if ticks - since >= PATIENCE_TICKS {
                     self.abandoned_before = now + 1;
@@ -66,21 +65,21 @@ impl Pacing {
     /// How much the leader may add to its log, of which it has checkpointed this much.
     pub(super) fn allowance_bytes(
         &self,
-        voter: &Voter,
-        raft: &Raft<Log>,
+        shared: &Shared,
+        raft: &RaftNode,
         checkpointed: u64,
     ) -> u64 {
-        let (log, limits) = (raft.store(), voter.limits());
+        let (log, limits) = (raft.log(), shared.disk_budget.limits());
         let hindmost = self.slowest.map_or(checkpointed, |(index, _)| index.min(checkpointed));
         let paced = || match self.is_paused {
             true => 0,
             false => limits.backlog_bytes().saturating_sub(log.bytes_after(hindmost)),
         };
         let inheritable =
-            || limits.uncommitted_bytes().saturating_sub(log.bytes_after(raft.raft_log.committed));
-        match voter.room() {
+            || limits.uncommitted_bytes().saturating_sub(log.bytes_after(raft.committed()));
+        match shared.disk_budget.room() {
             // The last measurement may be half a second old, and counts nothing that awaits a checkpoint.
-            Room::Plenty if voter.own_room() == Room::Plenty => {
+            Room::Plenty if shared.disk_budget.own_room() == Room::Plenty => {
                 limits.most_backlog_bytes().saturating_sub(log.bytes_after(checkpointed))
             }
             Room::Plenty => u64::MAX,

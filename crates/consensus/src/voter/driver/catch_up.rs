@@ -11,18 +11,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use raft::eraftpb::{Message, MessageType};
-use raft::{Raft, StateRole};
 use shardwright_core::membership::RaftId;
 use shardwright_env::Moment;
+use shardwright_store::StoreError;
 use shardwright_store::archive::Bookmark;
-use shardwright_store::{Entry, StoreError};
 
-use super::Voter;
-use super::event::Event;
-use super::log::Log;
+use crate::voter::event::{Event, Page};
+use crate::voter::library::{APPEND_BYTES, RaftNode};
+use crate::voter::log::Log;
+use crate::voter::shared::Shared;
 
-/// The most that one append carries.
-pub(super) const APPEND_BYTES: u64 = 1 << 20;
 /// The pages that a follower may leave unacknowledged.
 const PAGES_IN_FLIGHT: usize = 4;
 /// After this long one more is sent. If the others were lost, the follower's refusal shows that.
@@ -30,14 +28,6 @@ const RESEND_WAIT: Duration = Duration::from_secs(1);
 /// An I/O error says nothing about the bytes, so a read is tried this often before they are given up.
 const READ_ATTEMPTS: u32 = 5;
 const READ_RETRY: Duration = Duration::from_millis(500);
-
-/// What has been read from the archive for one follower.
-pub(super) struct Page {
-    to: RaftId,
-    first: u64,
-    entries: Result<Vec<Entry>, StoreError>,
-    bookmark: Bookmark,
-}
 
 /// The leader's side.
 #[derive(Default)]
@@ -56,62 +46,62 @@ struct Feed {
 
 impl Feeder {
     /// Begins to read a page for each follower that needs one, and has room for it.
-    pub(super) fn read_pages(&mut self, voter: &Arc<Voter>, raft: &Raft<Log>) {
-        let (log, is_leader) = (raft.store(), raft.state == StateRole::Leader);
+    pub(super) fn read_pages(&mut self, shared: &Arc<Shared>, raft: &RaftNode) {
+        let (log, is_leader) = (raft.log(), raft.is_leader());
         let archived = log.base().index + 1..=log.tail_base().index;
-        let is_fed = |id| raft.prs().get(id).is_some_and(|peer| archived.contains(&peer.next_idx));
+        let is_fed = |id| raft.replica(id).is_some_and(|peer| archived.contains(&peer.next));
         self.feeds.retain(|&id, feed| feed.is_reading || is_leader && is_fed(id));
         if !is_leader || archived.is_empty() {
             return;
         }
-        for (&id, peer) in raft.prs().iter().filter(|&(&id, _)| id != raft.id && is_fed(id)) {
-            let feed = self.feeds.entry(id).or_default();
-            feed.in_flight.retain(|&last| peer.matched < last && last < peer.next_idx);
+        for peer in raft.replicas().filter(|peer| peer.id != raft.id() && is_fed(peer.id)) {
+            let feed = self.feeds.entry(peer.id).or_default();
+            feed.in_flight.retain(|&last| peer.matched < last && last < peer.next);
             let has_room = feed.in_flight.len() < PAGES_IN_FLIGHT
-                || voter.context.env.since(feed.sent_at) >= RESEND_WAIT;
-            if has_room && !feed.is_reading && !peer.is_paused() {
+                || shared.context.env.since(feed.sent_at) >= RESEND_WAIT;
+            if has_room && !feed.is_reading && !peer.is_paused {
                 feed.is_reading = true;
-                read_page(voter, log, id, peer.next_idx, feed.bookmark);
+                read_page(shared, log, peer.id, peer.next, feed.bookmark);
             }
         }
     }
 
     /// Has Raft send a page, if its follower still needs it. Returns the entry that could not be
     /// read, if there is one.
-    pub(super) fn send(&mut self, raft: &mut Raft<Log>, page: Page, now: Moment) -> Option<u64> {
+    pub(super) fn send(&mut self, raft: &mut RaftNode, page: Page, now: Moment) -> Option<u64> {
         let Page { to, first, entries, bookmark } = page;
         let feed = self.feeds.get_mut(&to).expect("a feed stays while it is reading");
         (feed.is_reading, feed.bookmark) = (false, bookmark);
         let entries = match entries {
             Ok(entries) => entries,
-            Err(_) if first <= raft.store().base().index => return None,
+            Err(_) if first <= raft.log().base().index => return None,
             Err(error) => {
                 tracing::warn!(%error, "archived entries are lost, so a voter may need a snapshot");
                 return Some(first);
             }
         };
-        let next = |raft: &Raft<Log>| raft.prs().get(to).map(|peer| peer.next_idx);
-        if raft.state == StateRole::Leader && next(raft) == Some(first) {
+        let next = |raft: &RaftNode| raft.replica(to).map(|peer| peer.next);
+        if raft.is_leader() && next(raft) == Some(first) {
             tracing::debug!("sent a follower entries from the archive");
             feed.in_flight.extend(entries.last().map(|last| last.index));
             feed.in_flight.drain(..feed.in_flight.len().saturating_sub(PAGES_IN_FLIGHT));
             feed.sent_at = now;
-            raft.mut_store().page = entries;
+            raft.log_mut().page = entries;
             raft.send_append(to);
-            raft.mut_store().page = Vec::new();
+            raft.log_mut().page = Vec::new();
         }
         None
     }
 }
 
-fn read_page(voter: &Arc<Voter>, log: &Log, to: RaftId, first: u64, mut bookmark: Bookmark) {
+fn read_page(shared: &Arc<Shared>, log: &Log, to: RaftId, first: u64, mut bookmark: Bookmark) {
     let (file, last) = log.archive.find(first, log.tail_base()).expect("the entry is archived");
-    let page_bytes = APPEND_BYTES.min(voter.limits().log_bytes) / 2;
-    let voter = voter.clone();
-    voter.context.env.clone().spawn(async move {
-        let (env, mut attempts) = (&voter.context.env, 0);
+    let page_bytes = APPEND_BYTES.min(shared.disk_budget.limits().log_bytes) / 2;
+    let shared = shared.clone();
+    shared.context.env.clone().spawn(async move {
+        let (env, mut attempts) = (&shared.context.env, 0);
         let mut entries = loop {
-            let disk = voter.context.disk.clone();
+            let disk = shared.context.disk.clone();
             let read = move || (file.read(&*disk, first, page_bytes, &mut bookmark), bookmark);
             let entries;
             (entries, bookmark) = env.blocking(read).await;
@@ -123,7 +113,7 @@ fn read_page(voter: &Arc<Voter>, log: &Log, to: RaftId, first: u64, mut bookmark
         };
         // A file may go on past the start of the next, if a crash came between them.
         entries.iter_mut().for_each(|entries| entries.retain(|entry| entry.index <= last));
-        voter.tell(Event::Page(Box::new(Page { to, first, entries, bookmark }))).await;
+        shared.tell(Event::Page(Box::new(Page { to, first, entries, bookmark }))).await;
     });
 }
 

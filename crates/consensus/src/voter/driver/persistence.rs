@@ -1,15 +1,15 @@
 //! Deciding what the [writer](super::writer) must make durable, and when.
 
+use raft::Ready;
 use raft::eraftpb::HardState;
-use raft::{RawNode, Ready};
 use shardwright_env::Moment;
 use shardwright_store::{Ballot, Base, LogWrite};
 use tokio::sync::{mpsc, oneshot};
 
-use super::log::Log;
 use super::unpersisted::{Held, Unpersisted};
-use super::wire;
-use super::writer::Job;
+use crate::voter::library::RaftNode;
+use crate::voter::wire;
+use crate::voter::writer::Job;
 
 /// A commit index gets a write of its own when the log has had none for this many ticks.
 const IDLE_TICKS: u64 = 3;
@@ -34,30 +34,30 @@ impl Persistence {
     /// If the `Ready` has a snapshot, the job waits until that is `installed`.
     pub(super) fn store(
         &mut self,
-        node: &mut RawNode<Log>,
+        raft: &mut RaftNode,
         ready: &mut Ready,
         installed: Option<oneshot::Receiver<()>>,
         now: Moment,
     ) -> Job {
-        let reset = installed.is_some().then(|| LogWrite::Reset(node.store().tail_base()));
+        let reset = installed.is_some().then(|| LogWrite::Reset(raft.log().tail_base()));
         let mut writes = Vec::from_iter(reset);
         let entries: Vec<_> = ready.take_entries().into_iter().map(wire::stored_entry).collect();
         if !entries.is_empty() {
-            node.mut_store().append(&entries, now);
+            raft.log_mut().append(&entries, now);
             writes.push(LogWrite::Entries(entries));
         }
-        writes.push(self.ballot(node));
+        writes.push(self.ballot(raft));
         Job { after: installed, writes }
     }
 
     /// The commit index is saved with the next entries, if they come soon. Otherwise it gets a write
     /// of its own: after a crash it is what tells a committed history from one that may be replaced.
-    pub(super) fn save_commit_if_idle(&mut self, node: &RawNode<Log>) {
-        if node.raft.raft_log.committed > self.saved_commit
+    pub(super) fn save_commit_if_idle(&mut self, raft: &RaftNode) {
+        if raft.committed() > self.saved_commit
             && self.idle_ticks >= IDLE_TICKS
             && self.unpersisted.is_empty()
         {
-            let ballot = self.ballot(node);
+            let ballot = self.ballot(raft);
             self.save(ballot);
         }
     }
@@ -73,8 +73,8 @@ impl Persistence {
         self.unpersisted.push(Some(Job { after: None, writes: vec![write] }), Held::default());
     }
 
-    fn ballot(&mut self, node: &RawNode<Log>) -> LogWrite {
-        let HardState { term, vote, commit, .. } = node.raft.hard_state();
+    fn ballot(&mut self, raft: &RaftNode) -> LogWrite {
+        let HardState { term, vote, commit, .. } = raft.hard_state();
         (self.saved_commit, self.idle_ticks) = (commit, 0);
         LogWrite::Ballot(Ballot { term, vote, commit })
     }

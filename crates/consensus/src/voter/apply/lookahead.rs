@@ -17,20 +17,22 @@ use shardwright_core::record::Record;
 use shardwright_env::Pool;
 use tokio::sync::Notify;
 
-use super::Voter;
-use super::applier::ROUND_BYTES;
-use super::log::{Log, cost};
+use crate::voter::log::{Log, cost};
+use crate::voter::shared::Shared;
 
 /// The entries that wait to be looked at. The driver adds more at least once a tick.
 const QUEUE_BYTES: u64 = 2 << 20;
+/// A round ends after this much of the log. So a voter with much to apply goes on publishing states
+/// and making checkpoints, and lookups ahead know how far it has got.
+pub(in crate::voter) const ROUND_BYTES: u64 = 64 << 10;
 /// How far this runs ahead of the applier. Much further, and the block cache would have dropped a
 /// row before it is used.
 const WINDOW_BYTES: u64 = 3 * ROUND_BYTES;
 /// The lookups that a thread is given at a time.
 const JOB_LOOKUPS: usize = 8;
 
-#[derive(Default)]
-pub(super) struct Lookahead {
+pub(in crate::voter) struct Lookahead {
+    shared: Arc<Shared>,
     /// A small index stays in memory, and looking ahead would only double the work.
     is_worthwhile: AtomicBool,
     queue: Mutex<Queue>,
@@ -45,20 +47,30 @@ struct Queue {
     last: u64,
 }
 
-impl Voter {
+impl Lookahead {
+    pub(in crate::voter) fn new(shared: &Arc<Shared>) -> Arc<Lookahead> {
+        Arc::new(Lookahead {
+            shared: shared.clone(),
+            is_worthwhile: AtomicBool::new(false),
+            queue: Mutex::default(),
+            arrived: Notify::new(),
+        })
+    }
+
     /// Decides whether to look ahead, by the size that the index has now.
-    pub(super) fn review_lookahead(&self) {
-        let is_large = self.index.stored_bytes() >= self.context.settings.lookahead_from_bytes;
-        self.lookahead.is_worthwhile.store(is_large, Ordering::Relaxed);
+    pub(in crate::voter) fn review(&self) {
+        let is_large =
+            self.shared.index.stored_bytes() >= self.shared.context.settings.lookahead_from_bytes;
+        self.is_worthwhile.store(is_large, Ordering::Relaxed);
     }
 
     /// Queues the log's next entries that have not been applied, as far as there is room.
-    pub(super) fn look_ahead(&self, log: &Log) {
-        if !self.lookahead.is_worthwhile.load(Ordering::Relaxed) {
+    pub(in crate::voter) fn enqueue(&self, log: &Log) {
+        if !self.is_worthwhile.load(Ordering::Relaxed) {
             return;
         }
-        let applied = self.state.peek(|state| state.head.applied);
-        let mut queue = self.lookahead.queue.lock();
+        let applied = self.shared.state.peek(|state| state.head.applied);
+        let mut queue = self.queue.lock();
         for entry in log.after(queue.last.max(applied)) {
             if queue.bytes >= QUEUE_BYTES {
                 break;
@@ -68,12 +80,10 @@ impl Voter {
             queue.entries.push_back((entry.index, entry.data.clone()));
         }
         if !queue.entries.is_empty() {
-            self.lookahead.arrived.notify_one();
+            self.arrived.notify_one();
         }
     }
-}
 
-impl Lookahead {
     /// The next round's worth of entries, and its cost.
     fn take(&self) -> (Vec<(u64, Bytes)>, u64) {
         let (mut queue, mut entries, mut bytes) = (self.queue.lock(), Vec::new(), 0);
@@ -84,37 +94,38 @@ impl Lookahead {
         queue.bytes -= bytes;
         (entries, bytes)
     }
-}
 
-pub(super) async fn run(voter: Arc<Voter>) {
-    let (env, lookahead) = (&voter.context.env, &voter.lookahead);
-    let threads = voter.context.settings.lookahead_threads as usize;
-    // A voter whose index stays in memory never needs the threads.
-    let pool = LazyLock::new(|| Pool::start(env, "lookahead", threads));
-    // The last index and the cost of each round that has been looked at, and perhaps not applied.
-    let mut window = VecDeque::new();
-    voter.review_lookahead();
-    loop {
-        while window.iter().map(|(_, bytes)| bytes).sum::<u64>() >= WINDOW_BYTES
-            && let Some((last, _)) = window.pop_front()
-        {
-            voter.wait(|head| (head.applied >= last).then_some(())).await;
-        }
-        let (entries, bytes) = lookahead.take();
-        let Some(&(last, _)) = entries.last() else {
-            lookahead.arrived.notified().await;
-            continue;
-        };
-        let state = voter.state();
-        window.retain(|&(last, _)| last > state.head.applied);
-        window.push_back((last, bytes));
-        let mut missing = env.blocking(move || uncached(&state, entries)).await.into_iter();
-        while missing.len() > 0 {
-            let (state, job) = (voter.state(), Vec::from_iter(missing.by_ref().take(JOB_LOOKUPS)));
-            tracing::debug!("looking uncached keys up ahead of applying");
-            voter.context.counters.early_lookups.inc_by(job.len() as u64);
-            // A failure is left for the applier to meet.
-            pool.spawn(move || _ = job.iter().try_for_each(|lookup| state.touch(lookup))).await;
+    pub(in crate::voter) async fn run(self: Arc<Self>) {
+        let env = &self.shared.context.env;
+        let threads = self.shared.context.settings.lookahead_threads as usize;
+        // A voter whose index stays in memory never needs the threads.
+        let pool = LazyLock::new(|| Pool::start(env, "lookahead", threads));
+        // The last index and the cost of each round that has been looked at, and perhaps not applied.
+        let mut window = VecDeque::new();
+        self.review();
+        loop {
+            while window.iter().map(|(_, bytes)| bytes).sum::<u64>() >= WINDOW_BYTES
+                && let Some((last, _)) = window.pop_front()
+            {
+                self.shared.wait(|head| (head.applied >= last).then_some(())).await;
+            }
+            let (entries, bytes) = self.take();
+            let Some(&(last, _)) = entries.last() else {
+                self.arrived.notified().await;
+                continue;
+            };
+            let state = self.shared.state();
+            window.retain(|&(last, _)| last > state.head.applied);
+            window.push_back((last, bytes));
+            let mut missing = env.blocking(move || uncached(&state, entries)).await.into_iter();
+            while missing.len() > 0 {
+                let (state, job) =
+                    (self.shared.state(), Vec::from_iter(missing.by_ref().take(JOB_LOOKUPS)));
+                tracing::debug!("looking uncached keys up ahead of applying");
+                self.shared.context.counters.early_lookups.inc_by(job.len() as u64);
+                // A failure is left for the applier to meet.
+                pool.spawn(move || _ = job.iter().try_for_each(|lookup| state.touch(lookup))).await;
+            }
         }
     }
 }

@@ -14,7 +14,6 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 
 use raft::eraftpb::{Message, MessageType};
-use raft::{Raft, StateRole};
 use shardwright_core::flaws::Flaw;
 use shardwright_core::ids::ServerId;
 use shardwright_core::membership::RaftId;
@@ -23,7 +22,7 @@ use shardwright_runtime::context::Context;
 use shardwright_runtime::rpc::message::{Commit, Reply};
 use shardwright_runtime::rpc::peers::Responder;
 
-use super::log::Log;
+use crate::voter::library::RaftNode;
 
 /// Rounds that may be unconfirmed before the next waits for one of them.
 const ROUNDS_IN_FLIGHT: usize = 2;
@@ -119,17 +118,17 @@ impl Confirmation {
     }
 
     /// Notes the round that a message carries. Call this before Raft is given the message.
-    pub(super) fn receive(&mut self, raft: &Raft<Log>, message: &Message, round: u64) {
+    pub(super) fn receive(&mut self, raft: &RaftNode, message: &Message, round: u64) {
         let is_from_leader =
             matches!(message.msg_type, MessageType::MsgAppend | MessageType::MsgHeartbeat);
         // An answer from an earlier term may still be waiting for the disk. It must not echo a round
         // that arrived after this voter had left that term.
-        if is_from_leader && message.term >= raft.term {
+        if is_from_leader && message.term >= raft.term() {
             self.heard = self.heard.max((message.term, round));
         } else if is_answer(message)
-            && message.term == raft.term
+            && message.term == raft.term()
             && (self.echoed(message.from) + 1..=self.round).contains(&round)
-            && raft.prs().get(message.from).is_some()
+            && raft.replica(message.from).is_some()
         {
             self.echo_count += 1;
             let echo = Echo { round: Reverse(round), arrival: self.echo_count };
@@ -143,17 +142,17 @@ impl Confirmation {
 
     /// Begins a round for the waiting reads, if it can, and returns how many are then unconfirmed.
     /// `is_appending` says that entries are about to go to every follower.
-    pub(super) fn begin(&mut self, raft: &mut Raft<Log>, is_appending: bool) -> Option<usize> {
+    pub(super) fn begin(&mut self, raft: &mut RaftNode, is_appending: bool) -> Option<usize> {
         // Until a new leader has committed an entry, its commit index may lack acknowledged writes.
         // A restarted voter is not told that index, and may be needed to commit the entry.
-        let has_reads = !self.waiting.is_empty() && raft.commit_to_current_term();
+        let has_reads = !self.waiting.is_empty() && raft.has_committed_in_term();
         if !has_reads && self.restarted.is_empty() || self.unconfirmed.len() >= ROUNDS_IN_FLIGHT {
             return None;
         }
         self.round += 1;
         self.unconfirmed.push_back(Round {
             number: self.round,
-            commit: Commit { index: raft.raft_log.committed, term: raft.term },
+            commit: Commit { index: raft.committed(), term: raft.term() },
             reads: if has_reads { std::mem::take(&mut self.waiting) } else { Vec::new() },
             restarted: std::mem::take(&mut self.restarted),
             ticks: 0,
@@ -161,34 +160,33 @@ impl Confirmation {
         if !is_appending {
             let followers = self.quickest_first(raft);
             let count = followers.len().div_ceil(2) + self.spares;
-            followers.into_iter().take(count).for_each(|id| send_heartbeat(raft, id));
+            followers.into_iter().take(count).for_each(|id| raft.send_heartbeat(id));
         }
         Some(self.unconfirmed.iter().map(|round| round.reads.len()).sum())
     }
 
     /// Asks everyone who has yet to echo a round that is late. The followers that were asked may be
     /// paused or dead, and the answer to an append waits for a disk, which may be stuck.
-    pub(super) fn tick(&mut self, raft: &mut Raft<Log>) {
+    pub(super) fn tick(&mut self, raft: &mut RaftNode) {
         self.unconfirmed.iter_mut().for_each(|round| round.ticks = round.ticks.saturating_add(1));
         let late = self.unconfirmed.iter().rfind(|round| round.ticks == PATIENCE_TICKS);
-        let Some(late) = late.filter(|_| raft.state == StateRole::Leader) else { return };
+        let Some(late) = late.filter(|_| raft.is_leader()) else { return };
         tracing::debug!("a round of reads is late, so every voter is asked");
         for id in self.quickest_first(raft) {
             if self.echoed(id) < late.number {
-                send_heartbeat(raft, id);
+                raft.send_heartbeat(id);
             }
         }
     }
 
     /// Takes the reads of the oldest round, and their read index, if a majority has echoed it.
-    pub(super) fn take_confirmed(&mut self, raft: &Raft<Log>) -> Option<(Commit, Vec<Responder>)> {
+    pub(super) fn take_confirmed(&mut self, raft: &RaftNode) -> Option<(Commit, Vec<Responder>)> {
         let oldest = self.unconfirmed.front()?.number;
         let least = if Flaw::TrustOldEchoes.is_planted() { oldest - 1 } else { oldest };
         let echoed = self.echoes.iter().filter(|(_, echo)| echo.round.0 >= least);
-        let ids = echoed.map(|(&id, _)| id).chain([raft.id]);
+        let ids = echoed.map(|(&id, _)| id).chain([raft.id()]);
         // Counting first is much cheaper, and no smaller number can be a majority of the voters.
-        let is_confirmed =
-            ids.clone().count() * 2 > self.voters && raft.prs().has_quorum(&ids.collect());
+        let is_confirmed = ids.clone().count() * 2 > self.voters && raft.is_quorum(ids);
         let round = self.unconfirmed.pop_front_if(|_| is_confirmed)?;
         self.welcome.extend(round.restarted);
         Some((round.commit, round.reads))
@@ -199,9 +197,10 @@ impl Confirmation {
     }
 
     /// The other voters. One that is paused or dead falls to the end after a single round.
-    fn quickest_first(&self, raft: &Raft<Log>) -> Vec<RaftId> {
-        let voters = raft.prs().conf().voters().ids();
-        let mut followers: Vec<_> = voters.iter().filter(|&id| id != raft.id).collect();
+    fn quickest_first(&self, raft: &RaftNode) -> Vec<RaftId> {
+        let ids = raft.replicas().map(|replica| replica.id);
+        let mut followers: Vec<_> =
+            ids.filter(|&id| id != raft.id() && raft.has_vote(id)).collect();
         followers
             .sort_unstable_by_key(|id| (self.echoes.get(id).copied().unwrap_or_default(), *id));
         followers
@@ -210,17 +209,4 @@ impl Confirmation {
 
 fn is_answer(message: &Message) -> bool {
     matches!(message.msg_type, MessageType::MsgAppendResponse | MessageType::MsgHeartbeatResponse)
-}
-
-/// The library can only send heartbeats to all followers at once.
-fn send_heartbeat(raft: &mut Raft<Log>, to: RaftId) {
-    let matched = raft.prs().get(to).map_or(0, |follower| follower.matched);
-    raft.msgs.push(Message {
-        msg_type: MessageType::MsgHeartbeat,
-        from: raft.id,
-        to,
-        term: raft.term,
-        commit: matched.min(raft.raft_log.committed),
-        ..Message::default()
-    });
 }

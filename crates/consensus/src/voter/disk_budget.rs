@@ -6,7 +6,7 @@
 //!
 //! | room | free space | what changes |
 //! |---|---|---|
-//! | `Tight` | twice the reserve, or little more than a snapshot needs | The leader [paces](super::pacing) its log. |
+//! | `Tight` | twice the reserve, or little more than a snapshot needs | The leader paces its log. |
 //! | `Reserve` | three quarters of the reserve | Writes that add rows are refused, and history stops growing. |
 //! | `None` | none, and half the ballast is spent | Deletes are refused too. |
 //!
@@ -25,6 +25,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use shardwright_api::RoomFor;
+use shardwright_core::index::Index;
+use shardwright_core::query::State;
 use shardwright_core::record::Caps;
 use shardwright_core::room::Room;
 use shardwright_env::Space;
@@ -34,8 +36,7 @@ use shardwright_runtime::settings::Settings;
 use shardwright_runtime::watch::Watch;
 use shardwright_store::ballast;
 
-use super::Voter;
-use super::retention::TAIL_OVERDRAFT;
+use super::log::TAIL_OVERDRAFT;
 
 const MEASURE_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -155,8 +156,11 @@ pub(super) struct ArchiveRoom {
     pub(super) cheap_bytes: u64,
 }
 
-/// The last measurements of room.
-pub(super) struct Gauge {
+/// The last measurements of room, on this voter and on the others.
+pub struct DiskBudget {
+    context: Arc<Context>,
+    index: Arc<dyn Index>,
+    state: Arc<Watch<State>>,
     limits: Watch<Limits>,
     own: Watch<IndexRoom>,
     majority: Watch<Room>,
@@ -165,11 +169,20 @@ pub(super) struct Gauge {
     archive: Watch<ArchiveRoom>,
     index_bytes: AtomicU64,
     free_for_keys_bytes: AtomicU64,
+    archive_bytes: AtomicU64,
 }
 
-impl Gauge {
-    pub(super) fn new(limits: Limits) -> Gauge {
-        Gauge {
+impl DiskBudget {
+    pub(super) fn new(
+        context: Arc<Context>,
+        index: Arc<dyn Index>,
+        state: Arc<Watch<State>>,
+        limits: Limits,
+    ) -> DiskBudget {
+        DiskBudget {
+            context,
+            index,
+            state,
             limits: Watch::new(limits),
             own: Watch::new(IndexRoom::default()),
             majority: Watch::new(Room::Plenty),
@@ -177,28 +190,37 @@ impl Gauge {
             archive: Watch::new(ArchiveRoom { room_bytes: u64::MAX, cheap_bytes: u64::MAX }),
             index_bytes: AtomicU64::new(0),
             free_for_keys_bytes: AtomicU64::new(0),
+            archive_bytes: AtomicU64::new(0),
         }
     }
-}
 
-impl Voter {
+    /// What the Raft entries that are kept for other voters take on disk.
+    pub fn archive_bytes(&self) -> u64 {
+        self.archive_bytes.load(Ordering::Relaxed)
+    }
+
+    pub(super) fn set_archive_bytes(&self, bytes: u64) {
+        self.archive_bytes.store(bytes, Ordering::Relaxed);
+    }
+
+    /// The settings that take room, as this disk's size limits them.
     pub fn limits(&self) -> Limits {
-        self.gauge.limits.get()
+        self.limits.get()
     }
 
     /// What this server tells the others of its room.
     pub fn index_room(&self) -> IndexRoom {
-        self.gauge.own.get()
+        self.own.get()
     }
 
     /// Returns when that is no longer `known`.
     pub async fn index_room_changed(&self, known: IndexRoom) {
-        self.gauge.own.wait(|&now| (now != known).then_some(())).await;
+        self.own.wait(|&now| (now != known).then_some(())).await;
     }
 
     /// The size of the index, and how much it may grow before this server has no room for keys.
     pub fn index_and_free_bytes(&self) -> (u64, u64) {
-        let Gauge { index_bytes, free_for_keys_bytes, .. } = &self.gauge;
+        let DiskBudget { index_bytes, free_for_keys_bytes, .. } = self;
         (index_bytes.load(Ordering::Relaxed), free_for_keys_bytes.load(Ordering::Relaxed))
     }
 
@@ -210,16 +232,16 @@ impl Voter {
     /// Asks the leader to order nothing more until this server's index has been compacted, or stops
     /// asking.
     pub(super) fn want_pause(&self, wants_pause: bool) {
-        self.gauge.own.update(|own| own.wants_pause = wants_pause);
+        self.own.update(|own| own.wants_pause = wants_pause);
     }
 
     /// The room that a majority of the voters has.
     pub fn room(&self) -> Room {
-        self.gauge.majority.get()
+        self.majority.get()
     }
 
     pub(super) fn archive_room(&self) -> ArchiveRoom {
-        self.gauge.archive.get()
+        self.archive.get()
     }
 
     /// Whether the archive is no longer cheap. The excess goes when the grace period ends.
@@ -234,21 +256,21 @@ impl Voter {
 
     /// Returns when a majority's room is `room` or less.
     pub async fn room_down_to(&self, room: Room) {
-        self.gauge.majority.wait(|&now| (now >= room).then_some(())).await;
+        self.majority.wait(|&now| (now >= room).then_some(())).await;
     }
 
     /// Works out a majority's room from the last pings.
     /// `backlog_bytes` is how far this server's log is ahead of its checkpoint.
     pub(super) fn judge_room(&self, backlog_bytes: u64) {
         let needs_checkpoint = backlog_bytes >= self.limits().backlog_bytes();
-        self.gauge.needs_checkpoint.store(needs_checkpoint, Ordering::Relaxed);
+        self.needs_checkpoint.store(needs_checkpoint, Ordering::Relaxed);
         let mut voters = self.context.peers.of_serving_peers(|report| report.index);
         voters.push(self.index_room());
         // Or a full voter with broken links would take the few that it reaches for the only majority.
         voters
             .resize(voters.len() + self.context.peers.heard_only_by_others(), IndexRoom::default());
         let room = common_room(voters, self.context.identity.shape.threshold());
-        self.gauge.majority.update(|majority| *majority = room);
+        self.majority.update(|majority| *majority = room);
     }
 
     /// Whether this server is waiting for room, and so are too many others for a successor to do
@@ -269,16 +291,16 @@ impl Voter {
         let Context { disk, settings, room_waits, .. } = &*self.context;
         let (Ok(space), Ok(ballast_bytes)) = (disk.space(), ballast::len(&**disk)) else { return };
         let limits = Limits::new(settings, space.total_bytes);
-        self.gauge.limits.set(limits);
+        self.limits.set(limits);
         let index_bytes = self.index.stored_bytes();
-        self.gauge.index_bytes.store(index_bytes, Ordering::Relaxed);
+        self.index_bytes.store(index_bytes, Ordering::Relaxed);
         // The archive gives way to the index, so its room counts as free.
         let free_for_keys_bytes =
             limits.free_for_keys(space.free_bytes.saturating_add(self.archive_bytes()));
-        self.gauge.free_for_keys_bytes.store(free_for_keys_bytes, Ordering::Relaxed);
+        self.free_for_keys_bytes.store(free_for_keys_bytes, Ordering::Relaxed);
         let room = match room_waits.gravest() {
             Some(RoomFor::Start | RoomFor::Snapshot | RoomFor::Log) => Room::None,
-            Some(RoomFor::Checkpoint) if self.gauge.needs_checkpoint.load(Ordering::Relaxed) => {
+            Some(RoomFor::Checkpoint) if self.needs_checkpoint.load(Ordering::Relaxed) => {
                 Room::None
             }
             Some(RoomFor::Checkpoint) | None => {
@@ -287,7 +309,7 @@ impl Voter {
         };
         self.measure_archive_room(space, room);
         let has_reserve = space.free_bytes > limits.reserve_bytes / 4;
-        self.gauge.own.update(|own| {
+        self.own.update(|own| {
             own.room = room;
             own.has_reserve = has_reserve;
         });
@@ -298,13 +320,13 @@ impl Voter {
         let room_bytes = (space.free_bytes.saturating_add(self.archive_bytes()))
             .saturating_sub(limits.reserve_bytes * RESERVES_BESIDE_ARCHIVE)
             .min(if room == Room::None { 0 } else { space.total_bytes / ARCHIVE_DIVISOR });
-        let sizes = self.state().head.sizes();
+        let sizes = self.state.get().head.sizes();
         let live_bytes = sizes.values().map(|size| size.live_bytes).fold(0, u64::saturating_add);
         let voters = self.context.identity.shape.servers() as u64;
         let cheap_bytes = (live_bytes / voters / CHEAP_LIVE_DIVISOR)
             .max(self.index.stored_bytes())
             .max(limits.log_bytes / CHEAP_TAIL_DIVISOR);
-        self.gauge.archive.set(ArchiveRoom { room_bytes, cheap_bytes });
+        self.archive.set(ArchiveRoom { room_bytes, cheap_bytes });
     }
 
     /// Makes the ballast whole, unless that would take room which the log is about to need.
@@ -316,6 +338,22 @@ impl Voter {
             && self.own_room() != Room::None;
         if is_due { ballast::refill(disk, wanted_bytes) } else { Ok(()) }
     }
+
+    /// Keeps the measurement fresh and the ballast whole.
+    pub(super) async fn run(self: Arc<Self>) {
+        let env = &self.context.env;
+        loop {
+            let budget = self.clone();
+            env.blocking(move || {
+                budget.measure_room();
+                if let Err(error) = budget.refill_ballast() {
+                    tracing::debug!(%error, "the ballast could not be refilled");
+                }
+            })
+            .await;
+            env.sleep(MEASURE_INTERVAL).await;
+        }
+    }
 }
 
 /// The room of a cluster in which these voters are serving. Without a majority, room is not the trouble.
@@ -325,22 +363,6 @@ fn common_room(mut voters: Vec<IndexRoom>, majority: usize) -> Room {
     match voters.get(majority - 1).map(|voter| voter.room) {
         Some(Room::Tight) if voters.iter().any(is_worth_saving) => Room::Reserve,
         room => room.unwrap_or_default(),
-    }
-}
-
-/// Keeps the measurement fresh and the ballast whole.
-pub(super) async fn run(voter: Arc<Voter>) {
-    let env = &voter.context.env;
-    loop {
-        let shared = voter.clone();
-        env.blocking(move || {
-            shared.measure_room();
-            if let Err(error) = shared.refill_ballast() {
-                tracing::debug!(%error, "the ballast could not be refilled");
-            }
-        })
-        .await;
-        env.sleep(MEASURE_INTERVAL).await;
     }
 }
 

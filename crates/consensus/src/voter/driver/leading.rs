@@ -4,16 +4,12 @@
 //! carries. So under load the rounds keep to a [`RoundSpacing`], and whatever arrives shares the next one.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::time::Duration;
 
 use bytes::Bytes;
-use raft::eraftpb::{
-    ConfChangeTransition, ConfChangeType, ConfChangeV2, Entry, Message, MessageType,
-};
-use raft::{ProgressState, Raft, RawNode, SnapshotStatus, StateRole};
+use raft::eraftpb::{Entry, Message, MessageType};
 use shardwright_core::head::Head;
 use shardwright_core::ids::ServerId;
-use shardwright_core::membership::{RaftId, Step, server_of};
+use shardwright_core::membership::{RaftId, server_of};
 use shardwright_core::record::Record;
 use shardwright_core::room::Room;
 use shardwright_env::Moment;
@@ -21,9 +17,12 @@ use shardwright_runtime::context::Context;
 use shardwright_runtime::rpc::message::{Commit, Notice, Reply};
 
 use super::confirmation::Confirmation;
-use super::log::{Log, cost};
 use super::spacing::{self, RoundSpacing};
-use super::{Voter, wire};
+use crate::voter::event::Proposal;
+use crate::voter::library::{RaftNode, Replication};
+use crate::voter::log::cost;
+use crate::voter::shared::Shared;
+use crate::voter::watches::COMMIT_LEASE;
 
 /// Rounds of proposals that may be uncommitted before the next waits for one of them, or a tick.
 const ROUNDS_IN_FLIGHT: usize = 2;
@@ -35,17 +34,6 @@ const FULL_ROUND_WRITES: usize = 200;
 /// A proposal is dropped while this much is uncommitted, or waiting to enter the log. Its proposer
 /// sends it again, as if the network had lost it.
 const MAX_UNCOMMITTED_BYTES: u64 = 16 << 20;
-/// For how long a follower that has asked for it is told of each commit at once.
-pub(super) const COMMIT_LEASE: Duration = Duration::from_secs(2);
-
-/// A record that is not in the log yet.
-pub(super) struct Proposal {
-    pub(super) data: Bytes,
-    /// The server that waits for it to commit.
-    pub(super) waiter: Option<ServerId>,
-    /// The number of writes in it.
-    pub(super) writes: usize,
-}
 
 pub(super) struct Leading {
     /// The term that all this belongs to.
@@ -104,8 +92,8 @@ impl Leading {
         }
     }
 
-    pub(super) fn propose(&mut self, raft: &Raft<Log>, proposal: Proposal) {
-        let uncommitted_bytes = raft.store().bytes_after(raft.raft_log.committed);
+    pub(super) fn propose(&mut self, raft: &RaftNode, proposal: Proposal) {
+        let uncommitted_bytes = raft.log().bytes_after(raft.committed());
         if uncommitted_bytes + self.proposal_bytes >= MAX_UNCOMMITTED_BYTES {
             tracing::debug!("dropped a proposal, since too much is uncommitted");
             return;
@@ -154,20 +142,19 @@ impl Leading {
     /// grow by about `allowance_bytes`.
     pub(super) fn flush(
         &mut self,
-        node: &mut RawNode<Log>,
+        raft: &mut RaftNode,
         confirmation: &mut Confirmation,
-        voter: &Voter,
+        shared: &Shared,
         allowance_bytes: u64,
     ) {
-        let context = &voter.context;
-        let is_leader = node.raft.state == StateRole::Leader;
-        if is_leader && self.led_in < node.raft.term {
-            self.led_in = node.raft.term;
-            let first = Record::Lead(context.env.random()).encode();
-            node.propose(Vec::new(), first).expect("a new leader takes proposals");
+        let context = &shared.context;
+        let is_leader = raft.is_leader();
+        if is_leader && self.led_in < raft.term() {
+            self.led_in = raft.term();
+            raft.propose_first(Record::Lead(context.env.random()).encode());
         }
-        if !is_leader || node.raft.term != self.term {
-            self.term = node.raft.term;
+        if !is_leader || raft.term() != self.term {
+            self.term = raft.term();
             self.rounds.clear();
             confirmation.refuse_all();
         }
@@ -176,9 +163,9 @@ impl Leading {
         }
         self.held_back = (allowance_bytes == 0).then(|| self.held_back.take().unwrap_or_default());
         let (now, ticked) = (context.env.now(), std::mem::take(&mut self.ticked));
-        let commit = Commit { index: node.raft.raft_log.committed, term: node.raft.term };
+        let commit = Commit { index: raft.committed(), term: raft.term() };
         let may_append = self.write_spacing.allows(now);
-        let mut owed = self.take_owed(commit, ticked && may_append, voter);
+        let mut owed = self.take_owed(commit, ticked && may_append, shared);
 
         // Records that nobody waits for go with the next round, or at the next tick.
         let is_awaited = || self.proposals.iter().any(|proposal| proposal.waiter.is_some());
@@ -190,21 +177,21 @@ impl Leading {
             && !self.proposals.is_empty()
             && (ticked || self.rounds.len() < ROUNDS_IN_FLIGHT && is_awaited())
             && allowance_bytes > 0
-            && node.raft.lead_transferee.is_none();
+            && !raft.is_transferring_leadership();
         if is_appending {
-            self.append(node, voter, allowance_bytes, now);
+            self.append(raft, shared, allowance_bytes, now);
             // The new entries carry the commit index to everyone.
             (self.announced, self.is_busy) = (commit.index, true);
             owed.clear();
         }
-        answer_reads(confirmation, &node.raft, commit, &mut owed);
+        answer_reads(confirmation, raft, commit, &mut owed);
         if (may_read || is_appending)
-            && let Some(reads) = confirmation.begin(&mut node.raft, is_appending)
+            && let Some(reads) = confirmation.begin(raft, is_appending)
         {
             self.read_spacing.begin(now, reads, spacing::period(context) / READ_INTERVAL_DIVISOR);
         }
         // A lone voter confirms a round as soon as it begins.
-        answer_reads(confirmation, &node.raft, commit, &mut owed);
+        answer_reads(confirmation, raft, commit, &mut owed);
         for server in owed.into_iter().filter(|&server| server != context.identity.me) {
             context.peers.notify(server, Notice::Committed(commit));
         }
@@ -213,7 +200,7 @@ impl Leading {
     /// The servers that should hear of the commit index now: those that wait for a round which it
     /// has reached, those that want every commit, or all of them if no entries have followed for a
     /// tick, though the beat allowed it.
-    fn take_owed(&mut self, commit: Commit, ticked: bool, voter: &Voter) -> BTreeSet<ServerId> {
+    fn take_owed(&mut self, commit: Commit, ticked: bool, shared: &Shared) -> BTreeSet<ServerId> {
         let mut owed = BTreeSet::new();
         while let Some((_, mut waiters)) =
             self.rounds.pop_front_if(|(last, _)| *last <= commit.index)
@@ -222,19 +209,19 @@ impl Leading {
         }
         if !self.eager.is_empty() && self.announced_to_eager < commit.index {
             self.announced_to_eager = commit.index;
-            let now = voter.context.env.now();
+            let now = shared.context.env.now();
             self.eager.retain(|_, until| now < *until);
             owed.extend(self.eager.keys());
         }
         if ticked && !std::mem::take(&mut self.is_busy) && self.announced < commit.index {
-            owed.extend(voter.context.identity.peers());
+            owed.extend(shared.context.identity.peers());
             self.announced = commit.index;
         }
         owed
     }
 
     /// Begins a round with the oldest proposals, until they amount to `bytes`.
-    fn append(&mut self, node: &mut RawNode<Log>, voter: &Voter, bytes: u64, now: Moment) {
+    fn append(&mut self, raft: &mut RaftNode, shared: &Shared, bytes: u64, now: Moment) {
         let (mut entries, mut waiters, mut writes) = (Vec::new(), BTreeSet::new(), 0);
         let left_bytes = self.proposal_bytes.saturating_sub(bytes);
         while self.proposal_bytes > left_bytes
@@ -245,23 +232,21 @@ impl Leading {
             waiters.extend(proposal.waiter);
             writes += proposal.writes;
         }
-        if voter.room() >= Room::Reserve {
+        if shared.disk_budget.room() >= Room::Reserve {
             entries.iter_mut().for_each(refuse_new_rows);
         }
-        let (msg_type, from) = (MessageType::MsgPropose, node.raft.id);
-        let _ =
-            node.step(Message { msg_type, from, entries: entries.into(), ..Message::default() });
-        self.rounds.push_back((node.raft.raft_log.last_index(), waiters));
+        raft.propose(entries);
+        self.rounds.push_back((raft.last_index(), waiters));
         self.proposal_writes -= writes;
-        self.write_spacing.begin(now, writes, spacing::period(&voter.context));
+        self.write_spacing.begin(now, writes, spacing::period(&shared.context));
     }
 
     /// Raft follows every heartbeat that finds entries in flight with an empty append, in case they
     /// were lost. With a heartbeat for each round of reads that is mostly waste, as the next entries
     /// would show a loss too.
-    pub(super) fn is_needless(&mut self, raft: &Raft<Log>, message: &Message) -> bool {
+    pub(super) fn is_needless(&mut self, raft: &RaftNode, message: &Message) -> bool {
         let is_streaming = || {
-            raft.prs().get(message.to).is_some_and(|peer| peer.state == ProgressState::Replicate)
+            raft.replica(message.to).is_some_and(|peer| peer.replication == Replication::Streaming)
         };
         message.msg_type == MessageType::MsgAppend
             && !self.fed.insert(message.to)
@@ -272,42 +257,41 @@ impl Leading {
     /// Until Raft knows how far a follower's log goes, it sends it a megabyte of entries for every
     /// answer to a heartbeat. One that wakes from a pause answers thousands at once, which would
     /// keep the leader busy until it was deposed.
-    pub(super) fn is_excess(&mut self, raft: &Raft<Log>, message: &Message) -> bool {
-        let is_probed =
-            || raft.prs().get(message.from).is_some_and(|peer| peer.state == ProgressState::Probe);
+    pub(super) fn is_excess(&mut self, raft: &RaftNode, message: &Message) -> bool {
+        let is_probed = || {
+            raft.replica(message.from).is_some_and(|peer| peer.replication == Replication::Probing)
+        };
         message.msg_type == MessageType::MsgHeartbeatResponse
-            && raft.state == StateRole::Leader
-            && message.term == raft.term
+            && raft.is_leader()
+            && message.term == raft.term()
             && is_probed()
             && !self.probed.insert(message.from)
     }
 
-    pub(super) fn keep_house(&mut self, node: &mut RawNode<Log>, head: &Head) {
+    pub(super) fn keep_house(&mut self, raft: &mut RaftNode, head: &Head) {
         self.fed.clear();
-        let recent_commit =
-            std::mem::replace(&mut self.recent_commit, node.raft.raft_log.committed);
-        if node.raft.state != StateRole::Leader {
+        let recent_commit = std::mem::replace(&mut self.recent_commit, raft.committed());
+        if !raft.is_leader() {
             return;
         }
         // An offer of a snapshot may be lost, and repeating it costs nothing.
-        let offered =
-            node.raft.prs().iter().filter(|(_, peer)| peer.state == ProgressState::Snapshot);
-        for id in offered.map(|(&id, _)| id).collect::<Vec<_>>() {
-            node.report_snapshot(id, SnapshotStatus::Failure);
+        let offered = raft.replicas().filter(|peer| peer.replication == Replication::Snapshot);
+        for id in offered.map(|peer| peer.id).collect::<Vec<_>>() {
+            raft.retry_snapshot(id);
         }
-        let (newest, progress) = (head.newest_voters(), node.raft.prs());
-        if node.raft.has_pending_conf() {
+
+        if raft.has_pending_membership() {
             return;
         }
         // A leader whose own seat has passed on seats the others, but never removes itself.
         let caught_up = |id| {
-            server_of(id) != server_of(node.raft.id)
-                && progress.get(id).is_some_and(|peer| peer.matched >= recent_commit.max(1))
+            server_of(id) != server_of(raft.id())
+                && raft.replica(id).is_some_and(|peer| peer.matched >= recent_commit.max(1))
         };
-        let membership = wire::membership(progress.conf().to_conf_state());
-        if let Some(step) = membership.next_step(&newest, caught_up) {
+
+        if let Some(step) = raft.membership().next_step(&head.newest_voters(), caught_up) {
             tracing::info!(?step, "changing Raft's membership");
-            let _ = node.propose_conf_change(Vec::new(), conf_change(step));
+            raft.propose_membership(step);
         }
     }
 }
@@ -316,7 +300,7 @@ impl Leading {
 /// that as its read index, and so needs no second message.
 fn answer_reads(
     confirmation: &mut Confirmation,
-    raft: &Raft<Log>,
+    raft: &RaftNode,
     latest: Commit,
     owed: &mut BTreeSet<ServerId>,
 ) {
@@ -334,25 +318,4 @@ fn refuse_new_rows(entry: &mut Entry) {
         record.refuse_new_rows();
         entry.data = record.encode().into();
     }
-}
-
-fn conf_change(step: Step) -> ConfChangeV2 {
-    let mut change = ConfChangeV2::default();
-    let mut add = |kind: ConfChangeType, id: RaftId| {
-        let single = change.changes.push_default();
-        (single.change_type, single.node_id) = (kind, id);
-    };
-    match step {
-        Step::AddLearner(id) => add(ConfChangeType::AddLearnerNode, id),
-        Step::RemoveLearner(id) => add(ConfChangeType::RemoveNode, id),
-        Step::Swap(pairs) => {
-            for (old, new) in pairs {
-                add(ConfChangeType::RemoveNode, old);
-                add(ConfChangeType::AddNode, new);
-            }
-            change.transition = ConfChangeTransition::Explicit;
-        }
-        Step::Finish => {}
-    }
-    change
 }

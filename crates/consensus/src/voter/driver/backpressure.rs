@@ -6,14 +6,13 @@
 use std::sync::Arc;
 
 use raft::eraftpb::{Message, MessageType};
-use raft::{ProgressState, Raft, StateRole};
 use shardwright_api::RoomFor;
 use shardwright_core::membership::server_of;
 use shardwright_core::room::Room;
 
-use super::Voter;
-use super::log::Log;
-use super::retention::TAIL_OVERDRAFT;
+use crate::voter::library::{RaftNode, Replication};
+use crate::voter::log::TAIL_OVERDRAFT;
+use crate::voter::shared::Shared;
 
 /// A leader resigns when its disk has held it up for this many ticks on end: ten seconds.
 const STALL_TICKS: u64 = 500;
@@ -22,7 +21,7 @@ const STALL_TICKS: u64 = 500;
 const LEAST_MEMORY_BYTES: u64 = 4 << 20;
 
 pub(super) struct Backpressure {
-    voter: Arc<Voter>,
+    shared: Arc<Shared>,
     checkpointed: u64,
     ticks: u64,
     /// The last tick at which the writer was idle or finished something.
@@ -32,8 +31,8 @@ pub(super) struct Backpressure {
 }
 
 impl Backpressure {
-    pub(super) fn new(voter: Arc<Voter>, checkpointed: u64) -> Backpressure {
-        Backpressure { voter, checkpointed, ticks: 0, wrote_at: 0, fitted_at: 0 }
+    pub(super) fn new(shared: Arc<Shared>, checkpointed: u64) -> Backpressure {
+        Backpressure { shared, checkpointed, ticks: 0, wrote_at: 0, fitted_at: 0 }
     }
 
     pub(super) fn note_write(&mut self) {
@@ -50,8 +49,8 @@ impl Backpressure {
     }
 
     /// The last entry that the log could let go of. A checkpoint can be ahead of the log's disk.
-    pub(super) fn expendable(&self, raft: &Raft<Log>) -> u64 {
-        self.checkpointed.min(raft.raft_log.applied)
+    pub(super) fn expendable(&self, raft: &RaftNode) -> u64 {
+        self.checkpointed.min(raft.applied())
     }
 
     /// Has a leader resign if its disk has held it up for long.
@@ -59,21 +58,21 @@ impl Backpressure {
     /// The followers can commit without the leader's disk, so Raft would keep it in office. But it
     /// would apply nothing, and so seat no new incarnation, and its log would fill its memory.
     /// If most disks are full, though, there may be no room to elect another, and reads need a leader.
-    pub(super) fn tick(&mut self, raft: &mut Raft<Log>, is_writer_idle: bool) {
+    pub(super) fn tick(&mut self, raft: &mut RaftNode, is_writer_idle: bool) {
         self.ticks += 1;
         if is_writer_idle {
             self.wrote_at = self.ticks;
         }
-        if !self.is_overdrawn(raft) && self.voter.own_room() != Room::None {
+        if !self.is_overdrawn(raft) && self.shared.disk_budget.own_room() != Room::None {
             self.fitted_at = self.ticks;
         }
         let stalled_ticks = self.ticks - self.wrote_at.min(self.fitted_at);
-        if raft.state == StateRole::Leader
+        if raft.is_leader()
             && stalled_ticks >= STALL_TICKS
-            && !self.voter.is_majority_waiting_for_room()
+            && !self.shared.disk_budget.is_majority_waiting_for_room()
         {
             tracing::warn!("this server's disk is not keeping up, so it resigns as leader");
-            raft.become_follower(raft.term, raft::INVALID_ID);
+            raft.step_down();
             // If nobody does better, it may be elected again, and must then be given time.
             self.fitted_at = self.ticks;
         }
@@ -81,24 +80,26 @@ impl Backpressure {
 
     /// Whether this follower must drop entries, for lack of memory or of room on disk. A new leader
     /// answers no reads until it has committed an entry, so its first ones are always taken.
-    pub(super) fn refuses_entries(&self, raft: &Raft<Log>) -> bool {
-        self.is_overdrawn(raft) && raft.commit_to_current_term()
+    pub(super) fn refuses_entries(&self, raft: &RaftNode) -> bool {
+        self.is_overdrawn(raft) && raft.has_committed_in_term()
     }
 
     /// Whether this follower must stop taking entries until it has checkpointed the ones it has.
-    fn is_overdrawn(&self, raft: &Raft<Log>) -> bool {
-        let log = raft.store();
+    fn is_overdrawn(&self, raft: &RaftNode) -> bool {
+        let log = raft.log();
         let lacks_memory =
-            log.bytes() > self.voter.context.settings.log_tail_bytes() * TAIL_OVERDRAFT;
-        let lacks_room =
-            || log.bytes_after(self.checkpointed) > 2 * self.voter.limits().backlog_bytes();
-        let is_over = match self.voter.own_room() {
+            log.bytes() > self.shared.context.settings.log_tail_bytes() * TAIL_OVERDRAFT;
+        let lacks_room = || {
+            log.bytes_after(self.checkpointed)
+                > 2 * self.shared.disk_budget.limits().backlog_bytes()
+        };
+        let is_over = match self.shared.disk_budget.own_room() {
             Room::Plenty => lacks_memory,
             Room::Tight | Room::Reserve => lacks_room(),
             // There is no room left to save, and entries in memory let it go on serving reads.
             Room::None => lacks_memory && log.bytes() > LEAST_MEMORY_BYTES && lacks_room(),
         };
-        is_over && self.expendable(raft) < raft.raft_log.committed
+        is_over && self.expendable(raft) < raft.committed()
     }
 }
 
@@ -126,17 +127,17 @@ pub(super) fn skip_entries_through(index: u64, append: &mut Message) {
 /// A leader that is probing such a follower would never get further than one append past its last
 /// acknowledgement. But what the follower has committed matches the leader's log, so the probe can begin there.
 /// Other followers are not helped so, since their acknowledgements set the pace of catching up.
-pub(super) fn probe_after_commit(voter: &Voter, raft: &mut Raft<Log>, answer: &Message) {
+pub(super) fn probe_after_commit(shared: &Shared, raft: &mut RaftNode, answer: &Message) {
     let is_current = answer.msg_type == MessageType::MsgHeartbeatResponse
-        && raft.state == StateRole::Leader
-        && answer.term == raft.term
-        && answer.commit <= raft.raft_log.committed;
+        && raft.is_leader()
+        && answer.term == raft.term()
+        && answer.commit <= raft.committed();
     if is_current
-        && let Some(peer) = raft.mut_prs().get_mut(answer.from)
-        && peer.state == ProgressState::Probe
-        && let (report, _) = voter.context.peers.report_of(server_of(answer.from))
+        && let Some(peer) = raft.replica(answer.from)
+        && peer.replication == Replication::Probing
+        && let (report, _) = shared.context.peers.report_of(server_of(answer.from))
         && report.status.waits_for_room == Some(RoomFor::Log)
     {
-        peer.next_idx = peer.next_idx.max(answer.commit + 1);
+        raft.skip_through(peer.id, answer.commit);
     }
 }

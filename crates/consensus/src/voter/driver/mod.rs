@@ -1,11 +1,26 @@
 //! The task that owns Raft's state machine: events in, and out go messages, writes and entries.
 
+mod backpressure;
+mod catch_up;
+mod confirmation;
+mod election;
+mod handoff;
+mod history;
+mod leading;
+mod pacing;
+mod persistence;
+mod recovery;
+mod retention;
+mod spacing;
+mod unpersisted;
+mod votes;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 
+use raft::Ready;
 use raft::eraftpb::{Message, MessageType};
-use raft::{RawNode, Ready, StateRole};
 use shardwright_core::ids::ServerId;
 use shardwright_core::membership::{RaftId, server_of};
 use shardwright_core::recovery::Stage;
@@ -20,27 +35,28 @@ use shardwright_store::archive::ArchiveFile;
 use shardwright_store::{Base, Recovered};
 use tokio::sync::mpsc;
 
-use super::applier::Apply;
-use super::backpressure::{
+use self::backpressure::{
     Backpressure, probe_after_commit, promises_nothing, skip_entries_through,
 };
-use super::catch_up::{APPEND_BYTES, Feeder, Throttle};
-use super::confirmation::Confirmation;
-use super::election::{self, Election, TICK};
-use super::event::Event;
-use super::handoff::Handoff;
-use super::history::History;
-use super::leading::Leading;
+use self::catch_up::{Feeder, Throttle};
+use self::confirmation::Confirmation;
+use self::election::{Election, TICK};
+use self::handoff::Handoff;
+use self::history::History;
+use self::leading::Leading;
+use self::pacing::Pacing;
+use self::persistence::Persistence;
+use self::retention::Retention;
+use self::unpersisted::Held;
+use self::votes::Votes;
+use super::apply::Apply;
+use super::apply::lookahead::Lookahead;
+use super::event::{Event, Fetched};
+use super::library::RaftNode;
 use super::log::Log;
-use super::pacing::Pacing;
-use super::persistence::Persistence;
-use super::retention::Retention;
-use super::snapshot::Fetched;
-use super::unpersisted::Held;
-use super::votes::Votes;
+use super::shared::{Leadership, Shared};
 use super::wire::{self, Compressor, Received};
 use super::writer::Job;
-use super::{Leadership, Voter, recovery};
 
 /// The most events taken in before their effects go out.
 const EVENTS_PER_ROUND: usize = 1024;
@@ -53,8 +69,8 @@ const RECOVERY_TICKS: u64 = 5;
 const LARGE_TAIL_BYTES: usize = 256 << 10;
 
 pub(super) struct Driver {
-    voter: Arc<Voter>,
-    raft: RawNode<Log>,
+    shared: Arc<Shared>,
+    raft: RaftNode,
     election: Election,
     recovery: Recovery,
     /// Answers to inquiries, which wait for the next `Ready` to be durable.
@@ -71,33 +87,31 @@ pub(super) struct Driver {
     persistence: Persistence,
     backpressure: Backpressure,
     compressor: Compressor,
+    lookahead: Arc<Lookahead>,
     ticks: u64,
+    /// A tick is waiting in the queue of events.
+    is_tick_pending: Arc<AtomicBool>,
 }
 
 impl Driver {
     pub(super) fn new(
-        voter: Arc<Voter>,
+        shared: &Arc<Shared>,
         id: RaftId,
         recovered: Recovered,
         archived: Vec<ArchiveFile>,
         writes: mpsc::UnboundedSender<Job>,
         applies: mpsc::UnboundedSender<Apply>,
+        lookahead: &Arc<Lookahead>,
     ) -> Driver {
-        let (context, head) = (&voter.context, voter.state().head);
-        let config = raft::Config {
-            id,
-            applied: head.applied,
-            max_size_per_msg: APPEND_BYTES,
-            max_inflight_msgs: 64,
-            skip_bcast_commit: true,
-            ..election::config(&context.settings)
-        };
+        let (context, head) = (&shared.context, shared.state().head);
+        let election_ticks =
+            (context.settings.election_timeout_ms / TICK.as_millis() as u64) as usize;
         let persistence = Persistence::new(writes, recovered.ballot.commit);
         let log = Log::new(recovered, archived, &head.membership, context.env.now());
         let (identity, run) = (context.identity, context.peers.run());
-        let quiet = slog::Logger::root(slog::Discard, slog::o!());
+
         Driver {
-            raft: RawNode::new(&config, log, &quiet).expect("Raft's configuration is valid"),
+            raft: RaftNode::new(id, log, head.applied, election_ticks),
             election: Election::new(context.clone()),
             recovery: Recovery::new(
                 identity.shape,
@@ -116,25 +130,28 @@ impl Driver {
             throttle: Throttle::default(),
             handoff: Handoff::new(applies, head.applied),
             persistence,
-            backpressure: Backpressure::new(voter.clone(), head.applied),
+            backpressure: Backpressure::new(shared.clone(), head.applied),
             compressor: Compressor::default(),
+            lookahead: lookahead.clone(),
             ticks: 0,
-            voter,
+            is_tick_pending: Arc::default(),
+            shared: shared.clone(),
         }
     }
 
     pub(super) async fn run(mut self, mut inbox: mpsc::Receiver<Event>) -> Result<(), Stop> {
-        let ticker = self.voter.clone();
-        self.voter.context.env.spawn(async move {
+        let ticker = self.shared.clone();
+        let is_tick_pending = self.is_tick_pending.clone();
+        self.shared.context.env.spawn(async move {
             loop {
                 ticker.context.env.sleep(TICK).await;
                 // If ticks piled up behind a stalled thread, its peers would seem to have been silent.
-                if !ticker.is_tick_pending.swap(true, Ordering::Relaxed) {
+                if !is_tick_pending.swap(true, Ordering::Relaxed) {
                     ticker.tell(Event::Tick).await;
                 }
             }
         });
-        let (env, mut events) = (self.voter.context.env.clone(), Vec::new());
+        let (env, mut events) = (self.shared.context.env.clone(), Vec::new());
         loop {
             let arrival = inbox.recv_many(&mut events, EVENTS_PER_ROUND);
             let count = match self.leading.due(&self.confirmation) {
@@ -152,7 +169,7 @@ impl Driver {
             self.advance(None)?;
             self.hold_answers();
             self.persistence.save_commit_if_idle(&self.raft);
-            self.feeder.read_pages(&self.voter, &self.raft.raft);
+            self.feeder.read_pages(&self.shared, &self.raft);
         }
     }
 
@@ -161,27 +178,27 @@ impl Driver {
             Event::Tick => self.tick()?,
             Event::Message(received) => self.receive(*received),
             Event::Recovery { from, message, history } => {
-                self.history.follow(&self.raft.raft.raft_log);
+                self.history.follow(&self.raft);
                 if self.history.admits(from, &history) {
                     self.receive_recovery(from, *message);
                 }
             }
             Event::History { from, history, is_own } => {
-                self.history.follow(&self.raft.raft.raft_log);
+                self.history.follow(&self.raft);
                 self.history.shown(from, &history, is_own);
             }
-            Event::Propose(proposal) => self.leading.propose(&self.raft.raft, proposal),
+            Event::Propose(proposal) => self.leading.propose(&self.raft, proposal),
             Event::Committed(Commit { index, term }) => {
-                let is_following = self.raft.raft.state == StateRole::Follower;
+                let is_following = self.raft.is_follower();
                 if is_following && self.recovery.is_recovered() && term > 0 {
-                    self.raft.raft.raft_log.maybe_commit(index, term);
+                    self.raft.commit(LogEnd { term, index });
                 }
             }
             Event::WantCommits(follower) => {
-                self.leading.send_commits_to(follower, self.voter.context.env.now())
+                self.leading.send_commits_to(follower, self.shared.context.env.now())
             }
             Event::ReadIndex(responder) => self.confirmation.read(responder),
-            Event::Lost(peer) => self.election.lost(&mut self.raft.raft, peer),
+            Event::Lost(peer) => self.election.lost(&mut self.raft, peer),
             Event::Persisted(jobs) => {
                 self.backpressure.note_write();
                 for _ in 0..jobs {
@@ -191,23 +208,23 @@ impl Driver {
             }
             Event::Checkpointed(index) => {
                 self.backpressure.note_checkpoint(index);
-                if self.voter.is_low_on_disk() {
+                if self.shared.disk_budget.is_low_on_disk() {
                     self.compact_log();
                 }
             }
             Event::Archived(job) => {
-                if let Some(base) = self.retention.finish_job(self.raft.mut_store(), *job) {
+                if let Some(base) = self.retention.finish_job(self.raft.log_mut(), *job) {
                     self.persistence.save_base(base, self.backpressure.checkpointed());
                 }
             }
             Event::Page(page) => {
-                let now = self.voter.context.env.now();
-                if let Some(lost) = self.feeder.send(&mut self.raft.raft, *page, now) {
-                    self.retention.forget_through(self.raft.mut_store(), lost);
+                let now = self.shared.context.env.now();
+                if let Some(lost) = self.feeder.send(&mut self.raft, *page, now) {
+                    self.retention.forget_through(self.raft.log_mut(), lost);
                 }
             }
             Event::Fetched(fetched, done) => {
-                self.voter.offered.set(None);
+                self.shared.offered.set(None);
                 self.install(*fetched)?;
                 let _ = done.send(());
             }
@@ -217,19 +234,19 @@ impl Driver {
 
     /// Raft decides whether a snapshot is still of use. If so it shows up in the very next `Ready`.
     fn install(&mut self, fetched: Fetched) -> Result<(), Stop> {
-        self.history.follow(&self.raft.raft.raft_log);
+        self.history.follow(&self.raft);
         if !self.history.admits(fetched.source, &fetched.history) {
             return Ok(());
         }
-        let _ = self.raft.step(fetched.message.clone());
-        if self.raft.raft.snap().is_some() {
+        self.raft.step(fetched.message.clone());
+        if self.raft.has_pending_snapshot() {
             self.history.jump_to(fetched.history.clone());
         }
         self.advance(Some(fetched))
     }
 
     fn tick(&mut self) -> Result<(), Stop> {
-        self.voter.is_tick_pending.store(false, Ordering::Relaxed);
+        self.is_tick_pending.store(false, Ordering::Relaxed);
         self.ticks += 1;
         if self.recovery.is_recovered() {
             let may_stand = self.may_stand();
@@ -238,20 +255,20 @@ impl Driver {
         self.tick_recovery();
         self.leading.tick();
         self.persistence.tick();
-        self.confirmation.tick(&mut self.raft.raft);
-        let is_behind = || self.handoff.is_applier_behind(&self.voter, self.raft.store());
+        self.confirmation.tick(&mut self.raft);
+        let is_behind = || self.handoff.is_applier_behind(&self.shared, self.raft.log());
         if let Some(acknowledgement) = self.throttle.release(is_behind) {
             self.send(vec![acknowledgement]);
         }
         self.judge_room();
-        self.backpressure.tick(&mut self.raft.raft, self.persistence.unpersisted.is_empty());
+        self.backpressure.tick(&mut self.raft, self.persistence.unpersisted.is_empty());
         if self.ticks.is_multiple_of(HOUSEKEEPING_TICKS) {
-            self.leading.keep_house(&mut self.raft, &self.voter.state().head);
+            self.leading.keep_house(&mut self.raft, &self.shared.state().head);
             self.compact_log();
             self.election.hand_over_if_unfit(&mut self.raft);
         }
-        let context = &self.voter.context;
-        let is_superseded = self.voter.is_superseded.load(Ordering::Relaxed);
+        let context = &self.shared.context;
+        let is_superseded = self.shared.is_superseded.load(Ordering::Relaxed);
         let is_due =
             || TICK.mul_f64(self.ticks as f64) >= context.startup_status.retirement_delay.get();
         if is_superseded
@@ -265,13 +282,13 @@ impl Driver {
 
     /// A voter that holds a fuller tail than its own log would refuse its own request for a vote.
     fn may_stand(&self) -> bool {
-        let state = recovery::state(&self.raft.raft);
+        let state = recovery::state(&self.raft);
         self.recovery.tail(state).is_none() && !self.recovery.abstains()
     }
 
     fn tick_recovery(&mut self) {
-        let (voter, state) = (self.voter.clone(), recovery::state(&self.raft.raft));
-        let (identity, peers) = (voter.context.identity, &voter.context.peers);
+        let (shared, state) = (self.shared.clone(), recovery::state(&self.raft));
+        let (identity, peers) = (shared.context.identity, &shared.context.peers);
         peers.set_stage(self.recovery.stage(state));
         if self.ticks % RECOVERY_TICKS != 1 {
             return;
@@ -286,20 +303,20 @@ impl Driver {
                 |peer| matches!(peers.stage_of(peer), Some(Stage::Electing | Stage::Running));
             awaited.extend(identity.peers().filter(|&peer| !can_vote(peer)));
         }
-        voter.awaited.set(awaited);
+        shared.awaited.set(awaited);
     }
 
     fn receive_recovery(&mut self, from: ServerId, message: restart::Message) {
         if let restart::Message::VoteStands(check) = message {
-            let votes = self.votes.confirm(&self.raft.raft, check);
-            return votes.into_iter().for_each(|vote| _ = self.raft.step(vote));
+            let votes = self.votes.confirm(&self.raft, check);
+            return votes.into_iter().for_each(|vote| self.raft.step(vote));
         }
         let was_recovered = self.recovery.is_recovered();
-        let actions = self.recovery.receive(recovery::state(&self.raft.raft), from, message);
+        let actions = self.recovery.receive(recovery::state(&self.raft), from, message);
         self.carry_out(actions);
         if self.recovery.is_recovered() && !was_recovered {
-            tracing::info!(term = self.raft.raft.term, "this voter takes part in Raft again");
-            self.election.begin(&mut self.raft.raft);
+            tracing::info!(term = self.raft.term(), "this voter takes part in Raft again");
+            self.election.begin(&mut self.raft);
         }
     }
 
@@ -309,12 +326,10 @@ impl Driver {
                 Action::Send(to, message) => self.send_recovery(to, message),
                 Action::SendWhenDurable(to, answer) => _ = self.answers.insert(to, answer),
                 Action::SendOwnTail(to) => {
-                    let tail = recovery::own_tail(&self.raft.raft);
+                    let tail = recovery::own_tail(&self.raft);
                     self.send_recovery(to, restart::Message::Tail(tail));
                 }
-                Action::EnterTerm(term, vote) => {
-                    recovery::enter_term(&mut self.raft.raft, term, vote)
-                }
+                Action::EnterTerm(term, vote) => recovery::enter_term(&mut self.raft, term, vote),
                 Action::ConfirmLead(asker, run) => self.confirmation.confirm_for(asker, run),
             }
         }
@@ -322,24 +337,24 @@ impl Driver {
 
     fn welcome_restarted(&mut self) {
         for (voter, run) in self.confirmation.take_welcome() {
-            let answer = self.recovery.lead_confirmed(recovery::state(&self.raft.raft), run);
+            let answer = self.recovery.lead_confirmed(recovery::state(&self.raft), run);
             answer.into_iter().for_each(|answer| self.send_recovery(voter, answer));
         }
     }
 
     fn append_fetched_tail(&mut self) {
-        let state = recovery::state(&self.raft.raft);
+        let state = recovery::state(&self.raft);
         if let Some(tail) = self.recovery.tail(state).filter(|_| state.leader.is_none()) {
-            recovery::append_tail(&mut self.raft.raft, tail);
+            recovery::append_tail(&mut self.raft, tail);
         }
     }
 
     /// Asks the voters whether they remember their votes, once those make a majority.
     fn check_votes(&mut self) {
-        for (voter, check) in self.votes.checks(&self.raft.raft) {
+        for (voter, check) in self.votes.checks(&self.raft) {
             self.send_recovery(server_of(voter), restart::Message::CheckVote(check));
         }
-        self.votes.winning(&self.raft.raft).into_iter().for_each(|vote| _ = self.raft.step(vote));
+        self.votes.winning(&self.raft).into_iter().for_each(|vote| self.raft.step(vote));
     }
 
     /// Has the answers to inquiries wait until all that Raft has asked to be written is durable.
@@ -355,52 +370,51 @@ impl Driver {
     }
 
     fn send_recovery(&mut self, to: ServerId, message: restart::Message) {
-        self.history.follow(&self.raft.raft.raft_log);
+        self.history.follow(&self.raft);
         let lane = match &message {
             restart::Message::Tail(tail) if tail.bytes() > LARGE_TAIL_BYTES => Lane::Read,
             _ => Lane::Order,
         };
         let notice = Notice::Recovery(message, self.history.summary_to(to));
-        self.voter.context.peers.notify_on(lane, to, notice);
+        self.shared.context.peers.notify_on(lane, to, notice);
     }
 
     fn judge_room(&mut self) {
-        let before = self.voter.room();
-        self.voter.judge_room(self.raft.store().bytes_after(self.backpressure.checkpointed()));
-        if before != Room::None && self.voter.room() == Room::None {
+        let before = self.shared.disk_budget.room();
+        self.shared
+            .disk_budget
+            .judge_room(self.raft.log().bytes_after(self.backpressure.checkpointed()));
+        if before != Room::None && self.shared.disk_budget.room() == Room::None {
             self.leading.drop_proposals();
         }
     }
 
     fn receive(&mut self, Received { mut message, round, history, run }: Received) {
-        let raft = &self.raft.raft;
+        let raft = &self.raft;
         let sender = server_of(message.from);
-        self.history.follow(&raft.raft_log);
+        self.history.follow(raft);
         let takes_part = self.recovery.is_recovered() && !self.recovery.abstains();
         if !self.history.admits(sender, &history) || !takes_part {
             return;
         }
-        if message.to != raft.id {
+        if message.to != raft.id() {
             // It is for an incarnation whose votes and log this one does not have.
-            self.voter.is_superseded.fetch_or(message.to > raft.id, Ordering::Relaxed);
+            self.shared.is_superseded.fetch_or(message.to > raft.id(), Ordering::Relaxed);
             // A candidate that has missed this one's seating must hear from it all the same.
             let asks_for_vote = [MessageType::MsgRequestPreVote, MessageType::MsgRequestVote];
-            if !asks_for_vote.contains(&message.msg_type) || !raft.promotable() {
+            if !asks_for_vote.contains(&message.msg_type) || !raft.is_voter() {
                 return;
             }
-            message.to = raft.id;
+            message.to = raft.id();
         }
         self.confirmation.receive(raft, &message, round);
         self.throttle.receive(&message);
-        probe_after_commit(&self.voter, &mut self.raft.raft, &message);
-        let raft = &self.raft.raft;
+        probe_after_commit(&self.shared, &mut self.raft, &message);
+        let raft = &self.raft;
         match message.msg_type {
             MessageType::MsgHeartbeat => {
                 let refused = recovery::check_commit(raft, &mut message);
-                [message]
-                    .into_iter()
-                    .chain(refused)
-                    .for_each(|message| _ = self.raft.step(message));
+                [message].into_iter().chain(refused).for_each(|message| self.raft.step(message));
             }
             MessageType::MsgRequestPreVote | MessageType::MsgRequestVote
                 if let Some(objection) = self.recovery.objection(
@@ -415,58 +429,58 @@ impl Driver {
             }
             // No follower can have more of this leader's log than there is.
             MessageType::MsgAppendResponse
-                if message.term == raft.term && message.index > raft.raft_log.last_index() => {}
+                if message.term == raft.term() && message.index > raft.last_index() => {}
             MessageType::MsgAppendResponse => {
-                if !recovery::forget_lost_entries(&mut self.raft.raft, &message) {
-                    let _ = self.raft.step(message);
+                if !recovery::forget_lost_entries(&mut self.raft, &message) {
+                    self.raft.step(message);
                 }
             }
             _ if self.leading.is_excess(raft, &message) => {}
             MessageType::MsgTimeoutNow if !election::is_able(raft) || !self.may_stand() => {}
             MessageType::MsgAppend if !message.entries.is_empty() && self.is_swamped() => {}
-            MessageType::MsgAppend if message.index < raft.raft_log.committed => {
-                skip_entries_through(raft.raft_log.committed, &mut message);
-                let _ = self.raft.step(message);
+            MessageType::MsgAppend if message.index < raft.committed() => {
+                skip_entries_through(raft.committed(), &mut message);
+                self.raft.step(message);
             }
-            MessageType::MsgSnapshot if message.index > raft.raft_log.committed => {
-                if message.term >= raft.term {
-                    self.voter.offered.set(Some(message));
+            MessageType::MsgSnapshot if message.index > raft.committed() => {
+                if message.term >= raft.term() {
+                    self.shared.offered.set(Some(message));
                 }
             }
             // An offer that is not needed has no membership, so Raft only says how far it has got.
-            _ => drop(self.raft.step(message)),
+            _ => self.raft.step(message),
         }
     }
 
     /// Whether this follower must drop the entries that it is sent.
     fn is_swamped(&self) -> bool {
-        self.persistence.unpersisted.is_full() || self.backpressure.refuses_entries(&self.raft.raft)
+        self.persistence.unpersisted.is_full() || self.backpressure.refuses_entries(&self.raft)
     }
 
     /// Carries out everything that Raft wants done.
     fn advance(&mut self, mut fetched: Option<Fetched>) -> Result<(), Stop> {
         loop {
             // What little room is left could be gone before the next tick.
-            if self.voter.is_low_on_disk() {
+            if self.shared.disk_budget.is_low_on_disk() {
                 self.judge_room();
             }
-            self.pacing.update(&self.voter, &self.raft.raft, self.ticks);
+            self.pacing.update(&self.shared, &self.raft, self.ticks);
             let checkpointed = self.backpressure.checkpointed();
             let allowance_bytes =
-                self.pacing.allowance_bytes(&self.voter, &self.raft.raft, checkpointed);
+                self.pacing.allowance_bytes(&self.shared, &self.raft, checkpointed);
             self.leading.flush(
                 &mut self.raft,
                 &mut self.confirmation,
-                &self.voter,
+                &self.shared,
                 allowance_bytes,
             );
             self.welcome_restarted();
             if !self.raft.has_ready() {
                 break;
             }
-            self.history.follow(&self.raft.raft.raft_log);
+            self.history.follow(&self.raft);
             let mut ready = self.raft.ready();
-            let may_send = ready.messages().is_empty() || self.raft.raft.state == StateRole::Leader;
+            let may_send = ready.messages().is_empty() || self.raft.is_leader();
             assert!(may_send, "only a leader sends before its own write is durable");
             self.send(ready.take_messages());
             let (committed, number) = (ready.take_committed_entries(), ready.number());
@@ -474,7 +488,7 @@ impl Driver {
                 ready.take_persisted_messages().into_iter().partition(promises_nothing);
             self.send(prompt);
             let job = self.store(&mut ready, fetched.take());
-            self.raft.advance_append_async(ready);
+            self.raft.note_queued(ready);
             if let Some(free) = self
                 .persistence
                 .unpersisted
@@ -484,25 +498,24 @@ impl Driver {
             }
             let offered = committed.last().map(|entry| entry.index);
             self.handoff.commit(&mut self.raft, committed)?;
-            offered.into_iter().for_each(|index| self.raft.advance_apply_to(index));
+            offered.into_iter().for_each(|index| self.raft.note_applied(index));
         }
-        self.voter.look_ahead(self.raft.store());
-        let raft = &self.raft.raft;
+        self.lookahead.enqueue(self.raft.log());
+        let raft = &self.raft;
         // A learner never stands for election, so Raft has it believe in a silent leader for ever.
-        let is_silent = raft.election_elapsed > 2 * raft.election_timeout() && !raft.promotable();
-        let leader =
-            (raft.leader_id != raft::INVALID_ID && !is_silent).then(|| server_of(raft.leader_id));
+        let is_silent = raft.election_elapsed() > 2 * raft.election_timeout() && !raft.is_voter();
+        let leader = raft.leader().filter(|_| !is_silent);
         // A follower whose log is stuck cannot stand either, so it too goes on believing.
-        let is_overdue = raft.election_elapsed >= raft.election_timeout();
-        let is_electing = leader.is_none() || is_overdue || !raft.commit_to_current_term();
-        self.voter.is_electing.store(is_electing, Ordering::Relaxed);
-        let leadership = Leadership { leader, term: raft.term };
-        if leadership != self.voter.leadership.get() {
-            if raft.state == StateRole::Leader {
-                tracing::info!(term = raft.term, "this server leads");
+        let is_overdue = raft.is_election_overdue();
+        let is_electing = leader.is_none() || is_overdue || !raft.has_committed_in_term();
+        self.shared.is_electing.store(is_electing, Ordering::Relaxed);
+        let leadership = Leadership { leader, term: raft.term() };
+        if leadership != self.shared.leadership.get() {
+            if raft.is_leader() {
+                tracing::info!(term = raft.term(), "this server leads");
             }
-            self.voter.context.counters.elections.inc_by(leader.is_some().into());
-            self.voter.leadership.set(leadership);
+            self.shared.context.counters.elections.inc_by(leader.is_some().into());
+            self.shared.leadership.set(leadership);
         }
         Ok(())
     }
@@ -519,23 +532,22 @@ impl Driver {
             let base = Base { index: metadata.index, term: metadata.term };
             let staged = fetched.expect("Raft is only given snapshots that are here").staged;
             installed = Some(self.handoff.install(staged, base));
-            self.retention.forget_archive(self.raft.mut_store());
-            self.raft.mut_store().reset(base);
+            self.retention.forget_archive(self.raft.log_mut());
+            self.raft.log_mut().reset(base);
         }
         let is_new =
             ready.entries().first().is_none_or(|first| first.index > self.handoff.handed());
         assert!(is_new, "a committed entry is never replaced");
-        let now = self.voter.context.env.now();
+        let now = self.shared.context.env.now();
         Some(self.persistence.store(&mut self.raft, ready, installed, now))
     }
 
     fn persisted(&mut self, Held { ready, messages, answers }: Held) {
-        self.raft.on_persist_ready(ready);
+        self.raft.note_persisted(ready);
         // A snapshot counts as applied once it is durable, even if no entry ever follows it.
-        let log = &self.raft.raft.raft_log;
-        let base = log.store.tail_base().index;
-        if log.applied < base && base <= log.persisted {
-            self.raft.advance_apply_to(base);
+        let base = self.raft.log().tail_base().index;
+        if self.raft.applied() < base && base <= self.raft.persisted() {
+            self.raft.note_applied(base);
         }
         self.send(messages);
         answers.into_iter().for_each(|(to, answer)| self.send_recovery(to, answer));
@@ -543,23 +555,23 @@ impl Driver {
 
     fn send(&mut self, messages: Vec<Message>) {
         for message in messages {
-            let is_behind = || self.handoff.is_applier_behind(&self.voter, self.raft.store());
+            let is_behind = || self.handoff.is_applier_behind(&self.shared, self.raft.log());
             let Some(mut message) = self.throttle.pass(message, is_behind) else { continue };
-            if self.leading.is_needless(&self.raft.raft, &message) {
+            if self.leading.is_needless(&self.raft, &message) {
                 continue;
             }
-            self.election.sending(&self.raft.raft, &message);
+            self.election.sending(&self.raft, &message);
             if message.msg_type == MessageType::MsgHeartbeat {
-                recovery::name_commit_term(&self.raft.raft, &mut message);
+                recovery::name_commit_term(&self.raft, &mut message);
             }
             let to = message.to;
             let history = self.history.summary_for(&message);
             let is_vote = message.msg_type == MessageType::MsgRequestVoteResponse;
-            let run = is_vote.then(|| self.voter.context.peers.run());
+            let run = is_vote.then(|| self.shared.context.peers.run());
             let round = self.confirmation.round_for(&message);
             let message = wire::encode(message, round, history, run);
             let notice = Notice::Raft(self.compressor.compress(message));
-            if !self.voter.context.peers.notify(server_of(to), notice) {
+            if !self.shared.context.peers.notify(server_of(to), notice) {
                 self.raft.report_unreachable(to);
             }
         }
@@ -567,10 +579,10 @@ impl Driver {
 
     fn compact_log(&mut self) {
         // Shortening the tail costs a write, which could take the ballast that an election needs.
-        let is_saving = self.voter.is_electing.load(Ordering::Relaxed)
-            && self.voter.own_room() >= Room::Reserve;
-        let expendable = if is_saving { 0 } else { self.backpressure.expendable(&self.raft.raft) };
-        if let Some(base) = self.retention.trim(&self.voter, self.raft.mut_store(), expendable) {
+        let is_saving = self.shared.is_electing.load(Ordering::Relaxed)
+            && self.shared.disk_budget.own_room() >= Room::Reserve;
+        let expendable = if is_saving { 0 } else { self.backpressure.expendable(&self.raft) };
+        if let Some(base) = self.retention.trim(&self.shared, self.raft.log_mut(), expendable) {
             self.persistence.save_base(base, self.backpressure.checkpointed());
         }
     }

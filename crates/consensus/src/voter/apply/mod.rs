@@ -1,6 +1,9 @@
 //! The task that applies committed entries, the one that makes checkpoints durable, and the one that
 //! compacts the index.
 
+pub(super) mod lookahead;
+mod table_loader;
+
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -20,10 +23,12 @@ use shardwright_env::Moment;
 use shardwright_runtime::stop::Stop;
 use tokio::sync::{mpsc, oneshot};
 
-use super::Voter;
+use self::lookahead::{Lookahead, ROUND_BYTES};
+use self::table_loader::PackTableLoader;
 use super::event::Event;
 use super::log::{ENTRY_OVERHEAD_BYTES, cost};
-use super::table_loader::PackTableLoader;
+use super::shared::Shared;
+use super::watches::Watches;
 use crate::pack_table::PackTableObserver;
 use crate::superseded::is_superseded;
 
@@ -37,9 +42,6 @@ const COMPACTION_POLL: Duration = Duration::from_millis(10);
 const FLUSH_PATIENCE: Duration = Duration::from_secs(2);
 /// How soon compaction looks again at what a view has pinned.
 const COMPACTION_PAUSE: Duration = Duration::from_secs(1);
-/// A round ends after this much of the log. So a voter with much to apply goes on publishing states
-/// and making checkpoints, and lookups ahead know how far it has got.
-pub(super) const ROUND_BYTES: u64 = 64 << 10;
 
 pub(super) enum Apply {
     Entries(VecDeque<Committed>),
@@ -55,10 +57,11 @@ pub(super) struct Committed {
 }
 
 struct Applier {
-    voter: Arc<Voter>,
+    shared: Arc<Shared>,
     incarnation: Incarnation,
     machine: Machine,
     table_loader: PackTableLoader,
+    watches: Arc<Watches>,
     work: VecDeque<Apply>,
     /// What has been applied since the last checkpoint, and since when.
     dirty: Option<(u64, Moment)>,
@@ -69,28 +72,31 @@ struct Applier {
 
 /// The queue needs no bound of its own: its entries are in the log in memory, which has one.
 pub(super) fn start(
-    voter: &Arc<Voter>,
+    shared: &Arc<Shared>,
     incarnation: Incarnation,
     machine: Machine,
     observer: Arc<dyn PackTableObserver>,
+    watches: &Arc<Watches>,
+    lookahead: &Arc<Lookahead>,
 ) -> mpsc::UnboundedSender<Apply> {
     let (applies, queue) = mpsc::unbounded_channel();
     let (checkpoints, heads) = mpsc::channel(1);
-    let sealed = voter.state().head.applied;
+    let sealed = shared.state().head.applied;
     let applier = Applier {
-        voter: voter.clone(),
+        shared: shared.clone(),
         incarnation,
         machine,
-        table_loader: PackTableLoader::new(observer, voter.context.settings.upkeep_packs as usize),
+        table_loader: PackTableLoader::new(observer, shared.context.settings.upkeep_packs as usize),
+        watches: watches.clone(),
         work: VecDeque::new(),
         dirty: None,
         sealed,
         checkpoints,
     };
-    voter.context.spawn_vital(run(Box::new(applier), queue));
-    voter.context.spawn_vital(flush(voter.clone(), heads));
-    voter.context.spawn_vital(compact(voter.clone(), applies.clone()));
-    voter.context.spawn_vital(remove_replaced(voter.clone(), incarnation));
+    shared.context.spawn_vital(run(Box::new(applier), queue));
+    shared.context.spawn_vital(flush(shared.clone(), heads, lookahead.clone()));
+    shared.context.spawn_vital(compact(shared.clone(), applies.clone()));
+    shared.context.spawn_vital(remove_replaced(shared.clone(), incarnation));
     applies
 }
 
@@ -98,11 +104,15 @@ async fn run(
     mut applier: Box<Applier>,
     mut queue: mpsc::UnboundedReceiver<Apply>,
 ) -> Result<(), Stop> {
-    let voter = applier.voter.clone();
-    let env = &voter.context.env;
+    let shared = applier.shared.clone();
+    let env = &shared.context.env;
     loop {
         let mut work = Vec::new();
-        let idle = if voter.is_low_on_disk() { LOW_DISK_INTERVAL } else { CHECKPOINT_INTERVAL };
+        let idle = if shared.disk_budget.is_low_on_disk() {
+            LOW_DISK_INTERVAL
+        } else {
+            CHECKPOINT_INTERVAL
+        };
         let is_due = applier.table_loader.is_loading() && queue.is_empty();
         if !is_due && env.timeout(idle, queue.recv_many(&mut work, 64)).await == Some(0) {
             return Ok(());
@@ -114,7 +124,7 @@ async fn run(
             (lacks_room, applier) =
                 env.blocking(move || applier.round().map(|lacks| (lacks, applier))).await?;
             if lacks_room {
-                wait.get_or_insert_with(|| voter.context.room_waits.begin(RoomFor::Snapshot));
+                wait.get_or_insert_with(|| shared.context.room_waits.begin(RoomFor::Snapshot));
                 env.sleep(LOW_DISK_INTERVAL).await;
             } else if applier.work.is_empty() {
                 break;
@@ -136,7 +146,7 @@ impl Applier {
                     while let Some(entry) = entries.pop_front_if(|_| bytes < ROUND_BYTES) {
                         bytes += cost(&entry.data);
                         self.apply(entry)?;
-                        self.voter.watches.collect(self.machine.last_writes(), &mut puts);
+                        self.watches.collect(self.machine.last_writes(), &mut puts);
                     }
                     if !entries.is_empty() {
                         self.work.push_front(Apply::Entries(entries));
@@ -157,7 +167,7 @@ impl Applier {
             }
         }
         let (state, changes) = self.machine.publish();
-        let (mut ours, mut change_log) = (Vec::new(), self.voter.change_log.lock());
+        let (mut ours, mut change_log) = (Vec::new(), self.shared.change_log.lock());
         for ((set, id), pack) in changes {
             match set {
                 SetId::FIRST => ours.push((id, pack)),
@@ -168,7 +178,7 @@ impl Applier {
         drop(change_log);
         self.table_loader.tell(&state, ours)?;
         self.publish(state)?;
-        self.voter.watches.announce(puts);
+        self.watches.announce(puts);
         self.checkpoint_if_due();
         Ok(lacks_room)
     }
@@ -183,7 +193,7 @@ impl Applier {
             None if data.is_empty() => Payload::Empty,
             None => Payload::Record(Record::decode(&data).ok_or_else(unknown)?),
         };
-        self.dirty.get_or_insert_with(|| (0, self.voter.context.env.now())).0 += data.len() as u64;
+        self.dirty.get_or_insert_with(|| (0, self.shared.context.env.now())).0 += data.len() as u64;
         self.machine.apply(index, term, payload)?;
         for audit::Event { index, author, description } in self.machine.take_audit_events() {
             tracing::info!(target: "shardwright::audit", index, author = %author.id(), "{description}");
@@ -192,42 +202,43 @@ impl Applier {
     }
 
     fn resume_from_snapshot(&mut self) -> Result<(), Stop> {
-        self.machine = Machine::open(self.voter.index.clone(), self.voter.context.identity.shape)?;
+        self.machine =
+            Machine::open(self.shared.index.clone(), self.shared.context.identity.shape)?;
         let (state, _) = self.machine.publish();
         tracing::info!(index = state.head.applied, "installed a snapshot");
-        self.dirty = Some((0, self.voter.context.env.now()));
-        self.voter.change_log.lock().restart(state.head.applied);
+        self.dirty = Some((0, self.shared.context.env.now()));
+        self.shared.change_log.lock().restart(state.head.applied);
         self.table_loader.restart();
-        self.voter.watches.drop_all();
+        self.watches.drop_all();
         Ok(())
     }
 
     fn publish(&self, state: State) -> Result<(), Stop> {
-        let (context, excerpt) = (&self.voter.context, state.head.voters_excerpt());
+        let (context, excerpt) = (&self.shared.context, state.head.voters_excerpt());
         let tenure = context.network.tenure();
         if is_superseded(&excerpt, context.identity.me, self.incarnation, tenure)? {
-            self.voter.is_superseded.store(true, Ordering::Relaxed);
+            self.shared.is_superseded.store(true, Ordering::Relaxed);
         }
-        let is_later = state.head.applied >= self.voter.state.peek(|last| last.head.applied);
+        let is_later = state.head.applied >= self.shared.state.peek(|last| last.head.applied);
         assert!(is_later, "the state that readers see never goes back");
-        self.voter.state.set(state);
+        self.shared.state.set(state);
         Ok(())
     }
 
     fn checkpoint_if_due(&mut self) {
-        let (context, Some((bytes, since))) = (&self.voter.context, self.dirty) else { return };
-        let head = self.voter.state().head;
+        let (context, Some((bytes, since))) = (&self.shared.context, self.dirty) else { return };
+        let head = self.shared.state().head;
         // The log lets go of nothing after the last checkpoint, and takes no more once overdrawn.
         let log_bytes = bytes + head.applied.saturating_sub(self.sealed) * ENTRY_OVERHEAD_BYTES;
-        let limits = self.voter.limits();
-        let most_log_bytes = if self.voter.is_low_on_disk() {
+        let limits = self.shared.disk_budget.limits();
+        let most_log_bytes = if self.shared.disk_budget.is_low_on_disk() {
             limits.checkpoint_log_bytes
         } else {
             limits.log_bytes
         };
         let due = bytes >= context.settings.checkpoint_bytes
             || log_bytes >= most_log_bytes
-            || head.membership != self.voter.checkpoint.get().membership
+            || head.membership != self.shared.checkpoint.get().membership
             || context.env.since(since) >= CHECKPOINT_INTERVAL;
         if due && let Ok(slot) = self.checkpoints.try_reserve() {
             self.machine.checkpoint();
@@ -238,47 +249,55 @@ impl Applier {
     }
 }
 
-async fn flush(voter: Arc<Voter>, mut sealed: mpsc::Receiver<Arc<Head>>) -> Result<(), Stop> {
-    let env = &voter.context.env;
+async fn flush(
+    shared: Arc<Shared>,
+    mut sealed: mpsc::Receiver<Arc<Head>>,
+    lookahead: Arc<Lookahead>,
+) -> Result<(), Stop> {
+    let env = &shared.context.env;
     while let Some(head) = sealed.recv().await {
-        while voter.is_low_on_disk() {
-            let index = voter.index.clone();
+        while shared.disk_budget.is_low_on_disk() {
+            let index = shared.index.clone();
             if !env.blocking(move || index.must_compact_first()).await? {
                 break;
             }
-            voter.want_pause(true);
+            shared.disk_budget.want_pause(true);
             env.sleep(COMPACTION_POLL).await;
         }
-        voter.want_pause(false);
+        shared.disk_budget.want_pause(false);
         let (began, mut wait) = (env.now(), None);
         loop {
-            let shared = voter.clone();
-            let flush = move || shared.index.flush().inspect(|_| shared.measure_room());
+            let cloned = shared.clone();
+            let flush = move || cloned.index.flush().inspect(|_| cloned.disk_budget.measure_room());
             if env.blocking(flush).await? {
                 break;
             }
             if env.since(began) >= FLUSH_PATIENCE {
-                wait.get_or_insert_with(|| voter.context.room_waits.begin(RoomFor::Checkpoint));
+                wait.get_or_insert_with(|| shared.context.room_waits.begin(RoomFor::Checkpoint));
             }
             env.sleep(LOW_DISK_INTERVAL).await;
         }
         drop(wait);
-        assert!(head.applied >= voter.checkpoint.get().applied, "checkpoints never go back");
-        voter.checkpoint.set(head.clone());
-        voter.review_lookahead();
-        voter.tell(Event::Checkpointed(head.applied)).await;
+        assert!(head.applied >= shared.checkpoint.get().applied, "checkpoints never go back");
+        shared.checkpoint.set(head.clone());
+        lookahead.review();
+        shared.tell(Event::Checkpointed(head.applied)).await;
     }
     Ok(())
 }
 
-async fn compact(voter: Arc<Voter>, applies: mpsc::UnboundedSender<Apply>) -> Result<(), Stop> {
-    let env = &voter.context.env;
+async fn compact(shared: Arc<Shared>, applies: mpsc::UnboundedSender<Apply>) -> Result<(), Stop> {
+    let env = &shared.context.env;
     loop {
-        let flushed = voter.checkpoint.get().applied;
-        let index = voter.index.clone();
+        let flushed = shared.checkpoint.get().applied;
+        let index = shared.index.clone();
         if !env.blocking(move || index.compact()).await? {
-            let next_flush = voter.checkpoint.wait(|head| (head.applied != flushed).then_some(()));
-            let pause = if voter.is_low_on_disk() { LOW_DISK_INTERVAL } else { COMPACTION_PAUSE };
+            let next_flush = shared.checkpoint.wait(|head| (head.applied != flushed).then_some(()));
+            let pause = if shared.disk_budget.is_low_on_disk() {
+                LOW_DISK_INTERVAL
+            } else {
+                COMPACTION_PAUSE
+            };
             env.timeout(pause, next_flush).await;
         } else {
             // The state that was last published pins the tables that compaction has replaced.
@@ -289,9 +308,9 @@ async fn compact(voter: Arc<Voter>, applies: mpsc::UnboundedSender<Apply>) -> Re
 
 /// Once a checkpoint shows this incarnation as a voter, it holds all that was committed before the
 /// rejoin, and so all that the index of any earlier incarnation held.
-async fn remove_replaced(voter: Arc<Voter>, incarnation: Incarnation) -> Result<(), Stop> {
-    let id = raft_id(voter.context.identity.me, incarnation);
-    voter.checkpoint.wait(|head| head.membership.voters.contains(&id).then_some(())).await;
-    let index = voter.index.clone();
-    Ok(voter.context.env.blocking(move || index.remove_replaced()).await?)
+async fn remove_replaced(shared: Arc<Shared>, incarnation: Incarnation) -> Result<(), Stop> {
+    let id = raft_id(shared.context.identity.me, incarnation);
+    shared.checkpoint.wait(|head| head.membership.voters.contains(&id).then_some(())).await;
+    let index = shared.index.clone();
+    Ok(shared.context.env.blocking(move || index.remove_replaced()).await?)
 }

@@ -8,7 +8,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use raft::eraftpb::{EntryType, Message, MessageType};
-use raft::{GetEntriesContext, RaftLog};
 use shardwright_core::ids::ServerId;
 use shardwright_core::membership::server_of;
 use shardwright_core::record::Record;
@@ -17,7 +16,7 @@ use shardwright_runtime::context::Context;
 use shardwright_runtime::divergence;
 use shardwright_runtime::rpc::message::Notice;
 
-use super::log::Log;
+use crate::voter::library::RaftNode;
 
 pub(super) struct History {
     context: Arc<Context>,
@@ -33,13 +32,11 @@ impl History {
     }
 
     /// Takes in the entries that have been committed since the last call.
-    pub(super) fn follow(&mut self, log: &RaftLog<Log>) {
-        if self.ours.last_index() >= log.committed {
+    pub(super) fn follow(&mut self, raft: &RaftNode) {
+        if self.ours.last_index() >= raft.committed() {
             return;
         }
-        let (first, context) = (self.ours.last_index() + 1, GetEntriesContext::empty(false));
-        let entries = log.slice(first, log.committed + 1, None, context);
-        for entry in entries.expect("entries stay in the log until they are applied") {
+        for entry in raft.entries(self.ours.last_index(), raft.committed()) {
             let is_record = entry.entry_type == EntryType::EntryNormal;
             self.ours.extend(entry.term, Record::leader_nonce(&entry.data).filter(|_| is_record));
         }

@@ -11,8 +11,8 @@ use shardwright_core::recovery::restart;
 use shardwright_store::LogWrite;
 use tokio::sync::mpsc;
 
-use super::log::cost;
-use super::writer::Job;
+use crate::voter::log::cost;
+use crate::voter::writer::Job;
 
 /// A follower takes no more entries while its jobs amount to this much.
 const MAX_BYTES: u64 = 256 << 20;

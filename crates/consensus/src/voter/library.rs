@@ -1,0 +1,410 @@
+//! The Raft library's state machine, behind the operations that a voter needs.
+//!
+//! The library exposes nearly all of its fields. A voter must read and change some of them, because
+//! the library assumes that disks never lose writes, and draws its timeouts from ambient randomness.
+//! All such access is in this file, so it is the one to review when the library is upgraded. Other
+//! files use only the library's messages, its `Ready` and its `Storage` trait.
+
+use protobuf::Message as _;
+use raft::eraftpb::{
+    ConfChangeTransition, ConfChangeType, ConfChangeV2, Entry, HardState, Message, MessageType,
+};
+use raft::{
+    Config, GetEntriesContext, INVALID_ID, Progress, ProgressState, RawNode, Ready, SnapshotStatus,
+    StateRole,
+};
+use shardwright_core::ids::ServerId;
+use shardwright_core::membership::{Membership, RaftId, Step, server_of};
+use shardwright_core::recovery::tail::LogEnd;
+
+use super::log::Log;
+use super::wire;
+
+/// The most bytes of entries that one append carries.
+pub(super) const APPEND_BYTES: u64 = 1 << 20;
+/// The most appends that a follower may leave unacknowledged.
+const APPENDS_IN_FLIGHT: usize = 64;
+/// The ticks between two heartbeats.
+pub(super) const HEARTBEAT_TICKS: usize = 5;
+
+/// How a leader is sending its log to one follower.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Replication {
+    /// It sends one append at a time, until it finds where the two logs match.
+    Probing,
+    /// It sends entries as they come, without waiting for acknowledgements.
+    Streaming,
+    /// It has offered a snapshot, and sends no entries.
+    Snapshot,
+}
+
+/// What a leader knows of one voter or learner, which may be itself.
+#[derive(Clone, Copy)]
+pub(super) struct Replica {
+    pub(super) id: RaftId,
+    /// The last entry that it has acknowledged.
+    pub(super) matched: u64,
+    /// The next entry to send it.
+    pub(super) next: u64,
+    pub(super) replication: Replication,
+    /// Whether Raft would send it no append now.
+    pub(super) is_paused: bool,
+}
+
+impl Replica {
+    fn of(id: RaftId, progress: &Progress) -> Replica {
+        let replication = match progress.state {
+            ProgressState::Probe => Replication::Probing,
+            ProgressState::Replicate => Replication::Streaming,
+            ProgressState::Snapshot => Replication::Snapshot,
+        };
+        let (matched, next) = (progress.matched, progress.next_idx);
+        Replica { id, matched, next, replication, is_paused: progress.is_paused() }
+    }
+}
+
+/// One voter's instance of Raft. It does no I/O.
+pub(super) struct RaftNode(RawNode<Log>);
+
+// The library's supported interface.
+impl RaftNode {
+    pub(super) fn new(id: RaftId, log: Log, applied: u64, election_ticks: usize) -> RaftNode {
+        let config = Config {
+            id,
+            applied,
+            max_size_per_msg: APPEND_BYTES,
+            max_inflight_msgs: APPENDS_IN_FLIGHT,
+            skip_bcast_commit: true,
+            heartbeat_tick: HEARTBEAT_TICKS,
+            election_tick: election_ticks,
+            max_election_tick: usize::MAX,
+            pre_vote: true,
+            check_quorum: true,
+            ..Config::default()
+        };
+        let quiet = slog::Logger::root(slog::Discard, slog::o!());
+        RaftNode(RawNode::new(&config, log, &quiet).expect("Raft's configuration is valid"))
+    }
+
+    /// Gives Raft a message. One that it refuses is dropped, as the network might have dropped it.
+    pub(super) fn step(&mut self, message: Message) {
+        let _ = self.0.step(message);
+    }
+
+    /// Appends these entries to the log in one step, if this server leads.
+    pub(super) fn propose(&mut self, entries: Vec<Entry>) {
+        let (msg_type, from) = (MessageType::MsgPropose, self.id());
+        self.step(Message { msg_type, from, entries: entries.into(), ..Message::default() });
+    }
+
+    /// Appends the first record of this server's term as leader.
+    pub(super) fn propose_first(&mut self, record: Vec<u8>) {
+        self.0.propose(Vec::new(), record).expect("a new leader takes proposals");
+    }
+
+    pub(super) fn propose_membership(&mut self, step: Step) {
+        let _ = self.0.propose_conf_change(Vec::new(), conf_change(step));
+    }
+
+    /// Applies a committed change of membership, and returns the membership after it.
+    pub(super) fn apply_membership(&mut self, change: &[u8]) -> raft::Result<Membership> {
+        let state = self.0.apply_conf_change(&ConfChangeV2::parse_from_bytes(change)?)?;
+        // The library would let a leader stay in office after its own removal, and then panic.
+        if !self.is_voter() && !self.is_follower() {
+            self.step_down();
+        }
+        Ok(wire::membership(state))
+    }
+
+    pub(super) fn transfer_leadership(&mut self, successor: RaftId) {
+        self.0.transfer_leader(successor);
+    }
+
+    pub(super) fn report_unreachable(&mut self, replica: RaftId) {
+        self.0.report_unreachable(replica);
+    }
+
+    /// Makes the leader repeat its offer of a snapshot, if the replica still needs one.
+    pub(super) fn retry_snapshot(&mut self, replica: RaftId) {
+        self.0.report_snapshot(replica, SnapshotStatus::Failure);
+    }
+
+    pub(super) fn has_ready(&self) -> bool {
+        self.0.has_ready()
+    }
+
+    /// What Raft wants sent, written and applied. Pass it to [`RaftNode::note_queued`] afterwards.
+    pub(super) fn ready(&mut self) -> Ready {
+        self.0.ready()
+    }
+
+    /// The entries of this `Ready` are in the log in memory, and on their way to the disk.
+    pub(super) fn note_queued(&mut self, ready: Ready) {
+        self.0.advance_append_async(ready);
+    }
+
+    /// The `Ready` with this number is durable, and so are all before it.
+    pub(super) fn note_persisted(&mut self, ready: u64) {
+        self.0.on_persist_ready(ready);
+    }
+
+    /// The entries up to this one have been handed to the applier.
+    pub(super) fn note_applied(&mut self, index: u64) {
+        self.0.advance_apply_to(index);
+    }
+
+    pub(super) fn log(&self) -> &Log {
+        self.0.store()
+    }
+
+    pub(super) fn log_mut(&mut self) -> &mut Log {
+        self.0.mut_store()
+    }
+}
+
+// Reading the library's internals.
+impl RaftNode {
+    pub(super) fn id(&self) -> RaftId {
+        self.0.raft.id
+    }
+
+    pub(super) fn term(&self) -> u64 {
+        self.0.raft.term
+    }
+
+    pub(super) fn hard_state(&self) -> HardState {
+        self.0.raft.hard_state()
+    }
+
+    pub(super) fn is_leader(&self) -> bool {
+        self.0.raft.state == StateRole::Leader
+    }
+
+    /// Whether it is asking for real votes, and not for pre-votes.
+    pub(super) fn is_candidate(&self) -> bool {
+        self.0.raft.state == StateRole::Candidate
+    }
+
+    pub(super) fn is_follower(&self) -> bool {
+        self.0.raft.state == StateRole::Follower
+    }
+
+    /// Whether it may stand for election. A learner may not.
+    pub(super) fn is_voter(&self) -> bool {
+        self.0.raft.promotable()
+    }
+
+    /// The leader of this term, if it is known, however long it has been silent.
+    pub(super) fn leader(&self) -> Option<ServerId> {
+        server(self.0.raft.leader_id)
+    }
+
+    /// The server that has this voter's vote in this term.
+    pub(super) fn vote(&self) -> Option<ServerId> {
+        server(self.0.raft.vote)
+    }
+
+    pub(super) fn is_transferring_leadership(&self) -> bool {
+        self.0.raft.lead_transferee.is_some()
+    }
+
+    /// Whether Raft has accepted a snapshot that no `Ready` has carried yet.
+    pub(super) fn has_pending_snapshot(&self) -> bool {
+        self.0.raft.snap().is_some()
+    }
+
+    /// Whether the log may have a change of membership that has not been applied.
+    pub(super) fn has_pending_membership(&self) -> bool {
+        self.0.raft.has_pending_conf()
+    }
+
+    /// The election timeout, in ticks.
+    pub(super) fn election_timeout(&self) -> usize {
+        self.0.raft.election_timeout()
+    }
+
+    /// The ticks since the election timer was last reset, as it is by every message from the leader.
+    pub(super) fn election_elapsed(&self) -> usize {
+        self.0.raft.election_elapsed
+    }
+
+    pub(super) fn is_election_overdue(&self) -> bool {
+        self.election_elapsed() >= self.election_timeout()
+    }
+
+    pub(super) fn last_index(&self) -> u64 {
+        self.0.raft.raft_log.last_index()
+    }
+
+    /// The last entry that is on this server's disk.
+    pub(super) fn persisted(&self) -> u64 {
+        self.0.raft.raft_log.persisted
+    }
+
+    pub(super) fn committed(&self) -> u64 {
+        self.0.raft.raft_log.committed
+    }
+
+    /// The last entry that was given to [`RaftNode::note_applied`].
+    pub(super) fn applied(&self) -> u64 {
+        self.0.raft.raft_log.applied
+    }
+
+    /// Whether an entry of the present term is committed.
+    pub(super) fn has_committed_in_term(&self) -> bool {
+        self.0.raft.commit_to_current_term()
+    }
+
+    pub(super) fn log_end(&self) -> LogEnd {
+        LogEnd { term: self.0.raft.raft_log.last_term(), index: self.last_index() }
+    }
+
+    pub(super) fn last_committed(&self) -> LogEnd {
+        let (index, term) = self.0.raft.raft_log.commit_info();
+        LogEnd { term, index }
+    }
+
+    /// The term of an entry, or 0 if the log lacks it.
+    pub(super) fn term_at(&self, index: u64) -> u64 {
+        self.0.raft.raft_log.term(index).unwrap_or(0)
+    }
+
+    pub(super) fn contains(&self, entry: LogEnd) -> bool {
+        self.0.raft.raft_log.match_term(entry.index, entry.term)
+    }
+
+    /// The entries after `after`, up to and including `last`. None of them may have been applied.
+    pub(super) fn entries(&self, after: u64, last: u64) -> Vec<Entry> {
+        let context = GetEntriesContext::empty(false);
+        let entries = self.0.raft.raft_log.slice(after + 1, last + 1, None, context);
+        entries.expect("entries stay in memory until they are applied")
+    }
+
+    pub(super) fn membership(&self) -> Membership {
+        wire::membership(self.0.raft.prs().conf().to_conf_state())
+    }
+
+    /// Whether a replica votes, in either half of a joint configuration.
+    pub(super) fn has_vote(&self, replica: RaftId) -> bool {
+        self.0.raft.prs().conf().voters().contains(replica)
+    }
+
+    /// Whether these are a majority of the voters, in both halves of a joint configuration.
+    pub(super) fn is_quorum(&self, replicas: impl Iterator<Item = RaftId>) -> bool {
+        self.0.raft.prs().has_quorum(&replicas.collect())
+    }
+
+    pub(super) fn replica(&self, id: RaftId) -> Option<Replica> {
+        self.0.raft.prs().get(id).map(|progress| Replica::of(id, progress))
+    }
+
+    /// All voters and learners. The library hashes their ids without a seed, so the order replays.
+    pub(super) fn replicas(&self) -> impl Iterator<Item = Replica> {
+        self.0.raft.prs().iter().map(|(&id, progress)| Replica::of(id, progress))
+    }
+}
+
+// Changing the library's internals.
+impl RaftNode {
+    /// Advances Raft's timers. It stands for election `extra_ticks` after the election timeout, in
+    /// place of the delay that the library drew from ambient randomness.
+    pub(super) fn tick(&mut self, extra_ticks: usize) {
+        self.0.raft.set_randomized_election_timeout(self.election_timeout() + extra_ticks);
+        self.0.tick();
+    }
+
+    pub(super) fn set_election_elapsed(&mut self, ticks: usize) {
+        self.0.raft.election_elapsed = ticks;
+    }
+
+    /// Becomes a follower with no leader, in the same term.
+    pub(super) fn step_down(&mut self) {
+        self.0.raft.become_follower(self.term(), INVALID_ID);
+    }
+
+    /// Becomes a follower with no leader in this term, having cast `vote` if there is one. The election
+    /// timer is not reset, so a stream of such calls cannot keep this server from standing.
+    pub(super) fn enter_term(&mut self, term: u64, vote: Option<RaftId>) {
+        let elapsed = self.election_elapsed();
+        self.0.raft.become_follower(term, INVALID_ID);
+        self.set_election_elapsed(elapsed);
+        if let Some(vote) = vote {
+            self.0.raft.vote = vote;
+        }
+    }
+
+    /// Commits the log up to an entry that is known to be committed, if the log has that entry.
+    pub(super) fn commit(&mut self, entry: LogEnd) {
+        self.0.raft.raft_log.maybe_commit(entry.index, entry.term);
+    }
+
+    /// Appends entries after one that the log has, as a leader's append would, but answers nobody.
+    pub(super) fn append_after(&mut self, after: LogEnd, entries: &[Entry]) {
+        self.0.raft.raft_log.maybe_append(after.index, after.term, after.index, entries);
+    }
+
+    /// Sends one follower its next entries.
+    pub(super) fn send_append(&mut self, to: RaftId) {
+        self.0.raft.send_append(to);
+    }
+
+    /// Sends one follower a heartbeat. The library can only send them to all followers at once.
+    pub(super) fn send_heartbeat(&mut self, to: RaftId) {
+        let matched = self.replica(to).map_or(0, |replica| replica.matched);
+        let heartbeat = Message {
+            msg_type: MessageType::MsgHeartbeat,
+            from: self.id(),
+            to,
+            term: self.term(),
+            commit: matched.min(self.committed()),
+            ..Message::default()
+        };
+        self.0.raft.msgs.push(heartbeat);
+    }
+
+    /// Goes back to probing a follower, from the last entry that it has acknowledged.
+    pub(super) fn restart_probe(&mut self, follower: RaftId) {
+        self.change_progress(follower, Progress::become_probe);
+    }
+
+    /// Makes the next append to a follower begin after this entry, unless it would begin later anyway.
+    pub(super) fn skip_through(&mut self, follower: RaftId, index: u64) {
+        self.change_progress(follower, |it| it.next_idx = it.next_idx.max(index + 1));
+    }
+
+    /// Forgets all that a follower has acknowledged, so that the leader may send it again.
+    pub(super) fn forget_acknowledgements(&mut self, follower: RaftId) {
+        self.change_progress(follower, |progress| progress.matched = 0);
+    }
+
+    fn change_progress(&mut self, replica: RaftId, change: impl FnOnce(&mut Progress)) {
+        if let Some(progress) = self.0.raft.mut_prs().get_mut(replica) {
+            change(progress);
+        }
+    }
+}
+
+fn server(id: RaftId) -> Option<ServerId> {
+    (id != INVALID_ID).then(|| server_of(id))
+}
+
+fn conf_change(step: Step) -> ConfChangeV2 {
+    let mut change = ConfChangeV2::default();
+    let mut add = |kind: ConfChangeType, id: RaftId| {
+        let single = change.changes.push_default();
+        (single.change_type, single.node_id) = (kind, id);
+    };
+    match step {
+        Step::AddLearner(id) => add(ConfChangeType::AddLearnerNode, id),
+        Step::RemoveLearner(id) => add(ConfChangeType::RemoveNode, id),
+        Step::Swap(pairs) => {
+            for (old, new) in pairs {
+                add(ConfChangeType::RemoveNode, old);
+                add(ConfChangeType::AddNode, new);
+            }
+            change.transition = ConfChangeTransition::Explicit;
+        }
+        Step::Finish => {}
+    }
+    change
+}

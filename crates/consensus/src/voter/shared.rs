@@ -1,0 +1,140 @@
+//! What a voter's tasks share. Each field is written by one task, which its comment names.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+
+use parking_lot::Mutex;
+use raft::eraftpb::Message;
+use shardwright_api::SnapshotProgress;
+use shardwright_core::catalog::Catalog;
+use shardwright_core::head::Head;
+use shardwright_core::ids::ServerId;
+use shardwright_core::index::Index;
+use shardwright_core::query::State;
+use shardwright_runtime::context::Context;
+use shardwright_runtime::rpc::message::Commit;
+use shardwright_runtime::watch::Watch;
+use tokio::sync::mpsc;
+
+use super::change_log::ChangeLog;
+use super::disk_budget::DiskBudget;
+use super::event::Event;
+use super::storage::VoterStorage;
+
+/// Beyond this many events in the driver's queue, messages are dropped, as if the network had lost them.
+const EVENT_QUEUE: usize = 16_384;
+
+/// Who leads, as far as this server knows.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Leadership {
+    pub(super) leader: Option<ServerId>,
+    pub(super) term: u64,
+}
+
+pub(super) struct Shared {
+    pub(super) context: Arc<Context>,
+    pub(super) index: Arc<dyn Index>,
+    pub(super) disk_budget: Arc<DiskBudget>,
+    /// The driver's queue, to which every task adds.
+    events: mpsc::Sender<Event>,
+
+    /// From the applier: the state after the last entry that it has applied.
+    pub(super) state: Arc<Watch<State>>,
+    /// From the applier: the state that a restart would begin from.
+    pub(super) checkpoint: Watch<Arc<Head>>,
+    /// From the applier: the latest changes to the other sets' pack tables.
+    pub(super) change_log: Mutex<ChangeLog>,
+    /// From the applier or the driver: a later incarnation has taken over this server's id.
+    pub(super) is_superseded: AtomicBool,
+
+    /// From the driver: who leads.
+    pub(super) leadership: Watch<Leadership>,
+    /// From the driver: while there is no leader, the voters that an election is waiting for.
+    pub(super) awaited: Watch<Vec<ServerId>>,
+    /// From the driver: this voter knows of no leader that has committed an entry in its own term.
+    pub(super) is_electing: AtomicBool,
+    /// From the driver: a leader's latest offer of a snapshot, until one has been copied.
+    pub(super) offered: Watch<Option<Message>>,
+
+    /// From the task that copies snapshots: how far it has got.
+    pub(super) copying: Watch<Option<SnapshotProgress>>,
+    /// From the writer: the size of the Raft log on disk.
+    pub(super) log_disk_bytes: AtomicU64,
+}
+
+impl Shared {
+    /// Also returns the driver's end of the queue of events.
+    pub(super) fn new(
+        context: &Arc<Context>,
+        storage: &VoterStorage,
+    ) -> (Arc<Shared>, mpsc::Receiver<Event>) {
+        let VoterStorage { log, archived, index, state, limits, .. } = storage;
+        let (events, inbox) = mpsc::channel(EVENT_QUEUE);
+        let change_log = ChangeLog::new(state.head.applied, context.settings.feed_rows as usize);
+        let checkpoint = Watch::new(state.head.clone());
+        let state = Arc::new(Watch::new(state.clone()));
+        let disk_budget = DiskBudget::new(context.clone(), index.clone(), state.clone(), *limits);
+        disk_budget.set_archive_bytes(archived.iter().map(|file| file.bytes).sum());
+        let shared = Shared {
+            context: context.clone(),
+            index: index.clone(),
+            disk_budget: Arc::new(disk_budget),
+            events,
+            state,
+            checkpoint,
+            change_log: Mutex::new(change_log),
+            is_superseded: AtomicBool::new(false),
+            leadership: Watch::new(Leadership::default()),
+            awaited: Watch::new(Vec::new()),
+            is_electing: AtomicBool::new(true),
+            offered: Watch::new(None),
+            copying: Watch::new(None),
+            log_disk_bytes: AtomicU64::new(log.disk_bytes()),
+        };
+        (Arc::new(shared), inbox)
+    }
+
+    /// What this server has applied. It may be stale; see `Reads::current`.
+    pub(super) fn state(&self) -> State {
+        self.state.get()
+    }
+
+    pub(super) fn peek_catalog<T>(&self, look: impl FnOnce(&Catalog) -> T) -> T {
+        self.state.peek(|state| look(&state.head.catalog))
+    }
+
+    /// Waits until `find` finds something in what this server has applied.
+    pub(super) async fn wait<T>(&self, mut find: impl FnMut(&Head) -> Option<T>) -> T {
+        self.state.wait(|state| find(&state.head)).await
+    }
+
+    /// Waits for a leader. Returns it, and a future that completes when it is one no more.
+    pub(super) async fn await_leader(&self) -> (ServerId, impl Future<Output = ()>) {
+        let (leader, was) = self.leadership.wait(|now| Some((now.leader?, *now))).await;
+        (leader, self.leadership.wait(move |now| (*now != was).then_some(())))
+    }
+
+    pub(super) fn leader(&self) -> Option<ServerId> {
+        self.leadership.get().leader
+    }
+
+    pub(super) fn learn_commit(&self, commit: Commit) {
+        self.offer(Event::Committed(commit));
+    }
+
+    /// For events that may be lost.
+    pub(super) fn offer(&self, event: Event) {
+        let _ = self.events.try_send(event);
+    }
+
+    /// For events that may not. It fails only if the server is stopping.
+    pub(super) async fn tell(&self, event: Event) {
+        let _ = self.events.send(event).await;
+    }
+
+    /// The latest offer of a snapshot, unless this voter has got that far without one.
+    pub(super) fn unmet_offer(&self) -> Option<Message> {
+        let applied = self.state.peek(|state| state.head.applied);
+        self.offered.get().filter(|offer| offer.index > applied)
+    }
+}

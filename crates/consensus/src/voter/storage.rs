@@ -1,0 +1,75 @@
+//! A voter's part of the data directory: its Raft log, its archive and its index, loaded and made to agree.
+
+use std::sync::Arc;
+
+use shardwright_core::ids::Incarnation;
+use shardwright_core::index::Index;
+use shardwright_core::machine::Machine;
+use shardwright_core::query::State;
+use shardwright_runtime::context::Context;
+use shardwright_runtime::stop::Stop;
+use shardwright_store::archive::{self, ArchiveFile};
+use shardwright_store::{Base, LogWrite, RaftLog, Recovered};
+
+use super::disk_budget::Limits;
+
+/// A voter's part of the data directory.
+pub struct VoterStorage {
+    pub(super) log: RaftLog,
+    pub(super) recovered: Recovered,
+    pub(super) archived: Vec<ArchiveFile>,
+    /// What must be written to `log` for it to match `recovered`.
+    pub(super) owed: Vec<LogWrite>,
+    pub(super) index: Arc<dyn Index>,
+    pub(super) machine: Machine,
+    pub(super) state: State,
+    pub(super) limits: Limits,
+}
+
+impl VoterStorage {
+    pub fn load(context: &Context) -> Result<VoterStorage, Stop> {
+        let (mut log, mut recovered) =
+            RaftLog::open(context.disk.clone(), context.identity.owner())?;
+        let limits = Limits::new(&context.settings, context.disk.space()?.total_bytes);
+        log.limit_segment_bytes(limits.log_bytes / 4);
+        let index = context.index_dir.open()?;
+        let mut machine = Machine::open(index.clone(), context.identity.shape)?;
+        let (state, _) = machine.publish();
+        let applied = Base { index: state.head.applied, term: state.head.term };
+        let Some(offset) = applied.index.checked_sub(recovered.base.index) else {
+            return Err(Stop::Restart("the index is older than the start of the Raft log".into()));
+        };
+        let logged_term = match offset.checked_sub(1) {
+            Some(at) => recovered.entries.get(at as usize).map(|entry| entry.term),
+            None => Some(recovered.base.term),
+        };
+        let ballot = &mut recovered.ballot;
+        ballot.commit = ballot.commit.max(applied.index);
+        let mut owed = Vec::new();
+        if logged_term != Some(applied.term) {
+            // The last run ended with a snapshot or a checkpoint ahead of the log, or the log is a new
+            // incarnation's. The reset goes to disk with the next write.
+            if ballot.term < applied.term {
+                (ballot.term, ballot.vote) = (applied.term, 0);
+            }
+            owed = vec![LogWrite::Reset(applied), LogWrite::Ballot(*ballot)];
+            (recovered.base, recovered.entries) = (applied, Vec::new());
+        }
+        let archived = archive::open(&*context.disk, context.identity.owner(), recovered.base)?;
+        Ok(VoterStorage { log, recovered, archived, owed, index, machine, state, limits })
+    }
+
+    /// The incarnation whose votes and entries are in the Raft log.
+    pub fn incarnation(&self) -> Incarnation {
+        self.log.incarnation()
+    }
+
+    /// Reads the whole index. Loading has read the Raft log already.
+    pub fn verify(&self) -> Result<(), Stop> {
+        self.index.scrub(u64::MAX)?;
+        // The index is sound, so the damage may be in a table that was copied for a snapshot. Those are
+        // verified only as they arrive, and every later run would try to install it again.
+        self.index.discard_copies();
+        Ok(())
+    }
+}
