@@ -3,6 +3,8 @@
 //! Nothing here mentions a pack or a share. Every read through [`Service`] is linearizable, and
 //! every write is durable and ordered by the time it returns.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
+
 mod access;
 mod command;
 mod config;

@@ -6,6 +6,7 @@
 //!
 //! This is the only crate that uses the Raft library.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 #![allow(missing_docs)]
 
 pub mod isolation;

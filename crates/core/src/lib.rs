@@ -21,6 +21,8 @@
 //! - [`strain`]: when a slow server is spared some of its work;
 //! - [`recovery`], [`membership`]: restarts, lost disks and old disks.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
+
 pub mod audit;
 pub mod candidates;
 pub mod catalog;

@@ -3,6 +3,8 @@
 //! A server touches the world only through these traits. In production they are Tokio, files and
 //! TLS; in the simulator they are one seeded event loop. The protocol code cannot tell.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
+
 mod cpu_pressure;
 mod disk;
 mod link_queue;

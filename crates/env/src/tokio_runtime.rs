@@ -1,5 +1,7 @@
 //! The runtime of a real server.
 
+#![allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "this is the real clock")]
+
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant, SystemTime};
 use std::{fs, thread};

@@ -25,6 +25,8 @@
 //!
 //! The crate does no I/O and checks no checksums: callers verify layers before they decode them.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
+
 mod check;
 mod field;
 mod kernel;

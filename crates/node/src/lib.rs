@@ -5,13 +5,16 @@
 //! | a write | `write/mod.rs` |
 //! | a read | `read/mod.rs` |
 //! | a prune | `holder/prune.rs` |
-//! | a start or a rejoin | `startup/mod.rs` |
+//! | a start | `startup/mod.rs` |
+//! | a rejoin | `startup/rejoin.rs` |
 //!
 //! `service.rs` hands each client's request to one of these parts, and `server.rs` each peer's.
 //!
 //! The decisions that safety rests on are in `shardwright_core`, and the order of writes comes from
 //! `shardwright_consensus`. Time, disk and network are reached only through `shardwright_env`, so
 //! the simulator runs this crate as it is.
+
+#![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod admission;
 #[cfg(test)]

@@ -5,6 +5,8 @@
 //! `runtime`), the `network` and the disks. A seed picks a `scenario`, in which `client`s work among
 //! `faults`, while the `check`s hold the cluster to its promises. See `docs/simulator.md`.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
+
 mod check;
 mod client;
 mod cluster;

@@ -3,6 +3,8 @@
 //! Everything here is synchronous, reaches the disk only through [`shardwright_env::Disk`], and has
 //! no threads, clocks or randomness of its own, so the simulator runs it unchanged.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
+
 pub mod archive;
 pub mod ballast;
 mod error;

@@ -1,5 +1,7 @@
 //! The index, with the changes of the entries applied since it was last written.
 
+#![allow(clippy::disallowed_types, reason = "nothing depends on the order of the changes")]
+
 use std::collections::HashMap;
 use std::sync::Arc;
 

@@ -4,15 +4,17 @@
 //! committed rejoin record and `cluster recover` ever replace it. Everything here waits for the disk.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use shardwright_api::RoomFor;
 use shardwright_consensus::voter::VoterStorage;
 use shardwright_core::flaws::Flaw;
 use shardwright_core::ids::{Generation, Incarnation};
 use shardwright_core::index::IndexError;
 use shardwright_core::machine::Machine;
 use shardwright_env::Disk;
-use shardwright_runtime::context::Context;
+use shardwright_runtime::context::{Context, on_disk};
 use shardwright_runtime::divergence::DIVERGED;
 use shardwright_runtime::identity::Identity;
 use shardwright_runtime::stop::Stop;
@@ -30,6 +32,7 @@ const VERSION_NOTE: &str = "version";
 const SUSPECT: &str = "suspect";
 /// This empty file says that the last run stopped because a later incarnation had its seat.
 const SUPERSEDED: &str = "superseded";
+const FULL_RETRY: Duration = Duration::from_millis(500);
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct IdentityFile {
@@ -313,4 +316,21 @@ pub(super) fn remove(disk: &dyn Disk, path: &str) -> Result<(), Stop> {
         disk.sync_dir("")?;
     }
     Ok(())
+}
+
+/// Repeats work on the disk for as long as it fails for lack of room.
+pub(super) async fn when_there_is_room<T: Send + 'static>(
+    context: &Arc<Context>,
+    work: impl Fn(&Context) -> Result<T, Stop> + Copy + Send + 'static,
+) -> Result<T, Stop> {
+    let mut wait = None;
+    loop {
+        match on_disk(context, work).await {
+            Err(Stop::Full) => {
+                wait.get_or_insert_with(|| context.room_waits.begin(RoomFor::Start));
+                context.env.sleep(FULL_RETRY).await;
+            }
+            outcome => return outcome,
+        }
+    }
 }

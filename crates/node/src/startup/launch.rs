@@ -12,15 +12,21 @@ use shardwright_runtime::link_rate;
 use shardwright_runtime::rpc::peers::Handler;
 use shardwright_runtime::stop::Stop;
 
-use super::Loaded;
 use super::directory::Contents;
 use crate::holder::Holder;
 use crate::keyring::Keeper;
-use crate::maintenance::{addresses, compactor, expiry, tasks};
+use crate::maintenance::addresses::{self, Moves};
+use crate::maintenance::{compactor, expiry, tasks};
 use crate::read::{Reader, Waiting};
 use crate::server::Server;
 use crate::telemetry::heartbeat;
 use crate::write::Gateway;
+
+/// A server that has loaded its data directory.
+pub(crate) struct Loaded {
+    pub(crate) contents: Contents,
+    pub(crate) moves: Moves,
+}
 
 /// Makes the parts of a server from what it has loaded, and starts their tasks.
 pub(crate) async fn launch(

@@ -1,55 +1,46 @@
 //! Starting a server. The core's [`Startup`] makes the decisions, and this carries them out.
+//!
+//! [`load`] opens the data [`directory`], or has the server [`rejoin`] if that is lost. [`launch()`] then
+//! starts the parts of the server.
 
 mod directory;
 mod followed;
 mod generation;
 mod launch;
 mod refounding;
+mod rejoin;
 
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use shardwright_api::{NodeState, NodeStatus, RoomFor};
-use shardwright_core::effect::Effect;
-use shardwright_core::ids::{ServerId, SetId};
-use shardwright_core::record::Rejoin;
+use shardwright_api::{NodeState, NodeStatus};
 use shardwright_core::recovery::Stage;
 use shardwright_core::recovery::startup::{Action, Event, Startup};
-use shardwright_env::Lane;
 use shardwright_runtime::context::{Context, on_disk};
 use shardwright_runtime::divergence;
 use shardwright_runtime::notes::recall;
-use shardwright_runtime::rpc::message::{RelayReply, RelayRequest, Reply, Report, Request};
-use shardwright_runtime::rpc::peers::Peers;
+use shardwright_runtime::rpc::message::Report;
 use shardwright_runtime::stop::Stop;
 
-use self::directory::Contents;
+use self::directory::{Contents, when_there_is_room};
 pub use self::directory::{abandon_history, format};
 use self::followed::FOLLOWED;
 pub(crate) use self::generation::await_recovery;
+use self::launch::Loaded;
 pub(crate) use self::launch::launch;
 pub use self::refounding::{inspect, refound};
-use crate::maintenance::addresses::{self, Moves};
+use crate::maintenance::addresses;
 
 const PING_INTERVAL: Duration = Duration::from_millis(100);
-const REJOIN_WAIT: Duration = Duration::from_secs(1);
-const REMOVAL_INTERVAL: Duration = Duration::from_secs(1);
-const FULL_RETRY: Duration = Duration::from_millis(500);
 const SCRUB_INTERVAL: Duration = Duration::from_secs(5);
-
-/// A server that has loaded its data directory.
-pub(crate) struct Loaded {
-    pub(crate) contents: Contents,
-    pub(crate) moves: Moves,
-}
 
 /// Loads the data directory, or rejoins without one.
 pub(crate) async fn load(context: &Arc<Context>) -> Result<Loaded, Stop> {
     tokio::select! {
         biased;
         loaded = start(context) => loaded,
-        () = await_removal(context), if !context.identity.is_voter() => Err(Stop::Removed),
+        () = rejoin::await_removal(context), if !context.identity.is_voter() => Err(Stop::Removed),
     }
 }
 
@@ -86,11 +77,9 @@ async fn start(context: &Arc<Context>) -> Result<Loaded, Stop> {
                 contents = try_load(context).await?;
                 if contents.is_some() { Event::Loaded } else { Event::Unusable }
             }
-            Action::AskToRejoin(rejoin) => Event::Sponsored(ask_to_rejoin(context, rejoin).await),
+            Action::AskToRejoin(record) => Event::Sponsored(rejoin::ask(context, record).await),
             Action::Create(incarnation) => {
-                let create = move |context: &Context| directory::recreate(context, incarnation);
-                when_there_is_room(context, create).await?;
-                tracing::info!(%incarnation, "rejoined as a new incarnation");
+                rejoin::create_directory(context, incarnation).await?;
                 Event::Created
             }
             Action::Wait(time) => {
@@ -161,67 +150,12 @@ fn adopt(context: &Arc<Context>, contents: &Contents) {
     }
 }
 
-/// Asks one voter to propose a rejoin record. Returns what came of it, if the voter says in time.
-async fn ask_to_rejoin(context: &Context, rejoin: Rejoin) -> Option<Effect> {
-    let (env, peers) = (&context.env, &context.peers);
-    peers.set_stage(Stage::Diskless);
-    env.sleep(PING_INTERVAL).await;
-    let voter = match context.identity.is_voter() {
-        true => peers.any(Peers::is_serving)?,
-        false => any_voter(context),
-    };
-    let reply = peers.call(voter, Lane::Order, Request::Rejoin(rejoin));
-    match env.timeout(REJOIN_WAIT, reply).await? {
-        Reply::Rejoin(effect) => Some(effect),
-        _ => None,
-    }
-}
-
-/// A server that was away when its set was removed has no peers to ask, and no seat to rejoin.
-async fn await_removal(context: &Context) {
-    loop {
-        context.env.sleep(REMOVAL_INTERVAL).await;
-        let reply = context.peers.call(
-            any_voter(context),
-            Lane::Order,
-            Request::Relay(RelayRequest::IsRemoved),
-        );
-        if let Some(Reply::Relay(RelayReply::IsRemoved(true))) =
-            context.env.timeout(REMOVAL_INTERVAL, reply).await
-        {
-            return;
-        }
-    }
-}
-
-fn any_voter(context: &Context) -> ServerId {
-    let shape = context.identity.shape;
-    SetId::FIRST.server(shape, context.env.random() as usize % shape.servers())
-}
-
 /// Damage would otherwise lie unseen until a restart, perhaps of many servers at once.
 async fn scrub_identity(context: Arc<Context>) -> Result<(), Stop> {
     loop {
         context.env.sleep(SCRUB_INTERVAL).await;
         on_disk(&context, |context| directory::load_identity(context.identity, &*context.disk))
             .await?;
-    }
-}
-
-/// Repeats work on the disk for as long as it fails for lack of room.
-async fn when_there_is_room<T: Send + 'static>(
-    context: &Arc<Context>,
-    work: impl Fn(&Context) -> Result<T, Stop> + Copy + Send + 'static,
-) -> Result<T, Stop> {
-    let mut wait = None;
-    loop {
-        match on_disk(context, work).await {
-            Err(Stop::Full) => {
-                wait.get_or_insert_with(|| context.room_waits.begin(RoomFor::Start));
-                context.env.sleep(FULL_RETRY).await;
-            }
-            outcome => return outcome,
-        }
     }
 }
 
