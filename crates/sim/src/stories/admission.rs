@@ -128,7 +128,7 @@ fn an_import_does_not_take_a_long_network_for_a_queue() {
         cluster.wires.set_weather(Weather { latency_us: 100_000, ..Weather::FAIR });
         cluster.sleep(Duration::from_secs(30)).await;
         let paused_s = beside_live_writes(&cluster, import(&cluster, 50, 1)).await;
-        assert!(paused_s < 2.0, "it paused for {paused_s} s");
+        assert!(paused_s < 1.0, "it paused for {paused_s} s");
     });
 }
 
