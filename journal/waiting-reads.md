@@ -47,7 +47,10 @@ Letting only a few new connections begin at a time would bound the rest, but a s
 A playlist written with a token waits for the writes beside it, so that it never names a missing segment. That works only if both reach one server, which
 [a balancer](load-balancers.md) prevents. A waiting read covers for the late segment wherever it went, so we removed the rule. We then put it back, because a bucket does not wait by
 default, and a new user who points ffmpeg at one server would have seen 404s again. Waiting also cannot stop an older playlist from replacing a newer one after an election. So a
-token's writes to one key keep their order, whatever the key's name. Both rules now cover DASH manifests.
+token's writes to one key keep their order, whatever the key's name. That covers DASH manifests too.
+
+We also tried having a DASH manifest wait for the writes beside it. But ffmpeg opens the next segment's request as it sends the manifest, and keeps it open for the whole segment.
+With segments of 4 s, half of the manifests appeared 4.0 s late.
 
 ## Figures
 

@@ -101,13 +101,13 @@ async fn an_encoders_playlist_follows_its_segment() {
         drop(send(&cluster, 0, &put(playlist, "\r\n4\r\n0.ts\r\n0\r\n\r\n")).await);
     }
     fetched(&cluster, 1, "live/other/index.m3u8", 200).await;
+    // To a DASH manifest, an open request may be the next segment, which takes seconds to end.
+    fetched(&cluster, 1, "live/index.mpd", 200).await;
     fetched(&cluster, 1, "live/index.m3u8", 404).await;
-    fetched(&cluster, 1, "live/index.mpd", 404).await;
 
     segment.write_all(b"6\r\nframes\r\n0\r\n\r\n").await.unwrap();
     drop(segment);
     fetched(&cluster, 1, "live/index.m3u8", 200).await;
-    fetched(&cluster, 1, "live/index.mpd", 200).await;
     assert!(fetch(&cluster, 1, "live/0.ts").await.ends_with("frames"));
 }
 

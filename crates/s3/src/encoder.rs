@@ -7,7 +7,7 @@
 //! - gets a media type and a cache lifetime from its name, unless it brings a type of its own;
 //! - waits for the writes to the same key that the same token began earlier on this server, so that an
 //!   older playlist which was held up does not replace a newer one;
-//! - if it is a playlist, also waits for those in or below its directory, so that it names no segment
+//! - if it is an HLS playlist, also waits for those in or below its directory, so that it names no segment
 //!   that is still missing. Behind a balancer they go to other servers, and only waiting reads help.
 
 use std::collections::BTreeMap;
@@ -106,7 +106,9 @@ impl Encoders {
         let mut writes = self.0.lock();
         let own = writes.range((token, 0)..=(token, u64::MAX));
         let ticket = (token, own.clone().next_back().map_or(0, |((_, last), _)| last + 1));
-        let is_playlist = media(path).is_some_and(|(_, lifetime)| lifetime == CHANGING);
+        // A DASH manifest is left out. ffmpeg opens the next segment's request at the same moment, and
+        // keeps it open until that segment ends, so the manifest would often be a whole segment late.
+        let is_playlist = path.ends_with(".m3u8");
         let directory = &path[..path.rfind('/').map_or(0, |slash| slash + 1)];
         let must_precede =
             |other: &str| other == path || is_playlist && other.starts_with(directory);
