@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use bytes::Bytes;
+use hyper::Method;
 use hyper::header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE};
 use hyper::{StatusCode, Uri};
 use s3s::service::{S3Service, S3ServiceBuilder};
@@ -11,19 +12,22 @@ use s3s::{S3Error, S3ErrorCode, S3Result, s3_error};
 use shardwright_api::{Credential, Service};
 
 use crate::auth::caller::Caller;
-use crate::auth::{keys, sigv4};
+use crate::auth::keys::{self, KeyOperation};
 use crate::body::payload::Payload;
 use crate::bucket::Buckets;
 use crate::bucket::config::Configs;
-use crate::budget::documents;
+use crate::query::SIGNATURE_PARAMETERS;
+
+use crate::budget::documents::{self, ENTRY_BYTES, PAGE_BYTES, PAGE_ENTRIES, STATUS_BYTES};
 use crate::budget::pool::{Reservation, UNCOUNTED_BYTES};
+use crate::limits::Limits;
 use crate::multipart::{self, Verb};
 use crate::object::attributes;
 use crate::reply::error::from_service;
 use crate::reply::{self, Reply};
 use crate::request::Request;
 use crate::supported::Operation;
-use crate::{Limits, log, object, waiting, xml};
+use crate::{log, object, waiting, xml};
 
 /// The size of a body that is not a value, such as a list of 10,000 parts and their checksums.
 const MAX_DOCUMENT_BYTES: u64 = 4 << 20;
@@ -65,12 +69,12 @@ impl Dispatcher {
         caller: Caller,
         payload: &mut Payload<'_>,
     ) -> S3Result<Reply> {
-        let work_bytes = documents::work_bytes(&operation, request);
-        let connection = payload.connection();
+        let work_bytes = work_bytes(&operation, request);
+        let (connection, budgets) = (payload.connection(), payload.budgets());
         let memory = match operation {
-            Operation::Status => Some(connection.budgets.monitoring.open(connection)),
+            Operation::Status => Some(budgets.monitoring.open(connection)),
             _ if work_bytes > 0 || max_body_bytes(&operation) > MAX_STRAY_BYTES => {
-                Some(connection.budgets.documents.open(connection))
+                Some(budgets.documents.open(connection))
             }
             _ => None,
         };
@@ -135,7 +139,8 @@ impl Dispatcher {
             Operation::ReadLog => {
                 let is_closing = self.is_closing.clone();
                 let (service, connection) = (self.service.clone(), payload.connection().clone());
-                Box::pin(log::read(service, connection, caller, query, is_closing)).await
+                let pool = payload.budgets().documents.clone();
+                Box::pin(log::read(service, connection, pool, caller, query, is_closing)).await
             }
             Operation::Trim => Box::pin(log::trim(service, caller.author()?, query)).await,
             Operation::Status => Ok(reply::json(&service.survey().await)),
@@ -178,6 +183,28 @@ fn max_body_bytes(operation: &Operation) -> u64 {
     }
 }
 
+/// The memory for carrying out an operation and building its answer, apart from its body.
+fn work_bytes(operation: &Operation, request: &Request) -> usize {
+    let has = |name| request.query.has(name);
+    let page_bytes = |limit| {
+        let entries = request.query.parsed(limit).ok().flatten();
+        entries.unwrap_or(PAGE_ENTRIES).min(PAGE_ENTRIES) * ENTRY_BYTES
+    };
+    match operation {
+        Operation::Xml if has("delete") => PAGE_BYTES,
+        Operation::Xml if request.head.method != Method::GET || !request.key.is_empty() => 0,
+        Operation::Xml if has("location") || has("versioning") => 0,
+        Operation::Xml => page_bytes("max-keys"),
+        Operation::ListUploads(_) => page_bytes("max-uploads"),
+        Operation::Config | Operation::Keys(KeyOperation::List) | Operation::ListLost => PAGE_BYTES,
+        // A completion reads all 10,000 parts, however few it names.
+        Operation::Multipart(Verb::Complete, _) => PAGE_BYTES / 2,
+        Operation::Multipart(Verb::ListParts, _) | Operation::Attributes(_) => PAGE_BYTES / 8,
+        Operation::Status => STATUS_BYTES,
+        _ => 0,
+    }
+}
+
 /// Hands a request to `s3s` without its signature, which is not for `s3s` to judge again.
 async fn delegate(
     to: &S3Service,
@@ -186,7 +213,7 @@ async fn delegate(
     document: Bytes,
 ) -> S3Result<Reply> {
     let is_policy = query.has("policy");
-    let parameters = query.iter().filter(|(name, _)| !sigv4::PARAMETERS.contains(name));
+    let parameters = query.iter().filter(|(name, _)| !SIGNATURE_PARAMETERS.contains(name));
     let query = form_urlencoded::Serializer::new(String::new()).extend_pairs(parameters).finish();
     let uri = Uri::try_from(format!("{}?{query}", head.uri.path()));
 

@@ -10,7 +10,7 @@ use hyper::header::{HeaderName, HeaderValue};
 use hyper::http::request::Parts;
 use s3s::{S3Result, s3_error};
 
-use crate::body::checksum::Algorithm;
+use crate::checksum::Algorithm;
 use crate::query;
 
 /// This bounds the work that a stranger's request can cause.

@@ -9,7 +9,7 @@ use hyper::http::request::Parts;
 use s3s::path::check_bucket_name;
 use s3s::{S3Result, s3_error};
 
-use crate::request::RESERVED;
+use crate::head::RESERVED;
 
 /// A page may do all that pages do, but belongs to no origin.
 const SANDBOX: &str = "sandbox allow-scripts allow-forms allow-popups allow-modals allow-downloads";

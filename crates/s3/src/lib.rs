@@ -18,16 +18,23 @@ mod auth;
 mod body;
 mod bucket;
 mod budget;
+mod checksum;
 mod connections;
+mod copy;
 mod dispatch;
+mod document;
 mod encoder;
+mod eviction;
+mod head;
 mod hoisted;
 mod hosts;
 mod https;
+mod limits;
 mod log;
 mod monitor;
 mod multipart;
 mod object;
+mod options;
 mod proxies;
 mod query;
 mod reply;
@@ -36,76 +43,22 @@ mod router;
 mod server;
 mod supported;
 mod suspension;
+mod version;
 mod waiting;
+mod wire;
 mod xml;
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use shardwright_api::Service;
 use tokio::net::TcpListener;
 
 pub use crate::https::Https;
+pub use crate::limits::Limits;
 pub use crate::monitor::{AccessLog, Monitor};
+pub use crate::options::Options;
 pub use crate::proxies::TrustedProxies;
-
-/// Who may send requests.
-#[derive(Clone)]
-pub struct Options {
-    /// The id of the founding key. All others are in the service's keyring.
-    pub access_key: String,
-    /// Its secret.
-    pub secret_key: String,
-    /// The region that buckets are said to be in.
-    pub region: String,
-    /// The domains under which a host's name begins with a bucket's: `BUCKET.DOMAIN`.
-    pub domains: Vec<String>,
-    /// The proxies that may say who their clients are.
-    pub trusted_proxies: TrustedProxies,
-    /// The metrics, and who may see them without a key.
-    pub monitor: Monitor,
-    /// If given, only HTTPS is served.
-    pub https: Option<Arc<Https>>,
-}
-
-/// What clients may hold, and for how long.
-#[derive(Clone, Copy, Debug)]
-pub struct Limits {
-    /// Open connections. A further one takes the place of one from the client that has the most.
-    pub connections: usize,
-    /// The wait for a request's headers, which includes the idle time between requests. A TLS
-    /// handshake gets as long.
-    pub header_timeout: Duration,
-    /// How long a body may stand still, in either direction.
-    pub stall_timeout: Duration,
-    /// How long to go on discarding a refused request, so that its sender sees the answer.
-    pub drain_timeout: Duration,
-    /// A copy that takes longer than this is answered with 200, and a space as often, until it ends.
-    pub keep_alive_time: Duration,
-    /// The size of a value or of a part.
-    pub value_bytes: u64,
-    /// The size of a body that must be held in memory before its signature can be checked,
-    /// because it came without `x-amz-content-sha256`. Four of this size may be held at once.
-    pub held_body_bytes: usize,
-    /// The service's memory for values on their way in. Slow uploads may keep half of it.
-    pub write_memory_bytes: usize,
-}
-
-impl Default for Limits {
-    fn default() -> Limits {
-        Limits {
-            connections: 16_384,
-            header_timeout: Duration::from_secs(60),
-            stall_timeout: Duration::from_secs(30),
-            drain_timeout: Duration::from_secs(10),
-            keep_alive_time: Duration::from_secs(5),
-            value_bytes: 5 << 30,
-            held_body_bytes: 64 << 20,
-            write_memory_bytes: 96 << 20,
-        }
-    }
-}
 
 /// Serves HTTP. After `stop` it closes the port, ends the streams that follow the log, and returns
 /// when the requests under way have been answered.

@@ -17,12 +17,13 @@ use crate::auth::access;
 use crate::auth::caller::{Caller, RECHECK};
 use crate::body::payload::Payload;
 use crate::budget::documents::ENTRY_BYTES;
+use crate::budget::pool::Pool;
 use crate::connections::Connection;
+use crate::head::header;
 use crate::object::stored;
 use crate::query::Query;
 use crate::reply::error::from_service;
 use crate::reply::{self, Reply};
-use crate::request::header;
 
 const DEFAULT_LIMIT: u64 = 1000;
 const PAGE_LINES: u64 = 1000;
@@ -68,11 +69,12 @@ fn written(position: Position) -> Reply {
 pub async fn read(
     service: Arc<dyn Service>,
     connection: Arc<Connection>,
+    pool: Arc<Pool>,
     caller: Caller,
     query: &Query<'_>,
     is_closing: Arc<AtomicBool>,
 ) -> S3Result<Reply> {
-    let mut reader = Reader::new(service, connection, caller, query)?;
+    let mut reader = Reader::new(service, connection, pool, caller, query)?;
     let first = reader.page().await?;
     let body = if reader.lines_left == 0 {
         first.into()
@@ -92,6 +94,7 @@ pub async fn read(
 struct Reader {
     service: Arc<dyn Service>,
     connection: Arc<Connection>,
+    pool: Arc<Pool>,
     caller: Caller,
     from: Position,
     lines_left: u64,
@@ -105,6 +108,7 @@ impl Reader {
     fn new(
         service: Arc<dyn Service>,
         connection: Arc<Connection>,
+        pool: Arc<Pool>,
         caller: Caller,
         query: &Query,
     ) -> S3Result<Reader> {
@@ -122,6 +126,7 @@ impl Reader {
         Ok(Reader {
             service,
             connection,
+            pool,
             caller,
             from,
             lines_left,
@@ -152,7 +157,7 @@ impl Reader {
         // Most of a page may be hidden from a reader who is limited to some buckets.
         let wanted = if self.caller.may_read_all() { self.lines_left } else { PAGE_LINES };
         let limit = wanted.min(self.page_lines) as usize;
-        let memory = self.connection.budgets.documents.open(&self.connection);
+        let memory = self.pool.open(&self.connection);
         match self.has_begun {
             true => memory.grow_eventually(limit * ENTRY_BYTES).await,
             false => memory.grow(limit * ENTRY_BYTES).await?,

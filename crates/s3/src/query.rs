@@ -11,8 +11,7 @@ use hyper::http::request::Parts;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str};
 use s3s::{S3Result, s3_error};
 
-use crate::auth::sigv4;
-use crate::request::{self, RESERVED};
+use crate::head::{self, RESERVED};
 
 /// What S3 escapes in a parameter.
 pub const ESCAPED: &AsciiSet =
@@ -20,6 +19,16 @@ pub const ESCAPED: &AsciiSet =
 /// What S3 escapes in a path or a listed key.
 pub const ESCAPED_IN_PATH: &AsciiSet = &ESCAPED.remove(b'/');
 
+/// The query parameters that make up a presigned URL's signature.
+pub const SIGNATURE_PARAMETERS: &[&str] = &[
+    "X-Amz-Algorithm",
+    "X-Amz-Credential",
+    "X-Amz-Date",
+    "X-Amz-Expires",
+    "X-Amz-Signature",
+    "X-Amz-SignedHeaders",
+    "X-Amz-Content-Sha256",
+];
 /// The parameters by which S3 selects an operation on an object, or a part or version of it.
 const OBJECT_SUBRESOURCES: &[&str] = &[
     "acl",
@@ -111,7 +120,7 @@ impl Role {
             _ => (OBJECT_SUBRESOURCES, PART_LISTING),
         };
         match name {
-            _ if sigv4::PARAMETERS.contains(&name) => Role::Argument,
+            _ if SIGNATURE_PARAMETERS.contains(&name) => Role::Argument,
             // Some SDKs repeat the operation's name. The rest have been made into headers.
             _ if name == "x-id" || is_header(name) => Role::Foreign,
             // Our own routes are not S3's, and a misspelt parameter there is better reported.
@@ -144,7 +153,7 @@ impl<'a> Query<'a> {
             let Some((name, value)) = form_urlencoded::parse(raw.as_bytes()).next() else {
                 continue;
             };
-            let role = Role::of(&name, &value, target, request::reads(head));
+            let role = Role::of(&name, &value, target, head::reads(head));
             if role != Role::Foreign || is_header(&name) {
                 decode(raw)?;
             }
@@ -192,7 +201,7 @@ impl<'a> Query<'a> {
 /// Whether a parameter stands for a header. See [`crate::hoisted`].
 pub fn is_header(name: &str) -> bool {
     name.get(..6).is_some_and(|start| start.eq_ignore_ascii_case("x-amz-"))
-        && !sigv4::PARAMETERS.contains(&name)
+        && !SIGNATURE_PARAMETERS.contains(&name)
 }
 
 /// Undoes percent-encoding.

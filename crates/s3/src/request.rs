@@ -1,14 +1,17 @@
 //! A request's head, taken apart once. What is authorised, what is counted and what is carried out
 //! are all worked out from this one reading, so they cannot mean different things.
 
+use hyper::HeaderMap;
 use hyper::http::request::Parts;
-use hyper::{HeaderMap, Method};
+use s3s::dto::CopySource;
 use s3s::{S3Result, s3_error};
+use shardwright_api::Key;
 
+use crate::head::{header, reads, split};
 use crate::query::Query;
+use crate::version::check_version;
 
-/// The bucket name under which our own routes live.
-pub const RESERVED: &str = "shardwright";
+pub const COPY_SOURCE: &str = "x-amz-copy-source";
 
 pub struct Request<'a> {
     pub head: &'a Parts,
@@ -32,32 +35,16 @@ impl<'a> Request<'a> {
     }
 }
 
-/// Whether it is a GET or a HEAD.
-pub fn reads(head: &Parts) -> bool {
-    matches!(head.method, Method::GET | Method::HEAD)
-}
-
-/// The bucket and the key in a path. Either may be empty.
-pub fn split(path: &str) -> (&str, &str) {
-    let path = path.strip_prefix('/').unwrap_or(path);
-    path.split_once('/').unwrap_or((path, ""))
-}
-
-/// A header that must be text and may appear once. `name` is in lower case.
-///
-/// A request has a handful of headers and is asked for twenty, most of them absent. Comparing
-/// names costs far less than having the map parse and hash each.
-pub fn header<'a>(headers: &'a HeaderMap, name: &str) -> S3Result<Option<&'a str>> {
-    let Some(found) = headers.keys().find(|known| known.as_str() == name) else { return Ok(None) };
-    let mut values = headers.get_all(found).iter();
-    match (values.next().map(|value| value.to_str()), values.next()) {
-        (Some(Ok(value)), None) => Ok(Some(value)),
-        _ => Err(s3_error!(InvalidArgument, "the header {name} must be ASCII and appear once")),
+/// The object that a request copies, if it is a copy. What is authorised and what is read both come
+/// from here, so they cannot differ.
+pub fn copy_source(request: &HeaderMap) -> S3Result<Option<Key>> {
+    match header(request, COPY_SOURCE)?.map(CopySource::parse) {
+        None => Ok(None),
+        Some(Ok(CopySource::Bucket { bucket, key, version_id })) => {
+            check_version(version_id.as_deref())?;
+            Ok(Some(Key { bucket: bucket.into(), key: key.into() }))
+        }
+        Some(Ok(_)) => Err(s3_error!(NotImplemented, "{COPY_SOURCE} cannot be an ARN")),
+        Some(Err(_)) => Err(s3_error!(InvalidArgument, "{COPY_SOURCE} must be BUCKET/KEY")),
     }
-}
-
-/// What `Authorization` gives under a scheme such as `bearer`.
-pub fn credentials<'a>(headers: &'a HeaderMap, scheme: &str) -> Option<&'a str> {
-    let (given, rest) = header(headers, "authorization").ok()??.split_once(' ')?;
-    given.eq_ignore_ascii_case(scheme).then(|| rest.trim())
 }

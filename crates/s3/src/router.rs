@@ -18,30 +18,36 @@ use shardwright_api::Service;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use crate::auth::caller::{Identified, Identifier};
+use crate::auth::caller::{Caller, Identified, Identifier, RECHECK};
 use crate::auth::{access, token};
 use crate::body::payload::Payload;
-use crate::body::wire::Wire;
-use crate::bucket::config;
+use crate::bucket::{config, object_acl};
+use crate::budget::Budgets;
 use crate::budget::documents::{self, STATUS_BYTES};
 use crate::connections::Connection;
 use crate::dispatch::Dispatcher;
 use crate::encoder::Encoders;
 use crate::monitor::{self, Counted, Entry, Kind, Monitor, RequestLog, Requests, View};
-use crate::object::acl;
+use crate::wire::Wire;
+
+use crate::head;
+use crate::limits::Limits;
+use crate::options::Options;
+use crate::proxies::TrustedProxies;
 use crate::reply::error;
 use crate::reply::{self, Reply};
-use crate::request::{self, Request};
+use crate::request::Request;
 use crate::supported::Operation;
 use crate::suspension::{self, WaitingRead};
 use crate::waiting::{self, Wait};
-use crate::{Limits, Options, TrustedProxies, hoisted, hosts, query};
+use crate::{hoisted, hosts, query};
 
 pub struct Router {
     service: Arc<dyn Service>,
     domains: Vec<String>,
     identifier: Identifier,
     dispatcher: Dispatcher,
+    budgets: Arc<Budgets>,
     encoders: Encoders,
     monitor: Monitor,
     pub trusted_proxies: TrustedProxies,
@@ -77,7 +83,7 @@ struct Exchange<'a> {
 
 impl Router {
     pub fn new(service: Arc<dyn Service>, options: Options, limits: Limits) -> Router {
-        let identifier = Identifier::new(&options);
+        let identifier = Identifier::new(&options.access_key, &options.secret_key);
         let (founder, is_closing) = (identifier.founder(), Arc::<AtomicBool>::default());
         let dispatcher =
             Dispatcher::new(service.clone(), options.region, founder, is_closing.clone(), limits);
@@ -86,6 +92,7 @@ impl Router {
             domains: options.domains,
             identifier,
             dispatcher,
+            budgets: Arc::new(Budgets::new(limits)),
             encoders: Encoders::default(),
             request_log: RequestLog::new(options.monitor.access_log.clone()),
             monitor: options.monitor,
@@ -137,7 +144,8 @@ impl Router {
         mut head: Parts,
         body: Incoming,
     ) -> Answered<'_> {
-        let mut wire = Wire::new(&head.headers, body, connection.clone(), self.limits);
+        let mut wire =
+            Wire::new(&head.headers, body, connection.clone(), self.budgets.clone(), self.limits);
         let began = Instant::now();
         let mut counted = self.requests.begin(self.service.meter(), began);
         let mut entry =
@@ -215,7 +223,7 @@ impl Router {
         let path = query::decode(head.uri.path())?;
 
         // Load balancers and browsers ask these without any credential.
-        if path == "/shardwright/health" && request::reads(head) {
+        if path == "/shardwright/health" && head::reads(head) {
             *kind = Kind::Watch;
             entry.routed(*kind, &head.uri);
             return health(service).await;
@@ -243,11 +251,23 @@ impl Router {
         let (service, head) = (&*self.service, request.head);
         let Identified { caller, claim, .. } = self.admit(request, wire, entry).await?;
         let operation = Operation::of(request)?;
-        acl::check_canned(service, request).await?;
-        wire.expect_from(&self.service, &caller);
+        object_acl::check_canned(service, request).await?;
+        self.watch_for_revocation(wire, &caller);
         let mut payload = Payload::new(&head.headers, wire, claim, self.limits.value_bytes)?;
         payload.class = caller.class();
         self.dispatcher.perform(operation, request, caller, &mut payload).await
+    }
+
+    /// Makes a body fail if its sender's credential is revoked, however slowly the body arrives.
+    fn watch_for_revocation(&self, wire: &mut Wire, caller: &Caller) {
+        if !wire.is_arriving() {
+            return;
+        }
+        let (service, caller) = (self.service.clone(), caller.clone());
+        wire.recheck_every(RECHECK, move || {
+            let (service, caller) = (service.clone(), caller.clone());
+            Box::pin(async move { caller.confirm(&*service).await })
+        });
     }
 
     /// Finds out who sent a request, and refuses it unless they may.
@@ -284,7 +304,7 @@ impl Router {
         {
             return monitor::challenge(request).ok_or(refusal);
         }
-        let reservation = wire.connection.budgets.monitoring.open(&wire.connection);
+        let reservation = self.budgets.monitoring.open(&wire.connection);
         reservation.grow(STATUS_BYTES).await?;
         let reply = self.monitor.show(view, &*self.service, &self.requests).await;
         Ok(documents::attach(reservation, reply))

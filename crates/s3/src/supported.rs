@@ -11,15 +11,14 @@ use s3s::{S3Error, S3Result, s3_error};
 use shardwright_api::{Change, Key, Name};
 
 use crate::auth::keys::KeyOperation;
-use crate::body::checksum;
+use crate::checksum;
+use crate::copy::Copy;
+use crate::head::RESERVED;
 use crate::multipart::Verb;
-use crate::object::copy::{self, Copy};
 use crate::query::Query;
 use crate::reply::error::custom;
-use crate::request::{RESERVED, Request};
-
-/// What S3 calls the one version of an object in a bucket without versioning.
-pub const ONLY_VERSION: &str = "null";
+use crate::request::{Request, copy_source};
+use crate::version::check_version;
 
 /// The headers, and families of headers, by which S3 is asked for something. Unless the operation
 /// does that, the request is refused. Any other `x-amz-*` header is ignored, as it is by S3.
@@ -86,7 +85,7 @@ impl Operation {
     pub fn of(request: &Request) -> S3Result<Operation> {
         let (Parts { method, headers, .. }, query) = (request.head, &request.query);
         let (operation, parameters) = route(method, parse_path(request.path)?, query)?;
-        let operation = operation.with_source(copy::source(headers)?);
+        let operation = operation.with_source(copy_source(headers)?);
         if let Some(name) = query.beyond(parameters) {
             return Err(s3_error!(NotImplemented, "the parameter {name:?} is not supported here"));
         }
@@ -238,13 +237,6 @@ fn drain_route(method: &str, set: &str) -> S3Result<Change> {
         "PUT" => Ok(Change::Drain { set }),
         "DELETE" => Ok(Change::Keep { set }),
         _ => Err(s3_error!(MethodNotAllowed, "this route does not take {method}")),
-    }
-}
-
-pub fn check_version(id: Option<&str>) -> S3Result<()> {
-    match id {
-        None | Some(ONLY_VERSION) => Ok(()),
-        Some(_) => Err(s3_error!(InvalidArgument, "an object's only version is {ONLY_VERSION}")),
     }
 }
 

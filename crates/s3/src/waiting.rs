@@ -17,22 +17,23 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 use crate::bucket::config;
+use crate::head;
 use crate::query::{self, Query};
 use crate::reply::error::from_service;
 use crate::reply::{self, Reply};
-use crate::request::{self, Request};
+use crate::request::Request;
 use crate::supported::Operation;
 
 const PREFER: HeaderName = HeaderName::from_static("prefer");
 
 /// Whether a request is a read that asks to wait if it misses.
 pub fn is_asked_for(head: &Parts) -> bool {
-    request::reads(head) && preferred_s(&head.headers).is_some_and(|seconds| seconds > 0)
+    head::reads(head) && preferred_s(&head.headers).is_some_and(|seconds| seconds > 0)
 }
 
 /// Whether a read has found no object, or only the one that its client has.
 pub fn is_miss(head: &Parts, outcome: &S3Result<Reply>) -> bool {
-    request::reads(head)
+    head::reads(head)
         && match outcome {
             Ok(reply) => {
                 reply.status() == StatusCode::NOT_MODIFIED
@@ -50,7 +51,7 @@ pub struct Wait {
 impl Wait {
     /// Begins the wait of a request that has missed, unless it is not to wait.
     pub fn begin(service: &dyn Service, head: &Parts) -> S3Result<Option<Wait>> {
-        let of_bucket = || Some(service.bucket(request::split(head.uri.path()).0)?.wait_s);
+        let of_bucket = || Some(service.bucket(head::split(head.uri.path()).0)?.wait_s);
         let seconds = preferred_s(&head.headers).or_else(of_bucket).unwrap_or(0);
         if seconds == 0 {
             return Ok(None);

@@ -10,10 +10,11 @@ use s3s::{S3Error, S3Result, s3_error};
 use shardwright_api::{Error, Grant, Line, LogRequest, Op, Position, Refusal, Right, Service};
 
 use crate::auth::caller::{Caller, Identified};
-use crate::object::copy;
+
+use crate::head::RESERVED;
 use crate::query::Query;
 use crate::reply::error::from_service;
-use crate::request::{RESERVED, Request};
+use crate::request::{Request, copy_source};
 
 /// What a request needs its caller to have.
 #[derive(Clone, Copy)]
@@ -107,7 +108,7 @@ pub async fn authorise(
         }
         return Err(denied(caller));
     }
-    if let Some(source) = copy::source(&head.headers)?
+    if let Some(source) = copy_source(&head.headers)?
         && !Need::Object(Right::Read, &source.bucket, &source.key).is_met(service, caller).await?
     {
         return Err(denied(caller));

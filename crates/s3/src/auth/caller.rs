@@ -8,12 +8,11 @@ use shardwright_api::{
     Author, Credential, Grant, HeldKeyring, Keyring, Right, Secret, Service, WriteClass,
 };
 
-use crate::Options;
 use crate::auth::sigv4::{Claim, Signature, Verifier};
 use crate::auth::token::{self, Token};
-use crate::body::wire::Wire;
 use crate::reply::error::from_service;
 use crate::request::Request;
+use crate::wire::Wire;
 
 /// How often a request that goes on for long checks that its credential still stands.
 pub const RECHECK: Duration = Duration::from_secs(1);
@@ -127,15 +126,15 @@ pub struct Identifier {
 }
 
 impl Identifier {
-    pub fn new(options: &Options) -> Identifier {
+    pub fn new(access_key: &str, secret_key: &str) -> Identifier {
         let founder = Arc::new(Credential {
-            id: options.access_key.clone(),
+            id: access_key.into(),
             label: "the founding key".into(),
             created_ms: 0,
             issuer: None,
             grant: Grant::everywhere(Right::Admin),
             class: None,
-            secret: Secret(options.secret_key.clone()),
+            secret: Secret(secret_key.into()),
         });
         Identifier { founder, verifier: Verifier::default() }
     }

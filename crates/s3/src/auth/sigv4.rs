@@ -22,11 +22,12 @@ use time::format_description::well_known::Rfc2822;
 use time::macros::format_description;
 use time::{Duration, OffsetDateTime, PrimitiveDateTime};
 
-use crate::body::wire::Wire;
+use crate::head::header;
 use crate::hoisted;
 use crate::hosts::as_sent;
 use crate::query::{ESCAPED, ESCAPED_IN_PATH, Query};
-use crate::request::{Request, header};
+use crate::request::Request;
+use crate::wire::Wire;
 
 const ALGORITHM: &str = "AWS4-HMAC-SHA256";
 const UNSIGNED: &str = "UNSIGNED-PAYLOAD";
@@ -34,17 +35,6 @@ const TIME_FORMAT: &[BorrowedFormatItem] =
     format_description!("[year][month][day]T[hour][minute][second]Z");
 const MAX_SKEW: Duration = Duration::minutes(15);
 const MAX_LIFETIME: Duration = Duration::days(7);
-
-/// The query parameters that make up a presigned URL's signature.
-pub const PARAMETERS: &[&str] = &[
-    "X-Amz-Algorithm",
-    "X-Amz-Credential",
-    "X-Amz-Date",
-    "X-Amz-Expires",
-    "X-Amz-Signature",
-    "X-Amz-SignedHeaders",
-    "X-Amz-Content-Sha256",
-];
 
 pub type SigningKey = Hmac<Sha256>;
 

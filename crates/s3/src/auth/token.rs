@@ -15,8 +15,8 @@ use sha2::Sha256;
 use shardwright_api::{Keyring, Secret, Terms, TokenSerial, token_id, token_serial};
 use subtle::ConstantTimeEq;
 
+use crate::head::credentials;
 use crate::reply::Reply;
-use crate::request::credentials;
 
 /// Every token starts with this. Scanners for leaked secrets look for such marks.
 pub const MARK: &str = "swt_";

@@ -3,7 +3,5 @@
 //! `wire` receives it, and `chunked` undoes its framing. `payload` holds it to its length, its
 //! signature and each `checksum`, and ends without an error only if it was whole and right.
 
-pub mod checksum;
 mod chunked;
 pub mod payload;
-pub mod wire;

@@ -15,14 +15,15 @@ use shardwright_api::{Service, Upload, WriteClass};
 use tokio::time::{Instant, sleep};
 
 use crate::auth::sigv4::Claim;
-use crate::body::checksum::{Checksums, Verified};
 use crate::body::chunked::Decoder;
-use crate::body::wire::Wire;
+use crate::budget::Budgets;
 use crate::budget::pool::{Reservation, UNCOUNTED_BYTES};
 use crate::budget::slow_uploads::Arriving;
+use crate::checksum::{Checksums, Verified};
 use crate::connections::Connection;
+use crate::head::header;
 use crate::reply::error::{custom, from_service};
-use crate::request::header;
+use crate::wire::Wire;
 
 /// How often an upload is told that it is still waiting for its client.
 const DAWDLE: Duration = Duration::from_millis(250);
@@ -78,11 +79,15 @@ impl<'a> Payload<'a> {
         &self.wire.connection
     }
 
+    pub fn budgets(&self) -> &Budgets {
+        &self.wire.budgets
+    }
+
     /// Streams the content to the service as a value. The caller finishes the upload.
     pub async fn upload(&mut self, service: &dyn Service) -> S3Result<(Box<dyn Upload>, Verified)> {
         self.check_size()?;
         let connection = self.connection().clone();
-        let mut arriving = Arriving::new(&connection);
+        let mut arriving = Arriving::new(&connection, self.budgets().slow_uploads.clone());
         let upload = service.upload_as(connection.client(), self.declared_bytes, self.class);
         let mut upload = upload.await.map_err(from_service)?;
         let mut timer = pin!(sleep(FIRST_DAWDLE));

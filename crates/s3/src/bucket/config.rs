@@ -12,12 +12,12 @@ use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
 use shardwright_api::{Author, BucketConfig, BucketSetting, Change, Refusal, Service};
 
 use crate::auth::caller::Caller;
-use crate::bucket::owner;
+use crate::bucket::owner::owner;
 use crate::bucket::{cors, lifecycle, policy};
+use crate::head::split;
 use crate::query::{self, Query};
 use crate::reply::Reply;
 use crate::reply::error::from_service;
-use crate::request::split;
 
 pub fn preflight(service: &dyn Service, request: &Parts, path: &str) -> S3Result<Reply> {
     cors::preflight(&service.bucket(split(path).0).unwrap_or_default().cors, &request.headers)

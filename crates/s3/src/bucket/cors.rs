@@ -9,9 +9,9 @@ use s3s::dto::CORSRule;
 use s3s::{S3Result, s3_error};
 use shardwright_api::CorsRule;
 
+use crate::head::header;
 use crate::reply::error::custom;
 use crate::reply::{self, Reply};
-use crate::request::header;
 
 const MAX_RULES: usize = 100;
 /// A preflight needs no credential, and compares each header that it names with each pattern. So

@@ -6,7 +6,7 @@ use shardwright_api::{Command, Condition, Key, Position, Refusal, Service};
 
 use crate::object::conditions;
 use crate::reply::error::from_service;
-use crate::supported::check_version;
+use crate::version::check_version;
 
 const MAX_KEYS: usize = 1000;
 const MAX_KEY_BYTES: usize = 1024;

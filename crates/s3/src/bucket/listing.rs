@@ -8,11 +8,11 @@ use s3s::dto::*;
 use s3s::{S3Result, s3_error};
 use shardwright_api::{ListRequest, Listing, Service};
 
-use crate::bucket::owner;
+use crate::bucket::owner::owner;
 use crate::query::ESCAPED_IN_PATH;
 use crate::reply;
 use crate::reply::error::from_service;
-use crate::supported::{ONLY_VERSION, check_version};
+use crate::version::{ONLY_VERSION, check_version};
 
 const MAX_KEYS: i32 = 1000;
 

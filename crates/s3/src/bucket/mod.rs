@@ -7,6 +7,8 @@ mod cors;
 mod deletes;
 mod lifecycle;
 pub mod listing;
+pub mod object_acl;
+pub mod owner;
 pub mod policy;
 
 use std::sync::Arc;
@@ -17,15 +19,13 @@ use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
 use shardwright_api::{Command, Error, Key, Name, Position, Refusal, Service};
 
 use self::listing::{check_bucket, from_token, token};
+use self::owner::owner;
 use crate::auth::caller::Caller;
-use crate::object::acl;
 use crate::reply;
 use crate::reply::error::from_service;
 
 /// S3's first region, whose old habits clients rely on.
 const CLASSIC_REGION: &str = "us-east-1";
-/// There is one account, and it owns everything.
-pub const ACCOUNT: &str = "shardwright";
 
 pub struct Buckets {
     pub service: Arc<dyn Service>,
@@ -174,7 +174,7 @@ impl S3 for Buckets {
         request: S3Request<GetObjectAclInput>,
     ) -> S3Result<S3Response<GetObjectAclOutput>> {
         let key = self.existing(request.input.bucket, request.input.key).await?;
-        let (owner, grants) = (Some(owner()), Some(acl::grants(&*self.service, &key)));
+        let (owner, grants) = (Some(owner()), Some(object_acl::grants(&*self.service, &key)));
         Ok(S3Response::new(GetObjectAclOutput { owner, grants, request_charged: None }))
     }
 
@@ -184,7 +184,7 @@ impl S3 for Buckets {
     ) -> S3Result<S3Response<PutObjectAclOutput>> {
         let key = self.existing(request.input.bucket, request.input.key).await?;
         if let Some(asked) = request.input.access_control_policy {
-            acl::check_document(&*self.service, &key, asked)?;
+            object_acl::check_document(&*self.service, &key, asked)?;
         }
         Ok(S3Response::new(Default::default()))
     }
@@ -208,10 +208,6 @@ impl Buckets {
             _ => Ok(()),
         }
     }
-}
-
-pub fn owner() -> Owner {
-    Owner { id: Some(ACCOUNT.into()), display_name: Some(ACCOUNT.into()) }
 }
 
 fn at<T>(position: Position, output: T) -> S3Response<T> {

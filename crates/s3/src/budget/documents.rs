@@ -4,48 +4,21 @@
 //! most that it could need, and then keeps only what its answer takes. That also bounds how many
 //! such operations run at once, and so the Raft records that bulk deletes and configuration make.
 
-use hyper::Method;
 use s3s::{S3Result, s3_error};
 
 use super::pool::{Reservation, UNCOUNTED_BYTES};
-use crate::auth::keys::KeyOperation;
-use crate::multipart::Verb;
 use crate::reply::Reply;
-use crate::request::Request;
-use crate::supported::Operation;
 
 /// One entry of a listing or of the log. Escaping can make a key of 1,024 bytes six times as long.
 pub const ENTRY_BYTES: usize = 8 << 10;
-const PAGE_ENTRIES: usize = 1000;
-const PAGE_BYTES: usize = PAGE_ENTRIES * ENTRY_BYTES;
+pub const PAGE_ENTRIES: usize = 1000;
+pub const PAGE_BYTES: usize = PAGE_ENTRIES * ENTRY_BYTES;
 /// The status, or the metrics, of a cluster of 1,000 servers and 10,000 buckets.
 pub const STATUS_BYTES: usize = 2 << 20;
 /// The parsed form of an element can take this much, however short its text.
 const TAG_BYTES: usize = 256;
 /// Enough for 10,000 parts, each with its number, its entity tag and five checksums.
 const MAX_TAGS: usize = 170_000;
-
-/// The memory for carrying out an operation and building its answer, apart from its body.
-pub fn work_bytes(operation: &Operation, request: &Request) -> usize {
-    let has = |name| request.query.has(name);
-    let page_bytes = |limit| {
-        let entries = request.query.parsed(limit).ok().flatten();
-        entries.unwrap_or(PAGE_ENTRIES).min(PAGE_ENTRIES) * ENTRY_BYTES
-    };
-    match operation {
-        Operation::Xml if has("delete") => PAGE_BYTES,
-        Operation::Xml if request.head.method != Method::GET || !request.key.is_empty() => 0,
-        Operation::Xml if has("location") || has("versioning") => 0,
-        Operation::Xml => page_bytes("max-keys"),
-        Operation::ListUploads(_) => page_bytes("max-uploads"),
-        Operation::Config | Operation::Keys(KeyOperation::List) | Operation::ListLost => PAGE_BYTES,
-        // A completion reads all 10,000 parts, however few it names.
-        Operation::Multipart(Verb::Complete, _) => PAGE_BYTES / 2,
-        Operation::Multipart(Verb::ListParts, _) | Operation::Attributes(_) => PAGE_BYTES / 8,
-        Operation::Status => STATUS_BYTES,
-        _ => 0,
-    }
-}
 
 /// The memory for the parsed form of a body.
 pub fn parsed_bytes(document: &[u8]) -> S3Result<usize> {

@@ -7,14 +7,13 @@
 //! GET or a prompt PUT takes nothing from any pool.
 
 pub mod documents;
-pub mod eviction;
 pub mod pool;
 pub mod slow_uploads;
 
 use std::sync::Arc;
 
 use self::pool::Pool;
-use crate::Limits;
+use crate::limits::Limits;
 
 const DOCUMENT_BYTES: usize = 128 << 20;
 const MONITORING_BYTES: usize = 32 << 20;

@@ -16,8 +16,8 @@ use shardwright_api::Error;
 use shardwright_api::fair::{Client, Permit, Semaphore, Sharing};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::eviction::{Candidate, eviction_order};
 use crate::connections::Connection;
+use crate::eviction::{Candidate, eviction_order};
 use crate::reply::error::from_service;
 
 const SLOW: Duration = Duration::from_secs(1);

@@ -7,18 +7,19 @@
 
 use std::sync::Arc;
 
-use super::pool::Reservation;
+use super::pool::{Pool, Reservation};
 use crate::connections::Connection;
 
 /// An upload whose body is arriving.
 pub struct Arriving<'a> {
     connection: &'a Arc<Connection>,
+    pool: Arc<Pool>,
     reservation: Option<Reservation>,
 }
 
 impl<'a> Arriving<'a> {
-    pub fn new(connection: &'a Arc<Connection>) -> Arriving<'a> {
-        Arriving { connection, reservation: None }
+    pub fn new(connection: &'a Arc<Connection>, pool: Arc<Pool>) -> Arriving<'a> {
+        Arriving { connection, pool, reservation: None }
     }
 
     /// Records how much memory the service cannot get back from this upload.
@@ -27,7 +28,7 @@ impl<'a> Arriving<'a> {
             self.reservation = None;
             return;
         }
-        let pool = &self.connection.budgets.slow_uploads;
+        let pool = &self.pool;
         let reservation = self.reservation.get_or_insert_with(|| pool.open(self.connection));
         reservation.resize(bytes);
         reservation.mark_slow();

@@ -16,12 +16,12 @@ use time::OffsetDateTime;
 use time::macros::format_description;
 use tokio::time::Instant;
 
-use super::requests::{ABANDONED, declared_bytes};
-use super::{AccessLog, Kind};
+use super::access_log::AccessLog;
+use super::requests::{ABANDONED, Kind, declared_bytes};
 use crate::auth::caller::Caller;
 use crate::auth::token;
+use crate::head;
 use crate::reply::{self, Reply};
-use crate::request;
 
 const WARNING_INTERVAL: Duration = Duration::from_secs(1);
 /// Enough for any valid bucket and key.
@@ -157,7 +157,7 @@ impl Entry<'_> {
         };
         let Some(suppressed) = allowance.lock().take(Instant::now()) else { return };
         let path = percent_decode_str(uri.path()).decode_utf8_lossy();
-        let (bucket, key) = request::split(without_secrets(&path));
+        let (bucket, key) = head::split(without_secrets(&path));
         let (error, reason) = match self.failure.as_deref() {
             Some((code, message)) => (Some(code.as_str()), message.as_str()),
             None => (None, "the client hung up before it was answered"),
@@ -175,7 +175,7 @@ impl Entry<'_> {
         );
         let time = OffsetDateTime::from(SystemTime::now()).format(format).unwrap_or_default();
         let path = percent_decode_str(uri.path()).decode_utf8_lossy();
-        let (bucket, key) = request::split(without_secrets(&path));
+        let (bucket, key) = head::split(without_secrets(&path));
         let line = Line {
             time: &time,
             client: self.client,

@@ -12,8 +12,9 @@ use s3s::{S3Error, S3ErrorCode};
 use shardwright_api::{Dial, Meter};
 use tokio::time::Instant;
 
+use crate::head::RESERVED;
 use crate::reply::Reply;
-use crate::request::{RESERVED, Request};
+use crate::request::Request;
 
 const BUCKETS_S: [f64; 14] =
     [0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.175, 0.25, 0.5, 1., 2.5, 5., 10.];

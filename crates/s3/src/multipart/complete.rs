@@ -14,13 +14,13 @@ use shardwright_api::{
 };
 
 use super::scheme::{Scheme, TYPE};
-use super::{MOST_PARTS, Plan, naming, perform};
-use crate::body::checksum::{Algorithm, Checksum};
+use super::upload::{MOST_PARTS, Plan, naming, perform};
+use crate::checksum::{Algorithm, Checksum};
+use crate::head::header;
 use crate::object::{conditions, stored};
 use crate::query::ESCAPED_IN_PATH;
 use crate::reply::error::from_service;
 use crate::reply::{self, Reply};
-use crate::request::header;
 use crate::xml;
 
 const LEAST_PART_BYTES: u64 = 5 << 20;

@@ -3,15 +3,16 @@
 use s3s::{S3Result, s3_error};
 use shardwright_api::{
     Info, Key, ListRequest, PartsRequest, Pending, Service, UploadId, UploadsRequest,
+    upload_id_text,
 };
 
 use super::scheme::Scheme;
-use super::{Plan, naming, parse_id, upload_id_text};
-use crate::bucket::ACCOUNT;
+use super::upload::{Plan, naming, parse_id};
 use crate::bucket::listing;
+use crate::bucket::owner::ACCOUNT;
+use crate::document::Document;
 use crate::object::stored;
 use crate::query::Query;
-use crate::reply::document::Document;
 use crate::reply::error::from_service;
 use crate::reply::{self, Reply};
 

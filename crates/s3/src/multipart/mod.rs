@@ -7,30 +7,26 @@ mod complete;
 mod list;
 mod piece;
 mod scheme;
+mod upload;
 
 use hyper::header::ETAG;
 use hyper::{HeaderMap, StatusCode};
-use s3s::{S3Result, s3_error};
-use serde::{Deserialize, Serialize};
+use s3s::S3Result;
 use shardwright_api::{
-    Command, Key, PartsRequest, Pending, Position, Refusal, Service, Step, UploadId, WriteClass,
-    upload_id_text,
+    Command, Key, PartsRequest, Service, Step, UploadId, WriteClass, upload_id_text,
 };
 
 pub use self::list::uploads as list_uploads;
 pub use self::piece::read as read_part;
 use self::scheme::Scheme;
-use crate::body::checksum::{Algorithm, Verified};
+use self::upload::{Plan, naming, part_number, perform, upload_id};
 use crate::body::payload::Payload;
+use crate::checksum::{Algorithm, Verified};
 use crate::object::stored;
 use crate::query::Query;
-use crate::reply::document::Document;
 use crate::reply::error::from_service;
 use crate::reply::{self, Reply};
 use crate::request::Request;
-
-const MOST_PARTS: u16 = 10_000;
-const VERSION: u8 = 1;
 
 /// What a request does to an upload, other than put a part.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -58,25 +54,6 @@ pub async fn answer(
             Ok(reply::empty(StatusCode::NO_CONTENT))
         }
         Verb::ListParts => list::parts(service, key, upload_id(query)?, query).await,
-    }
-}
-
-/// What an upload is begun with, and keeps for its object. This is a stored format.
-#[derive(Serialize, Deserialize)]
-struct Plan {
-    scheme: Option<Scheme>,
-    headers: Vec<u8>,
-}
-
-impl Plan {
-    fn encode(&self) -> Vec<u8> {
-        postcard::to_extend(self, vec![VERSION]).expect("a vector has room")
-    }
-
-    fn of(pending: &Pending) -> S3Result<Plan> {
-        let plan = pending.headers.strip_prefix(&[VERSION]);
-        plan.and_then(|plan| postcard::from_bytes(plan).ok())
-            .ok_or_else(|| s3_error!(InternalError, "this version cannot read the upload"))
     }
 }
 
@@ -138,38 +115,4 @@ pub async fn put_part(
         reply.headers_mut().insert(sum.algorithm.header(), reply::text(sum.to_string()));
     }
     Ok(reply)
-}
-
-async fn perform(service: &dyn Service, key: &Key, step: Step) -> S3Result<Position> {
-    let command = Command::Multipart { key: key.clone(), step: Box::new(step) };
-    service.execute(command).await.map_err(from_service)
-}
-
-fn naming(key: &Key) -> Document {
-    Document::default().text("Bucket", &key.bucket).text("Key", &key.key)
-}
-
-fn parse_id(text: &str) -> Option<UploadId> {
-    UploadId::from_str_radix(text, 16).ok().filter(|&upload| upload_id_text(upload) == text)
-}
-
-fn upload_id(query: &Query) -> S3Result<UploadId> {
-    let upload = query.get("uploadId").and_then(parse_id);
-    upload.ok_or_else(|| from_service(Refusal::NoSuchUpload.into()))
-}
-
-fn part_number(query: &Query) -> S3Result<u16> {
-    let number = query.parsed("partNumber")?.filter(|number| (1..=MOST_PARTS).contains(number));
-    number.ok_or_else(|| s3_error!(InvalidArgument, "partNumber must be from 1 to {MOST_PARTS}"))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_format_is_pinned() {
-        let scheme = Some(Scheme { algorithm: Algorithm::CRC32C, is_composite: true });
-        assert_eq!(Plan { scheme, headers: vec![9] }.encode(), [1, 1, 1, 1, 1, 9]);
-    }
 }

@@ -6,9 +6,9 @@ use hyper::http::request::Parts;
 use s3s::{S3Result, s3_error};
 use shardwright_api::{Client, Key, Name, ObjectParts, ObjectPartsRequest, Service};
 
-use super::part_number;
 use super::scheme::TYPE;
-use crate::body::checksum::{self, Algorithm};
+use super::upload::part_number;
+use crate::checksum::{self, Algorithm};
 use crate::object;
 use crate::object::stored;
 use crate::query::Query;

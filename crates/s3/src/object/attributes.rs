@@ -5,11 +5,11 @@ use hyper::header::LAST_MODIFIED;
 use s3s::{S3Result, s3_error};
 use shardwright_api::{Key, ObjectParts, ObjectPartsRequest, Service};
 
+use crate::document::Document;
+use crate::head::header;
 use crate::object::stored;
-use crate::reply::document::Document;
 use crate::reply::error::from_service;
 use crate::reply::{self, Reply};
-use crate::request::header;
 
 const MOST_PARTS: u16 = 1000;
 

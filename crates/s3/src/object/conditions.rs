@@ -9,9 +9,9 @@ use hyper::HeaderMap;
 use s3s::{S3Result, s3_error};
 use shardwright_api::{Condition, Etag, Info, Likeness, Refusal, Span};
 
+use crate::head::header;
 use crate::reply;
 use crate::reply::error::from_service;
-use crate::request::header;
 
 /// The tags of a write travel to every voter.
 const MAX_TAGS: usize = 16;

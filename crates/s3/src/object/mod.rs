@@ -1,9 +1,7 @@
 //! Objects. Here are PutObject, GetObject, HeadObject and DeleteObject: the hot path, without XML.
 
-pub mod acl;
 pub mod attributes;
 pub mod conditions;
-pub mod copy;
 pub mod stored;
 
 use std::ops::Range;
@@ -15,8 +13,8 @@ use s3s::{S3Result, s3_error};
 use shardwright_api::{Client, Command, Error, Info, Key, Name, Refusal, Service};
 
 use self::conditions::Read;
-use crate::body::checksum;
 use crate::body::payload::Payload;
+use crate::checksum;
 use crate::hosts;
 use crate::query::Query;
 use crate::reply::error::from_service;

@@ -9,7 +9,7 @@ use s3s::{S3Result, s3_error};
 use serde::{Deserialize, Serialize};
 use shardwright_api::Attributes;
 
-use crate::body::checksum::{Algorithm, Checksum, Verified};
+use crate::checksum::{Algorithm, Checksum, Verified};
 
 const VERSION: u8 = 1;
 pub const METADATA_PREFIX: &str = "x-amz-meta-";

@@ -7,8 +7,8 @@ use s3s::{S3Error, S3ErrorCode};
 use serde_json::json;
 use shardwright_api::{Error, Refusal};
 
+use crate::head::{self, RESERVED};
 use crate::reply::{self, Reply};
-use crate::request::{self, RESERVED};
 
 /// A message may quote a request, and must not make an answer or a log line as long as that.
 const MAX_QUOTED_BYTES: usize = 1024;
@@ -84,7 +84,7 @@ pub fn answer(request: &Parts, mut failure: S3Error) -> Reply {
     tracing::debug!(id, %method, path = start_of(path), %failure, "refused");
 
     let refusal = refusal(&failure);
-    let mut reply = match request::split(path) {
+    let mut reply = match head::split(path) {
         (RESERVED, route) if !route.is_empty() => as_json(&failure, refusal),
         _ => as_xml(failure),
     };

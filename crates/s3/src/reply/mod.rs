@@ -1,6 +1,5 @@
 //! The pieces that answers are made of.
 
-pub mod document;
 pub mod error;
 
 use std::fmt::Write;

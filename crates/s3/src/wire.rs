@@ -2,8 +2,10 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use http_body_util::BodyExt;
 use hyper::HeaderMap;
 use hyper::body::{Body, Incoming};
@@ -13,8 +15,9 @@ use sha2::{Digest, Sha256};
 use shardwright_api::Service;
 use tokio::time::{Instant, timeout};
 
-use crate::Limits;
-use crate::auth::caller::{Caller, RECHECK};
+use crate::budget::Budgets;
+use crate::limits::Limits;
+
 use crate::budget::pool::Reservation;
 use crate::connections::Connection;
 
@@ -25,6 +28,7 @@ const BLOCK_BYTES: usize = 64 << 10;
 
 pub struct Wire {
     pub connection: Arc<Connection>,
+    pub budgets: Arc<Budgets>,
     body: Incoming,
     limits: Limits,
     length: Option<u64>,
@@ -35,13 +39,13 @@ pub struct Wire {
     was_awaited: bool,
     held: VecDeque<Vec<u8>>,
     held_memory: Option<Reservation>,
-    sender: Option<Sender>,
+    recheck: Option<Recheck>,
 }
 
-/// Whose body it is, and when they were last known to be allowed to send it.
-struct Sender {
-    service: Arc<dyn Service>,
-    caller: Caller,
+/// A check that is repeated while the body arrives.
+struct Recheck {
+    check: Box<dyn Fn() -> BoxFuture<'static, S3Result<()>> + Send + Sync>,
+    period: Duration,
     checked_at: Instant,
 }
 
@@ -50,12 +54,14 @@ impl Wire {
         headers: &HeaderMap,
         body: Incoming,
         connection: Arc<Connection>,
+        budgets: Arc<Budgets>,
         limits: Limits,
     ) -> Wire {
         let length = body.size_hint().exact();
         let awaits_continue = headers.contains_key(EXPECT);
         Wire {
             connection,
+            budgets,
             body,
             limits,
             length,
@@ -65,7 +71,7 @@ impl Wire {
             was_awaited: false,
             held: VecDeque::new(),
             held_memory: None,
-            sender: None,
+            recheck: None,
         }
     }
 
@@ -84,12 +90,18 @@ impl Wire {
         self.was_awaited
     }
 
-    /// From now on the body fails if its sender's credential is revoked, however slowly it comes.
-    pub fn expect_from(&mut self, service: &Arc<dyn Service>, caller: &Caller) {
-        if !self.body.is_end_stream() {
-            let (service, caller) = (service.clone(), caller.clone());
-            self.sender = Some(Sender { service, caller, checked_at: Instant::now() });
-        }
+    /// Has [`Wire::next`] run `check` once in each `period`, and fail if that does.
+    pub fn recheck_every(
+        &mut self,
+        period: Duration,
+        check: impl Fn() -> BoxFuture<'static, S3Result<()>> + Send + Sync + 'static,
+    ) {
+        self.recheck = Some(Recheck { check: Box::new(check), period, checked_at: Instant::now() });
+    }
+
+    /// Whether any of the body has yet to arrive.
+    pub fn is_arriving(&self) -> bool {
+        !self.body.is_end_stream()
     }
 
     /// The next bytes, or `None` at the body's proper end.
@@ -99,9 +111,11 @@ impl Wire {
             return Ok(Some(block.into()));
         }
         let bytes = self.receive().await?;
-        if let Some(sender) = self.sender.as_mut().filter(|s| s.checked_at.elapsed() >= RECHECK) {
-            sender.checked_at = Instant::now();
-            sender.caller.confirm(&*sender.service).await?;
+        if let Some(recheck) = &mut self.recheck
+            && recheck.checked_at.elapsed() >= recheck.period
+        {
+            recheck.checked_at = Instant::now();
+            (recheck.check)().await?;
         }
         Ok(bytes)
     }
@@ -135,7 +149,7 @@ impl Wire {
             return Ok(Sha256::digest([]).into());
         }
         self.was_awaited = true;
-        let memory = self.connection.budgets.held_bodies.open(&self.connection);
+        let memory = self.budgets.held_bodies.open(&self.connection);
         memory.await_client();
         let hash = timeout(self.limits.header_timeout, self.hold_all(&memory)).await;
         memory.await_server();

@@ -10,7 +10,6 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 use hyper::HeaderMap;
-use s3s::dto::CopySource;
 use s3s::xml::{Serialize, Serializer};
 use s3s::{S3Error, S3Result, s3_error};
 use shardwright_api::{
@@ -19,38 +18,23 @@ use shardwright_api::{
 };
 use tokio::time::timeout;
 
-use crate::Limits;
 use crate::auth::caller::Caller;
-use crate::body::checksum::{Algorithm, Checksums, Verified};
+use crate::checksum::{Algorithm, Checksums, Verified};
+use crate::document::{self, Document};
+use crate::head::header;
+use crate::limits::Limits;
 use crate::multipart::Slot;
 use crate::object::conditions::{self, Read};
 use crate::object::stored;
 use crate::query::Query;
-use crate::reply::document::{self, Document};
 use crate::reply::error::from_service;
 use crate::reply::{self, Reply};
-use crate::request::header;
-use crate::supported::check_version;
+use crate::request::COPY_SOURCE;
 
 /// A copy of this size is a bulk write. Copying costs a client nothing, so it can ask for any amount.
 const BULK_COPY_BYTES: u64 = 1 << 20;
-const SOURCE: &str = "x-amz-copy-source";
 const CONDITIONS: [&str; 4] =
     ["if-match", "if-none-match", "if-modified-since", "if-unmodified-since"];
-
-/// The object that a request copies, if it is a copy. What is authorised and what is read both come
-/// from here, so they cannot differ.
-pub fn source(request: &HeaderMap) -> S3Result<Option<Key>> {
-    match header(request, SOURCE)?.map(CopySource::parse) {
-        None => Ok(None),
-        Some(Ok(CopySource::Bucket { bucket, key, version_id })) => {
-            check_version(version_id.as_deref())?;
-            Ok(Some(Key { bucket: bucket.into(), key: key.into() }))
-        }
-        Some(Ok(_)) => Err(s3_error!(NotImplemented, "{SOURCE} cannot be an ARN")),
-        Some(Err(_)) => Err(s3_error!(InvalidArgument, "{SOURCE} must be BUCKET/KEY")),
-    }
-}
 
 /// What is copied where.
 pub struct Copy {
@@ -63,7 +47,7 @@ pub struct Copy {
 impl Copy {
     /// Whether this is a header that few operations understand, and that this one does.
     pub fn honours(&self, header: &str) -> bool {
-        match header.strip_prefix(SOURCE) {
+        match header.strip_prefix(COPY_SOURCE) {
             Some("") => true,
             Some("-range") => self.is_part,
             Some(rest) => rest.strip_prefix('-').is_some_and(|rest| CONDITIONS.contains(&rest)),
@@ -141,13 +125,13 @@ async fn open(
     let download = service.get(client, source, span).await.map_err(from_service)?;
 
     let of_source = |name: &'static str| {
-        Some((name.try_into().ok()?, request.get(format!("{SOURCE}-{name}"))?.clone()))
+        Some((name.try_into().ok()?, request.get(format!("{COPY_SOURCE}-{name}"))?.clone()))
     };
     let conditions: HeaderMap = CONDITIONS.into_iter().filter_map(of_source).collect();
     // HTTP has a read ignore a date that it cannot parse, but this condition guards a write.
     for name in CONDITIONS.into_iter().filter(|name| name.ends_with("-since")) {
         if header(&conditions, name)?.is_some_and(|date| httpdate::parse_http_date(date).is_err()) {
-            return Err(s3_error!(InvalidArgument, "{SOURCE}-{name} must be an HTTP date"));
+            return Err(s3_error!(InvalidArgument, "{COPY_SOURCE}-{name} must be an HTTP date"));
         }
     }
     if Read::of(&conditions)?.is_cached(&download.info)? {
@@ -167,7 +151,7 @@ fn parse_range(text: &str) -> S3Result<(u64, u64)> {
     let range = range.and_then(|(first, last)| first.parse().ok().zip(last.parse().ok()));
     range
         .filter(|(first, last)| first <= last)
-        .ok_or_else(|| s3_error!(InvalidArgument, "{SOURCE}-range must be bytes=FIRST-LAST"))
+        .ok_or_else(|| s3_error!(InvalidArgument, "{COPY_SOURCE}-range must be bytes=FIRST-LAST"))
 }
 
 /// The position of the copy, if it is an object, and what to tell the client.

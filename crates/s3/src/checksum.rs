@@ -12,8 +12,8 @@ use s3s::{S3Result, s3_error};
 use serde::{Deserialize, Serialize};
 use shardwright_api::Etag;
 
+use crate::head::header;
 use crate::reply;
-use crate::request::header;
 
 type NewHasher = fn() -> Box<dyn Hasher>;
 

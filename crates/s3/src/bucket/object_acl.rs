@@ -5,10 +5,11 @@ use s3s::dto::{AccessControlPolicy, Grant};
 use s3s::{S3Error, S3Result, s3_error};
 use shardwright_api::{Key, Service};
 
-use crate::bucket::owner;
+use crate::bucket::owner::owner;
 use crate::bucket::policy;
+use crate::head::header;
 use crate::reply::error::from_service;
-use crate::request::{Request, header};
+use crate::request::Request;
 
 pub fn grants(service: &dyn Service, key: &Key) -> Vec<Grant> {
     policy::grants(owner(), is_open(service, key))

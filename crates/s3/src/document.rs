@@ -5,7 +5,7 @@ use std::fmt::Display;
 use s3s::dto::{Timestamp, TimestampFormat};
 use s3s::xml::Serializer;
 
-use crate::body::checksum::Checksum;
+use crate::checksum::Checksum;
 use crate::reply::{self, Reply};
 
 pub const DECLARATION: &str = r#"<?xml version="1.0" encoding="UTF-8"?>"#;

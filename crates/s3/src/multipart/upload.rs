@@ -1,0 +1,71 @@
+//! What all the operations on a multipart upload share: its id, its part numbers, and the options
+//! that it was begun with.
+
+use s3s::{S3Result, s3_error};
+use serde::{Deserialize, Serialize};
+use shardwright_api::{
+    Command, Key, Pending, Position, Refusal, Service, Step, UploadId, upload_id_text,
+};
+
+use super::scheme::Scheme;
+use crate::document::Document;
+use crate::query::Query;
+use crate::reply::error::from_service;
+
+pub const MOST_PARTS: u16 = 10_000;
+
+const VERSION: u8 = 1;
+
+/// What an upload is begun with, and keeps for its object. This is a stored format.
+#[derive(Serialize, Deserialize)]
+pub struct Plan {
+    pub scheme: Option<Scheme>,
+    pub headers: Vec<u8>,
+}
+
+impl Plan {
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_extend(self, vec![VERSION]).expect("a vector has room")
+    }
+
+    pub fn of(pending: &Pending) -> S3Result<Plan> {
+        let plan = pending.headers.strip_prefix(&[VERSION]);
+        plan.and_then(|plan| postcard::from_bytes(plan).ok())
+            .ok_or_else(|| s3_error!(InternalError, "this version cannot read the upload"))
+    }
+}
+
+pub async fn perform(service: &dyn Service, key: &Key, step: Step) -> S3Result<Position> {
+    let command = Command::Multipart { key: key.clone(), step: Box::new(step) };
+    service.execute(command).await.map_err(from_service)
+}
+
+pub fn naming(key: &Key) -> Document {
+    Document::default().text("Bucket", &key.bucket).text("Key", &key.key)
+}
+
+pub fn parse_id(text: &str) -> Option<UploadId> {
+    UploadId::from_str_radix(text, 16).ok().filter(|&upload| upload_id_text(upload) == text)
+}
+
+pub fn upload_id(query: &Query) -> S3Result<UploadId> {
+    let upload = query.get("uploadId").and_then(parse_id);
+    upload.ok_or_else(|| from_service(Refusal::NoSuchUpload.into()))
+}
+
+pub fn part_number(query: &Query) -> S3Result<u16> {
+    let number = query.parsed("partNumber")?.filter(|number| (1..=MOST_PARTS).contains(number));
+    number.ok_or_else(|| s3_error!(InvalidArgument, "partNumber must be from 1 to {MOST_PARTS}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::checksum::Algorithm;
+
+    #[test]
+    fn the_format_is_pinned() {
+        let scheme = Some(Scheme { algorithm: Algorithm::CRC32C, is_composite: true });
+        assert_eq!(Plan { scheme, headers: vec![9] }.encode(), [1, 1, 1, 1, 1, 9]);
+    }
+}

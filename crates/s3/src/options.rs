@@ -1,0 +1,26 @@
+//! What a server's configuration tells its HTTP front end.
+
+use std::sync::Arc;
+
+use crate::https::Https;
+use crate::monitor::Monitor;
+use crate::proxies::TrustedProxies;
+
+/// Who may send requests.
+#[derive(Clone)]
+pub struct Options {
+    /// The id of the founding key. All others are in the service's keyring.
+    pub access_key: String,
+    /// Its secret.
+    pub secret_key: String,
+    /// The region that buckets are said to be in.
+    pub region: String,
+    /// The domains under which a host's name begins with a bucket's: `BUCKET.DOMAIN`.
+    pub domains: Vec<String>,
+    /// The proxies that may say who their clients are.
+    pub trusted_proxies: TrustedProxies,
+    /// The metrics, and who may see them without a key.
+    pub monitor: Monitor,
+    /// If given, only HTTPS is served.
+    pub https: Option<Arc<Https>>,
+}
