@@ -12,9 +12,9 @@ use std::time::Duration;
 
 use hyper::client::conn::http1;
 use hyper_util::rt::TokioIo;
-use jiff::Timestamp;
 use parking_lot::Mutex;
 use rustls::pki_types::ServerName;
+use time::OffsetDateTime;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::task::AbortHandle;
@@ -128,7 +128,9 @@ impl Endpoint {
 
     fn sign(&self, request: &Request, sent_bytes: &Arc<AtomicU64>) -> Result<hyper::Request<Body>> {
         let mut message = hyper::Request::builder().method(&request.method).uri(request.uri());
-        for (name, value) in self.0.signer.headers(request, self.address(), Timestamp::now()) {
+        for (name, value) in
+            self.0.signer.headers(request, self.address(), OffsetDateTime::now_utc())
+        {
             message = message.header(name, value);
         }
         if !request.method.is_safe() {

@@ -3,9 +3,10 @@
 use std::fmt::Write;
 
 use hmac::{Hmac, KeyInit, Mac};
-use jiff::Timestamp;
 use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
+use time::OffsetDateTime;
+use time::macros::format_description;
 
 use crate::Config;
 use crate::request::Request;
@@ -28,9 +29,10 @@ impl Signer {
         &self,
         request: &'a Request,
         host: &str,
-        now: Timestamp,
+        now: OffsetDateTime,
     ) -> Vec<(&'a str, String)> {
-        let time = now.strftime("%Y%m%dT%H%M%SZ").to_string();
+        let time = now.format(format_description!("[year][month][day]T[hour][minute][second]Z"));
+        let time = time.expect("a time has every part of the format");
         let payload = match self.config.sign_payloads {
             true => hex::encode(request.payload.sha256()),
             false => "UNSIGNED-PAYLOAD".to_owned(),
@@ -89,6 +91,7 @@ fn mac(key: Key, message: &str) -> [u8; 32] {
 #[cfg(test)]
 mod tests {
     use hyper::Method;
+    use time::format_description::well_known::Rfc3339;
 
     use super::*;
 
@@ -101,7 +104,8 @@ mod tests {
         let request = Request::new(Method::GET, "/").param("prefix", "J").param("max-keys", 2);
         let sign = |time: &str| {
             let host = "examplebucket.s3.amazonaws.com";
-            signer.headers(&request, host, time.parse().unwrap()).pop().unwrap().1
+            let time = OffsetDateTime::parse(time, &Rfc3339).unwrap();
+            signer.headers(&request, host, time).pop().unwrap().1
         };
         sign("2013-05-23T23:59:59Z");
         let published = "34b48302e7b5fa45bde8084f4b7868a86f0a534bc59db6670ed5711ef69dc6f7";

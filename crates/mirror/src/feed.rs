@@ -7,7 +7,6 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
-use jiff::Timestamp;
 use shardwright_client::{Client, Error, LogLine, LogOp, LogQuery, Position, Refusal};
 use tokio::time::sleep;
 use tracing::{info, warn};
@@ -17,7 +16,7 @@ use crate::copier::SMALL_BYTES;
 use crate::destination::Destination;
 use crate::listing::{self, Page};
 use crate::schedule::Key;
-use crate::state::{Bucket, Cursor, Progress};
+use crate::state::{Bucket, Cursor, Progress, now_ms};
 
 const PAGE_LINES: usize = 1000;
 /// The log is polled and not followed as a stream, because a page that is short proves that it has
@@ -130,7 +129,7 @@ impl<'a> Feed<'a> {
             info!("starting from a listing");
             return self.begin_listing(0).await.map(|()| false);
         };
-        let asked_at = Timestamp::now();
+        let asked_at_ms = now_ms();
         // The last line is read again, if it is still there, to see that this is the same history.
         let mut from = followed.max(1);
         let mut lines = loop {
@@ -170,7 +169,7 @@ impl<'a> Feed<'a> {
         if self.progress.listing.is_none() {
             self.progress.complete = self.progress.followed;
             if is_at_end {
-                self.progress.complete_as_of_ms = Some(asked_at.as_millisecond());
+                self.progress.complete_as_of_ms = Some(asked_at_ms);
             }
         }
         let again_at = self.crash_settles_at.filter(|&at| self.is_replaying && Instant::now() < at);

@@ -5,10 +5,9 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
-use jiff::Timestamp;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use shardwright_client::{LogLine, Position};
@@ -44,9 +43,14 @@ pub struct Cursor {
 
 impl Progress {
     pub fn lag(&self) -> Option<Duration> {
-        let lag_ms = Timestamp::now().as_millisecond() - self.complete_as_of_ms?;
+        let lag_ms = now_ms() - self.complete_as_of_ms?;
         Some(Duration::from_millis(lag_ms.try_into().unwrap_or(0)))
     }
+}
+
+/// This machine's clock, in milliseconds since 1970.
+pub fn now_ms() -> i64 {
+    UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as i64
 }
 
 /// What the mirror knows of a bucket that it has begun to copy.

@@ -20,6 +20,7 @@ use tokio::time::timeout;
 
 use crate::auth::caller::Caller;
 use crate::checksum::{Algorithm, Checksums, Verified};
+use crate::date;
 use crate::document::{self, Document};
 use crate::head::header;
 use crate::limits::Limits;
@@ -130,7 +131,7 @@ async fn open(
     let conditions: HeaderMap = CONDITIONS.into_iter().filter_map(of_source).collect();
     // HTTP has a read ignore a date that it cannot parse, but this condition guards a write.
     for name in CONDITIONS.into_iter().filter(|name| name.ends_with("-since")) {
-        if header(&conditions, name)?.is_some_and(|date| httpdate::parse_http_date(date).is_err()) {
+        if header(&conditions, name)?.is_some_and(|text| date::parse(text).is_none()) {
             return Err(s3_error!(InvalidArgument, "{COPY_SOURCE}-{name} must be an HTTP date"));
         }
     }

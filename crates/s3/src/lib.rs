@@ -21,6 +21,7 @@ mod budget;
 mod checksum;
 mod connections;
 mod copy;
+mod date;
 mod dispatch;
 mod document;
 mod encoder;

@@ -12,7 +12,6 @@ use hyper::body::{Body, Incoming};
 use hyper::header::EXPECT;
 use s3s::{S3Result, s3_error};
 use sha2::{Digest, Sha256};
-use shardwright_api::Service;
 use tokio::time::{Instant, timeout};
 
 use crate::budget::Budgets;

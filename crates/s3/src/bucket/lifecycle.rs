@@ -18,6 +18,7 @@ use s3s::{S3Error, S3Result, s3_error};
 use shardwright_api::{BucketConfig, LifecycleRule, Lifetime};
 use time::{OffsetDateTime, Time, UtcOffset};
 
+use crate::date;
 use crate::query::ESCAPED;
 use crate::reply;
 
@@ -32,11 +33,11 @@ pub fn announce(config: &BucketConfig, key: &str, answer: &mut HeaderMap) {
         return;
     }
     let modified = answer.get(LAST_MODIFIED).and_then(|date| date.to_str().ok());
-    let modified = modified.and_then(|date| httpdate::parse_http_date(date).ok());
+    let modified = modified.and_then(date::parse);
     let since_1970 = modified.unwrap_or_else(SystemTime::now).duration_since(UNIX_EPOCH);
     let modified_ms = since_1970.unwrap_or_default().as_millis() as u64;
     if let Some((end_ms, rule)) = config.expiry(key, modified_ms) {
-        let date = httpdate::fmt_http_date(reply::time(end_ms));
+        let date = date::format(reply::time(end_ms));
         let id = utf8_percent_encode(&rule.id, ESCAPED);
         let text = format!("expiry-date=\"{date}\", rule-id=\"{id}\"");
         answer.insert("x-amz-expiration", reply::text(text));

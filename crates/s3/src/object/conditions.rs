@@ -9,6 +9,7 @@ use hyper::HeaderMap;
 use s3s::{S3Result, s3_error};
 use shardwright_api::{Condition, Etag, Info, Likeness, Refusal, Span};
 
+use crate::date;
 use crate::head::header;
 use crate::reply;
 use crate::reply::error::from_service;
@@ -42,7 +43,7 @@ pub fn of_tags(if_match: Option<&str>, if_none_match: Option<&str>) -> S3Result<
 pub fn of_delete(headers: &HeaderMap) -> S3Result<Condition> {
     let size = header(headers, "x-amz-if-match-size")?.map(str::parse).transpose();
     let modified = header(headers, "x-amz-if-match-last-modified-time")?;
-    match (size, modified.map(httpdate::parse_http_date).transpose()) {
+    match (size, modified.map(|text| date::parse(text).ok_or(())).transpose()) {
         (Ok(size), Ok(modified)) => narrowed(of_write(headers)?, size, modified),
         _ => Err(s3_error!(InvalidArgument, "the size or the time to match is not valid")),
     }
@@ -88,12 +89,11 @@ pub struct Read<'a> {
 impl<'a> Read<'a> {
     /// As HTTP requires, a date or a range that makes no sense counts as absent.
     pub fn of(headers: &'a HeaderMap) -> S3Result<Read<'a>> {
-        let date = |text| httpdate::parse_http_date(text).ok();
         Ok(Read {
             if_match: header(headers, "if-match")?,
             if_none_match: header(headers, "if-none-match")?,
-            if_modified_since: header(headers, "if-modified-since")?.and_then(date),
-            if_unmodified_since: header(headers, "if-unmodified-since")?.and_then(date),
+            if_modified_since: header(headers, "if-modified-since")?.and_then(date::parse),
+            if_unmodified_since: header(headers, "if-unmodified-since")?.and_then(date::parse),
             if_range: header(headers, "if-range")?,
             span: header(headers, "range")?.and_then(parse_span),
         })

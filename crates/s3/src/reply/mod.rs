@@ -15,6 +15,8 @@ use s3s::Body;
 use serde::Serialize;
 use shardwright_api::{Etag, Position};
 
+use crate::date;
+
 pub type Reply = hyper::Response<Body>;
 
 pub const POSITION: HeaderName = HeaderName::from_static("x-shardwright-position");
@@ -67,7 +69,7 @@ pub fn quoted(etag: Etag) -> HeaderValue {
 }
 
 pub fn date(since_1970_ms: u64) -> HeaderValue {
-    text(httpdate::fmt_http_date(time(since_1970_ms)))
+    text(date::format(time(since_1970_ms)))
 }
 
 /// A stored time, in the whole seconds of HTTP and within the years that it can print.

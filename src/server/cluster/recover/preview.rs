@@ -1,10 +1,11 @@
 //! What `cluster recover` shows before it changes anything.
 
-use jiff::Timestamp;
 use shardwright_core::ids::{ServerId, SetId};
 use shardwright_core::refounding::{DiskReport, History, Plan};
 use shardwright_core::set::Size;
 use shardwright_erasure::Shape;
+use time::OffsetDateTime;
+use time::format_description::well_known::Rfc3339;
 
 use crate::client::units;
 use crate::server::cluster::terminal::say;
@@ -54,7 +55,9 @@ pub fn show_losses(shape: Shape, reports: &[DiskReport], plan: &Plan) {
     let source = reports.iter().find(|report| report.server == plan.source);
     let history = source.and_then(|it| it.history.as_ref()).expect("the source has a history");
     let History { position, written_ms, generation, sizes, .. } = history;
-    let time = written_ms.and_then(|ms| Timestamp::from_second((ms / 1000) as i64).ok());
+    let time =
+        written_ms.and_then(|ms| OffsetDateTime::from_unix_timestamp((ms / 1000) as i64).ok());
+    let time = time.and_then(|time| time.format(&Rfc3339).ok());
     let time = time.map(|time| format!(", and its last write was at {time}")).unwrap_or_default();
     say!(
         "The cluster can go on from server {}. Its history ends at position {position}{time}.
