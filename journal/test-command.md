@@ -31,7 +31,7 @@ The `test` profile is optimized, so `--release` is no longer needed. It keeps ov
 | Have the tests build a second binary | `cargo build --workspace` would still leave a flawed one in `target/`. |
 | **Make the feature optional in the simulator, and refuse it in the server** | Chosen. The planted flaws need a command of their own. |
 
-`src/main.rs` now asserts at compile time that the feature is off. `scripts/test` checks that a build with it fails, and
+`crates/cli/src/lib.rs` now asserts at compile time that the feature is off. `scripts/test` checks that a build with it fails, and
 `a_build_of_the_whole_workspace_has_no_flaws_unless_it_asks_for_them` checks the manifests. A side effect is that ordinary
 seeds run without the hooks, as the server does.
 

@@ -1,81 +1,11 @@
-//! The `shardwright` command: servers, clusters of them, and their clients.
-//!
-//! It only parses, wires and prints. `server` turns files of configuration into running processes,
-//! and `client` turns arguments into calls of `shardwright_client`.
+//! The `shardwright` binary. The commands are in `crates/cli`; this package adds the allocator, and
+//! holds the tests that run the binary as real processes.
 
-mod client;
-mod files;
-mod progress;
-mod server;
-
-use std::io::{self, Write};
 use std::process::ExitCode;
-
-use clap::{CommandFactory, Parser, Subcommand};
-
-// Cargo builds a crate once, with every feature that anything in the same command asks for.
-const _: () = assert!(
-    !shardwright_core::flaws::ARE_BUILT_IN,
-    "the server must not be built with the simulator's flaws: build the simulator by itself"
-);
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// A replicated log and S3 store that keeps erasure-coded fragments instead of copies.
-#[derive(Parser)]
-#[command(version)]
-struct Cli {
-    #[command(subcommand)]
-    command: Command,
-}
-
-/// Each command builds the runtime that suits it.
-#[derive(Subcommand)]
-enum Command {
-    /// Run a cluster on this machine, or set one up for others.
-    #[command(subcommand)]
-    Cluster(server::cluster::Command),
-    /// Prepare a server's data directory, once, when its cluster is born.
-    Format(server::data_dir::Args),
-    /// Run one server. If its data directory is empty, it recovers from the others.
-    Node(server::node::Args),
-
-    #[command(flatten)]
-    Client(client::Command),
-
-    /// Print a script that completes these commands, for a shell to source.
-    Completions {
-        /// The shell.
-        shell: clap_complete::Shell,
-    },
-}
-
-fn run(cli: Cli) -> anyhow::Result<()> {
-    match cli.command {
-        Command::Cluster(command) => server::cluster::run(command),
-        Command::Format(args) => server::data_dir::run(args),
-        Command::Node(args) => server::node::run(args),
-
-        Command::Client(command) => command.run(),
-
-        Command::Completions { shell } => {
-            // Written afterwards, since the generator panics at a closed pipe.
-            let mut script = Vec::new();
-            clap_complete::generate(shell, &mut Cli::command(), "shardwright", &mut script);
-            Ok(io::stdout().write_all(&script)?)
-        }
-    }
-}
-
 fn main() -> ExitCode {
-    let cli = Cli::parse();
-    let is_server = matches!(cli.command, Command::Node(_));
-    let has_failed = run(cli).inspect_err(|error| eprintln!("error: {error:#}")).is_err();
-    if is_server {
-        // A server's threads are still running. An ordinary exit would run the destructors of C
-        // libraries, and the TLS library aborts if a handshake then needs its random generator.
-        signal_hook::low_level::exit(has_failed.into());
-    }
-    if has_failed { ExitCode::FAILURE } else { ExitCode::SUCCESS }
+    shardwright_cli::main()
 }

@@ -60,7 +60,7 @@ fn documented() -> BTreeMap<String, Preset> {
         };
         Some((key.to_owned(), preset))
     };
-    include_str!("../../docs/configuration.md").lines().filter_map(row).collect()
+    include_str!("../../../../docs/configuration.md").lines().filter_map(row).collect()
 }
 
 #[test]
