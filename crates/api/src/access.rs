@@ -61,7 +61,7 @@ impl Grant {
     }
 }
 
-/// Which writes give way when they compete.
+/// A write's priority when writes compete.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum WriteClass {
@@ -86,7 +86,7 @@ impl WriteClass {
     }
 }
 
-/// Text that must not be shown. It has no `Display`, and its `Debug` says nothing.
+/// Text that must not be shown. It has no `Display`, and its `Debug` hides the text.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(transparent)]
 pub struct Secret(pub String);
@@ -102,7 +102,7 @@ impl fmt::Debug for Secret {
 pub struct Credential {
     /// Its access key id.
     pub id: String,
-    /// What it is for, in its maker's words.
+    /// What it is for, as its creator described it.
     pub label: String,
     /// When it was made, in milliseconds since 1970.
     pub created_ms: u64,
@@ -116,8 +116,8 @@ pub struct Credential {
     pub secret: Secret,
 }
 
-/// The key that signed an administrative request, by its id. It travels in the request's record, so
-/// that the request and a revocation of the key are decided in one order.
+/// The key that signed an administrative request. It goes into the request's Raft record, so that
+/// the request and any revocation of the key are decided in one order.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Author {
     /// The founding key. The keyring knows its id only once it has been revoked.
@@ -156,8 +156,8 @@ pub struct Keyring {
 }
 
 impl Keyring {
-    /// Refuses an author whose key has been revoked. A key's rights never change, so those that
-    /// the front end checked need no second check.
+    /// Fails if the author's key has been revoked. A key's rights never change, so the front end's
+    /// check of those still holds.
     pub fn check(&self, author: &Author) -> Result<(), Refusal> {
         let is_valid = match author {
             Author::Founder(id) => !self.retired.contains(id),
@@ -191,8 +191,8 @@ impl Keyring {
         Ok(())
     }
 
-    /// Removes a credential, or retires the founding key, whose id is `founder`; but not if nobody
-    /// could then run the cluster.
+    /// Removes an access key, or retires the founding key, whose id is `founder`. It fails if that
+    /// would leave the cluster without an admin.
     pub fn revoke(&mut self, id: &str, founder: &str) -> Result<(), Refusal> {
         let has_founder = !self.retired.contains(founder);
         let is_founder = has_founder && id == founder;
@@ -217,7 +217,7 @@ impl Keyring {
 pub struct HeldKeyring {
     /// The copy.
     pub keyring: Arc<Keyring>,
-    /// It shows every revocation that was acknowledged over four seconds ago.
+    /// Whether the copy is known to include every revocation that was acknowledged over 4 s ago.
     pub is_recent: bool,
 }
 
@@ -225,9 +225,9 @@ pub struct HeldKeyring {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum CredentialKind {
-    /// It signs requests.
+    /// An access key, which signs requests.
     Key,
-    /// It is sent as it is, by a client that cannot sign.
+    /// A token, which a client that cannot sign sends as it is.
     Token,
 }
 
@@ -280,9 +280,9 @@ pub struct ListedCredential {
     pub id: String,
     pub kind: CredentialKind,
     pub label: String,
-    /// The founding key has none.
+    /// When it was made. The founding key has no such time.
     pub created_ms: Option<u64>,
-    /// Only a token can have one.
+    /// When it expires. Only a token can.
     pub expires_ms: Option<u64>,
     pub issuer: Option<String>,
     pub grant: Grant,

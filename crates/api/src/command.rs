@@ -53,7 +53,7 @@ pub struct Attributes {
     pub headers: Vec<u8>,
 }
 
-/// What must be true of a key, at the write's place in the order, for the write to take effect.
+/// What must be true of a key when a write is applied, for the write to take effect.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Condition {
     /// Nothing.
@@ -67,11 +67,11 @@ pub enum Condition {
     Matches(Vec<Etag>),
     /// The key holds no value with any of these tags (`If-None-Match`).
     Differs(Vec<Etag>),
-    /// The key holds a value like this.
+    /// The key holds a value with the given tag, size or time (a conditional delete).
     Resembles(Box<Likeness>),
 }
 
-/// A description of a value. What is `None` may be anything.
+/// What a conditional delete expects of a value. A field that is `None` matches anything.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Likeness {
     /// It has one of these tags.
@@ -83,7 +83,7 @@ pub struct Likeness {
 }
 
 impl Likeness {
-    /// Whether a value is like this.
+    /// Whether a value matches every field that is given.
     pub fn fits(&self, info: &Info) -> bool {
         self.tags.as_ref().is_none_or(|tags| tags.contains(&info.attributes.etag))
             && self.size.is_none_or(|size| size == info.size)
@@ -113,8 +113,8 @@ pub enum Command {
 }
 
 impl Command {
-    /// Whether it may add rows to the index for good, and so is refused when the voters lack room.
-    /// Completing an upload only turns the upload's row into an object's.
+    /// Whether the command may grow the index, and so is refused when the voters lack disk space.
+    /// Completing an upload only replaces the upload's row with an object's.
     pub fn adds_rows(&self) -> bool {
         match self {
             Command::CreateBucket { .. } | Command::Put { .. } | Command::Append { .. } => true,

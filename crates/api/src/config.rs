@@ -1,5 +1,5 @@
-//! What can be said about a bucket: who may read it, from which web pages, and how long its
-//! objects last. It is replicated, so this is a stored format: add variants at the end.
+//! A bucket's configuration: who may read it, from which web pages, and when its objects expire. It
+//! is replicated, so this is a stored format: add variants at the end.
 
 use serde::{Deserialize, Serialize};
 
@@ -17,7 +17,8 @@ pub struct BucketConfig {
     pub policy: Option<Policy>,
     /// Whether anyone may list it and read all of it: the ACL `public-read`.
     pub is_public: bool,
-    /// For how many seconds a read waits for a put before it gets 404 or 304, unless it says itself.
+    /// How many seconds a read waits for a put before it gets 404 or 304, unless it has
+    /// `Prefer: wait`.
     pub wait_s: u32,
 }
 
@@ -37,7 +38,7 @@ pub enum BucketSetting {
 pub struct CorsRule {
     /// Its author's name for it.
     pub id: Option<String>,
-    /// The pages.
+    /// The origins of the pages that the rule applies to.
     pub origins: Vec<String>,
     /// The methods that they may use.
     pub methods: Vec<String>,
@@ -45,7 +46,7 @@ pub struct CorsRule {
     pub headers: Vec<String>,
     /// The headers that they may see.
     pub exposed: Vec<String>,
-    /// For how long a browser may remember all this.
+    /// How many seconds a browser may cache the answer to a preflight.
     pub max_age_s: Option<u32>,
 }
 
@@ -59,7 +60,7 @@ pub struct LifecycleRule {
     /// Whether its author gave the prefix outside a `Filter`, in S3's older form. Tools compare
     /// what they read back with what they wrote.
     pub has_bare_prefix: bool,
-    /// Otherwise it is kept, and does nothing.
+    /// A disabled rule is stored, but has no effect.
     pub is_enabled: bool,
     /// How long an object lasts once it is written.
     pub objects: Option<Lifetime>,
@@ -83,7 +84,7 @@ pub enum Lifetime {
 pub struct Policy {
     /// As its author wrote it.
     pub document: String,
-    /// What it comes to: anyone may read the keys that start with one of these.
+    /// Anyone may read the keys that start with one of these.
     pub prefixes: Vec<String>,
     /// Anyone may list the bucket with a `prefix` that matches one of these.
     pub listings: Vec<PrefixPattern>,

@@ -10,7 +10,7 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 /// Why a request did not succeed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
-    /// A definite answer, given at a place in the order. A refused write did not happen.
+    /// The state machine refused the request. A refused write did not happen.
     #[error(transparent)]
     Refused(Refusal),
     /// This server has too much to do. Nothing happened; try again soon.
@@ -19,8 +19,8 @@ pub enum Error {
     /// Too many disks are full. Nothing happened; delete something.
     #[error("the cluster is full: delete objects or add space")]
     Full,
-    /// Too many voters have only their reserve left, whatever room the other sets have. Nothing
-    /// happened; delete something.
+    /// Too many voters are down to their disk reserve, so no key can be added, whatever space the
+    /// other sets have. Nothing happened; delete something.
     #[error(
         "the voters have no room for more keys on their disks: delete objects or add space to set 0"
     )]
@@ -34,7 +34,8 @@ pub enum Error {
 }
 
 impl From<Refusal> for Error {
-    /// Lack of room says nothing about the store's state, wherever it was noticed.
+    /// A full index depends on the voters' disks and not on the stored data, so it is not reported
+    /// as a refusal.
     fn from(refusal: Refusal) -> Error {
         match refusal {
             Refusal::IndexFull => Error::IndexFull,

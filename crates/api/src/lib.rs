@@ -59,8 +59,8 @@ pub trait Service: Send + Sync + 'static {
         self.upload_as(client, size, None).await
     }
 
-    /// The same, for a write whose class may be known. Without one, the value's size decides: it is
-    /// live up to [`WriteClass::MOST_LIVE_BYTES`], and bulk beyond that.
+    /// Like [`Service::upload`], with the write's class. If that is `None`, a value of up to
+    /// [`WriteClass::MOST_LIVE_BYTES`] is live, and a larger one is bulk.
     async fn upload_as(
         &self,
         client: Client,
@@ -72,17 +72,18 @@ pub trait Service: Send + Sync + 'static {
     async fn execute(&self, command: Command) -> Result<Position>;
 
     /// Performs up to 1,000 writes that carry no value, in their order and with no other between
-    /// them. Each is judged by itself.
+    /// them. Each succeeds or is refused on its own.
     async fn execute_all(&self, commands: Vec<Command>) -> Result<Vec<Result<Position, Refusal>>>;
 
     /// Creates or deletes a bucket, or trims the log, unless a revocation of the author's key is
     /// ordered first. This server has seen the write by the time it returns.
     async fn administer(&self, author: Author, command: Command) -> Result<Position>;
 
-    /// Changes how the cluster is run, on the same terms.
+    /// Changes how the cluster is run. The author is checked as in [`Service::administer`].
     async fn change(&self, author: Author, change: Change) -> Result<()>;
 
-    /// Orders a [`Change::IssueToken`], on the same terms, and returns the token's serial number.
+    /// Commits a [`Change::IssueToken`] like any other change, and returns the token's serial
+    /// number.
     async fn issue_token(
         &self,
         author: Author,
@@ -93,11 +94,11 @@ pub trait Service: Send + Sync + 'static {
     /// The next [`TOKENS_PER_PAGE`] tokens, oldest first. Some may have expired.
     async fn tokens_after(&self, serial: TokenSerial) -> Result<Vec<(TokenSerial, TokenRecord)>>;
 
-    /// This server's copy of the keyring. It asks nobody.
+    /// This server's local copy of the keyring, which may be out of date.
     fn keyring(&self) -> HeldKeyring;
 
-    /// The same, with every change acknowledged before this call. Callers share their round
-    /// trips, which are rationed, so a stranger may cause one.
+    /// The keyring with every change that was acknowledged before this call. Concurrent callers
+    /// share one rate-limited read, so it is safe to call for an unauthenticated request.
     async fn current_keyring(&self) -> Result<Arc<Keyring>>;
 
     /// Describes a value without fetching it.
@@ -112,7 +113,8 @@ pub trait Service: Send + Sync + 'static {
     /// All buckets, by name.
     async fn buckets(&self) -> Result<Vec<Bucket>>;
 
-    /// A bucket's configuration, unless it is the default. It asks nobody, and may be a moment old.
+    /// This server's local copy of a bucket's configuration, which may be a moment old. It is
+    /// `None` if the bucket has the default configuration.
     fn bucket(&self, name: &str) -> Option<Arc<BucketConfig>>;
 
     /// One page of a bucket's keys.
@@ -136,10 +138,10 @@ pub trait Service: Send + Sync + 'static {
     /// Returns once this server has applied `position`, which may be never.
     async fn reached(&self, position: Position);
 
-    /// This server's own set, as it sees it. It asks nobody, and may be a moment old.
+    /// The status of this server's own set, from local knowledge. It may be a moment old.
     fn status(&self) -> Status;
 
-    /// The same for every set, from one server of each. It needs no majority.
+    /// The status of the whole cluster, gathered from one server of each set. It needs no majority.
     async fn survey(&self) -> Status;
 
     /// Where the front end counts its requests, for the status.
@@ -153,8 +155,8 @@ pub trait Service: Send + Sync + 'static {
 #[async_trait]
 pub trait KeyWatch: Send {
     /// Returns when the key may have been put, or after `limit`. A caller that reads the key after
-    /// each return misses no put, so the first call returns as soon as the watch is in force.
-    /// It fails if this server is cut off, and could not hear of a put.
+    /// each return misses no put, so the first call returns as soon as the watch is registered. It
+    /// fails if this server is cut off, and could not hear of a put.
     async fn changed(&mut self, limit: Duration) -> Result<()>;
 }
 
@@ -164,13 +166,13 @@ pub trait Upload: Send {
     /// Adds the next bytes. Waits while earlier ones are dispersed, so memory stays bounded.
     async fn push(&mut self, bytes: Bytes) -> Result<()>;
 
-    /// To be called a few times a second for as long as bytes are awaited, so that a slow upload
-    /// can give up its memory to others. Returns the bytes of memory that it keeps although it is
-    /// slow, which come back only if it is dropped.
+    /// Reports that the client has stalled. Call it a few times a second while waiting for bytes,
+    /// so that the upload can give up its memory. Returns the bytes that it still holds, which are
+    /// freed only if it is dropped.
     async fn dawdle(&mut self) -> Result<usize> {
         Ok(0)
     }
 
-    /// Orders `command` (a put, an append or a part) with the bytes pushed so far as its value.
+    /// Commits `command` (a put, an append or a part) with the bytes pushed so far as its value.
     async fn finish(self: Box<Self>, command: Command) -> Result<Position>;
 }

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Position;
 
-/// Why some bytes cannot be rebuilt, the less grave reason first.
+/// Why some bytes cannot be rebuilt, the less serious reason first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Loss {
@@ -17,7 +17,7 @@ pub enum Loss {
 /// A value of which at least some bytes cannot be rebuilt.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LostValue {
-    /// The gravest reason that applies to any of its bytes.
+    /// The most serious reason that applies to any of its bytes.
     pub state: Loss,
     /// Which value it is.
     #[serde(flatten)]

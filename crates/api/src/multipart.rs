@@ -28,10 +28,12 @@ pub enum Step {
     /// Keeps the uploaded value as a part, in place of any other with that number.
     Part { upload: UploadId, number: u16, attributes: Attributes },
     /// Puts an object that consists of parts, and frees the upload's others. This step alone takes
-    /// a position. A repeat with the same tag gets the first one's, whatever its layout.
+    /// a position. A repeat with the same tag returns the first completion's position, whatever its
+    /// layout.
     ///
-    /// The caller has read the parts, so that the state machine need not. `replaced` is what
-    /// [`Pending::replaced`] was before it did; if that has changed, the step is refused.
+    /// The caller has checked the parts, so the state machine need not read them. `replaced` is the
+    /// value of [`Pending::replaced`] before that check. If it has changed since, the step is
+    /// refused.
     Complete { layout: Layout, replaced: u64, attributes: Attributes, condition: Condition },
     /// Ends an upload, and frees its parts.
     Abort { upload: UploadId },
@@ -54,8 +56,8 @@ pub struct Pending {
 
 /// Which parts of an upload make up an object, end to end. This is a stored format.
 ///
-/// Clients number their parts in a row and make all but the last alike, so this is nearly always
-/// two runs, however large the object.
+/// Clients number their parts consecutively and give all but the last the same size, so this is
+/// nearly always two runs, however large the object.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Layout {
     /// The upload.
@@ -88,7 +90,8 @@ impl Layout {
         Layout { upload, runs }
     }
 
-    /// How many parts and bytes it has; unless it has no parts, or their numbers do not ascend.
+    /// The number of parts and the total size. It is `None` if there are no parts, or their numbers
+    /// do not ascend.
     pub fn measure(&self) -> Option<(u32, u64)> {
         let (mut parts, mut bytes, mut previous) = (0, 0u64, None);
         for run in &self.runs {

@@ -20,7 +20,7 @@ pub enum Name {
     Part { upload: UploadId, number: u16 },
 }
 
-/// A value, without its bytes.
+/// A value's metadata.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Info {
     /// The position of the write that made it.
@@ -56,7 +56,7 @@ impl Span {
     }
 }
 
-/// A value on its way out.
+/// A value that is being read.
 pub struct Download {
     /// The whole value.
     pub info: Info,
@@ -109,7 +109,8 @@ pub struct LogRequest {
     pub from: Position,
     /// At most this many lines.
     pub limit: usize,
-    /// Only appends, which outlive the cap on history.
+    /// Return only appends. Unlike other lines, they are not dropped when the history reaches its
+    /// cap.
     pub appends_only: bool,
 }
 

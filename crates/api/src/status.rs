@@ -22,17 +22,18 @@ pub struct Status {
     pub settled: bool,
     /// Why this server cannot serve, if it knows that it cannot.
     pub problem: Option<String>,
-    /// Which writes it refuses because the voters lack room, if any.
+    /// Which writes this server refuses because the voters lack disk space, if any.
     pub refusing: Option<String>,
     /// The fewest [`SetStatus::spare_failures`] of any set.
     pub spare_failures: i16,
     /// The sum of the sets' [`SetStatus::lost_packs`].
     #[serde(default)]
     pub lost_packs: u64,
-    /// The room of the running voter whose index will fill first, or else that has the least.
+    /// The disk space of the running voter whose index will fill first. If no index is growing,
+    /// this is the voter with the least space.
     #[serde(default)]
     pub index: Option<IndexSpace>,
-    /// What the servers that are running have answered lately.
+    /// The recent client traffic of all running servers.
     pub traffic: Traffic,
     /// The sets, by id.
     pub sets: Vec<SetStatus>,
@@ -64,10 +65,10 @@ pub struct SetStatus {
     pub phase: Phase,
     /// The bytes of the live values that it holds.
     pub live_bytes: u64,
-    /// The packs that they lie in.
+    /// The number of packs that hold those values.
     pub packs: u64,
-    /// How many more of its servers may fail, whichever they are, with nothing lost: F, less those
-    /// that are down or recovering. Below zero, it is past what it was built to bear.
+    /// How many more of its servers may fail with nothing lost: F, minus those that are down or
+    /// recovering. Below zero, more have failed than the set is built to survive.
     pub spare_failures: i16,
     /// At least this many of its packs are [gone](crate::Loss::Gone).
     #[serde(default)]
@@ -75,7 +76,7 @@ pub struct SetStatus {
     /// At least this many cannot be rebuilt until servers that do not answer are back.
     #[serde(default)]
     pub unreachable_packs: u64,
-    /// What its servers have answered lately, wherever the values lie.
+    /// The recent client traffic of its servers, whichever set holds the values.
     pub traffic: Traffic,
     /// Why its values cannot be read, if they cannot.
     pub problem: Option<String>,
@@ -92,9 +93,9 @@ pub enum Phase {
     Draining,
     /// It was emptied, and its servers have stopped. Its id is never used again.
     Removed,
-    /// It is the first set, and has been drained: its servers keep only the order and the index.
-    /// Only the status says this. The catalog keeps the set `Draining`, so that a pack which
-    /// commits there late is moved too.
+    /// It is the first set and has been drained, so its servers keep only the Raft log and the
+    /// index. Only the status uses this phase. The catalog keeps the set `Draining`, so that a pack
+    /// which commits there late is moved too.
     Voting,
 }
 
@@ -113,7 +114,7 @@ pub struct NodeStatus {
     pub disk_bytes: u64,
     /// The size of its file system; or of its quota, if less is left of that.
     pub capacity_bytes: u64,
-    /// What is left of that, including the reserve.
+    /// The free part of `capacity_bytes`, including the reserve.
     pub free_bytes: u64,
     /// It is refusing new shares for lack of space.
     pub full: bool,
@@ -130,15 +131,15 @@ pub struct NodeStatus {
     pub snapshot: Option<SnapshotProgress>,
     /// It is much slower than the others, and is being spared work that they can do instead.
     pub strained: bool,
-    /// Packs of which it holds too little.
+    /// The packs for which its share is missing or lacks layers.
     pub repair_packs: u64,
-    /// Those of them that it has found to be [gone](crate::Loss::Gone).
+    /// How many of those packs it has found to be [gone](crate::Loss::Gone).
     #[serde(default)]
     pub lost_packs: u64,
-    /// Those that it has found to need servers that do not answer.
+    /// How many of those packs cannot be rebuilt without servers that do not answer.
     #[serde(default)]
     pub unreachable_packs: u64,
-    /// The bytes that it must still be sent for all of them.
+    /// The bytes that repair must still send it.
     pub repair_bytes: u64,
     /// How long that will take at the recent rate, if there is one.
     pub repair_seconds: Option<u64>,
@@ -157,7 +158,7 @@ pub struct NodeStatus {
     pub unreadable_files: u64,
 }
 
-/// A voter's copy of another's index.
+/// The progress of a voter that is copying a snapshot of another voter's index.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SnapshotProgress {
     /// The server that it copies from.
@@ -186,7 +187,7 @@ pub struct IndexSpace {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum NodeState {
-    /// It votes, and holds everything that it ever vouched for.
+    /// The server takes part in its set, and holds every share that it has acknowledged.
     Up,
     /// It does not answer.
     #[default]
@@ -195,7 +196,7 @@ pub enum NodeState {
     Recovering,
 }
 
-/// What a server with a full disk is waiting to do, the gravest first.
+/// What a server with a full disk is waiting to do, the most serious first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum RoomFor {

@@ -44,7 +44,7 @@ pub struct Terms {
 /// What the voters keep of a token.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TokenRecord {
-    /// What it is for, in its maker's words.
+    /// What it is for, as its creator described it.
     pub label: String,
     /// When it was made, in milliseconds since 1970.
     pub created_ms: u64,
@@ -54,7 +54,8 @@ pub struct TokenRecord {
     pub terms: Terms,
 }
 
-/// A set of serial numbers, as ranges. It has every token that was revoked, and may have expired ones.
+/// The serial numbers of all revoked tokens, as ranges. A range may also cover tokens that have
+/// expired.
 ///
 /// Two ranges are joined once no token lies between them. So there is at most one range more than
 /// there are tokens, however many have been revoked.

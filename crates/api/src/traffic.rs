@@ -1,8 +1,8 @@
-//! How much clients ask of the cluster, and how long they wait.
+//! Client traffic and latency, for the status.
 //!
-//! The front end counts requests on its server's [`Meter`]. The difference between two readings is a
-//! [`Tally`], and tallies add up over servers and sets. Percentiles do not, so a tally keeps a
-//! histogram, and they are worked out last, as [`Traffic`].
+//! The front end counts requests on its server's [`Meter`]. The difference between two readings is
+//! a [`Tally`], and tallies add up over servers and sets. Percentiles do not, so a tally keeps a
+//! histogram, and the percentiles are computed last, in [`Traffic`].
 
 use std::array;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
@@ -32,18 +32,18 @@ pub struct Traffic {
     pub reads: Flow,
 }
 
-/// Requests in one direction.
+/// The recent writes, or the recent reads.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Flow {
-    /// Those that succeeded.
+    /// The number of requests that succeeded.
     pub requests: u64,
     /// Their values' bytes.
     pub bytes: u64,
-    /// Those that got a 5xx answer, or whose client did not wait for one.
+    /// The number that got a 5xx answer, or whose client disconnected first.
     pub failures: u64,
-    /// The median wait of those that succeeded, if any did.
+    /// The median latency of the successful requests, if there were any.
     pub p50_us: Option<u64>,
-    /// The wait that one in a hundred of them exceeded.
+    /// Their 99th percentile latency.
     pub p99_us: Option<u64>,
 }
 
@@ -56,7 +56,7 @@ pub struct Meter {
     pub reads: Dial,
 }
 
-/// The running counts of one direction. They may wrap around, as only differences are used.
+/// The counters for writes, or for reads. They may wrap around, since only differences are used.
 #[derive(Default)]
 pub struct Dial {
     bytes: AtomicU64,
@@ -94,7 +94,7 @@ impl Dial {
         self.bytes.fetch_add(bytes, Relaxed);
     }
 
-    /// Counts one that did not, through no fault of its own.
+    /// Counts a request that failed with a 5xx answer, or was abandoned.
     pub fn failed(&self) {
         self.failures.fetch_add(1, Relaxed);
     }
@@ -143,7 +143,7 @@ impl Counts {
         Flow { requests, bytes, failures, p50_us: percentile(50), p99_us: percentile(99) }
     }
 
-    /// The wait of the `rank`th quickest request, taking each bucket to be evenly filled.
+    /// The latency of the `rank`th fastest request, interpolated linearly within its bucket.
     fn wait_us(&self, mut rank: u64) -> Option<u64> {
         let mut start = 0;
         for (count, end) in self.waits.map(u64::from).into_iter().zip(EDGES_US) {

@@ -3,9 +3,9 @@
 //! A server that fails an attempt is left out until it answers a probe, so a paused server costs
 //! only the requests that were sent to it before the first of them timed out.
 //!
-//! Where there are many servers, they are dealt into groups and a thread keeps to one. Otherwise
-//! the connections would number threads times servers, and each would be too seldom used to be warm.
-//! With `--route-by-key` there are no groups, since every thread must reach each key's server.
+//! With many servers, they are divided into groups, and each thread uses one group. Otherwise there
+//! would be a connection for every thread and server, each too seldom used to stay warm. With
+//! `--route-by-key` there are no groups, since every thread must reach each key's server.
 
 use std::cell::Cell;
 use std::sync::Arc;
@@ -67,7 +67,7 @@ impl Balancer {
         chosen
     }
 
-    /// Makes the turn continue from a random server.
+    /// Makes the round robin continue from a random server.
     pub fn restart_turn(&self) {
         self.cursor.set(rand::random_range(0..self.servers.len()));
     }
@@ -96,10 +96,11 @@ impl Balancer {
 /// sample, so a read lands in the writer's set no more often than behind a load balancer.
 pub fn group(endpoints: &[String], shard: Part, thread: Part) -> Vec<String> {
     let mut group = endpoints.to_vec();
-    // Every shard must deal from the same pack.
+    // A fixed seed, so that all shards divide the same order of servers.
     group.shuffle(&mut StdRng::seed_from_u64(0));
     for part in [shard, thread] {
-        // Only a divisor gives each group as many users as the next.
+        // The number of groups must divide the number of shards or threads, so that all groups get
+        // the same load.
         let divides = |count: &usize| part.count.is_multiple_of(*count);
         let count = (1..=group.len() / MIN_GROUP).rfind(divides).unwrap_or(1);
         group = Part { index: part.index % count, count }.select(group).collect();

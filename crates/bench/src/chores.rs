@@ -64,8 +64,8 @@ pub fn read_back(
     Ok(())
 }
 
-/// Deletes the run's objects, unless they are to be kept. Failing to do so spoils no figure, so it
-/// earns only a warning.
+/// Deletes the run's objects, unless they are to be kept. A failure affects no figure, so it is
+/// only a warning.
 pub fn clean_up(bench: &Arc<Bench>) {
     if bench.common.keep {
         return;
@@ -81,7 +81,8 @@ pub fn clean_up(bench: &Arc<Bench>) {
     }
 }
 
-/// Gives a Shardwright cluster a while to finish its background work. Other stores cannot say.
+/// Gives a Shardwright cluster a while to finish its background work. Other stores have no status,
+/// so it does not wait for them.
 pub fn let_settle(bench: &Bench) -> Result<()> {
     with_client(bench, async |client| {
         let settling = async {

@@ -9,7 +9,7 @@ use std::sync::LazyLock;
 
 use bytes::Bytes;
 
-/// The smallest value: a header, and as much again to check it by.
+/// The smallest value: a header, and as many bytes again, against which the header is checked.
 pub const MIN_BYTES: usize = 2 * HEADER_BYTES;
 const HEADER_BYTES: usize = size_of::<u64>();
 const BLOCK_BYTES: usize = 4096;
@@ -88,7 +88,7 @@ impl Checker {
         Ok(())
     }
 
-    /// The version that the bytes were, provided that there were `size` of them.
+    /// Returns the value's version, provided that exactly `size` bytes arrived.
     pub fn finish(self, size: usize) -> Result<u64, String> {
         if self.offset != size {
             return Err(format!("corrupt: {} bytes instead of {size}", self.offset));

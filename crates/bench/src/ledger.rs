@@ -1,17 +1,18 @@
-//! What a read of one key may return.
+//! The linearizability check for one key: which values a read may return.
 //!
-//! Every attempt to put or delete gets the key's next version, which doubles as a clock. A write
-//! is *confirmed* once it is acknowledged or a read has returned it. Confirming a write rules out
-//! those that were confirmed before it began. So does a read, for all but what it found: that is
-//! how the order of overlapping writes comes to be known. A write whose outcome is unknown stays
-//! possible until it is seen, because it may land at any time; but it lands at most once.
+//! Every attempt to put or delete gets the key's next version, which also serves as a logical
+//! clock. A write is *confirmed* once it is acknowledged or a read has returned it. Confirming a
+//! write rules out the writes that were confirmed before it began. A read likewise rules out every
+//! write confirmed before it, except the one that it found, which fixes the order of overlapping
+//! writes. A write whose outcome is unknown stays possible until it is seen, because it may take
+//! effect at any time, though at most once.
 //!
-//! A read may return any write that was possible when the read began, or that began during it.
-//! So the check never accuses a linearizable store, and it catches any value older than the last
-//! one acknowledged, or read, before the read began.
+//! A read may return any write that was possible when the read began, or that began during it. So
+//! the check never rejects a linearizable store, and it catches any value older than the last one
+//! acknowledged, or read, before the read began.
 //!
-//! A 404 does not say which delete it shows, so a delete whose outcome is unknown excuses every
-//! later one. No workload writes a key again after deleting it.
+//! A 404 does not say which delete caused it, so after a delete with an unknown outcome every 404
+//! is accepted. No workload writes a key again after deleting it.
 
 use parking_lot::Mutex;
 

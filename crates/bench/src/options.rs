@@ -27,7 +27,7 @@ pub enum Workload {
     Mix(Mix),
     /// Find the highest `mix` rate that meets the latency limits.
     MixSearch(Search),
-    /// Put empty objects and delete them again, which loads the order and stores no value.
+    /// Put empty objects and delete them again, which loads Raft and the index but stores no value.
     Order(Order),
 }
 
@@ -236,7 +236,7 @@ pub struct Part {
 impl Part {
     pub const WHOLE: Part = Part { index: 0, count: 1 };
 
-    /// This part's portion of `total`. The portions of all parts add up to it exactly.
+    /// This part's share of `total`. The shares of all parts add up to it exactly.
     pub fn of(self, total: usize) -> usize {
         total / self.count + usize::from(self.index < total % self.count)
     }

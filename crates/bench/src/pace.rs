@@ -24,7 +24,7 @@ pub async fn wait_for(due: Instant) -> Instant {
     due.min(Instant::now())
 }
 
-/// Reads `object` when it is `due`, beside the caller.
+/// Spawns a read of `object` for the time `due`.
 pub fn read_at(
     worker: &Rc<Worker>,
     class: Class,
@@ -92,7 +92,7 @@ async fn open_loop(
         let due = wait_for(due).await;
         let request = request.clone();
         worker.spawn(async move |worker| request(worker, due).await);
-        // A thread that is behind has no waits, and must still let its requests run.
+        // A thread that has fallen behind never sleeps, so it must yield to let its requests run.
         tokio::task::coop::consume_budget().await;
     }
 }

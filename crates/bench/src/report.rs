@@ -29,7 +29,7 @@ pub struct Report {
     pub read_back: u64,
     /// How many should have been, but got no answer.
     pub unreadable: u64,
-    /// For a workload that is held to the limits, the MB/s that all shards together were to write.
+    /// For a workload with latency limits, the MB/s that all shards together were to write.
     pub offered_mb_per_s: Option<f64>,
     /// For `overwrite`, the bytes of the values that it left behind.
     pub live_bytes: Option<u64>,
@@ -43,7 +43,7 @@ pub struct Report {
     pub shard: Option<(usize, usize)>,
 }
 
-/// What a bulk import achieved beside another workload. It is not held to the limits.
+/// What a bulk import achieved beside another workload. The latency limits do not apply to it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Imported {
     /// Its requests in the measured window.

@@ -1,4 +1,5 @@
-//! A run, and its stages: the same job on several threads, watched by the calling one.
+//! A run, and its stages. A stage runs the same job on several threads, while the calling thread
+//! reports progress.
 //!
 //! Each thread has its own runtime, timers and connections, so that the generator scales with
 //! cores and leaves as much of the machine as it can to the servers.
@@ -56,13 +57,13 @@ pub struct Plan {
     pub patience: Duration,
     pub retry_slow_downs: bool,
     pub max_in_flight: usize,
-    /// Given each second's tally, says whether there is no point in going on.
+    /// Given each second's tally, says whether to stop the stage early.
     pub hopeless: fn(&Tally) -> bool,
     pub timeline: bool,
     abandoned: Arc<AtomicBool>,
 }
 
-/// What a stage came to.
+/// The result of a stage.
 pub struct Outcome<T> {
     pub tally: Tally,
     /// When the tally began, and how long it was kept for.

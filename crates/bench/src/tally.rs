@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 
 const MAX_EXAMPLES: usize = 5;
 
-/// The kinds of request. They are timed apart so that cheap ones cannot flatter dear ones.
+/// The kinds of request. They are timed apart so that fast kinds cannot hide the latency of slow
+/// ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Class {
@@ -69,7 +70,7 @@ impl Class {
     }
 }
 
-/// What became of some requests.
+/// The counts and latencies of some requests.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Tally {
     pub(crate) classes: BTreeMap<Class, Served>,

@@ -20,7 +20,7 @@ use crate::tally::{Class, Tally};
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(10);
 const MAX_BACKOFF: Duration = Duration::from_millis(200);
-/// A put takes one more place in flight for each of these, which bounds the generator's memory.
+/// A put takes one more in-flight slot for each 512 KiB, which bounds the generator's memory.
 const BYTES_PER_PLACE: usize = 512 << 10;
 
 /// A worker's figures. The only other thread that looks is the monitor, once a second.
@@ -43,7 +43,7 @@ pub struct Worker {
     books: Arc<Mutex<Books>>,
 }
 
-/// Why a request came to nothing.
+/// Why a request did not succeed.
 enum Loss {
     Failed(String),
     Shed,
@@ -71,12 +71,12 @@ impl Worker {
         Ok(Worker { bench, plan, thread, balancer, places, place_count, books })
     }
 
-    /// This thread's portion of a total that all shards share.
+    /// This thread's share of a total that all shards share.
     pub fn portion(&self, total: usize) -> usize {
         self.thread.of(self.bench.shard.of(total))
     }
 
-    /// Runs `work` beside the caller. The stage ends only when all such work has.
+    /// Spawns `work` on this thread. The stage ends only when all such work has.
     pub fn spawn(self: &Rc<Self>, work: impl AsyncFnOnce(Rc<Worker>) + 'static) {
         tokio::task::spawn_local(work(self.clone()));
     }
@@ -86,8 +86,9 @@ impl Worker {
         self.write(class, object, Change::Put, due).await
     }
 
-    /// Like `put`, but through a random server. Reads skip the server that took their value, so
-    /// where they outnumber writes, taking turns among few servers can send every write to one.
+    /// Like `put`, but through a random server. Reads avoid the server that took their value. So
+    /// with few servers and more reads than writes, round robin could send every write to the same
+    /// one.
     pub async fn put_at_random(&self, object: &Object, due: Instant) -> Option<usize> {
         self.balancer.restart_turn();
         self.put(Class::Put, object, due).await
@@ -195,7 +196,7 @@ impl Worker {
         }
     }
 
-    /// Makes attempts, each at another server, until one succeeds or patience runs out.
+    /// Makes attempts, each at another server, until one succeeds or `--patience` has passed.
     async fn persist<T>(
         &self,
         object: &Object,
@@ -240,8 +241,8 @@ impl Worker {
         }
     }
 
-    /// Latency belongs to the window in which a request was due, and throughput to the one in
-    /// which it ended, so a store that falls behind is flattered in neither.
+    /// Latency belongs to the window in which a request was due, and throughput to the one in which
+    /// it ended, so falling behind shows in both figures.
     fn record(&self, class: Class, object: &Object, due: Instant, outcome: Result<usize, Loss>) {
         let now = Instant::now();
         match outcome {

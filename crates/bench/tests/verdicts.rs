@@ -1,4 +1,5 @@
-//! The generator must accuse every store that lies, and none that is merely having a bad day.
+//! The generator must catch every store that answers wrongly, and never blame one that is only slow
+//! or failing.
 
 mod fake;
 

@@ -14,7 +14,7 @@ pub fn read_text(path: &Path) -> Result<String> {
 pub fn write_private(path: &Path, text: &str) -> Result<()> {
     let dir = path.parent().expect("a file is in a directory");
     let write = || {
-        // A temporary file is born with mode 0600.
+        // A temporary file is created with mode 0600.
         let mut file = tempfile::NamedTempFile::new_in(dir)?;
         file.write_all(text.as_bytes())?;
         file.as_file().sync_all()?;

@@ -1,7 +1,8 @@
 //! The `shardwright` command: servers, clusters of them, and their clients.
 //!
-//! It only parses, wires and prints. `server` turns files of configuration into running processes,
-//! and `client` turns arguments into calls of `shardwright_client`.
+//! This crate only parses arguments, wires the other crates together, and prints. `server` turns
+//! configuration files into running processes, and `client` turns arguments into calls of
+//! `shardwright_client`.
 
 mod client;
 mod files;
@@ -13,7 +14,8 @@ use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser, Subcommand};
 
-// Cargo builds a crate once, with every feature that anything in the same command asks for.
+// Cargo unifies features across one command. So building the server together with the simulator's
+// `flaws` feature would put the planted bugs into the server.
 const _: () = assert!(
     !shardwright_core::flaws::ARE_BUILT_IN,
     "the server must not be built with the simulator's flaws: build the simulator by itself"
@@ -33,7 +35,7 @@ enum Command {
     /// Run a cluster on this machine, or set one up for others.
     #[command(subcommand)]
     Cluster(server::cluster::Command),
-    /// Prepare a server's data directory, once, when its cluster is born.
+    /// Prepare a server's data directory, once, when its cluster is created.
     Format(server::data_dir::Args),
     /// Run one server. If its data directory is empty, it recovers from the others.
     Node(server::node::Args),
@@ -57,7 +59,8 @@ fn run(cli: Cli) -> anyhow::Result<()> {
         Command::Client(command) => command.run(),
 
         Command::Completions { shell } => {
-            // Written afterwards, since the generator panics at a closed pipe.
+            // Generate into a buffer first, since the generator panics if standard output is a
+            // closed pipe.
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Cli::command(), "shardwright", &mut script);
             Ok(io::stdout().write_all(&script)?)

@@ -9,9 +9,9 @@ use crate::{Client, Result};
 /// How long the objects under a prefix last.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Expiry {
-    /// It may be empty.
+    /// The prefix of the keys. It may be empty.
     pub prefix: String,
-    /// From when each was written.
+    /// The age in seconds at which an object expires.
     pub after_s: u32,
 }
 
@@ -55,7 +55,8 @@ impl<R: Route> Client<R> {
         self.configure(about(Method::PUT, bucket, "lifecycle")?.payload(document.into())).await
     }
 
-    /// Has a bucket's reads wait this long for a put before they get 404 or 304. 0 turns that off.
+    /// Makes a bucket's reads wait this long for a put before they get 404 or 304. 0 turns that
+    /// off.
     pub async fn set_wait(&self, bucket: &str, seconds: u32) -> Result<()> {
         self.configure(Request::bucket(Method::PUT, bucket)?.param("wait", seconds)).await
     }

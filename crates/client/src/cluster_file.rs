@@ -16,8 +16,8 @@ pub struct ClusterFile {
     /// Whether the servers speak HTTPS.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub https: bool,
-    /// The PEM file of the authority that vouches for them, unless the system trusts it anyway.
-    /// It may be written relative to this file.
+    /// The PEM file of the CA that issued the servers' certificates, unless the system trusts that
+    /// CA. The path may be relative to this file.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ca: Option<PathBuf>,
     /// Every server, by id.
@@ -62,7 +62,7 @@ impl ClusterFile {
     /// of it. Only the owner may read it, because it holds the secret key.
     pub fn save(&self, path: &Path) -> io::Result<()> {
         let dir = path.parent().filter(|dir| !dir.as_os_str().is_empty()).unwrap_or(Path::new("."));
-        // A temporary file is born with mode 0600.
+        // A temporary file is created with mode 0600.
         let mut file = tempfile::NamedTempFile::new_in(dir)?;
         writeln!(file, "{}", serde_json::to_string_pretty(self)?)?;
         file.as_file().sync_all()?;

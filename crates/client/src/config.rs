@@ -19,7 +19,7 @@ pub struct Config {
     pub sign_payloads: bool,
     /// Whether an address that names no scheme means HTTPS.
     pub https: bool,
-    /// Who may vouch for a server.
+    /// The CAs that a server's certificate may come from.
     pub trust: Trust,
 }
 

@@ -1,7 +1,7 @@
 //! One attempt at one server, over a pool of HTTP/1.1 connections.
 //!
-//! The pool is ours, not a library's, because of the line between [`Error::NotSent`] and
-//! [`Error::Unknown`]: nothing may be sent again once a byte of it could have left, and an
+//! We keep our own pool because a library's would blur the line between [`Error::NotSent`] and
+//! [`Error::Unknown`]. A request must not be sent again once a byte of it could have left, and an
 //! abandoned attempt must close its connection.
 
 use std::error::Error as _;
@@ -28,8 +28,8 @@ use crate::sign::Signer;
 use crate::{Config, Error, Result};
 
 const MAX_IDLE_CONNECTIONS: usize = 1024;
-/// A server that closes an idle connection just as it is reused leaves an outcome unknown, so
-/// give up on such connections before servers do.
+/// If a server closes an idle connection just as it is reused, the request's outcome is unknown. So
+/// the client drops idle connections well before the server's 60 s.
 const MAX_IDLE_TIME: Duration = Duration::from_secs(15);
 
 /// The route to one server.
@@ -40,7 +40,7 @@ struct Shared {
     address: String,
     timeout: Duration,
     signer: Signer,
-    /// For HTTPS, with the name that the server must prove.
+    /// For HTTPS: the connector, and the name that the server's certificate must have.
     tls: Option<(TlsConnector, ServerName<'static>)>,
     idle: Mutex<Vec<(Instant, Connection)>>,
 }
@@ -60,7 +60,7 @@ impl Route for Endpoint {
     async fn exchange(&self, request: &Request) -> Result<Answer> {
         let mut answer = self.send(request).await?;
         if !(200..300).contains(&answer.status) {
-            // The status is the verdict, even if its explanation is cut short.
+            // The status decides the outcome, even if the error's body is cut short.
             let _ = answer.buffer().await;
             return Err(Error::from_answer(self.address(), answer.status, &answer.bytes));
         }
@@ -159,7 +159,8 @@ impl Endpoint {
     async fn reuse(&self) -> Option<Connection> {
         loop {
             let (since, mut connection) = self.0.idle.lock().pop()?;
-            // One that was answered early may still be pushing its last body at a deaf server.
+            // A connection whose request was answered early may still be sending a body that the
+            // server does not read.
             let ready = timeout(Duration::from_millis(1), connection.sender.ready());
             if since.elapsed() < MAX_IDLE_TIME && matches!(ready.await, Ok(Ok(()))) {
                 return Some(connection);

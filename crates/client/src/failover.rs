@@ -1,5 +1,4 @@
-//! Trying one server after another, without ever making a write happen twice behind the
-//! caller's back.
+//! Tries one server after another, but never repeats a write if that could make it happen twice.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
@@ -16,9 +15,10 @@ use crate::{Endpoint, Error, KeyRouter, Result, Routed};
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
-/// A pause follows once all servers have failed, or this many.
+/// The client backs off once all servers have failed, or this many.
 const MAX_ROUND: usize = 25;
-/// How long a success vouches for a server, and how long it gets to answer a health check.
+/// How long a server counts as healthy after it has answered. This is also the timeout of a health
+/// check.
 const TRUST: Duration = Duration::from_secs(1);
 
 /// The route to whichever server works. It stays with one until that fails, unless it
@@ -37,8 +37,8 @@ const TRUST: Duration = Duration::from_secs(1);
 /// | put, delete | only with [`Retries::repeat_overwrites`] | the first attempt may still be on its way, and land after a later write |
 /// | conditional writes, creating or deleting a bucket | no | a repeat could be refused because the first attempt succeeded |
 ///
-/// Since the last two kinds get one real attempt, it is spent only on a server that has answered
-/// within the last second, if need be a health check.
+/// The last two kinds get only one attempt. So it goes to a server that has answered in the last
+/// second, and if there is none, the client sends a health check first.
 #[derive(Clone)]
 pub struct Failover {
     servers: Arc<[Server]>,
@@ -68,7 +68,7 @@ struct Server {
     endpoint: Endpoint,
     /// When it last answered, unless it has failed since.
     answered: Mutex<Option<Instant>>,
-    /// It is given no keys, because it has failed and has not passed a health check since.
+    /// Whether it has failed and not passed a health check since. If so, no key is routed to it.
     is_suspected: AtomicBool,
 }
 
@@ -105,7 +105,7 @@ impl Failover {
         if endpoints.is_empty() {
             return Err(Error::Invalid("no endpoints were given".into()));
         }
-        // Neighbours in the list are of one set, and may well fail together.
+        // Shuffle, since adjacent servers are in the same set and may well fail together.
         endpoints.shuffle(&mut rand::rng());
         let server =
             |endpoint| Server { endpoint, answered: None.into(), is_suspected: false.into() };
@@ -151,14 +151,16 @@ impl Failover {
         result
     }
 
-    /// Chooses nothing if all servers are suspected. They are then tried in turn.
+    /// Chooses a server by the request's key. Returns `None` if all servers are suspected, and they
+    /// are then tried in turn.
     fn route_by_key(&self, request: &Request) -> Option<Routed> {
         let router = self.router.as_ref().filter(|_| request.is_for_object)?;
         router
             .route(&request.path, |index| !self.servers[index].is_suspected.load(Ordering::Relaxed))
     }
 
-    /// Concurrent requests that all fail at one server move on by one, not by one each.
+    /// Moves on from a server that has failed. If many requests fail there at once, the client
+    /// still advances by only one server.
     fn leave(&self, index: usize) {
         let server = &self.servers[index];
         *server.answered.lock() = None;

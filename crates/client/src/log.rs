@@ -32,7 +32,8 @@ pub struct LogLine {
     /// The position before which it trimmed.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub before: Option<Position>,
-    /// For a recovery, the first position that it gave up. None from there to its own is used.
+    /// For a recovery, the first position that was lost. The positions from there to this line's
+    /// are never used.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub lost_from: Option<Position>,
 }
@@ -58,7 +59,8 @@ pub struct LogQuery {
     pub from: Position,
     /// At most this many lines. The server's default is 1,000.
     pub limit: Option<usize>,
-    /// Only appends, which outlive the cap on history.
+    /// Return only appends. Unlike other lines, they are not dropped when the history reaches its
+    /// cap.
     pub appends_only: bool,
 }
 

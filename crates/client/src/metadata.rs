@@ -101,7 +101,7 @@ impl<R: Route> Client<R> {
     }
 }
 
-/// A bucket may be set to hold a read until its key exists.
+/// A read that never waits for its key, even if the bucket makes reads wait by default.
 fn without_waiting(method: Method, bucket: &str, key: &str) -> Result<Request> {
     Ok(Request::object(method, bucket, key)?.header_if("prefer", Some("wait=0")))
 }

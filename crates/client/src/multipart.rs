@@ -14,7 +14,7 @@ use crate::payload::OnSent;
 use crate::request::{Effect, Request, Route};
 use crate::{Client, Condition, Error, Payload, PutOptions, Result, Written};
 
-/// A smaller file is put whole, and so has its MD5 for a tag.
+/// A file of up to this size is put in one request, so its ETag is its MD5.
 const WHOLE_BYTES: u64 = 128 << 20;
 const LEAST_PART_BYTES: u64 = 32 << 20;
 const MOST_PARTS: u64 = 10_000;
@@ -43,8 +43,8 @@ struct Completed {
 }
 
 impl Upload {
-    /// Every step can be repeated: a part is replaced by the same bytes, and a second completion
-    /// gets the first one's answer.
+    /// A request for one step of the upload. Every step is idempotent: a part is replaced by the
+    /// same bytes, and a second completion gets the first one's answer.
     fn request(&self, method: Method) -> Result<Request> {
         let request = Request::object(method, &self.bucket, &self.key)?;
         Ok(request.param("uploadId", &self.upload_id).effect(Effect::Idempotent))
@@ -52,8 +52,8 @@ impl Upload {
 }
 
 impl<R: Route> Client<R> {
-    /// Writes a regular file of any size, in parts if it is large. `on_sent` is told of each further
-    /// run of bytes; what is sent again is not counted.
+    /// Writes a regular file of any size, in parts if it is large. `on_sent` is called with the
+    /// number of newly sent bytes, which excludes retries.
     pub async fn put_file(
         &self,
         bucket: &str,
@@ -171,7 +171,8 @@ fn unreadable(error: io::Error) -> Error {
     Error::Invalid(format!("cannot read the file: {error}"))
 }
 
-/// Whatever became of an earlier step, nothing has been written to the key.
+/// Turns an unknown outcome into a definite one. Before the completion, no step can have changed
+/// the key.
 fn unsent(error: Error) -> Error {
     match error {
         Error::Unknown(why) => Error::NotSent(why),

@@ -40,7 +40,7 @@ pub struct Written {
     pub etag: String,
 }
 
-/// A value, without its bytes.
+/// A value's metadata.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Info {
     /// The position of the write that made it. Other stores do not give one.
@@ -62,7 +62,7 @@ pub struct Object {
     pub bytes: Bytes,
 }
 
-/// A value on its way from one server.
+/// A value that is being read from one server.
 pub struct Download {
     /// The whole value.
     pub info: Info,

@@ -27,7 +27,7 @@ enum Source {
     File { file: Arc<File>, start: u64, size: u64, sha256: [u8; 32], meter: Arc<Meter> },
 }
 
-/// Is told the number of further bytes whenever a file gets further than it has been.
+/// A progress callback. It gets the number of newly sent bytes, which excludes retries.
 pub(crate) type OnSent = Arc<dyn Fn(u64) + Send + Sync>;
 
 struct Meter {

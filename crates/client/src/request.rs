@@ -20,7 +20,7 @@ pub trait Route: Send + Sync {
     fn exchange(&self, request: &Request) -> impl Future<Output = Result<Answer>> + Send;
 }
 
-/// What it would mean for a request to be carried out twice.
+/// What would happen if a request were carried out twice.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Effect {
     /// Nothing.
@@ -41,7 +41,8 @@ pub struct Request {
     pub(crate) headers: Vec<(Cow<'static, str>, String)>,
     pub(crate) payload: Payload,
     pub(crate) effect: Effect,
-    /// The caller reads the answer's body as it comes. Otherwise that is part of the attempt.
+    /// Whether the caller streams the answer's body. If not, the body is read as part of the
+    /// attempt.
     pub(crate) streamed: bool,
 }
 
@@ -67,7 +68,7 @@ impl Request {
     pub(crate) fn object(method: Method, bucket: &str, key: &str) -> Result<Request> {
         check_bucket(bucket)?;
         if key.is_empty() {
-            // It would be taken for a request about the bucket, and could delete that.
+            // With an empty key the request would address the bucket, and a DELETE would delete it.
             return Err(Error::Invalid("the key is empty".into()));
         }
         Ok(Request { is_for_object: true, ..Request::new(method, &format!("/{bucket}/{key}")) })

@@ -7,12 +7,12 @@ use bytes::Bytes;
 
 use crate::{Client, Download, Error, Info, Lines, LogLine, LogQuery, Position, Result, Span};
 
-/// A value that keeps breaking off at the same byte is not going to arrive.
+/// How often a read resumes without gaining a byte before it gives up.
 const MAX_FRUITLESS_RESUMES: usize = 5;
 /// Keeps a tail from spinning among servers that all hang up at once.
 const RESUME_PAUSE: Duration = Duration::from_millis(20);
 
-/// A value on its way from whichever server works.
+/// A value that is being read from whichever server works.
 pub struct Reader {
     client: Client,
     bucket: String,
@@ -91,8 +91,8 @@ impl Reader {
 }
 
 impl Tail {
-    /// Waits for the next line. It fails if that has been trimmed, or if no server answers for as
-    /// long as the client's patience; it may then be called again.
+    /// Waits for the next line. It fails if that has been trimmed, or if no server answers within
+    /// [`Retries::patience`](crate::Retries::patience); it may then be called again.
     pub async fn next(&mut self) -> Result<LogLine> {
         loop {
             let lines = match &mut self.lines {
@@ -103,7 +103,8 @@ impl Tail {
                 self.query.from = line.position + 1;
                 return Ok(line);
             }
-            // An idle log and a paused server sound the same, so silence means moving on too.
+            // An idle log cannot be told from a paused server, so the client also moves on after a
+            // silence.
             self.lines = None;
             self.client.route.move_on();
             tokio::time::sleep(RESUME_PAUSE).await;

@@ -10,10 +10,10 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-/// A server may have this much of the average number of requests in flight.
+/// A server may have up to 150% of the average number of requests in flight.
 const BOUND_PERCENT: usize = 150;
-/// It may always have this many. Otherwise, under a light load, any two requests that overlap would
-/// be sent to different servers.
+/// A server may always have this many requests in flight. Otherwise, under a light load, any two
+/// requests that overlap would be sent to different servers.
 const MIN_BOUND: usize = 8;
 
 /// Chooses among servers by key. All routers that know the same addresses, in whatever order, agree

@@ -1,4 +1,4 @@
-//! Whose word is taken for a server's name, over HTTPS.
+//! Which CAs the client trusts for HTTPS.
 
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
@@ -11,7 +11,7 @@ use tokio_rustls::TlsConnector;
 
 use crate::{Error, Result};
 
-/// The authorities to trust: by default, the system's. Clones read them once between them.
+/// The CAs to trust: by default, the system's. They are loaded once, and shared by all clones.
 #[derive(Clone, Default)]
 pub struct Trust {
     file: Option<PathBuf>,
@@ -19,7 +19,7 @@ pub struct Trust {
 }
 
 impl Trust {
-    /// Only the authorities in this PEM file.
+    /// Trusts only the CAs in this PEM file.
     pub fn only(file: impl Into<PathBuf>) -> Trust {
         Trust { file: Some(file.into()), connector: Arc::default() }
     }

@@ -19,7 +19,8 @@ use tokio::sync::Semaphore;
 use crate::destination::Destination;
 use crate::schedule::{Key, Task};
 
-/// Any worker may hold an object of this size. A larger one waits for its turn as a large transfer.
+/// The largest object that any worker may hold at once. A larger one needs one of the permits for
+/// large transfers.
 pub const SMALL_BYTES: u64 = 8 << 20;
 /// A large transfer keeps this much in memory. Beyond that it goes through a temporary file.
 const MEMORY_BYTES: u64 = 32 << 20;
@@ -29,7 +30,7 @@ const PART_ATTEMPTS: usize = 3;
 const SOURCE: &str = "reading the source";
 const DESTINATION: &str = "writing the copy";
 
-/// What had to be done.
+/// What updating a key did to the copy.
 pub enum Copied {
     Object { bytes: u64 },
     Deletion,
@@ -44,8 +45,7 @@ pub struct Copier {
 }
 
 impl Copier {
-    /// Gives a key in `copy_bucket` a state that the source has had at some time during this call.
-    /// `followed` is a position that the source is known to have reached.
+    /// Updates a key in `copy_bucket` to a state that the source had at some time during this call.
     pub async fn update(
         &self,
         task: &Task,
@@ -73,7 +73,8 @@ impl Copier {
             if info.size > SMALL_BYTES && turn.is_none() {
                 turn = self.large_transfers.try_acquire().ok();
                 if turn.is_none() {
-                    // The source would cut off a download that stood still for long.
+                    // Close the download while waiting for a permit, since the source cuts off one
+                    // that stalls.
                     drop(download);
                     turn = Some(self.large_transfers.acquire().await?);
                     continue;
@@ -116,8 +117,9 @@ impl Copier {
         found.context("reading the copy")
     }
 
-    /// Every key is absent from a new cluster that has taken a lost source's address. That must not
-    /// delete the copies of the keys that were pending, in the time before the feed notices.
+    /// Fails unless the source has reached the position that was followed. A new cluster at a lost
+    /// source's address has none of the keys, and the mirror must not delete their copies before
+    /// the feed notices.
     async fn check_source_has_reached(&self, position: Position) -> Result<()> {
         let query = LogQuery { from: position.max(1), limit: Some(1), appends_only: false };
         match self.source.read_log(query).await {

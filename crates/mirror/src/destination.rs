@@ -1,7 +1,7 @@
 //! Requests to the store that holds the copy.
 //!
-//! They are repeated here and not in the client, because the mirror has to know whether any attempt
-//! at a write went unanswered, even if a later one succeeded.
+//! Retries happen here and not in the client, because the mirror must know whether any attempt at a
+//! write went unanswered, even if a later one succeeded.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
@@ -11,14 +11,14 @@ use tokio::time::sleep;
 
 use crate::Store;
 
-/// A worker holds its bytes and goes on trying for this long, so that an outage of the destination
-/// does not have the source read over and over.
+/// How long a worker retries with the bytes that it has. Giving up sooner would read the source
+/// again and again during an outage of the destination.
 const PATIENCE: Duration = Duration::from_secs(30);
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
 const LONGEST_BACKOFF: Duration = Duration::from_secs(2);
 
 pub struct Destination {
-    /// It makes one attempt at each request, and turns to another server after a failure.
+    /// This client makes one attempt at each request, and turns to another server after a failure.
     pub client: Client,
     has_unanswered_write: AtomicBool,
 }

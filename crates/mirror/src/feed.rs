@@ -44,9 +44,10 @@ pub struct Feed<'a> {
     destination: Destination,
     /// What will hold once every key that has been scheduled is done.
     progress: Progress,
-    /// Until the log's end is first reached, its lines may have been dealt with by the last run.
+    /// True until the end of the log is first reached. The previous run may have copied these lines
+    /// already.
     is_replaying: bool,
-    /// If that run crashed: when its last writes can no longer take effect.
+    /// If the previous run crashed, the time after which its last writes can no longer take effect.
     crash_settles_at: Option<Instant>,
     /// A bucket has been noted or changed, and that is not on disk yet.
     has_unsaved_buckets: bool,
@@ -151,7 +152,8 @@ impl<'a> Feed<'a> {
         let is_new_recovery =
             |line: &&LogLine| line.op == LogOp::Recover && line.position > followed;
         if let Some(recovery) = lines.iter().rfind(is_new_recovery) {
-            // Even with no line of the lost history read, keys may have been copied ahead from it.
+            // List again even if no lost line was read. Workers copy a key's latest value, so they
+            // may have copied lost writes.
             return self.begin_listing(recovery.position).await.map(|()| false);
         }
         if from == followed {
@@ -194,7 +196,8 @@ impl<'a> Feed<'a> {
         Ok(keys)
     }
 
-    /// Leaves the log's lines up to the source's position, and at least up to `least`, to a listing.
+    /// Starts a listing, which stands in for the log's lines up to the source's position, or up to
+    /// `least` if that is higher.
     async fn begin_listing(&mut self, least: Position) -> Result<()> {
         // A server that lags gives an earlier position, which only means more lines to read.
         let status = self.source.status().await.context("asking for the source's position")?;
@@ -275,8 +278,8 @@ impl<'a> Feed<'a> {
         Ok(())
     }
 
-    /// A bucket is on disk before its keys are copied. Otherwise the run after a crash would find
-    /// the mirror's own objects in it, and take them for somebody else's.
+    /// Saves any new buckets, which must happen before their keys are copied. Otherwise the run
+    /// after a crash would find the mirror's own objects there, and take them for somebody else's.
     async fn save_buckets(&mut self) -> Result<()> {
         if self.has_unsaved_buckets {
             self.mirror.save(false).await?;
@@ -285,7 +288,8 @@ impl<'a> Feed<'a> {
         Ok(())
     }
 
-    /// A mistyped name would otherwise give a complete copy of nothing.
+    /// Fails if a named bucket does not exist. Otherwise a mistyped name would give a complete copy
+    /// of nothing.
     async fn check_buckets_exist(&self) -> Result<()> {
         let existing = self.source.buckets().await.context("listing the source's buckets")?;
         match self.mirror.options.buckets.keys().find(|bucket| !existing.contains(bucket)) {

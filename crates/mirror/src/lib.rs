@@ -182,12 +182,12 @@ impl Mirror {
         }
     }
 
-    /// Copies until `stop`, or with [`Options::once`] until it has caught up. Failures of either
-    /// store are outlasted. It fails only when an operator has to act.
+    /// Copies until `stop`, or with [`Options::once`] until it has caught up. It retries through
+    /// failures of either store. It fails only when an operator has to act.
     pub async fn run(&self, stop: impl Future<Output = ()>) -> Result<()> {
         let mut workers = Workers::new(&self.options)?;
         let feed = Feed::new(self)?;
-        // From this save on, a later run knows that this one may have left writes under way.
+        // Record that this run has started, so that after a crash the next run expects late writes.
         self.save(false).await?;
         let outcome = tokio::select! {
             outcome = feed.run() => outcome,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use shardwright_client::{Client, ListOptions, Listed, Result};
 
-/// The start of what is left of a bucket.
+/// One page of a bucket's listing.
 pub struct Page {
     objects: Vec<Listed>,
     has_more: bool,
@@ -32,7 +32,7 @@ impl Page {
         self.objects.is_empty()
     }
 
-    /// The last key that it can speak for, unless it reaches the end of the bucket.
+    /// The last key that the page covers, or `None` if it reaches the end of the bucket.
     fn end(&self) -> Option<&String> {
         self.objects.last().filter(|_| self.has_more).map(|last| &last.key)
     }
@@ -41,7 +41,8 @@ impl Page {
 /// The keys to bring up to date in the range that both pages cover.
 #[derive(Debug, PartialEq, Eq)]
 pub struct Comparison {
-    /// Each with whether its ETags match. Its headers may differ even so, and no listing shows those.
+    /// Each key, and whether its ETags match. Its headers may still differ, since no listing shows
+    /// those.
     pub keys: Vec<(String, bool)>,
     /// The end of that range, unless it is the end of the bucket.
     pub end: Option<String>,

@@ -38,16 +38,17 @@ pub struct Schedule<C> {
     /// The checkpoint of the last batch.
     latest: C,
     next_batch: u64,
-    /// Only those that have open tasks, so a key that is stuck does not make this grow.
+    /// The batches that have open tasks. Finished ones are removed, so one stuck key does not make
+    /// this grow.
     batches: BTreeMap<u64, Batch<C>>,
     waiting: HashMap<Key, Task>,
     /// The waiting keys that are not running, oldest first.
     queue: VecDeque<Key>,
     running: HashSet<Key>,
-    /// By when each is due, and then by a number that makes that unique.
+    /// The delayed tasks, by their due time and a sequence number.
     delayed: BTreeMap<(Instant, u64), Task>,
     next_delayed: u64,
-    /// Which of those is the next attempt at each key that has failed.
+    /// For each key that has failed, its retry's entry in `delayed`.
     retries: HashMap<Key, (Instant, u64)>,
 }
 
@@ -119,7 +120,7 @@ impl<C> Schedule<C> {
         Some(task)
     }
 
-    /// Has an unfinished task done once more, later. Its batch stays open until then.
+    /// Schedules a running task to be done again at `due`. Its batch stays open until then.
     pub fn repeat_at(&mut self, due: Instant, task: &Task) {
         self.batches.get_mut(&task.batch).expect("the task keeps it open").open_tasks += 1;
         let again = Task { may_match: true, ..task.clone() };
@@ -127,7 +128,8 @@ impl<C> Schedule<C> {
         self.next_delayed += 1;
     }
 
-    /// The same for a task that has failed. A key waits for only one retry, however often it changes.
+    /// Schedules the retry of a task that has failed. A key has at most one retry pending, however
+    /// often it changes.
     pub fn retry_at(&mut self, due: Instant, task: &Task) {
         let (mut due, mut retry) = (due, Task { failures: task.failures + 1, ..task.clone() });
         let earlier = self.retries.remove(&task.key).and_then(|at| self.delayed.remove_entry(&at));

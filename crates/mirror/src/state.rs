@@ -61,7 +61,7 @@ pub struct Bucket {
     pub keeps_extra: bool,
 }
 
-/// Which copy some progress is that of.
+/// The destination and the buckets that saved progress belongs to.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Target {
     endpoints: Vec<String>,
@@ -89,11 +89,13 @@ pub struct StateFile {
     dir: PathBuf,
     source: Vec<String>,
     target: Target,
-    /// A change to these holds from the next save, however far the keys have got.
+    /// The buckets that are being copied. A change is written by the next save, without waiting for
+    /// any key.
     pub buckets: Mutex<BTreeMap<String, Bucket>>,
-    /// Until then, a write that this run or the last one gave up may still take effect.
+    /// Until this time, an unanswered write of this run or the previous one may still take effect.
     late_writes_until: Mutex<Option<Instant>>,
-    /// It is held until the file is written, even by a save that is dropped, so saves keep their order.
+    /// Keeps saves in order. It is held until the file is written, even if the save's future is
+    /// dropped.
     saving: Arc<tokio::sync::Mutex<()>>,
     _lock: File,
 }

@@ -17,7 +17,8 @@ use crate::reply;
 
 type NewHasher = fn() -> Box<dyn Hasher>;
 
-/// Each algorithm's name, header and hasher. Indexes are stored: add at the end.
+/// Each algorithm's name, header and hasher. An entry's index is stored with objects, so add new
+/// ones at the end.
 const ALGORITHMS: [(&str, &str, NewHasher); 5] = [
     ("CRC32", "x-amz-checksum-crc32", boxed::<Crc32>),
     ("CRC32C", "x-amz-checksum-crc32c", boxed::<Crc32c>),
@@ -51,7 +52,7 @@ impl Algorithm {
     pub const SHA1: Algorithm = Algorithm(3);
     pub const SHA256: Algorithm = Algorithm(4);
 
-    /// The one that a copy or an upload asks to have computed.
+    /// The algorithm that a copy or a multipart upload asks the server to compute.
     pub fn asked_by(request: &HeaderMap) -> S3Result<Option<Algorithm>> {
         let find = |name: &str| {
             let known = Algorithm::all().find(|known| known.name().eq_ignore_ascii_case(name));
@@ -92,7 +93,7 @@ impl Algorithm {
 pub struct Checksum {
     pub algorithm: Algorithm,
     pub digest: Vec<u8>,
-    /// If it is not of the bytes but of their parts' digests: how many parts.
+    /// For a composite checksum, which is computed over the parts' digests, the number of parts.
     pub parts: Option<u16>,
 }
 
@@ -151,7 +152,7 @@ struct Expected {
     algorithm: Algorithm,
     hasher: Box<dyn Hasher>,
     in_header: Option<String>,
-    /// False if the client said nothing of it, and it is computed only to be kept.
+    /// Whether the client stated this checksum. If not, the server computes it only to store it.
     is_stated: bool,
 }
 
@@ -201,7 +202,8 @@ impl Checksums {
         }
     }
 
-    /// Lets the headers' checksums go, since they are of something other than the body.
+    /// Ignores the checksums in the headers. In CompleteMultipartUpload they describe the object,
+    /// not the request's body.
     pub fn forget_stated(&mut self) {
         self.expected.retain(|checksum| checksum.in_header.is_none());
     }
@@ -256,7 +258,7 @@ mod tests {
 
     use super::*;
 
-    /// The MD5 in use is young, and picks its code by the processor that it finds.
+    /// Our MD5 crate is new, and has different code for each kind of processor.
     #[test]
     fn the_etag_agrees_with_another_md5_however_the_bytes_arrive() {
         let rng = &mut StdRng::seed_from_u64(0);

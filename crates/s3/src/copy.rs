@@ -1,7 +1,7 @@
 //! CopyObject and UploadPartCopy: an ordinary read, streamed into an ordinary write.
 //!
-//! Packs are not shared between values, so a copy costs what a put does. It is stored only if all
-//! of the source was read, and its key then still held it.
+//! Packs are not shared between values, so a copy costs what a put does. It is stored only if the
+//! whole source was read, and had not been overwritten or deleted by then.
 
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -32,7 +32,8 @@ use crate::reply::error::from_service;
 use crate::reply::{self, Reply};
 use crate::request::COPY_SOURCE;
 
-/// A copy of this size is a bulk write. Copying costs a client nothing, so it can ask for any amount.
+/// A copy of this size or more is a bulk write. The threshold is lower than for a PUT, because a
+/// client can request any number of copies without sending their bytes.
 const BULK_COPY_BYTES: u64 = 1 << 20;
 const CONDITIONS: [&str; 4] =
     ["if-match", "if-none-match", "if-modified-since", "if-unmodified-since"];
@@ -41,12 +42,12 @@ const CONDITIONS: [&str; 4] =
 pub struct Copy {
     pub source: Key,
     pub target: Key,
-    /// Into a part of an upload, and not into an object.
+    /// Whether the target is a part of a multipart upload, and not an object.
     pub is_part: bool,
 }
 
 impl Copy {
-    /// Whether this is a header that few operations understand, and that this one does.
+    /// Whether this copy supports a header that most operations refuse.
     pub fn honours(&self, header: &str) -> bool {
         match header.strip_prefix(COPY_SOURCE) {
             Some("") => true,
@@ -92,7 +93,7 @@ impl Copy {
             other => return Err(s3_error!(InvalidArgument, "{other:?} is not a directive")),
         };
         let asked_condition = conditions::of_write(request)?;
-        // It must not bring back bytes that somebody has overwritten in the last moment.
+        // A copy onto itself is made conditional, so that it cannot undo a concurrent overwrite.
         let is_guarded = is_onto_itself && asked_condition == Condition::Always;
         let guard = || Condition::Matches(vec![source.attributes.etag]);
         let condition = if is_guarded { guard() } else { asked_condition };
@@ -106,14 +107,14 @@ enum Target {
         key: Key,
         headers: Vec<u8>,
         condition: Condition,
-        /// The condition is ours, and not the client's.
+        /// Whether the server added the condition, to guard a copy onto itself.
         is_guarded: bool,
         algorithm: Option<Algorithm>,
     },
     Part(Slot),
 }
 
-/// Begins to read the source, if it is what the client says that it must be.
+/// Begins to read the source, and checks the client's conditions on it.
 async fn open(
     service: &dyn Service,
     client: Client,
@@ -129,7 +130,8 @@ async fn open(
         Some((name.try_into().ok()?, request.get(format!("{COPY_SOURCE}-{name}"))?.clone()))
     };
     let conditions: HeaderMap = CONDITIONS.into_iter().filter_map(of_source).collect();
-    // HTTP has a read ignore a date that it cannot parse, but this condition guards a write.
+    // HTTP tells a read to ignore a malformed date. This condition guards a write, so it is refused
+    // instead.
     for name in CONDITIONS.into_iter().filter(|name| name.ends_with("-since")) {
         if header(&conditions, name)?.is_some_and(|text| date::parse(text).is_none()) {
             return Err(s3_error!(InvalidArgument, "{COPY_SOURCE}-{name} must be an HTTP date"));
@@ -181,7 +183,7 @@ async fn transfer(
     if service.head(&source).await.map_err(source_failed)?.position != info.position {
         return Err(source_changed());
     }
-    // A large copy takes longer than a revocation may.
+    // A large copy can outlast the 5 s within which a revocation must hold, so check the key again.
     caller.confirm(&*service).await?;
     let verified = checksums.verify(&[])?;
     let position = match target {

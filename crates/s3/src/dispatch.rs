@@ -1,4 +1,4 @@
-//! Handing an operation that has been allowed to the module that carries it out.
+//! Passes an authorised operation to the module that carries it out.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -29,14 +29,15 @@ use crate::request::Request;
 use crate::supported::Operation;
 use crate::{log, object, waiting, xml};
 
-/// The size of a body that is not a value, such as a list of 10,000 parts and their checksums.
+/// The largest XML body. It must hold a list of 10,000 parts and their checksums.
 const MAX_DOCUMENT_BYTES: u64 = 4 << 20;
-/// The size of a body that nothing will look at. Whoever has a presigned URL can send one.
+/// The largest body on a request that needs none. It is small because any presigned URL can send
+/// one.
 const MAX_STRAY_BYTES: u64 = 4 << 10;
 const _: () = assert!(MAX_STRAY_BYTES <= UNCOUNTED_BYTES as u64);
-/// The size of a bucket's configuration as XML, which is several times what is stored of it.
+/// The largest bucket configuration as XML, which is several times its stored size.
 const MAX_CONFIG_BYTES: u64 = 1 << 20;
-/// The size of a request for a key or a token.
+/// The largest request to create a key or a token.
 const MAX_CREDENTIAL_BYTES: u64 = 16 << 10;
 
 pub struct Dispatcher {
@@ -91,7 +92,8 @@ impl Dispatcher {
         })
     }
 
-    /// All but the plain operations on objects are boxed, so that those do not carry their futures.
+    /// Every operation but PUT, GET and DELETE is boxed, so that the future stays small for those
+    /// three.
     async fn carry_out(
         &self,
         operation: Operation,
@@ -205,7 +207,8 @@ fn work_bytes(operation: &Operation, request: &Request) -> usize {
     }
 }
 
-/// Hands a request to `s3s` without its signature, which is not for `s3s` to judge again.
+/// Hands a request to `s3s`. Its signature is removed, since it has been checked and `s3s` has no
+/// keys.
 async fn delegate(
     to: &S3Service,
     Request { head, query, .. }: &Request<'_>,
@@ -222,7 +225,7 @@ async fn delegate(
 
     let mut headers = head.headers.clone();
     headers.remove(AUTHORIZATION);
-    // With the type of a form, `s3s` would take any POST for an upload.
+    // Given a form's media type, `s3s` would treat any POST as an upload.
     headers.remove(CONTENT_TYPE);
     headers.insert(CONTENT_LENGTH, document.len().into());
 

@@ -1,14 +1,15 @@
-//! What a live encoder needs, which an S3 client does not. ffmpeg labels nothing that it sends,
-//! and hangs up after the last byte of each request, without waiting for the answer.
+//! Special handling for live encoders. ffmpeg sends no media types, and closes the connection after
+//! the last byte of each request, without waiting for the answer.
 //!
 //! So a write that is made with a token
 //!
-//! - is carried through, if its body was whole, although its sender has gone;
+//! - is completed even if its sender has disconnected, provided that its whole body arrived;
 //! - gets a media type and a cache lifetime from its name, unless it brings a type of its own;
 //! - waits for the writes to the same key that the same token began earlier on this server, so that an
 //!   older playlist which was held up does not replace a newer one;
-//! - if it is an HLS playlist, also waits for those in or below its directory, so that it names no segment
-//!   that is still missing. Behind a balancer they go to other servers, and only waiting reads help.
+//! - if it is an HLS playlist, also waits for those in or below its directory, so that it names no
+//!   segment that is still missing. Behind a load balancer the segments go to other servers, so
+//!   there only waiting reads help.
 
 use std::collections::BTreeMap;
 use std::future::poll_fn;
@@ -29,13 +30,15 @@ use crate::reply::Reply;
 
 /// A playlist changes with every segment. One second still lets a cache shield the cluster.
 const CHANGING: &str = "max-age=1";
-/// Not for ever, since an encoder that restarts may use a name again.
+/// Segments are cached for an hour and not for ever, since an encoder that restarts may reuse a
+/// name.
 const LASTING: &str = "max-age=3600";
 /// Shaka Packager gives this type to everything that it sends.
 const UNLABELLED: &str = "application/octet-stream";
 /// The longest that a write waits for earlier ones. It outlasts an election.
 const PATIENCE: Duration = Duration::from_secs(15);
-/// The token has not been checked yet, so a stranger must not be able to cause much work.
+/// The most earlier writes that a write looks at, and waits for. Its token has not been verified
+/// yet, so this bounds the work that an unauthenticated client can cause.
 const MOST_SEARCHED: usize = 1024;
 const MOST_AWAITED: usize = 32;
 
@@ -54,7 +57,7 @@ fn media(path: &str) -> Option<(&'static str, &'static str)> {
     })
 }
 
-/// Whether a request is a write with a token, genuine or not.
+/// Whether a request is a write with a token, which has not been verified yet.
 pub fn is_writing<B>(request: &Request<B>) -> bool {
     matches!(*request.method(), Method::PUT | Method::DELETE)
         && token::presented(request.headers()).is_some()
@@ -76,7 +79,8 @@ impl Drop for Place<'_> {
 }
 
 impl Encoders {
-    /// Labels a write, and has `answer` carry it out in its turn.
+    /// Waits for the earlier writes that must precede this one, adds the default headers, and then
+    /// runs `answer`.
     pub async fn write<B, F: Future<Output = Reply>>(
         &self,
         mut request: Request<B>,
@@ -119,18 +123,18 @@ impl Encoders {
     }
 }
 
-/// Holds a connection's request apart from the connection, so that it outlives that.
+/// Owns an encoder's write outside `hyper`, so that the write goes on if the connection closes.
 #[derive(Default)]
 pub struct Unattended<'a>(Mutex<Option<BoxFuture<'a, Reply>>>);
 
 impl<'a> Unattended<'a> {
-    /// Takes `work` on. This must not wait for a first poll: if the sender's goodbye has arrived
-    /// with its request, there never is one.
+    /// Stores the write. This must happen before the first poll: if the sender has already closed
+    /// the connection, `hyper` never polls the request.
     pub fn hold(&self, work: BoxFuture<'a, Reply>) {
         *self.0.lock() = Some(work);
     }
 
-    /// Does the work. If this future is dropped, the rest is left for [`Unattended::finish`].
+    /// Runs the write. If this future is dropped, [`Unattended::finish`] runs the rest.
     pub async fn attend(&self) -> Reply {
         poll_fn(|cx| {
             let mut held = self.0.lock();

@@ -1,8 +1,9 @@
-//! Which client gives way first, when connections or memory must be taken from somebody.
+//! Which client is evicted first, when the server runs out of connections or memory.
 //!
-//! It is the one that has the most, at each level of the tree of clients. Within one party, idle
-//! connections go before any that carries a request, since closing them loses nothing. They do not go
-//! before other parties' connections, or stalled requests could displace everybody else's idle ones.
+//! The client that holds the most goes first, at each tier of the tree of clients. Within one
+//! principal, idle connections go before busy ones, since closing them loses no request. Across
+//! principals idleness does not count, or one client's stalled requests could displace all other
+//! clients' idle connections.
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
@@ -10,27 +11,27 @@ use std::collections::HashMap;
 use shardwright_api::fair::{Client, Level};
 use tokio::time::Instant;
 
-/// Something that a client has, and that could be taken from it.
+/// A connection or a reservation that could be evicted.
 pub struct Candidate<T> {
     pub client: Client,
     pub amount: usize,
     pub active_at: Instant,
-    /// Its connection is between two requests.
+    /// Whether its connection is between two requests.
     pub is_idle: bool,
     pub item: T,
 }
 
-/// Orders candidates so that each belongs to the credential that has the most once the earlier ones
-/// are gone, and likewise to its largest party, URL and address. A client loses its least recently
-/// active first.
+/// Sorts candidates into the order of eviction. Each next one belongs to the credential that then
+/// holds the most, and within that to the largest principal, URL and address. A client loses its
+/// least recently active candidate first.
 pub fn eviction_order<T>(mut candidates: Vec<Candidate<T>>) -> Vec<Candidate<T>> {
     candidates.sort_by_key(|candidate| (!candidate.is_idle, candidate.active_at));
     for level in Level::ALL.into_iter().rev() {
         if level == Level::Party {
             candidates.sort_by_key(|candidate| !candidate.is_idle);
         }
-        // A candidate's rank is what its group still has when its turn comes. That falls along each
-        // group, so sorting by it interleaves the groups without reordering any.
+        // A candidate's rank is what its group still holds when its turn comes. Ranks fall within
+        // each group, so sorting by rank interleaves the groups and keeps each group's own order.
         let mut totals = HashMap::new();
         let mut ranks = Vec::with_capacity(candidates.len());
         for candidate in candidates.iter().rev() {
@@ -51,7 +52,8 @@ mod tests {
 
     use super::*;
 
-    /// The order in which these clients' holdings go, given that the earlier ones are the staler.
+    /// The order in which these clients' holdings go, given that the earlier ones have been
+    /// inactive for longer.
     fn order(holdings: &[(Client, usize)], idle: &[u64]) -> Vec<u64> {
         let start = Instant::now();
         let candidate = |(&(client, amount), item)| {

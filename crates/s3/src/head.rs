@@ -7,7 +7,7 @@ use s3s::{S3Result, s3_error};
 /// The bucket name under which our own routes live.
 pub const RESERVED: &str = "shardwright";
 
-/// Whether it is a GET or a HEAD.
+/// Whether a request is a GET or a HEAD.
 pub fn reads(head: &Parts) -> bool {
     matches!(head.method, Method::GET | Method::HEAD)
 }
@@ -20,7 +20,7 @@ pub fn split(path: &str) -> (&str, &str) {
 
 /// A header that must be text and may appear once. `name` is in lower case.
 ///
-/// A request has a handful of headers and is asked for twenty, most of them absent. Comparing
+/// A request has a handful of headers, and we look up about twenty, most of them absent. Comparing
 /// names costs far less than having the map parse and hash each.
 pub fn header<'a>(headers: &'a HeaderMap, name: &str) -> S3Result<Option<&'a str>> {
     let Some(found) = headers.keys().find(|known| known.as_str() == name) else { return Ok(None) };

@@ -13,7 +13,7 @@ use s3s::{S3Result, s3_error};
 use crate::checksum::Algorithm;
 use crate::query;
 
-/// This bounds the work that a stranger's request can cause.
+/// The most headers in a query. This bounds the work that an unauthenticated request can cause.
 const MAX_HOISTED: usize = 100;
 
 /// The headers that were in a request's query.

@@ -11,7 +11,7 @@ use s3s::{S3Result, s3_error};
 
 use crate::head::RESERVED;
 
-/// A page may do all that pages do, but belongs to no origin.
+/// The content security policy of a stored page: its scripts run, but it belongs to no origin.
 const SANDBOX: &str = "sandbox allow-scripts allow-forms allow-popups allow-modals allow-downloads";
 
 /// How many bytes at the start of a request's path came from its host.
@@ -42,8 +42,8 @@ pub fn as_sent<'a>(head: &Parts, path: &'a str) -> &'a str {
     head.extensions.get().map_or(path, |&Inserted(bytes)| &path[bytes..])
 }
 
-/// Outside a virtual host, a stored page would share its origin with the status page, and its
-/// scripts could watch the cluster as whoever opened it.
+/// Sandboxes an answer that a browser might run as a page. Outside a virtual host it would share
+/// its origin with the status page, so its scripts could read the cluster's status as the visitor.
 pub fn confine(request: &Parts, answer: &mut HeaderMap) {
     let is_inert = answer.get_all(CONTENT_TYPE).iter().all(|kind| is_inert(kind.as_bytes()));
     if !is_inert && request.extensions.get::<Inserted>().is_none() {
@@ -51,8 +51,9 @@ pub fn confine(request: &Parts, answer: &mut HeaderMap) {
     }
 }
 
-/// Whether no browser takes this media type for a page. One that it cannot parse, it guesses. A
-/// sandbox would do no harm to the rest, but for keeping browsers' own viewers from showing them.
+/// Whether no browser would run this media type as a page. A type that does not parse is not inert,
+/// since browsers then guess. Inert types get no sandbox because it would disable the browser's own
+/// viewers.
 fn is_inert(kind: &[u8]) -> bool {
     let is_plain = |subtype: &[u8]| {
         !subtype.is_empty()

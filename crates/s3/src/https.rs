@@ -34,8 +34,9 @@ impl Https {
         self.acceptor.read().clone()
     }
 
-    /// The two files cannot be replaced at the same instant, so a pair that does not match is
-    /// passed over, and the last good one stays in use. Open connections are not disturbed.
+    /// Reloads the files whenever they change. They cannot both be replaced at the same instant, so
+    /// a pair that does not match is skipped, and the last good pair stays in use. Open connections
+    /// are not disturbed.
     pub(crate) async fn keep_current(self: Arc<Self>) {
         let mut seen = None;
         loop {
@@ -66,7 +67,8 @@ fn read([cert, key]: &[PathBuf; 2]) -> io::Result<Contents> {
     Ok([read(cert)?, read(key)?])
 }
 
-/// The parser's own complaints may quote a file, so they are not passed on.
+/// Parses the files. The parser's own errors could quote the private key, so they are not passed
+/// on.
 fn acceptor([cert, key]: &Contents) -> io::Result<TlsAcceptor> {
     let chain = CertificateDer::pem_slice_iter(cert).collect::<Result<Vec<_>, _>>().ok();
     let chain = chain.filter(|chain| !chain.is_empty());

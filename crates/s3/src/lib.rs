@@ -2,13 +2,14 @@
 //!
 //! A request passes through the modules in this order:
 //!
-//! 1. `server` accepts its connection, and bounds what a slow client can hold. `budget` shares
-//!    out the memory that the later steps take.
-//! 2. `router` takes its head apart as a `request`. It has `auth` find out who sent it and decide
-//!    whether they may, and `supported` name its operation and refuse what would be ignored.
-//! 3. `body` yields its content, and ends without an error only if that was whole and right.
-//! 4. `dispatch` hands it to `object`, `multipart`, `bucket` or `log`, which call the service and
-//!    make a `reply`. `bucket` holds the operations that the `s3s` library parses and answers.
+//! 1. `server` accepts its connection, and bounds what a slow client can hold. `budget` limits the
+//!    memory that the later steps take.
+//! 2. `router` parses its head into a `request`. `auth` authenticates and authorises it, and
+//!    `supported` names its operation and refuses any feature that we would otherwise ignore.
+//! 3. `body` decodes the bytes from `wire`, and checks their length, signature and `checksum`.
+//! 4. `dispatch` hands it to `object`, `multipart`, `copy`, `bucket` or `log`, which call the
+//!    service and make a `reply`. `bucket` holds the operations that the `s3s` library parses and
+//!    answers.
 //! 5. A read that has found nothing new may be `waiting` for a put, with its connection in `suspension`.
 //!
 //! The service is asked to write only after every check has passed, so a 4xx answer means that

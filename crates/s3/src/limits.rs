@@ -5,21 +5,22 @@ use std::time::Duration;
 /// What clients may hold, and for how long.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
-    /// Open connections. A further one takes the place of one from the client that has the most.
+    /// The most open connections. Beyond it, the client that has the most loses one.
     pub connections: usize,
     /// The wait for a request's headers, which includes the idle time between requests. A TLS
     /// handshake gets as long.
     pub header_timeout: Duration,
-    /// How long a body may stand still, in either direction.
+    /// How long a body may make no progress, in either direction.
     pub stall_timeout: Duration,
     /// How long to go on discarding a refused request, so that its sender sees the answer.
     pub drain_timeout: Duration,
-    /// A copy that takes longer than this is answered with 200, and a space as often, until it ends.
+    /// A copy that takes longer than this gets its status 200 early, and then a space at this
+    /// interval.
     pub keep_alive_time: Duration,
-    /// The size of a value or of a part.
+    /// The largest value or part.
     pub value_bytes: u64,
-    /// The size of a body that must be held in memory before its signature can be checked,
-    /// because it came without `x-amz-content-sha256`. Four of this size may be held at once.
+    /// The largest body that can be held in memory before its signature can be checked, because it
+    /// came without `x-amz-content-sha256`. Four of this size may be held at once.
     pub held_body_bytes: usize,
     /// The service's memory for values on their way in. Slow uploads may keep half of it.
     pub write_memory_bytes: usize,

@@ -29,7 +29,7 @@ const DEFAULT_LIMIT: u64 = 1000;
 const PAGE_LINES: u64 = 1000;
 /// A follower that has caught up asks for short pages, so that each reserves little memory.
 const SHORTEST_PAGE_LINES: u64 = 16;
-/// Every voter remembers these.
+/// Every voter stores the last million idempotency keys, so each must be short.
 const MAX_IDEMPOTENCY_KEY_BYTES: usize = 256;
 
 pub async fn append(
@@ -150,8 +150,9 @@ impl Reader {
     }
 
     async fn page(&mut self) -> S3Result<Bytes> {
-        // A short page proves that no other append lies at or before what was applied when it
-        // began. Without that, a follower of appends would spin on any other kind of write.
+        // A short page proves that there is no further append up to the position that was applied
+        // before the read, so the follower can skip to there. Otherwise any other kind of write
+        // would keep waking a follower of appends.
         let skips = self.follow && self.appends_only;
         let applied = if skips { self.service.status().position } else { 0 };
         // Most of a page may be hidden from a reader who is limited to some buckets.

@@ -6,7 +6,7 @@ use crate::https::Https;
 use crate::monitor::Monitor;
 use crate::proxies::TrustedProxies;
 
-/// Who may send requests.
+/// The settings of the HTTP front end, apart from its [`Limits`](crate::Limits).
 #[derive(Clone)]
 pub struct Options {
     /// The id of the founding key. All others are in the service's keyring.
@@ -17,7 +17,7 @@ pub struct Options {
     pub region: String,
     /// The domains under which a host's name begins with a bucket's: `BUCKET.DOMAIN`.
     pub domains: Vec<String>,
-    /// The proxies that may say who their clients are.
+    /// The proxies that are trusted to report their clients' addresses.
     pub trusted_proxies: TrustedProxies,
     /// The metrics, and who may see them without a key.
     pub monitor: Monitor,

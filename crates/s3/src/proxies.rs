@@ -2,8 +2,8 @@
 //!
 //! Limits are shared among addresses, so behind a load balancer all anonymous clients would count
 //! as one. A proxy names its client in a PROXY protocol header at the start of a connection, or in
-//! `X-Forwarded-For` on each request. Anybody can send either, so they are believed only as far
-//! back as the chain of proxies is trusted.
+//! `X-Forwarded-For` on each request. Anybody can send either, so an address is believed only if a
+//! trusted proxy reported it.
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
@@ -14,14 +14,15 @@ use ipnet::IpNet;
 use ppp::{v1, v2};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
-/// How a header of version 1 begins. The first word is not enough, since a stranger can send a
-/// request with that method through a proxy, which then blames the server for hanging up.
+/// How a header of version 1 begins. The word `PROXY` alone is not enough: any client could send a
+/// request with that method through a proxy, which would then mark the server as failed for closing
+/// the connection.
 const V1_SIGNATURES: [&[u8]; 2] = [b"PROXY TCP", b"PROXY UNKNOWN"];
 /// The protocol's own limit on a line of version 1.
 const MAX_V1_BYTES: usize = 107;
 const READ_BYTES: usize = 512;
 
-/// The networks of the proxies whose word is taken for a client's address.
+/// The networks of the proxies that are trusted to report their clients' addresses.
 #[derive(Clone, Debug, Default)]
 pub struct TrustedProxies(Vec<IpNet>);
 

@@ -1,8 +1,8 @@
 //! A request's query string, decoded once.
 //!
 //! Players and CDNs add parameters of their own, such as tokens and CMCD, and S3 ignores them. So
-//! they are set apart here, and nothing but the check of a signature sees them. A parameter that
-//! S3 does know is never ignored if it changes what the request means.
+//! only the signature check sees them. A parameter that S3 does know is never ignored if it changes
+//! what the request means.
 
 use std::borrow::Cow;
 use std::str::FromStr;
@@ -105,11 +105,12 @@ const LISTING: &[&str] = &[
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Role {
-    /// It changes what the request means, so an operation that does not know it must be refused.
+    /// The parameter changes what the request means, so an operation that does not know it is
+    /// refused.
     Selector,
     /// An operation may use it or ignore it.
     Argument,
-    /// It means nothing to S3.
+    /// The parameter means nothing to S3.
     Foreign,
 }
 
@@ -121,7 +122,8 @@ impl Role {
         };
         match name {
             _ if SIGNATURE_PARAMETERS.contains(&name) => Role::Argument,
-            // Some SDKs repeat the operation's name. The rest have been made into headers.
+            // Some SDKs repeat the operation's name in `x-id`. `hoisted` has turned `x-amz-*` into
+            // headers.
             _ if name == "x-id" || is_header(name) => Role::Foreign,
             // Our own routes are not S3's, and a misspelt parameter there is better reported.
             _ if bucket == RESERVED && !key.starts_with("log/") => Role::Selector,

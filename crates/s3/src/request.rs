@@ -1,5 +1,5 @@
-//! A request's head, taken apart once. What is authorised, what is counted and what is carried out
-//! are all worked out from this one reading, so they cannot mean different things.
+//! A request's head, parsed once. Authorisation, metrics and execution all use this one parse, so
+//! they cannot disagree about what the request means.
 
 use hyper::HeaderMap;
 use hyper::http::request::Parts;
@@ -15,11 +15,11 @@ pub const COPY_SOURCE: &str = "x-amz-copy-source";
 
 pub struct Request<'a> {
     pub head: &'a Parts,
-    /// Decoded. It starts with the bucket, even if that came from the host.
+    /// The decoded path. It starts with the bucket, even if that came from the host.
     pub path: &'a str,
-    /// Empty for the list of buckets. It may not be a valid name.
+    /// The bucket's name, which has not been validated. It is empty for ListBuckets.
     pub bucket: &'a str,
-    /// Empty for the bucket itself.
+    /// The object's key. It is empty for a request about the bucket itself.
     pub key: &'a str,
     pub query: Query<'a>,
 }
@@ -35,8 +35,8 @@ impl<'a> Request<'a> {
     }
 }
 
-/// The object that a request copies, if it is a copy. What is authorised and what is read both come
-/// from here, so they cannot differ.
+/// The object that a request copies, if it is a copy. Authorisation and the copy itself both call
+/// this, so they cannot differ.
 pub fn copy_source(request: &HeaderMap) -> S3Result<Option<Key>> {
     match header(request, COPY_SOURCE)?.map(CopySource::parse) {
         None => Ok(None),

@@ -1,7 +1,8 @@
 //! One request, from its head to its answer.
 //!
-//! [`Router::route`] is the order in which it is judged. [`Router::conclude`] is what happens to every
-//! request whatever the verdict: it is counted and logged, gets its bucket's headers, and has its body drained.
+//! [`Router::route`] lists the steps in order. [`Router::conclude`] runs for every request,
+//! whatever its outcome: it counts and logs the request, adds the bucket's headers, and drains the
+//! body.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -54,7 +55,7 @@ pub struct Router {
     pub requests: Requests,
     request_log: RequestLog,
     is_closing: Arc<AtomicBool>,
-    /// Tells the waiting reads the same.
+    /// Wakes the waiting reads when the server begins to close.
     ends_waits: watch::Sender<bool>,
     limits: Limits,
 }
@@ -105,7 +106,7 @@ impl Router {
     }
 
     /// From now on each answer is the last on its connection, and followers of the log and waiting
-    /// reads are let go.
+    /// reads are ended.
     pub fn begin_closing(&self) {
         self.is_closing.store(true, Ordering::Relaxed);
         self.ends_waits.send_replace(true);
@@ -129,8 +130,8 @@ impl Router {
         if !waiting::is_asked_for(&head) || !body.is_end_stream() {
             return self.try_answer(connection, head, body).await;
         }
-        // Such a read will probably wait. It is suspended before its first lookup, or a crowd that
-        // arrives at once would hold all its buffers at the same time.
+        // Such a read will probably wait, so suspend it before its first lookup. Otherwise
+        // thousands that arrive together would all hold their connections' buffers at once.
         suspension::detach(&mut head);
         let (stand_in, connection) = (suspension::stand_in(&head), connection.clone());
         let attempt = Box::pin(async move { self.try_answer(&connection, head, body).await });
@@ -168,8 +169,8 @@ impl Router {
         Answered::Now(self.conclude(exchange, outcome).await)
     }
 
-    /// Answers a read that has missed, once it no longer does or its time is up. All but the wait
-    /// itself is boxed, so that the read does not carry the room for it while it waits.
+    /// Answers a read that has missed, once the key has been put or the wait has ended. Everything
+    /// but the wait itself is boxed, so that a waiting read's future stays small.
     async fn answer_after(&self, mut wait: Wait, mut exchange: Box<Exchange<'_>>) -> Reply {
         loop {
             let (outcome, is_last) =
@@ -209,7 +210,8 @@ impl Router {
         reply
     }
 
-    /// Sets `kind` as soon as that is known, so that a request that is abandoned has one.
+    /// Routes a request. It sets `kind` as early as possible, so that an abandoned request is
+    /// counted properly.
     async fn route(
         &self,
         head: &mut Parts,
@@ -284,7 +286,8 @@ impl Router {
         let id = identified.caller.id();
         wire.connection.attribute(id, id.and(url_signature));
         access::authorise(&*self.service, &identified, request).await?;
-        // By sending it slowly, one could read long after a bucket was closed or a URL expired.
+        // A client that sent a body slowly could delay its read until after its right to read had
+        // ended.
         if request.reads() && wire.length() != Some(0) {
             return Err(s3_error!(InvalidRequest, "a GET or a HEAD cannot have a body"));
         }
@@ -311,7 +314,7 @@ impl Router {
     }
 }
 
-/// Whatever the obstacle, a load balancer should see 503.
+/// The health check. Every failure becomes a 503, which is what load balancers expect.
 async fn health(service: &dyn Service) -> S3Result<Reply> {
     service.health().await.map_err(|why| s3_error!(ServiceUnavailable, "{why}"))?;
     Ok(reply::json(&json!({ "healthy": true })))

@@ -1,8 +1,8 @@
 //! Which operation a request names, and whether all that it asks for will be honoured.
 //!
-//! S3 says much through parameters and `x-amz-*` headers: `DELETE /bucket?cors` is not
-//! `DELETE /bucket`, and a PUT may ask for encryption. Whatever asks for something that is not done
-//! here gets NotImplemented. What means nothing to S3, such as a CDN's token, is ignored.
+//! S3 selects features by parameters and `x-amz-*` headers: `DELETE /bucket?cors` is not
+//! `DELETE /bucket`, and a PUT may ask for encryption. A request for a feature that we lack gets
+//! NotImplemented. Anything that means nothing to S3, such as a CDN's token, is ignored.
 
 use hyper::http::request::Parts;
 use hyper::{Method, StatusCode};
@@ -20,8 +20,8 @@ use crate::reply::error::custom;
 use crate::request::{Request, copy_source};
 use crate::version::check_version;
 
-/// The headers, and families of headers, by which S3 is asked for something. Unless the operation
-/// does that, the request is refused. Any other `x-amz-*` header is ignored, as it is by S3.
+/// The prefixes of the headers that request an S3 feature. A request with one is refused unless its
+/// operation supports that feature. Any other `x-amz-*` header is ignored, as it is by S3.
 const DEMANDS: &[&str] = &[
     "x-amz-bucket-",
     "x-amz-checksum-",
@@ -39,7 +39,7 @@ const DEMANDS: &[&str] = &[
     "x-amz-website-redirect-location",
     "x-amz-write-offset-bytes",
 ];
-/// A value in the log takes all but the first.
+/// The parameters of a GET or HEAD. A read by position takes all but `partNumber`.
 const READ: &[&str] = &[
     "partNumber",
     "versionId",
@@ -72,12 +72,12 @@ pub enum Operation {
     ListLost,
     Keys(KeyOperation),
     Change(Change),
-    /// How long the reads of a bucket wait unasked.
+    /// Gets or sets how long a bucket's reads wait by default.
     GetWait(String),
     PutWait(String),
-    /// One of those in `config`.
+    /// An operation on a bucket's configuration, in `bucket::config`.
     Config,
-    /// One of those in `bucket`.
+    /// Any other operation that `s3s` parses, in `bucket`.
     Xml,
 }
 
@@ -126,18 +126,18 @@ impl Operation {
             "x-amz-object-attributes" => matches!(self, Attributes(_)),
             "if-unmodified-since" => matches!(self, Read(_) | ReadPart(_)),
             "content-range" => false,
-            // `hyper` undoes this one, and would leave any other in the value.
+            // `hyper` decodes `chunked`. Any other encoding would end up in the stored value.
             "transfer-encoding" => value.eq_ignore_ascii_case(b"chunked"),
-            // For an object, `acl` judges it further.
+            // For an object, `object_acl` also checks that its bucket makes it public.
             "x-amz-acl" if value == b"public-read" => !matches!(self, Append),
-            // These ask for what is so anyway.
+            // These values ask for what the server does anyway.
             "x-amz-acl" => matches!(value, b"private" | b"bucket-owner-full-control"),
             "x-amz-storage-class" => value == b"STANDARD",
             "x-amz-object-ownership" => value == b"BucketOwnerEnforced",
             "x-amz-bucket-object-lock-enabled" => value.eq_ignore_ascii_case(b"false"),
             "x-amz-tagging" => value.is_empty(),
-            // The operations that these apply to judge their values. MinIO's SDK also sends the
-            // first two with a body, where they only describe the checksum that comes with it.
+            // The operations that use these headers check their values. MinIO's SDK also sends the
+            // first two with a body, where they only describe the accompanying checksum.
             "x-amz-checksum-algorithm" | "x-amz-checksum-type" | "x-amz-checksum-mode" => true,
             "x-amz-tagging-directive" => true,
             _ if !header.starts_with("x-amz-") || checksum::is_verified(header) => true,

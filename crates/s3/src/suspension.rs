@@ -26,8 +26,8 @@ pub struct WaitingRead<'a> {
     pub reply: BoxFuture<'a, Reply>,
 }
 
-/// A request that has all of `head` that decides how the answer is framed, and whether the
-/// connection then stays open.
+/// A minimal request with the same method, HTTP version and `Connection` header as `head`. Those
+/// decide how the answer is framed, and whether the connection then stays open.
 pub fn stand_in(head: &Parts) -> Vec<u8> {
     let mut text = format!("{} / {:?}\r\n", head.method, head.version).into_bytes();
     for value in head.headers.get_all(CONNECTION) {

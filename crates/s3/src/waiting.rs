@@ -49,7 +49,8 @@ pub struct Wait {
 }
 
 impl Wait {
-    /// Begins the wait of a request that has missed, unless it is not to wait.
+    /// Begins to watch the key of a read that has missed. Returns `None` if the read is not to
+    /// wait.
     pub fn begin(service: &dyn Service, head: &Parts) -> S3Result<Option<Wait>> {
         let of_bucket = || Some(service.bucket(head::split(head.uri.path()).0)?.wait_s);
         let seconds = preferred_s(&head.headers).or_else(of_bucket).unwrap_or(0);

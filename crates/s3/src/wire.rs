@@ -20,9 +20,9 @@ use crate::limits::Limits;
 use crate::budget::pool::Reservation;
 use crate::connections::Connection;
 
-/// Reading this much of a refused body is cheaper for both sides than a new connection.
+/// Up to this much of a refused body is read and discarded, which is cheaper than a new connection.
 const DRAIN_BYTES: u64 = 8 << 20;
-/// Held bodies are copied into blocks of this size, so that they cost what they are charged.
+/// A held body is copied into blocks of this size, so that its memory use matches its reservation.
 const BLOCK_BYTES: usize = 64 << 10;
 
 pub struct Wire {
@@ -79,7 +79,7 @@ impl Wire {
         self.length
     }
 
-    /// How much the client has sent, or is going to whatever the answer.
+    /// The bytes that the client has sent, or will send whatever the answer is.
     pub fn sent_bytes(&self) -> u64 {
         if self.awaits_continue { 0 } else { self.length.unwrap_or(self.received_bytes) }
     }
@@ -141,8 +141,8 @@ impl Wire {
     }
 
     /// Reads the whole body into memory, for [`Wire::next`] to yield later, and returns its
-    /// SHA-256. Its sender is not yet authenticated, so the memory comes out of a pool of its own,
-    /// and the whole body gets no longer than a request's headers do.
+    /// SHA-256. The sender is not authenticated yet. So the memory comes from a separate pool, and
+    /// the whole body must arrive within the timeout for headers.
     pub async fn hold(&mut self) -> S3Result<[u8; 32]> {
         if self.body.is_end_stream() {
             return Ok(Sha256::digest([]).into());

@@ -2,7 +2,7 @@
 //!
 //! `s3s` turns XML into typed requests, but it drops CDATA, skips stray text and some unknown
 //! elements, and stops reading a number at its first non-digit. In a lifecycle rule or a list of
-//! keys, each of those deletes the wrong objects. So every document is first rewritten in a
+//! keys, each of those could delete the wrong objects. So every document is first rewritten in a
 //! canonical form that `s3s` cannot misread, and is refused if any of it would have been ignored.
 //! `s3s` still refuses a wrong root, and a required element that is missing or repeated.
 

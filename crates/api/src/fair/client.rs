@@ -1,8 +1,8 @@
-//! Who counts as one client.
+//! What counts as one client, when a limit is shared fairly.
 //!
-//! Clients form a tree, and a resource is shared equally among the branches at each [`Level`]. So an
-//! attacker gains nothing at the expense of other credentials by using more URLs or addresses, and
-//! the holders of a key's presigned URLs gain nothing at the expense of the key's own requests.
+//! Clients form a tree, and a resource is shared equally among the branches at each [`Level`]. So
+//! using more URLs or addresses takes nothing from other credentials, and the users of a key's
+//! presigned URLs take nothing from the key's own requests.
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 use std::net::IpAddr;
@@ -13,26 +13,27 @@ pub struct Client([u64; 4]);
 
 const NONE: u64 = 0;
 
-/// A level of the tree. The clients under one of its nodes are a group.
+/// A tier of the tree. The clients under one node of a tier form a group.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Level {
     /// A key or a token. All requests that have none count as one credential.
     Credential,
-    /// Either the requests of the credential's own holder, or all of its presigned URLs together.
+    /// A credential has two principals: the requests that its owner signs, and all its presigned
+    /// URLs together.
     Party,
-    /// One presigned URL. The other party has only one group at this level.
+    /// One presigned URL. The owner's own requests form a single group at this tier.
     Url,
     /// An IPv4 address, or the /64 that one machine usually has of IPv6.
     Address,
 }
 
 impl Level {
-    /// All levels, from the root of the tree to its leaves.
+    /// All tiers, from the root of the tree to its leaves.
     pub const ALL: [Level; 4] = [Level::Credential, Level::Party, Level::Url, Level::Address];
 }
 
 impl Client {
-    /// A client that has proved nothing.
+    /// A client without a verified credential.
     pub fn anonymous(address: IpAddr) -> Client {
         let network = match address.to_canonical() {
             IpAddr::V4(address) => hash(address),
@@ -41,7 +42,7 @@ impl Client {
         Client([NONE, NONE, NONE, network])
     }
 
-    /// The client at the same address that has proved this credential, perhaps by a presigned URL.
+    /// The same address with a verified credential, which may be a presigned URL.
     pub fn with(self, credential: Option<&str>, url_signature: Option<&str>) -> Client {
         let credential = credential.map_or(NONE, hash);
         let party = u64::from(url_signature.is_some());
@@ -59,12 +60,12 @@ impl Client {
         self.branch(Level::Party) != NONE
     }
 
-    /// What it has in common with the rest of its group.
+    /// The path to the client's group at a tier. It is the same for all clients in that group.
     pub fn group(&self, level: Level) -> &[u64] {
         &self.0[..=level as usize]
     }
 
-    /// What tells its group from the other groups under the same parent.
+    /// The last step of that path, which tells the group from its siblings.
     pub(super) fn branch(&self, level: Level) -> u64 {
         self.0[level as usize]
     }

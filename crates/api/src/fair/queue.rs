@@ -1,12 +1,12 @@
-//! A queue that is served round robin at each level of the tree of clients, and in order of arrival
+//! A queue that is served round robin at each tier of the tree of clients, and in order of arrival
 //! for each client. A group with a thousand waiters gets one turn, like a group with one.
 
 use std::collections::BTreeMap;
 
 use super::{Client, Level};
 
-/// How many groups one search passes over at each node. The next search goes on from there, so an
-/// attacker with thousands of groups that must wait cannot make every search slow.
+/// The most groups that one search skips at each node. The next search continues from there, so an
+/// attacker with thousands of blocked groups cannot make every search slow.
 const MOST_SKIPPED: usize = 32;
 
 pub(super) struct Queue<T> {
@@ -27,7 +27,7 @@ struct Node<T> {
     branches: BTreeMap<u64, (u64, Node<T>)>,
     /// The branches by the numbers of their turns.
     turns: BTreeMap<u64, u64>,
-    /// Only a leaf has any.
+    /// The waiters in order of arrival. Only a leaf has any.
     waiters: BTreeMap<u64, (Client, T)>,
 }
 

@@ -1,10 +1,11 @@
-//! A semaphore for bytes that serves clients in turn, and can keep room for those that have little.
+//! A semaphore for bytes that serves clients round robin, and can keep room for those that hold
+//! little.
 //!
-//! Turns are enough where bytes come back by themselves, or can be taken back. They are not enough
-//! where a client decides how long it keeps them, since everybody else would wait that long. There a
-//! party may take more only while it has less than some multiple of what is still free. This is the
-//! dynamic threshold of a switch's shared buffer (Choudhury and Hahne, 1998): one party alone can use
-//! most of the capacity, and some is always left for the next.
+//! Round robin is enough if bytes are released promptly, or can be evicted. It is not enough if a
+//! client decides how long it holds them, since everybody else would wait that long. In that case a
+//! principal may take more only while it holds less than some multiple of what is still free. This
+//! is the dynamic threshold of a switch's shared buffer (Choudhury and Hahne, 1998): a lone
+//! principal can use most of the capacity, and some is always left for the next.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -16,9 +17,10 @@ use parking_lot::Mutex;
 use super::queue::{Place, Queue};
 use super::{Client, Level};
 
-/// Once a key's presigned URLs together have one such part of the capacity, a URL that has more than
-/// its equal share of that part must wait. A few greedy URLs then leave room for the key's other URLs.
-/// With a third, eight URLs that stalled with two segments each could still fill their party.
+/// Once a key's presigned URLs together hold a sixth of the capacity, a URL that holds more than
+/// its equal share of that sixth must wait. A few greedy URLs then leave room for the key's other
+/// URLs. With a third, eight URLs that stalled with two segments each could still use up their
+/// principal's share.
 const URL_PARTS: u64 = 6;
 
 /// What a [`Semaphore`] does besides serving clients in turn.
@@ -26,15 +28,16 @@ const URL_PARTS: u64 = 6;
 pub enum Sharing {
     /// Nothing: any client may take all that is free.
     Turns,
-    /// A party waits while it has this many times what is free.
+    /// A principal waits while it holds at least this many times the free bytes.
     Threshold(f64),
-    /// The same, but the last request may exceed the capacity, so large ones need not wait for a gap.
+    /// Like `Threshold`, but the last request may exceed the capacity, so a large one need not wait
+    /// for a gap.
     SoftThreshold(f64),
 }
 
 /// A number of bytes that clients share.
 pub struct Semaphore {
-    /// It changes only while `state` is locked.
+    /// A copy of `usage.used_bytes` that can be read without the lock.
     used_bytes: AtomicU64,
     state: Mutex<State>,
 }
@@ -48,7 +51,7 @@ struct Usage {
     sharing: Sharing,
     capacity_bytes: u64,
     used_bytes: u64,
-    /// Those that have any bytes. It is kept only if there is a threshold.
+    /// The principals that hold any bytes. They are tracked only if there is a threshold.
     parties: BTreeMap<[u64; 2], Party>,
 }
 
@@ -61,7 +64,8 @@ struct Party {
 
 struct Waiter {
     bytes: u64,
-    /// What its permit has already. That is not held against it, or a request could block itself.
+    /// The bytes that its permit already holds. They do not count against it, or a request could
+    /// block itself.
     own_bytes: u64,
     granted: oneshot::Sender<()>,
 }
@@ -260,7 +264,8 @@ impl Drop for Permit {
     }
 }
 
-/// Leaves the queue when it is dropped, or gives back bytes that were granted too late.
+/// A pending [`Permit::grow`]. If it is dropped, it leaves the queue, or returns the bytes that
+/// were just granted.
 struct Waiting<'a> {
     semaphore: &'a Semaphore,
     place: Option<Place>,

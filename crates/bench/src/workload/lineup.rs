@@ -7,8 +7,8 @@ use crate::content::{fraction, mix};
 
 pub const SEGMENT_PERIOD: Duration = Duration::from_secs(2);
 
-/// Mean segment sizes. Every eighth channel has all the rungs and the others the first five, which
-/// makes the mean segment 0.54 MB.
+/// The mean segment size of each rung of the bitrate ladder. Every eighth channel has all the rungs
+/// and the others have the first five, which makes the mean segment 0.54 MB.
 const LADDER_BYTES: [usize; 7] =
     [64 << 10, 128 << 10, 256 << 10, 512 << 10, 1 << 20, 2 << 20, 4 << 20];
 const COMMON_RUNGS: usize = 5;

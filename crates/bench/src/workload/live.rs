@@ -31,7 +31,8 @@ pub fn run(target: &Target, options: &Live) -> Result<Report> {
     Ok(trial(target, &options.common, options.rate, |_| false)?.0)
 }
 
-/// Offers `mb_per_s` until the time is up or a second's tally is `hopeless`, then cleans up.
+/// Offers `mb_per_s` until the time is up or a second's tally makes `hopeless` true, then cleans
+/// up.
 pub fn trial(
     target: &Target,
     common: &Common,
@@ -57,7 +58,7 @@ pub fn prepare(target: &Target, common: &Common, mb_per_s: f64) -> Result<(Arc<B
 /// Offers `mb_per_s` for as long as `plan` says.
 pub fn offer(bench: &Arc<Bench>, plan: Plan, mb_per_s: f64) -> Result<Report> {
     let mut renditions = lineup(mb_per_s);
-    // Dealing out rung by rung gives every shard and thread the same mix of sizes.
+    // Sorting by rung before dividing gives every shard and thread the same mix of sizes.
     renditions.sort_by_key(|rendition| rendition.rung);
     let outcome = bench.stage(plan, async |worker| {
         for &rendition in worker.thread.select(bench.shard.select(&renditions)) {

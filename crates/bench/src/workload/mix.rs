@@ -31,7 +31,8 @@ pub fn run(target: &Target, options: &Mix) -> Result<Report> {
     Ok(trial(target, &options.common, options.rate, |_| false)?.0)
 }
 
-/// Offers `writes_per_s` until the time is up or a second's tally is `hopeless`, then cleans up.
+/// Offers `writes_per_s` until the time is up or a second's tally makes `hopeless` true, then
+/// cleans up.
 pub fn trial(
     target: &Target,
     common: &Common,

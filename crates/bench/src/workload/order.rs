@@ -19,11 +19,11 @@ use crate::{Report, Target, chores, pace};
 #[derive(Default)]
 struct Keys {
     begun: usize,
-    /// Those that have been begun, less those that have been given up or picked for deletion.
+    /// The keys whose put has begun, minus those whose put failed or that were picked for deletion.
     count: usize,
     /// Oldest first.
     written: VecDeque<Object>,
-    /// The latest, to see afterwards that they are gone.
+    /// The most recently deleted keys, which are read afterwards to check that they are gone.
     deleted: VecDeque<Object>,
 }
 

@@ -43,7 +43,7 @@ impl Shelf {
         }
     }
 
-    /// Keeps a fair sample of `count` among all the objects that it is given.
+    /// Keeps a uniform sample of `count` of the objects that it is given (reservoir sampling).
     fn sample(&mut self, object: Object, count: usize) {
         self.ended += 1;
         if self.objects.len() < count {

@@ -17,7 +17,7 @@ const LEAST_RATE: f64 = 1.0;
 const FIRST_LIVE_MB_PER_S: f64 = 100.0;
 const FIRST_MIX_WRITES_PER_S: f64 = 3000.0;
 
-/// Runs a workload at one rate, and gives up if a second's tally is hopeless.
+/// Runs a workload at one rate, and stops early once the limits can no longer be met.
 type Trial = fn(&Target, &Common, f64, fn(&Tally) -> bool) -> Result<(Report, Arc<Bench>)>;
 
 pub fn live(target: &Target, options: &Search) -> Result<Report> {

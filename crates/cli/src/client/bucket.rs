@@ -45,7 +45,7 @@ pub enum Action {
         /// The bucket's name.
         bucket: String,
     },
-    /// Have a read of a missing or unchanged object wait for a put, before it gets 404 or 304.
+    /// Make reads of a missing or unchanged object wait for a put, before they get 404 or 304.
     Wait {
         /// The bucket's name.
         bucket: String,

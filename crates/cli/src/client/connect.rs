@@ -8,8 +8,8 @@ use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use shardwright_client::{Client, ClusterFile, Config, Retries, Trust};
 
-/// Somebody is waiting at a terminal, so give up sooner than a program would; but not before an
-/// attempt has timed out, or a paused server could be the only one asked.
+/// How long a command keeps retrying. A person is waiting, so this is shorter than the library's 30
+/// s. It must exceed one attempt's 10 s, or a paused server could be the only one asked.
 const PATIENCE: Duration = Duration::from_secs(12);
 
 // A command with several actions. The options may stand before or after the action.
@@ -27,8 +27,8 @@ pub struct Connect {
     /// The cluster's cluster.json, or its directory [default: shardwright-data].
     #[arg(long, global = true, alias = "dir", value_name = "FILE", env = "SHARDWRIGHT_CLUSTER")]
     cluster: Option<PathBuf>,
-    /// Use these servers instead, with AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_REGION.
-    /// For https://HOST:PORT, AWS_CA_BUNDLE may name the authority.
+    /// Use these servers instead, with AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_REGION. For
+    /// https://HOST:PORT, AWS_CA_BUNDLE may name the CA certificate.
     #[arg(long, global = true, value_name = "HOST:PORT,…", value_delimiter = ',')]
     endpoints: Vec<String>,
 }

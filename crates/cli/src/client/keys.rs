@@ -33,7 +33,7 @@ pub enum KeyAction {
 
 #[derive(Subcommand)]
 pub enum Action<New: Args> {
-    /// Make one, and print its secret. That is never shown again.
+    /// Create one, and print its secret. The secret is never shown again.
     Create(New),
     /// List them, without their secrets.
     List {
@@ -61,17 +61,17 @@ pub struct NewKey {
     /// and the rest are live]
     #[arg(long)]
     class: Option<ClassName>,
-    /// What it is for.
+    /// A description, for listings.
     #[arg(long, default_value = "", hide_default_value = true)]
     label: String,
 }
 
 #[derive(Args)]
 pub struct NewToken {
-    /// What it may do. A token cannot be an admin.
+    /// What it may do: watch, read or write.
     #[arg(long, default_value = "write")]
     right: RightName,
-    /// Only in this bucket. A token to watch with has none.
+    /// Only in this bucket. Leave it out with --right watch.
     #[arg(long, requires = "prefix")]
     bucket: Option<String>,
     /// Only on keys that start with this, such as live/.
@@ -84,7 +84,7 @@ pub struct NewToken {
     /// and the rest are live]
     #[arg(long)]
     class: Option<ClassName>,
-    /// What it is for.
+    /// A description, for listings.
     #[arg(long, default_value = "", hide_default_value = true)]
     label: String,
 }

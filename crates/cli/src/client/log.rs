@@ -44,7 +44,7 @@ pub enum Action {
     },
     /// Write the value at a position to standard output.
     Get {
-        /// That of an append or a put, as `log read` shows it.
+        /// The position of an append or a put, as `log read` shows it.
         position: Position,
     },
     /// Print lines as they are written, until interrupted.
@@ -55,7 +55,7 @@ pub enum Action {
         #[command(flatten)]
         view: View,
     },
-    /// Forget the lines and appended values before a position. Objects stay.
+    /// Delete the lines and appended values before a position. Objects stay.
     Trim {
         /// The first position to keep.
         #[arg(long, value_name = "POSITION")]

@@ -16,7 +16,8 @@ use super::units::bytes;
 use crate::server::process::{StopSignals, raise_open_file_limit};
 
 const REPORT_INTERVAL: Duration = Duration::from_secs(10);
-/// The destination may be far away, and giving up on a write holds the mirror's position back.
+/// The timeout of one request to the destination. It is long because the destination may be far
+/// away, and each write that times out holds the mirror's position back.
 const DESTINATION_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Args)]

@@ -63,7 +63,8 @@ impl Command {
             Command::Mirror(mirror) => return mirror.run(),
             Command::Bench(bench) => return bench.run(),
         };
-        // As in `shardwright ls video | head`: the reader has all that it wants.
+        // A closed pipe is not an error: in `shardwright ls video | head`, the reader has all that
+        // it wants.
         let closed = |error: &io::Error| error.kind() == io::ErrorKind::BrokenPipe;
         result.or_else(
             |error| if error.downcast_ref().is_some_and(closed) { Ok(()) } else { Err(error) },

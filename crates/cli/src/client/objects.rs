@@ -67,7 +67,7 @@ pub struct Rm {
     /// What to delete. A bucket must be empty.
     #[arg(value_name = "BUCKET[/KEY]")]
     name: Name,
-    /// Take KEY for a prefix, and delete every object that has it. The bucket stays.
+    /// Treat KEY as a prefix, and delete every object under it. The bucket stays.
     #[arg(long, short)]
     recursive: bool,
     #[command(flatten)]
@@ -171,7 +171,8 @@ impl Rm {
     }
 }
 
-/// A page at a time, so that memory is bounded, and the bar's total grows as it goes.
+/// Deletes every object under a prefix. It lists a page at a time to bound its memory, so the
+/// progress bar's total grows as it goes.
 async fn delete_all(client: &Client, bucket: &str, prefix: &str) -> Result<u64> {
     let bar = bar("{pos} of {len}{msg} objects", 0).with_prefix("Deleting");
     let mut options = ListOptions { prefix: prefix.into(), ..ListOptions::default() };

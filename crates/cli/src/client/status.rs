@@ -16,9 +16,9 @@ use super::survey::survey;
 use super::units::bytes;
 use super::wait::{self, Goal};
 
-/// Of several sets' servers, no more than this are listed unasked.
+/// In a cluster of several sets, at most this many servers are listed without `--all`.
 const FEW_SERVERS: usize = 25;
-/// Only this many of the largest buckets are listed unasked.
+/// Only this many of the largest buckets are listed without `--all`.
 const FEW_BUCKETS: usize = 10;
 
 #[derive(Args)]
@@ -26,13 +26,15 @@ pub struct Status {
     /// Print the server's JSON instead.
     #[arg(long)]
     json: bool,
-    /// List every bucket, and every server even in a large cluster where it is well.
+    /// List every bucket and every server. By default a large cluster lists only the servers with
+    /// problems.
     #[arg(long)]
     all: bool,
     /// First wait until there is a leader and every server is up. It is then safe to restart one.
     #[arg(long, group = "wait")]
     wait_up: bool,
-    /// The same, and until nothing is left to repair or prune. Steady writes can put that off.
+    /// Like --wait-up, but also wait until nothing is left to repair or prune. Steady writes can
+    /// delay that.
     #[arg(long, group = "wait")]
     wait_settled: bool,
     /// Fail if the wait takes longer than this.
@@ -130,7 +132,7 @@ impl Overview<'_> {
         }
     }
 
-    /// The cluster's own, and then any other that a set has.
+    /// The cluster's problem, and then any different one that a set reports.
     fn problems(&self) -> impl Iterator<Item = String> {
         let others = self.sets().filter(|set| set.problem != self.status.problem);
         let others =

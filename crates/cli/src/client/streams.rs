@@ -16,7 +16,7 @@ pub fn payload(path: Option<&Path>) -> Result<Payload> {
     Ok(Payload::file(file(path)?)?)
 }
 
-/// The same as a regular file.
+/// Opens a file or standard input as a seekable file. A pipe is first copied to a temporary file.
 pub fn file(path: Option<&Path>) -> Result<File> {
     let Some(path) = named(path) else { return Ok(spool(io::stdin())?) };
     let open = || {

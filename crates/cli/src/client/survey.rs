@@ -1,7 +1,8 @@
-//! Getting the cluster's status when it is wanted most: with servers dead, paused or cut off.
+//! Fetches the cluster's status, even while many servers are dead, paused or cut off.
 //!
-//! One server answers for all. So they are asked one after another, the next as soon as one
-//! disappoints or dawdles, and never more than a few dozen however many there are.
+//! Any one server can report on the whole cluster. So servers are asked one after another: the next
+//! as soon as one fails, reports a problem or takes over 100 ms. At most 32 are asked, however
+//! large the cluster is.
 
 use std::time::Duration;
 
@@ -11,13 +12,14 @@ use rand::seq::IndexedRandom;
 use shardwright_client::{Client, Config, Status};
 use tokio::time::timeout;
 
-/// A server waits only briefly for other sets, so one that takes longer than this is not worth it.
+/// A healthy server waits only briefly for other sets, so it answers well within this time.
 const TIMEOUT: Duration = Duration::from_secs(3);
 const STAGGER: Duration = Duration::from_millis(100);
-/// So many of the first servers are asked, since voters know best, and as many of the rest.
+/// This many of the first servers are asked, since voters know the most, and then as many others at
+/// random.
 const SAMPLE: usize = 16;
 
-/// Prefers the view of a server that is able to serve.
+/// Returns the status from a server that can serve, or failing that from any server that answers.
 pub async fn survey(endpoints: &[String], config: &Config) -> Result<Status> {
     let config = config.clone().with_timeout(TIMEOUT);
     let ask = async |address: &String| Client::single(address, &config)?.status().await;

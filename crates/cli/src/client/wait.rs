@@ -1,4 +1,4 @@
-//! Waiting until the cluster is whole, as a rolling restart must before each step.
+//! Waits until every server is up, as a rolling restart must before each step.
 
 use std::time::{Duration, Instant};
 
@@ -18,7 +18,7 @@ const NAMED: usize = 8;
 pub enum Goal {
     /// There is a leader, and no server counts as a failure.
     Up,
-    /// Nor is anything left to repair or prune.
+    /// As `Up`, and nothing is left to repair or prune.
     Settled,
 }
 

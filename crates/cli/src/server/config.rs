@@ -26,7 +26,8 @@ const MIN_TOKEN_BYTES: usize = 16;
 pub struct Config {
     /// The cluster's random id, in hexadecimal, since TOML's integers stop at 63 bits.
     pub cluster: String,
-    /// How often `cluster recover` has founded the first set anew. It fences older disks.
+    /// How many times `cluster recover` has rebuilt the first set. Disks of earlier generations are
+    /// fenced.
     #[serde(default)]
     pub generation: Generation,
     /// This server. With N in a set, set s has the ids from s·N on.
@@ -36,7 +37,7 @@ pub struct Config {
     pub peer_listen: String,
     /// Where to reach each server of its set, this one included, in order.
     pub peers: Vec<String>,
-    /// The same for the first set, if this server is not in it.
+    /// Where to reach each server of the first set, if this server is not in it.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub voters: Vec<String>,
     pub access_key: String,
@@ -46,7 +47,8 @@ pub struct Config {
     /// A request to the host `BUCKET.DOMAIN`, for one of these domains, is for that bucket.
     #[serde(default = "default_domains")]
     pub domains: Vec<String>,
-    /// The addresses or networks of the proxies that may say who their clients are.
+    /// The addresses or networks of the proxies that are trusted to report their clients'
+    /// addresses.
     #[serde(default)]
     pub trusted_proxies: Vec<String>,
     /// An artificial round trip between servers.
@@ -249,7 +251,7 @@ impl Config {
     }
 }
 
-/// The parser's own report quotes the line at fault, which may be the secret key.
+/// Describes a syntax error without quoting its line, which could hold the secret key.
 fn discreetly(error: &toml::de::Error, text: &str) -> anyhow::Error {
     let Some(span) = error.span() else { return anyhow!("{}", error.message()) };
     let number = text.bytes().take(span.start).filter(|&byte| byte == b'\n').count();

@@ -16,8 +16,8 @@ pub struct Args {
     /// The server's configuration, as `cluster init` wrote it.
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
-    /// After the cluster's history has diverged, gives this voter an empty Raft log and index in
-    /// place of its own, which must have been moved away. It keeps its vote and its shares.
+    /// After the cluster's history has diverged, give this voter an empty Raft log and index. Move
+    /// the old ones away first. The voter keeps its vote and its shares.
     #[arg(long)]
     abandon_history: bool,
 }

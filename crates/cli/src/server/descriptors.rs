@@ -5,7 +5,8 @@
 const FILES: usize = 192;
 /// A connection for each kind of traffic, and one more while it is being replaced.
 const PER_PEER: usize = 5;
-/// The most that is kept from clients. Of that, some 5,000 are for files.
+/// The most descriptors that are reserved for other uses than clients. About 5,000 of them are for
+/// files.
 const MOST_RESERVED: usize = 8192;
 
 /// The most descriptors that each use may have. The rest are for files and the server's own set.
@@ -19,7 +20,8 @@ pub struct Descriptors {
 }
 
 impl Descriptors {
-    /// Keeps half of `limit` from clients; less if it is large, and more if it is very small.
+    /// Reserves half of `limit` for other uses than clients: less if it is large, and more if it is
+    /// very small.
     pub fn divide(limit: usize, set_size: usize) -> Descriptors {
         let reserved = (limit / 2).min(MOST_RESERVED).max(least_reserved(set_size));
         let reserved = reserved.min(limit - limit / 8);

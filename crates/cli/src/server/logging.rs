@@ -16,7 +16,7 @@ pub enum LogFormat {
     Json,
 }
 
-/// The least that is worth a line.
+/// The lowest severity that is logged.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum LogLevel {
@@ -24,7 +24,7 @@ pub enum LogLevel {
     Warn,
     #[default]
     Info,
-    /// This has a line for every refused request.
+    /// This level has a line for every refused request.
     Debug,
 }
 
@@ -37,8 +37,8 @@ pub fn start(format: LogFormat, level: LogLevel) {
         LogLevel::Debug => LevelFilter::DEBUG,
     };
     let filter = EnvFilter::builder().with_default_directive(level.into()).from_env_lossy();
-    // That library logs every malformed body and every 5xx answer in full, so any client could fill
-    // the disk.
+    // `s3s` logs every malformed body and every 5xx answer in full, so any client could fill the
+    // disk.
     let quiet = "s3s=off".parse().expect("the directive is valid");
     let log = tracing_subscriber::fmt()
         .with_env_filter(filter.add_directive(quiet))

@@ -24,14 +24,15 @@ use super::descriptors::Descriptors;
 use super::port::ShutPort;
 use super::{logging, metrics, process};
 
-/// A server that has just been killed holds its ports and its directory for a moment longer.
+/// How long to retry taking the ports and the directory. A server that has just been killed holds
+/// them for a moment longer.
 const PATIENCE: Duration = Duration::from_secs(1);
 
-/// The longest that a starting server keeps its S3 port shut.
+/// The longest that a starting server keeps its S3 port closed.
 const OPENING_PATIENCE: Duration = Duration::from_secs(3);
 const OPENING_POLL: Duration = Duration::from_millis(20);
 
-/// In this variable, a server that restarts itself tells its next run which machine it is.
+/// A server that restarts itself passes its certificate version to its next run in this variable.
 const FORMER_TENURE: &str = "SHARDWRIGHT_FORMER_TENURE";
 
 /// The options of `node`.
@@ -47,7 +48,8 @@ pub fn run(args: Args) -> Result<()> {
     let config = Config::load(&args.config)?;
     let mesh_options = config.mesh_options()?;
     let tenure = mesh_options.credentials.tenure().unwrap_or_default();
-    // Asked now, because the answer is useless once an upgrade has replaced the file.
+    // Find the executable now. Once an upgrade has replaced the file, the kernel reports a deleted
+    // path.
     let program = env::current_exe().context("cannot find this program")?;
     process::keep_files_private();
     logging::start(config.log_format, config.log_level);
@@ -95,8 +97,9 @@ pub fn run(args: Args) -> Result<()> {
     }
 }
 
-/// `cluster replace` may have rewritten the very files that a server runs from. If that server then
-/// restarts itself, for whatever reason, it must not start as its own successor.
+/// Whether the configuration now belongs to the machine that replaces this one. `cluster replace`
+/// may rewrite the files that a server runs from. If that server then restarts itself, it must not
+/// start with its successor's certificate.
 fn has_successors_files(tenure: u64) -> bool {
     let former = env::var(FORMER_TENURE).ok().and_then(|former| former.parse::<u64>().ok());
     former.is_some_and(|former| former < tenure)
@@ -186,8 +189,9 @@ fn fit_open_file_limit(
     mesh.handshakes = mesh.handshakes.min(handshakes);
 }
 
-/// A client that is refused tries another server at once, and one that is let in would wait. So the
-/// port opens when the server can serve; or soon anyway, so that it can be asked why it cannot.
+/// Serves S3 until `closed`. The port opens only once the server is healthy, because a refused
+/// client tries another server at once, while an accepted one would wait. After 3 s it opens
+/// anyway, so that an operator can ask what is wrong.
 async fn serve_clients(
     port: ShutPort,
     node: Arc<Node>,

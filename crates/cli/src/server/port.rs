@@ -1,7 +1,9 @@
-//! A port that refuses clients for now, and that no other process can take meanwhile.
+//! A port that refuses connections until it is opened, and that no other process can take
+//! meanwhile.
 //!
 //! Linux lets sockets share a port if all have `SO_REUSEADDR` and none listens. A server needs that
-//! option to get past the dying connections of its last run, so it has it only while it must.
+//! option to bind while connections of its last run are in TIME_WAIT, so it sets the option only
+//! for that moment.
 
 use std::io;
 
@@ -26,7 +28,7 @@ impl ShutPort {
     }
 
     pub(super) fn open(self) -> io::Result<TcpListener> {
-        // Connections inherit it, and so do not stand in the way of the next run.
+        // Connections inherit the option, so they do not block the next run's bind.
         self.0.set_reuseaddr(true)?;
         self.0.listen(BACKLOG)
     }

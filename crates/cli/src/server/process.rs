@@ -20,8 +20,8 @@ pub fn prepare() {
     die_with_parent();
 }
 
-/// Whatever this process creates from now on is its owner's alone. Not only configurations hold
-/// secret keys: so do the Raft log and the index.
+/// Whatever this process creates from now on is readable only by its owner. The Raft log and the
+/// index hold secret keys, as the configuration files do.
 pub fn keep_files_private() {
     umask(Mode::RWXG | Mode::RWXO);
 }
@@ -66,7 +66,7 @@ fn die_with_parent() {
 pub struct StopSignals([Signal; 2]);
 
 impl StopSignals {
-    /// From now on they no longer end the process.
+    /// Catches both signals, so that they no longer end the process.
     pub fn catch() -> io::Result<StopSignals> {
         Ok(StopSignals([signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?]))
     }

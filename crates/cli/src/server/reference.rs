@@ -1,4 +1,4 @@
-//! Holds `docs/configuration.md` to the code.
+//! Checks that `docs/configuration.md` matches the code.
 
 use std::collections::BTreeMap;
 

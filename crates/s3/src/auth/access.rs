@@ -1,9 +1,9 @@
 //! The one place where requests are authorised.
 //!
-//! What a request needs is worked out from its method and its target, not from its operation. So
-//! an operation that is added later is guarded from the start, and one that fits no rule here is
-//! for the cluster's administrators alone. Two answers are also filtered by what is decided here:
-//! the list of buckets, and the lines of the log.
+//! The right that a request needs follows from its method and its target, not from its operation.
+//! So an operation that is added later is guarded from the start, and a request that matches no
+//! rule here needs an admin of the whole cluster. This module also filters two answers by the
+//! caller's rights: the list of buckets, and the lines of the log.
 
 use hyper::Method;
 use s3s::{S3Error, S3Result, s3_error};
@@ -16,19 +16,20 @@ use crate::query::Query;
 use crate::reply::error::from_service;
 use crate::request::{Request, copy_source};
 
-/// What a request needs its caller to have.
+/// The right that a request requires of its caller.
 #[derive(Clone, Copy)]
 enum Need<'a> {
     Object(Right, &'a str, &'a str),
-    /// Appended values count as a bucket, under the reserved name.
+    /// A right over a whole bucket. The log's appended values count as the bucket [`RESERVED`].
     Bucket(Right, &'a str),
-    /// The right to read anything at all. The answer shows only that.
+    /// The right to read at least one bucket. The answer omits whatever the caller may not read.
     Filtered,
     /// The right to read whatever was written at this position.
     ValueAt(Position),
-    /// Status and metrics, which tell of all buckets together.
+    /// The right to see status and metrics, which cover all buckets.
     Watch,
-    /// As `Cluster`, for the routes that check their author against the current keyring themselves.
+    /// The same right as `Cluster`. The key routes check for revocation themselves, so that is
+    /// skipped here.
     Keys,
     Cluster,
 }
@@ -55,8 +56,9 @@ impl<'a> Need<'a> {
         }
     }
 
-    /// Whether the bucket is open to anyone for this. The subresources are listed, since most turn a
-    /// GET into another operation, and `response-*` would let a stranger relabel a value.
+    /// Whether the bucket's policy or ACL lets anyone make this request. Only the listed query
+    /// parameters are allowed: most others turn a GET into another operation, and `response-*`
+    /// would let an anonymous client change an object's media type.
     fn is_waived(self, service: &dyn Service, query: &Query) -> bool {
         let has_only = |known: &[&str]| query.beyond(known).is_none();
         match self {
@@ -91,7 +93,7 @@ impl<'a> Need<'a> {
     }
 }
 
-/// Lets a request through, or says why not.
+/// Succeeds if the caller may make this request, and otherwise returns the error to send.
 pub async fn authorise(
     service: &dyn Service,
     Identified { caller, is_confirmed, .. }: &Identified,
@@ -99,7 +101,8 @@ pub async fn authorise(
 ) -> S3Result<()> {
     let (need, Request { head, query, .. }) = (Need::of(request), request);
     if !need.is_met(service, caller).await? {
-        // A server whose keyring is recent has heard of any closing of a bucket too.
+        // The keyring and the bucket configurations are replicated together. So confirming the
+        // keyring also reveals a bucket that has been closed, and the check is repeated.
         if need.is_waived(service, query) {
             caller.confirm(service).await?;
             if need.is_waived(service, query) {
@@ -114,9 +117,11 @@ pub async fn authorise(
         return Err(denied(caller));
     }
     match need {
-        // It is wanted most when there is no majority to confirm anything.
+        // Operators need the status most when there is no majority, so it skips the revocation
+        // check.
         Need::Watch => Ok(()),
-        // This refuses a revoked key before its body is read. Changes are checked again in the order.
+        // Refuse a revoked key before reading the body. The voters check the key again when they
+        // apply the change.
         Need::Cluster => caller.confirm_now(service).await,
         _ if *is_confirmed => Ok(()),
         _ => caller.confirm(service).await,
@@ -129,7 +134,7 @@ pub fn shows(caller: &Caller, line: &Line) -> bool {
         Op::CreateBucket { bucket } | Op::DeleteBucket { bucket } => caller.may_read(bucket),
         Op::Put { key, .. } | Op::Delete { key } => caller.may_read(&key.bucket),
         Op::Append { .. } => caller.may_read(RESERVED),
-        // These take away everybody's history.
+        // A trim or a recovery removes history from every reader, so every reader must see it.
         Op::Trim { .. } | Op::Recover { .. } => true,
     }
 }
@@ -141,7 +146,8 @@ fn reads_buckets(grant: &Grant) -> bool {
 async fn may_read_at(service: &dyn Service, caller: &Caller, from: Position) -> S3Result<bool> {
     match service.log(LogRequest { from, limit: 1, appends_only: false }).await.as_deref() {
         Ok([line]) if line.position == from => Ok(shows(caller, line)),
-        // Letting it through would show whatever is written there a moment later.
+        // The position has not been written yet. Allowing the read would reveal whatever is written
+        // there a moment later.
         Ok(_) => Err(from_service(Refusal::NoSuchPosition.into())),
         // Only appended values can be read by position once their lines are gone.
         Err(Error::Refused(Refusal::Trimmed { .. })) if caller.may_read(RESERVED) => Ok(true),

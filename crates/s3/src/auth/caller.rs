@@ -1,4 +1,4 @@
-//! Who sent a request: the holder of a key, the holder of a token, or just anyone.
+//! Authentication: whether a request comes with an access key, a token, or no credential.
 
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
@@ -14,18 +14,18 @@ use crate::reply::error::from_service;
 use crate::request::Request;
 use crate::wire::Wire;
 
-/// How often a request that goes on for long checks that its credential still stands.
+/// How often a long request checks that its credential has not been revoked.
 pub const RECHECK: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 pub enum Caller {
     /// The request has no credential.
     Anyone,
-    /// It is signed with the key in the configuration file.
+    /// The request is signed with the founding key, which is in the configuration file.
     Founder(Arc<Credential>),
-    /// It is signed with a key in the keyring.
+    /// The request is signed with a key from the replicated keyring.
     Holder(Arc<Credential>),
-    /// It presents a token.
+    /// The request presents a token.
     Bearer(Arc<Token>),
 }
 
@@ -56,7 +56,7 @@ impl Caller {
         request.extensions.get().unwrap_or(&Caller::Anyone)
     }
 
-    /// The id of its key or token.
+    /// The id of the caller's key or token.
     pub fn id(&self) -> Option<&str> {
         match self {
             Caller::Anyone => None,
@@ -65,7 +65,7 @@ impl Caller {
         }
     }
 
-    /// The class that was declared for its key or token.
+    /// The write class, live or bulk, that was declared for the caller's key or token.
     pub fn class(&self) -> Option<WriteClass> {
         match self {
             Caller::Anyone => None,
@@ -98,7 +98,8 @@ impl Caller {
         stands.then_some(()).ok_or_else(unknown)
     }
 
-    /// Fails if the credential has been revoked, by a keyring that is recent.
+    /// Fails if the credential has been revoked. It uses the local keyring if that was confirmed in
+    /// the last 4 s, and otherwise does a linearizable read.
     pub async fn confirm(&self, service: &dyn Service) -> S3Result<()> {
         match service.keyring() {
             HeldKeyring { keyring, is_recent: true } => self.check_in(&keyring),
@@ -106,17 +107,17 @@ impl Caller {
         }
     }
 
-    /// The same by one that is current, which costs a round trip.
+    /// Like [`Caller::confirm`], but always does the linearizable read, which costs a round trip.
     pub async fn confirm_now(&self, service: &dyn Service) -> S3Result<()> {
         self.check_in(&*service.current_keyring().await.map_err(from_service)?)
     }
 }
 
-/// A request whose credential is genuine, by a keyring that may be old.
+/// A request whose signature or token is valid. The keyring that was used may be out of date.
 pub struct Identified {
     pub caller: Caller,
     pub claim: Claim,
-    /// Whether that keyring was recent.
+    /// Whether that keyring was recent enough to rule out a revocation.
     pub is_confirmed: bool,
 }
 
@@ -165,11 +166,12 @@ impl Identifier {
             true => Caller::Founder(credential),
             false => Caller::Holder(credential),
         };
-        // A body that had to be held may have taken long to arrive.
+        // If the signature check had to wait for the body, the keyring may have aged meanwhile.
         Ok(Identified { caller, claim, is_confirmed: held.is_recent && !wire.was_awaited() })
     }
 
-    /// An id that this server has not heard of may have been issued a moment ago, elsewhere.
+    /// Looks up an access key. An unknown id may have just been issued through another server, so
+    /// it is looked up again in the current keyring.
     async fn find(
         &self,
         service: &dyn Service,
@@ -192,7 +194,7 @@ impl Identifier {
 async fn find_bearer(service: &dyn Service, text: &str) -> S3Result<(Caller, bool)> {
     let mut held = service.keyring();
     let mut token = token::verify(text, &held.keyring);
-    // The key that signed it may have been made a moment ago, elsewhere.
+    // The cluster's signing key may have just been created through another server.
     if token.is_none() && text.starts_with(token::MARK) {
         let keyring = service.current_keyring().await.map_err(from_service)?;
         token = token::verify(text, &keyring);

@@ -20,7 +20,7 @@ use crate::reply::error::from_service;
 use crate::reply::{self, Reply};
 
 const ID_CHARACTERS: usize = 20;
-/// 238 bits.
+/// Forty letters and digits hold 238 random bits.
 const SECRET_CHARACTERS: usize = 40;
 const MOST_BUCKETS: usize = 32;
 const MAX_LABEL_BYTES: usize = 200;
@@ -104,7 +104,8 @@ async fn issue_token(
         TokenRecord { label, created_ms, issuer: author.id().into(), terms: terms.clone() };
     let offered_key = Secret(random_text(SECRET_CHARACTERS));
     let serial = service.issue_token(author, record, offered_key).await?;
-    // There is no key only if this token and all others have been revoked meanwhile.
+    // The signing key is absent only if every token, including this one, has been revoked
+    // meanwhile.
     let keyring = service.keyring().keyring;
     let key = keyring.token_key.as_ref().ok_or(Refusal::NoSuchCredential)?;
     Ok(IssuedCredential { id: token_id(serial), secret: Secret(token::sign(serial, &terms, key)) })
@@ -114,7 +115,8 @@ fn random_text(characters: usize) -> String {
     Alphanumeric.sample_string(&mut rand::rng(), characters)
 }
 
-/// An id appears unquoted in signatures, URLs and logs. The lower bounds are MinIO's.
+/// Checks an imported key. Its id appears unquoted in signatures, URLs and logs, so few characters
+/// are allowed. The minimum lengths are MinIO's.
 fn check_import(IssuedCredential { id, secret }: &IssuedCredential) -> Result<(), &'static str> {
     let is_plain = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.@+".contains(&byte);
     if !(3..=128).contains(&id.len()) || !id.bytes().all(is_plain) {
@@ -182,7 +184,8 @@ async fn list(
     });
     let after = after.transpose()?;
     let tokens = service.tokens_after(after.unwrap_or(0)).await.map_err(from_service)?;
-    // This comes second, so that a revoked key is shown nothing from after its revocation.
+    // Check for revocation after reading the tokens, so that a revoked key never sees one that was
+    // issued after its revocation.
     let keyring = service.current_keyring().await.map_err(from_service)?;
     keyring.check(author).map_err(|refusal| from_service(refusal.into()))?;
 

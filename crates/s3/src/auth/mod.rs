@@ -1,7 +1,7 @@
-//! Who is asking, and whether they may.
+//! Authentication and authorisation.
 //!
-//! `caller` finds out who sent a request, with `sigv4` if it is signed, and `access` decides. `keys`
-//! makes and revokes what they go by. `docs/security.md` states the rules.
+//! `caller` authenticates a request, using `sigv4` or `token`, and `access` authorises it. `keys`
+//! creates and revokes credentials. `docs/security.md` states the rules.
 
 pub mod access;
 pub mod caller;

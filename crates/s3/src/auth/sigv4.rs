@@ -1,8 +1,8 @@
 //! AWS Signature Version 4, in the `Authorization` header or in a presigned URL.
 //!
 //! A signature covers the request's head and one claim about its body. This module checks the
-//! signature and returns the claim; `payload` holds the body to it. Every `x-amz-*` header must be
-//! signed, and version 2, whose signatures can be replayed with another body, is refused.
+//! signature and returns the claim; `payload` checks the body against it. Every `x-amz-*` header
+//! must be signed, and version 2, whose signatures can be replayed with another body, is refused.
 
 use std::borrow::Cow;
 use std::collections::HashMap;
@@ -40,11 +40,11 @@ pub type SigningKey = Hmac<Sha256>;
 
 /// What remains to be checked of an authenticated request's body.
 pub enum Claim {
-    /// Nothing: it is unsigned, or it has been checked already.
+    /// Nothing: the body is unsigned, or has been checked already.
     Nothing,
-    /// It has this SHA-256.
+    /// The body must have this SHA-256.
     Hash([u8; 32]),
-    /// It is aws-chunked; with a chain, each chunk is signed.
+    /// The body is aws-chunked. If there is a chain, each chunk is signed.
     Chunks(Option<Box<Chain>>),
 }
 
@@ -72,8 +72,8 @@ pub struct Verifier {
     derived: RwLock<Derived>,
 }
 
-/// Deriving a key costs more than using it, and its scope changes once a day. This is consulted
-/// only for a key that is in the keyring, and is emptied when that changes.
+/// A cache of derived signing keys. Deriving one takes four HMACs, and it stays valid for a day.
+/// The cache is emptied whenever the keyring changes, so it never holds a revoked secret.
 #[derive(Default)]
 struct Derived {
     revision: u64,
@@ -114,7 +114,7 @@ impl Verifier {
         }
     }
 
-    /// The key that should have made a signature. `secret` is from the keyring at `revision`.
+    /// The signing key to check a signature with. `secret` comes from the keyring at `revision`.
     pub fn key(&self, signature: &Signature, secret: &Secret, revision: u64) -> SigningKey {
         let Signature { access_key, scope, .. } = *signature;
         if let derived = self.derived.read()
@@ -218,8 +218,8 @@ impl<'a> Signature<'a> {
     }
 
     fn check_coverage(&self, head: &Parts) -> S3Result<()> {
-        // Any order will do, since older curl sorts `a-b` before `a`. A repeated name would let a
-        // stranger have one long header hashed many times.
+        // Any order will do, since older curl sorts `a-b` before `a`. A repeated name would let an
+        // attacker have one long header hashed many times.
         let mut signed: Vec<_> = self.signed_headers.split(';').collect();
         signed.sort_unstable();
         if signed.windows(2).any(|pair| pair[0] == pair[1])
@@ -326,7 +326,8 @@ impl Chain {
     }
 }
 
-/// `Signature` alone does not tell, since CloudFront's signed URLs have one too.
+/// Whether a URL is signed with version 2. The parameter `Signature` is no proof, since
+/// CloudFront's signed URLs have one too.
 fn is_version_2(query: &Query) -> bool {
     query.as_sent().any(|(name, _)| name == "AWSAccessKeyId")
 }

@@ -3,7 +3,7 @@
 //!
 //! The text is `swt_ID_TERMS_MAC`. TERMS is postcard, and MAC is the HMAC-SHA256 of all that comes
 //! before it. Both are in hexadecimal, so a token is one word that needs no escaping anywhere.
-//! Encoders keep tokens for years, so this format is a promise.
+//! Encoders keep tokens for years, so this format must never change.
 
 use std::borrow::Cow;
 
@@ -18,7 +18,7 @@ use subtle::ConstantTimeEq;
 use crate::head::credentials;
 use crate::reply::Reply;
 
-/// Every token starts with this. Scanners for leaked secrets look for such marks.
+/// Every token starts with this. Scanners for leaked secrets look for such prefixes.
 pub const MARK: &str = "swt_";
 const MAC_BYTES: usize = 20;
 
@@ -29,7 +29,7 @@ pub struct Token {
     pub terms: Terms,
 }
 
-/// The text that a token's holder is given.
+/// The token's text, which the client is given.
 pub fn sign(serial: TokenSerial, terms: &Terms, key: &Secret) -> String {
     let terms = postcard::to_extend(terms, Vec::new()).expect("terms serialize");
     let signed = format!("{MARK}{}_{}", token_id(serial), hex(&terms));
@@ -58,7 +58,7 @@ fn hex(bytes: &[u8]) -> String {
     hex_simd::encode_to_string(bytes, hex_simd::AsciiCase::Lower)
 }
 
-/// The token that a request presents, genuine or not.
+/// The token that a request presents. It has not been verified yet.
 pub fn presented(headers: &HeaderMap) -> Option<Cow<'_, str>> {
     credentials(headers, "bearer").map(Cow::from).or_else(|| password(headers).map(Cow::from))
 }

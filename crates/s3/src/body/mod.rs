@@ -1,7 +1,7 @@
-//! A request's body, from the socket to bytes that can be trusted.
+//! A request's body, from raw bytes to verified ones.
 //!
-//! `wire` receives it, and `chunked` undoes its framing. `payload` holds it to its length, its
-//! signature and each `checksum`, and ends without an error only if it was whole and right.
+//! `chunked` removes the aws-chunked framing from a [`Wire`](crate::wire::Wire). `payload` checks
+//! the length, the signature and each checksum, and ends without an error only if all are right.
 
 mod chunked;
 pub mod payload;

@@ -1,7 +1,8 @@
-//! A request's content: its body, decoded, and held to everything that the client said about it.
+//! A request's content: its body, decoded and checked against everything that the client declared.
 //!
-//! Length, signatures and checksums can be judged only at the end, so the two ways to consume a
-//! payload both read all of it, and give the caller something to act on only if all were right.
+//! The length, signatures and checksums can be checked only at the end. So both ways to consume a
+//! payload, `upload` and `document`, read all of it, and return a result only if every check
+//! passed.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -25,9 +26,10 @@ use crate::head::header;
 use crate::reply::error::{custom, from_service};
 use crate::wire::Wire;
 
-/// How often an upload is told that it is still waiting for its client.
+/// While a client sends nothing, its upload is told this often, so that it can give up its memory.
 const DAWDLE: Duration = Duration::from_millis(250);
-/// The first time comes sooner, since until then a client has memory without having sent anything.
+/// The first notice comes sooner, because until then a client can hold memory without sending a
+/// byte.
 const FIRST_DAWDLE: Duration = Duration::from_millis(25);
 
 pub struct Payload<'a> {
@@ -36,7 +38,7 @@ pub struct Payload<'a> {
     undecoded: Bytes,
     signed_hash: Option<(Sha256, [u8; 32])>,
     pub checksums: Checksums,
-    /// The class of the write that stores it. Without one, its size decides.
+    /// The class of the write that stores it. If this is `None`, the value's size decides.
     pub class: Option<WriteClass>,
     declared_bytes: Option<u64>,
     received_bytes: u64,
@@ -55,7 +57,8 @@ impl<'a> Payload<'a> {
             Claim::Hash(hash) => (None, Some((Sha256::new(), hash))),
             Claim::Chunks(chain) => (Some(Box::new(Decoder::new(chain))), None),
         };
-        // Holding a plain body to a decoded length too keeps undeclared framing out of values.
+        // A plain body must match `x-amz-decoded-content-length` too. Otherwise aws-chunked framing
+        // that the client did not declare would be stored as part of the value.
         let declared_bytes = match header(headers, "x-amz-decoded-content-length")? {
             Some(length) => Some(length.parse().map_err(|_| {
                 s3_error!(InvalidArgument, "x-amz-decoded-content-length is not a number")
@@ -107,8 +110,9 @@ impl<'a> Payload<'a> {
         Ok((upload, self.verify()?))
     }
 
-    /// Reads content that is not a value. Usually there is none. Its memory is reserved as it
-    /// arrives, so a client must send what it takes. Without `memory`, the limit must be small.
+    /// Reads a body that is not a value, such as XML, into memory. `memory` grows only as bytes
+    /// arrive, so a client cannot reserve more than it sends. Without `memory`, the limit must be
+    /// small.
     pub async fn document(
         &mut self,
         limit_bytes: u64,

@@ -1,5 +1,5 @@
-//! The operations on a bucket's configuration: `?cors`, `?lifecycle`, `?policy` and `?acl`. And
-//! what that configuration adds to other answers, for which this server's own copy will do.
+//! The operations on a bucket's configuration: `?cors`, `?lifecycle`, `?policy` and `?acl`. This
+//! module also adds CORS and expiry headers to other answers, from the server's local copy.
 
 use std::sync::Arc;
 
@@ -23,7 +23,7 @@ pub fn preflight(service: &dyn Service, request: &Parts, path: &str) -> S3Result
     cors::preflight(&service.bucket(split(path).0).unwrap_or_default().cors, &request.headers)
 }
 
-/// Adds to any answer what its bucket's configuration says.
+/// Adds the headers that the bucket's configuration calls for: CORS, caching and expiry.
 pub fn annotate(service: &dyn Service, request: &Parts, reply: &mut Reply) {
     let (bucket, key) = split(request.uri.path());
     let Some(config) = service.bucket(bucket) else { return };

@@ -14,8 +14,8 @@ use crate::reply::error::custom;
 use crate::reply::{self, Reply};
 
 const MAX_RULES: usize = 100;
-/// A preflight needs no credential, and compares each header that it names with each pattern. So
-/// both are bounded. S3 takes 64 KB of XML, which has room for about this many entries.
+/// A preflight needs no credential, and compares each requested header with each pattern, so both
+/// counts are bounded. S3 allows 64 KB of XML, which holds about this many entries.
 const MAX_ENTRIES: usize = 2000;
 const MAX_WANTED_HEADERS: usize = 64;
 const METHODS: [&str; 5] = ["GET", "HEAD", "PUT", "POST", "DELETE"];
@@ -52,12 +52,13 @@ pub fn preflight(rules: &[CorsRule], request: &HeaderMap) -> S3Result<Reply> {
     Ok(reply)
 }
 
-/// Adds to any answer about a bucket, an error too, what its rules say of the request's origin.
+/// Adds the CORS headers for the request's origin to any answer, including an error.
 pub fn decorate(rules: &[CorsRule], request: &Parts, answer: &mut HeaderMap) {
     if rules.is_empty() {
         return;
     }
-    // Even without an origin: a cache must not serve this answer to a page that sends one.
+    // Set `Vary` even without an `Origin`, so that a cache does not serve this answer to a page
+    // that sends one.
     answer.insert(header::VARY, HeaderValue::from_static(VARY));
     let Ok(Some(origin)) = header(&request.headers, "origin") else { return };
     if let Some(rule) = rules.iter().find(|rule| admits(rule, origin, request.method.as_str())) {

@@ -1,8 +1,8 @@
 //! Lifecycle rules, as S3 writes them. Only expiry by prefix and age is understood.
 //!
-//! S3 counts in days, and live video in seconds. So in a rule whose ID starts with `seconds:`, the
-//! numbers of days are seconds. Any S3 client can say that and read it back, and a store that
-//! does not know the convention errs by keeping things.
+//! S3 counts in days, but live video expires in seconds. So in a rule whose ID starts with
+//! `seconds:`, the numbers of days are seconds. Any S3 client can write such a rule and read it
+//! back. A store that does not know the convention only keeps objects longer.
 
 use std::collections::BTreeSet;
 use std::time::{SystemTime, UNIX_EPOCH};
@@ -26,8 +26,8 @@ const IN_SECONDS: &str = "seconds:";
 const MAX_RULES: usize = 1000;
 const MAX_ID_BYTES: usize = 255;
 
-/// Says in an answer about an object when it will expire, if it will. An answer that does not say
-/// when the object was written is to the request that wrote it.
+/// Adds `x-amz-expiration` to an answer about an object that will expire. An answer without
+/// `Last-Modified` is to the PUT itself, so the object's age counts from now.
 pub fn announce(config: &BucketConfig, key: &str, answer: &mut HeaderMap) {
     if config.rules_for(key).next().is_none() {
         return;
@@ -137,7 +137,7 @@ fn age(id: &str, days: Option<i32>) -> S3Result<Lifetime> {
 }
 
 fn unsupported(what: &str) -> S3Error {
-    s3_error!(NotImplemented, "lifecycle rules cannot speak of {what}")
+    s3_error!(NotImplemented, "lifecycle rules do not support {what}")
 }
 
 pub fn to_xml(rule: &LifecycleRule) -> dto::LifecycleRule {

@@ -64,7 +64,7 @@ pub async fn v2(service: &dyn Service, input: ListObjectsV2Input) -> S3Result<Li
     })
 }
 
-/// Each key has one version, so the marker of a version adds nothing to that of its key.
+/// ListObjectVersions. Each key has one version, so only the key marker matters.
 pub async fn versions(
     service: &dyn Service,
     input: ListObjectVersionsInput,
@@ -157,8 +157,8 @@ impl Page {
     }
 }
 
-/// In whole seconds an object could seem older than the file that it was just made from, and
-/// `aws s3 sync` would send it again.
+/// A listing's times have milliseconds. In whole seconds an object could seem older than the file
+/// that it was just made from, and `aws s3 sync` would send it again.
 fn exact_time(since_1970_ms: u64) -> SystemTime {
     reply::time(since_1970_ms) + Duration::from_millis(since_1970_ms % 1000)
 }

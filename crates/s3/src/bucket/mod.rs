@@ -1,6 +1,6 @@
-//! The operations that speak XML: buckets and listings. `s3s` routes, parses and answers them, and
-//! says NotImplemented for each method that is not written here. Requests reach it already
-//! authenticated, with their bodies verified.
+//! The operations whose requests or answers are XML: buckets and listings. `s3s` routes, parses and
+//! answers them, and says NotImplemented for each method that is not written here. Requests reach
+//! it already authenticated, with their bodies verified.
 
 pub mod config;
 mod cors;
@@ -24,7 +24,7 @@ use crate::auth::caller::Caller;
 use crate::reply;
 use crate::reply::error::from_service;
 
-/// S3's first region, whose old habits clients rely on.
+/// S3's first region. Clients rely on its special cases, such as an empty location constraint.
 const CLASSIC_REGION: &str = "us-east-1";
 
 pub struct Buckets {
@@ -48,8 +48,8 @@ impl S3 for Buckets {
         let is_public =
             acl.as_ref().is_some_and(|acl| acl.as_str() == BucketCannedACL::PUBLIC_READ);
         let create = Command::CreateBucket { bucket, is_public };
-        // Clients create buckets again as a matter of course, and this region answers that with
-        // success. It changes nothing, so it must fail if it names an ACL that the bucket lacks.
+        // Clients routinely create a bucket that exists, and S3 answers success in `us-east-1`.
+        // Such a request changes nothing, so it must fail if it names an ACL that the bucket lacks.
         let is_repeat = |refusal| match refusal {
             Refusal::BucketExists => true,
             Refusal::BucketHasOtherAcl => acl.is_none(),

@@ -26,7 +26,8 @@ pub async fn check_canned(service: &dyn Service, request: &Request<'_>) -> S3Res
     let Some(acl) = header(&head.headers, "x-amz-acl")?.filter(|_| !key.is_empty()) else {
         return Ok(());
     };
-    // In S3 too a policy opens objects that are private, but a bucket's ACL does not.
+    // `private` is allowed under a policy that opens the object, as in S3, but not in a bucket
+    // whose ACL is `public-read`.
     let is_so = || match service.bucket(bucket) {
         config if acl == "public-read" => config.is_some_and(|config| config.is_open(key)),
         config => config.is_none_or(|config| !config.is_public),

@@ -1,7 +1,7 @@
 //! The two ways in which S3 opens a bucket to anyone: a policy, and an ACL.
 //!
-//! Both can say far more than is understood here. To skip a condition or a denial would give away
-//! what its author meant to keep, so a document is either understood in full or refused.
+//! Both can express far more than we support. Skipping a condition or a denial would expose objects
+//! that the author meant to protect, so a document is either supported in full or refused.
 
 use std::collections::BTreeSet;
 use std::fmt;

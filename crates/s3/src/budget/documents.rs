@@ -1,8 +1,8 @@
-//! What an operation that speaks XML or JSON reserves before it begins.
+//! The memory that an operation with an XML or JSON body or answer reserves before it begins.
 //!
-//! The size of an answer is known only once it has been built, so an operation first reserves the
-//! most that it could need, and then keeps only what its answer takes. That also bounds how many
-//! such operations run at once, and so the Raft records that bulk deletes and configuration make.
+//! An answer's size is known only once it has been built. So an operation reserves the most that it
+//! could need, and afterwards keeps only the answer's size. That also limits how many such
+//! operations run at once, and with them the large Raft records of bulk deletes and configuration.
 
 use s3s::{S3Result, s3_error};
 
@@ -32,7 +32,8 @@ pub fn parsed_bytes(document: &[u8]) -> S3Result<usize> {
     Ok(document.len() + tags * TAG_BYTES)
 }
 
-/// Has a reply that is all in memory keep its part of a reservation until it has been sent.
+/// Shrinks a reservation to the size of a buffered reply, and keeps it until the reply has been
+/// sent.
 pub fn attach(reservation: Reservation, mut reply: Reply) -> Reply {
     if let Some(answer) = reply.body().bytes().filter(|answer| !answer.is_empty()) {
         *reply.body_mut() = reservation.attach(answer).into();

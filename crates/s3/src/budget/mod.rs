@@ -1,10 +1,10 @@
 //! The memory that requests take outside the service, and how it is shared among clients.
 //!
 //! A fixed limit alone would let one client take everything and lock the others out. So each limit
-//! here, like that on connections, is max-min fair: clients wait their turn, and when one has to
-//! give way it is the one that has the most. [`shardwright_api::fair`] says who counts as one
-//! client and whose turn it is, `eviction` says who gives way, and `pool` joins the two. A plain
-//! GET or a prompt PUT takes nothing from any pool.
+//! here is max-min fair: clients wait in turn, and the one that holds the most is evicted first.
+//! [`shardwright_api::fair`] defines a client and the turns, [`crate::eviction`] chooses whom to
+//! evict, and `pool` combines the two. A plain GET, or a PUT that does not stall, takes nothing
+//! from any pool.
 
 pub mod documents;
 pub mod pool;
@@ -21,13 +21,13 @@ const MONITORING_BYTES: usize = 32 << 20;
 pub struct Budgets {
     /// For XML and JSON in either direction: bodies, listings and pages of the log.
     pub documents: Arc<Pool>,
-    /// For status and metrics. They have their own, since they must be served while listings are
-    /// waiting for a majority.
+    /// For status and metrics, which must be served even while listings fill `documents` and wait
+    /// for a majority.
     pub monitoring: Arc<Pool>,
-    /// For bodies that are read before their signatures can be checked. They have their own, since
-    /// anyone can send them.
+    /// For bodies that must be read before their signatures can be checked. Anyone can send those.
     pub held_bodies: Arc<Pool>,
-    /// For counting what slow uploads keep of the service's memory. Nobody waits for this one.
+    /// Counts the service's write memory that stalled uploads hold. It only evicts, and nobody
+    /// waits for it.
     pub slow_uploads: Arc<Pool>,
 }
 

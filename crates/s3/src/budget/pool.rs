@@ -1,9 +1,9 @@
-//! A bounded amount of memory that no client can keep from the others.
+//! A memory pool that no client can keep from the others.
 //!
 //! Requests that find no room wait, and are served round robin by client. A reservation is *slow*
 //! once it has waited a second for its client to send a body or to read an answer. While anyone
-//! needs room, slow reservations may keep only half of the pool, and the connections of the excess
-//! are closed. The other half is work in progress, which ends without any client's help.
+//! needs room, slow reservations may keep only half of the pool, and connections are closed until
+//! they do. The other half is then held by work that finishes without any client's help.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -47,7 +47,8 @@ struct Entry {
     client: Client,
     connection: Arc<Connection>,
     permit: Permit,
-    /// When it turns slow, if it is waiting for its client.
+    /// When the reservation becomes slow. It is `None` unless the request is waiting for its
+    /// client.
     slow_at: Option<Instant>,
 }
 
@@ -129,7 +130,8 @@ impl Reservation {
         grown.map_err(|_| from_service(Error::Overloaded))
     }
 
-    /// The same for a request whose answer has begun, and which therefore cannot be refused.
+    /// Like [`Reservation::grow`], but with no timeout, for a request whose answer has already
+    /// begun.
     pub async fn grow_eventually(&self, bytes: usize) {
         let mut more = self.pool.semaphore.permit(self.client);
         tokio::select! {
@@ -149,22 +151,23 @@ impl Reservation {
         self.resize(self.update(|entry| entry.bytes()) - bytes);
     }
 
-    /// From now on the memory is given back only if the client does its part, so it may be evicted.
+    /// Notes that the request is waiting for its client. After [`SLOW`] it may be evicted.
     pub fn await_client(&self) {
         self.update(|entry| entry.slow_at = Some(Instant::now() + SLOW));
     }
 
-    /// The same, when the client has been slow already.
+    /// Like [`Reservation::await_client`], but the request may be evicted at once.
     pub fn mark_slow(&self) {
         self.update(|entry| entry.slow_at = Some(Instant::now()));
     }
 
-    /// The client has done its part for now.
+    /// Notes that the request no longer waits for its client, so it cannot be evicted.
     pub fn await_server(&self) {
         self.update(|entry| entry.slow_at = None);
     }
 
-    /// Keeps as much as an answer takes, until its last byte has been written to the socket.
+    /// Resizes the reservation to fit an answer, and keeps it until the last byte is written to the
+    /// socket.
     pub fn attach(self, answer: Bytes) -> Bytes {
         if answer.len() <= UNCOUNTED_BYTES {
             return answer;

@@ -1,9 +1,9 @@
-//! The part of the service's memory for writes that is taken by uploads which barely move.
+//! Limits the write memory that stalled uploads hold.
 //!
-//! The service gets most memory back from a slow upload by storing what has arrived. But it keeps
-//! up to 64 KiB of each, and a thousand of those would leave no room for their sender's other
-//! writes. So they may have half of that memory, and beyond it the client that has the most is
-//! evicted. If that client comes straight back, the service holds it to its share.
+//! The service frees most of a stalled upload's memory by storing what has arrived. But it keeps up
+//! to 64 KiB of each, and a thousand of those would block their sender's other writes. So stalled
+//! uploads may hold half of the write memory, and beyond that the client with the most is evicted.
+//! If that client reconnects at once, the service's admission control limits it.
 
 use std::sync::Arc;
 

@@ -66,7 +66,7 @@ impl Writer {
             thread::sleep(BATCH_DELAY);
             let rest = queue.try_iter().take(QUEUED_LINES);
             let lines: Vec<_> = [first].into_iter().chain(rest).collect();
-            // A write that failed may have left half a line, which the next must not continue.
+            // A failed write may have left half a line, so start a new one.
             let separator: &[u8] = if is_failing { b"\n" } else { b"" };
             let outcome = self.write(&[separator, &lines.concat()].concat());
             if let Err(error) = &outcome {

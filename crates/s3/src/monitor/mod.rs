@@ -1,8 +1,8 @@
 //! The two routes for watching a cluster: metrics, and the status page.
 //!
-//! They are open to the monitor token, which is in the configuration and so works when nothing else
-//! does, and to loopback if the configuration says so. Any other caller is judged by `access`, as
-//! for the status.
+//! The monitor token opens them. It is in the configuration file, so it works even without a
+//! majority. The configuration may also open them to loopback. Any other caller needs the same
+//! right as for the status.
 
 mod access_log;
 mod request_log;
@@ -41,10 +41,10 @@ const PAGE: &str = concat!(
 const POLICY: &str = "default-src 'none'; connect-src 'self'; img-src data:; \
     script-src 'unsafe-inline'; style-src 'unsafe-inline'; frame-ancestors 'none'";
 
-/// What watchers are shown, and who they are.
+/// The source of the metrics, who may see them, and the access log.
 #[derive(Clone)]
 pub struct Monitor {
-    /// It opens the metrics and the status page, and nothing else.
+    /// The monitor token. It opens the metrics and the status page, and nothing else.
     pub token: Option<String>,
     /// Whether requests from this machine need no token.
     pub is_open_on_loopback: bool,
@@ -69,7 +69,7 @@ impl Default for Monitor {
 pub enum View {
     Metrics,
     Page,
-    /// What the page asks for, to keep itself current.
+    /// The JSON that the status page polls.
     Figures,
 }
 
@@ -86,7 +86,8 @@ impl View {
 }
 
 impl Monitor {
-    /// Whether a request may watch without a key. It has no `peer` if a proxy has named its client.
+    /// Whether a request may see these routes without a key. `peer` is `None` behind a trusted
+    /// proxy.
     pub(crate) fn admits(&self, peer: Option<IpAddr>, headers: &HeaderMap) -> bool {
         let shown = self.token.as_ref().zip(token::presented(headers));
         (self.is_open_on_loopback && peer.is_some_and(|peer| is_local(peer, headers)))
@@ -113,7 +114,8 @@ impl Monitor {
     }
 }
 
-/// The answer to a browser that has not given the right token yet: it makes it ask for one.
+/// A 401 that makes a browser ask for the monitor token, unless the request has another kind of
+/// credential.
 pub fn challenge(request: &Request) -> Option<Reply> {
     let headers = &request.head.headers;
     let has_none = !headers.contains_key(AUTHORIZATION) && !request.query.has("X-Amz-Signature");
@@ -137,8 +139,9 @@ fn page(status: &Status) -> Reply {
     reply
 }
 
-/// A proxy on this machine would make all the world local, and a hostile site can have its own name
-/// resolve to loopback. So the request must also be addressed to loopback, and not be forwarded.
+/// Whether a request comes from this machine. Its source address is not enough: a local proxy makes
+/// every client look local, and DNS rebinding lets a hostile site reach loopback. So `Host` must
+/// name loopback too, and the request must not have been forwarded.
 fn is_local(peer: IpAddr, headers: &HeaderMap) -> bool {
     let is_loopback = |address: IpAddr| address.to_canonical().is_loopback();
     let host = headers.get(HOST).and_then(|host| Authority::try_from(host.as_bytes()).ok());

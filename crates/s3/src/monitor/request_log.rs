@@ -27,12 +27,14 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(1);
 /// Enough for any valid bucket and key.
 const MAX_TEXT_BYTES: usize = 1100;
 const MAX_METHOD_BYTES: usize = 16;
-/// A client that escapes a whole URL puts its secrets in the path. Text is cut off after these.
+/// A client that escapes a whole URL puts its secrets in the path. Text is cut off after any of
+/// these.
 const SECRET_MARKS: [&str; 2] = ["Signature=", token::MARK];
 
 pub struct RequestLog {
     file: Option<AccessLog>,
-    /// Strangers have an allowance of their own, so that they cannot hide an encoder's failures.
+    /// Anonymous clients have a separate rate limit, so that their failures cannot crowd out an
+    /// encoder's.
     stranger_warnings: Mutex<Allowance>,
     holder_warnings: Mutex<Allowance>,
 }
@@ -139,8 +141,8 @@ impl Entry<'_> {
         }
     }
 
-    /// A write whose condition does not hold has got the answer that it asked for, and ffmpeg begins
-    /// every upload by waiting for a 401.
+    /// Whether to warn about this request. A 412 is the answer that a conditional write asked for,
+    /// and ffmpeg begins every upload by waiting for a 401, so neither counts.
     fn is_failed_upload(&self, method: &Method) -> bool {
         let is_upload = match self.kind {
             Kind::Put | Kind::Part | Kind::Copy | Kind::Append => true,

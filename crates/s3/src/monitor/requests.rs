@@ -1,5 +1,5 @@
-//! Counting requests. Labels come from fixed lists, never from a client's words, and a series is
-//! looked up only the first time, so a request costs a few atomic adds.
+//! Request metrics. Labels come from fixed lists, never from a client's input. Each series is
+//! looked up only once, so counting a request costs a few atomic additions.
 
 use std::sync::OnceLock;
 
@@ -20,7 +20,7 @@ const BUCKETS_S: [f64; 14] =
     [0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.175, 0.25, 0.5, 1., 2.5, 5., 10.];
 /// Stands for a client that hung up before it was answered, as it does in most proxies.
 pub(super) const ABANDONED: u16 = 499;
-/// Any other status counts as the first of its hundred.
+/// The values of the `status` label. Any other status is rounded down: 405 counts as 400.
 const STATUSES: [u16; 18] = [
     200, 204, 206, 300, 304, 400, 401, 403, 404, 409, 410, 412, 416, ABANDONED, 500, 501, 503, 507,
 ];
@@ -61,7 +61,8 @@ const KINDS: [&str; Kind::Other as usize + 1] = [
 ];
 
 impl Kind {
-    /// It goes by the target alone, so that requests which are refused have a kind too.
+    /// Classifies a request by its method and target alone, so that refused requests have a kind
+    /// too.
     pub fn of(request: &Request) -> Kind {
         let Request { head, bucket, key, .. } = *request;
         let has = |name| request.query.has(name);
@@ -120,8 +121,8 @@ impl Requests {
         let registry = Registry::new_custom(Some("shardwright".into()), None).expect(VALID);
         let counter = |name, help| kept(&registry, IntCounter::new(name, help));
         let gauge = |name, help| kept(&registry, IntGauge::new(name, help));
-        let answers = Opts::new("requests_total", "Requests, by what they asked and were told.");
-        let help = "The time from a request's head to its answer's, if it succeeded.";
+        let answers = Opts::new("requests_total", "Requests, by operation and HTTP status.");
+        let help = "The time from a successful request's headers to its answer's headers.";
         let waits = HistogramOpts::new("request_seconds", help).buckets(BUCKETS_S.into());
         let waits = kept(&registry, HistogramVec::new(waits, &["operation"]));
         let requests = Requests {
@@ -130,15 +131,19 @@ impl Requests {
                 by_status: Default::default(),
                 wait: waits.with_label_values(&[kind]),
             }),
-            received_bytes: counter("received_bytes_total", "The bodies of values written."),
-            sent_bytes: counter("sent_bytes_total", "The lengths of values read."),
+            received_bytes: counter(
+                "received_bytes_total",
+                "The bytes of values that clients have written.",
+            ),
+            sent_bytes: counter("sent_bytes_total", "The bytes of values that clients have read."),
             slow_downs: counter("slow_downs_total", "Requests refused for overload."),
             in_flight: gauge("requests_in_flight", "Requests that have no answer yet."),
             waiting: gauge("waiting_reads", "Reads that are waiting for their key to be put."),
             connections: gauge("client_connections", "Open HTTP connections."),
             registry,
         };
-        // A rate misses a series' first increase, unless it was there at zero.
+        // Prometheus's `rate` misses the first increase of a series unless the series existed at
+        // zero.
         for kind in [Kind::Put, Kind::Get] {
             [200, 503].into_iter().for_each(|status| _ = requests.answers(kind, status));
         }
@@ -201,8 +206,8 @@ pub struct Counted<'a> {
 }
 
 impl Counted<'_> {
-    /// Counts the request as a waiting read until `wait` ends. Its latency is measured from then on,
-    /// since the time before that is its writer's, and says nothing of this server.
+    /// Counts the request as a waiting read until `wait` ends. Its latency is measured from then
+    /// on, since the wait depends on the writer, and says nothing of this server.
     pub async fn waiting<T>(&mut self, wait: impl Future<Output = T>) -> T {
         let _waiting = Gauged::new(&self.requests.waiting);
         let outcome = wait.await;
@@ -241,7 +246,7 @@ impl Drop for Counted<'_> {
     fn drop(&mut self) {
         self.requests.in_flight.dec();
         self.requests.answers(self.kind, self.status).inc();
-        // NotImplemented is the request's fault, whatever its number.
+        // 501 is the client's mistake, although it is a 5xx status.
         if self.status >= ABANDONED && self.status != 501 {
             self.kind.dial(self.meter).into_iter().for_each(Dial::failed);
         }

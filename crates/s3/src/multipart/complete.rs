@@ -1,4 +1,5 @@
-//! CompleteMultipartUpload: holding the parts to the client's list of them.
+//! CompleteMultipartUpload: checks the stored parts against the client's list, and makes the
+//! object.
 
 use std::collections::BTreeMap;
 
@@ -26,8 +27,8 @@ use crate::xml;
 const LEAST_PART_BYTES: u64 = 5 << 20;
 const MOST_OBJECT_BYTES: u64 = 5 << 40;
 const PAGE_PARTS: usize = 2500;
-/// A part is seldom replaced during a completion: when a client has given up on an attempt that
-/// then arrives after all. So a few tries are enough.
+/// How often to try again if a part is replaced during the completion. That happens only when an
+/// attempt that the client had given up arrives late, so a few tries are enough.
 const ATTEMPTS: usize = 4;
 
 /// The parts that the client wants, by number.
@@ -119,7 +120,8 @@ fn etag_of(wanted: &Wanted) -> Etag {
     Etag { md5: md5.finalize(), parts: wanted.len() as u16 }
 }
 
-/// The upload as it was before any part was read, and all its parts.
+/// Lists all of an upload's parts. The [`Pending`] is from the first page, so a part that is
+/// replaced while the listing runs makes the completion fail.
 async fn list(
     service: &dyn Service,
     key: &Key,

@@ -1,7 +1,8 @@
 //! Multipart uploads: S3's rules, on top of the service's [`Step`]s.
 //!
-//! The state machine knows nothing of 5 MiB, of MD5s or of checksums. All that is judged here, from
-//! a listing of the parts, and the machine only makes sure that the listing is still true.
+//! The state machine knows nothing of minimum part sizes, MD5s or checksums. This module checks
+//! those against a listing of the parts, and the state machine only verifies that no part has
+//! changed since.
 
 mod complete;
 mod list;
@@ -69,7 +70,7 @@ async fn begin(service: &dyn Service, key: Key, request: &HeaderMap) -> S3Result
     Ok(reply)
 }
 
-/// A place for a part, in an upload that was pending a moment ago.
+/// The destination of one part, in an upload that was pending when it was looked up.
 pub struct Slot {
     key: Key,
     upload: UploadId,
@@ -104,7 +105,7 @@ pub async fn put_part(
 ) -> S3Result<Reply> {
     let slot = Slot::find(service, key, query).await?;
     payload.checksums.also_compute(slot.algorithm);
-    // A part is a piece of something larger, so its own size says nothing.
+    // A part belongs to a large object, so it is a bulk write however small it is.
     payload.class.get_or_insert(WriteClass::Bulk);
     let (upload, verified) = payload.upload(service).await?;
     upload.finish(slot.fill(&verified)).await.map_err(from_service)?;

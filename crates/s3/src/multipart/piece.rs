@@ -28,7 +28,8 @@ pub async fn read(
     if request.headers.contains_key(RANGE) {
         return Err(s3_error!(InvalidRequest, "a read takes either a Range or a partNumber"));
     }
-    // The range is that of one version of the object, so the bytes must be of the same.
+    // The part's range comes from one version of the object. Try again if the bytes come from
+    // another.
     for _ in 0..ATTEMPTS {
         let wanted = ObjectPartsRequest { key: key.clone(), after: number - 1, limit: 1 };
         let found = service.object_parts(wanted).await.map_err(from_service)?;

@@ -1,7 +1,7 @@
-//! An object's checksum, from those of its parts alone.
+//! Computes a multipart object's checksum from those of its parts, without reading its bytes.
 //!
-//! A *composite* one is the checksum of their checksums. A CRC can instead be *full*: the very one
-//! that the whole object has, by arithmetic on the parts' CRCs and lengths.
+//! A *composite* checksum is the checksum of the parts' checksums. A *full-object* checksum is the
+//! CRC of the whole object, which can be derived from the parts' CRCs and lengths.
 
 use crc_fast::CrcAlgorithm;
 use hyper::HeaderMap;
@@ -15,7 +15,7 @@ use crate::head::header;
 
 pub const TYPE: &str = "x-amz-checksum-type";
 
-/// This is a stored format.
+/// How an upload's checksum is computed. This is a stored format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Scheme {
     pub algorithm: Algorithm,

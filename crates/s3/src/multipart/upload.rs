@@ -16,7 +16,7 @@ pub const MOST_PARTS: u16 = 10_000;
 
 const VERSION: u8 = 1;
 
-/// What an upload is begun with, and keeps for its object. This is a stored format.
+/// The checksum scheme and the headers that an upload was begun with. This is a stored format.
 #[derive(Serialize, Deserialize)]
 pub struct Plan {
     pub scheme: Option<Scheme>,

@@ -1,7 +1,7 @@
 //! Conditional headers and ranges (RFC 9110, sections 13 and 14).
 //!
-//! A write's condition is only translated here: it is judged at the write's place in the order.
-//! A read's conditions are judged here, against the very version that is returned.
+//! A write's condition is only parsed here; the state machine evaluates it when it applies the
+//! write. A read's conditions are evaluated here, against the same version that is returned.
 
 use std::time::{SystemTime, UNIX_EPOCH};
 
@@ -14,7 +14,7 @@ use crate::head::header;
 use crate::reply;
 use crate::reply::error::from_service;
 
-/// The tags of a write travel to every voter.
+/// The most entity tags in a write's condition. They go into its Raft record, so they are bounded.
 const MAX_TAGS: usize = 16;
 
 pub fn of_write(headers: &HeaderMap) -> S3Result<Condition> {
@@ -70,13 +70,13 @@ pub fn narrowed(
     Ok(Condition::Resembles(Box::new(Likeness { tags, size, modified_s: modified.map(seconds) })))
 }
 
-/// As in S3, a delete that names only a size or a time succeeds if the key holds nothing. One that
-/// names a tag fails, so that of several such deletes only one succeeds.
+/// Whether a delete succeeds if its key does not exist. As in S3, one that names only a size or a
+/// time does. One that names a tag fails, so that only one of several racing deletes succeeds.
 pub fn excuses_absence(condition: &Condition) -> bool {
     matches!(condition, Condition::Resembles(likeness) if likeness.tags.is_none())
 }
 
-/// What a GET or HEAD asks of the version that it reads.
+/// The conditions and the range of a GET or HEAD.
 pub struct Read<'a> {
     if_match: Option<&'a str>,
     if_none_match: Option<&'a str>,

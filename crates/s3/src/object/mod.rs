@@ -1,4 +1,4 @@
-//! Objects. Here are PutObject, GetObject, HeadObject and DeleteObject: the hot path, without XML.
+//! PutObject, GetObject, HeadObject and DeleteObject. These are the hot path, and use no XML.
 
 pub mod attributes;
 pub mod conditions;
@@ -64,7 +64,8 @@ pub async fn read(
 ) -> S3Result<Reply> {
     let read = Read::of(&request.headers)?;
     let mut span = read.span;
-    // A condition often makes the bytes unnecessary, and outranks a bad range.
+    // Check the conditions before fetching any bytes. They often make the bytes unnecessary, and
+    // HTTP gives a failed condition precedence over a bad range.
     if request.method == Method::HEAD || read.is_conditional() {
         let info = service.head(&name).await.map_err(from_service)?;
         if read.is_cached(&info)? {
@@ -78,7 +79,7 @@ pub async fn read(
         }
     }
 
-    // The key may have been written since, so the version in hand is judged afresh.
+    // The key may have been overwritten since that check, so check the fetched version too.
     let mut download = service.get(client, &name, span).await.map_err(from_service)?;
     if span.is_some() && read.span_of(&download.info).is_none() {
         span = None;
@@ -115,7 +116,7 @@ fn describe(
 }
 
 /// The headers that a 304 shares with a full answer. A browser updates its cached copy from them,
-/// the media type included, so they must confine a page as the full answer does.
+/// the media type included, so they must sandbox a page as the full answer does.
 fn identify(info: &Info, status: StatusCode, request: &Parts, query: &Query) -> S3Result<Reply> {
     let mut reply = reply::at(info.position, reply::empty(status));
     let headers = reply.headers_mut();

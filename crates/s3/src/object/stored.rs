@@ -1,7 +1,8 @@
 //! The headers that are kept with a value, and their stored format.
 //!
-//! Every voter keeps these bytes, so they are few: none at all for a value of the default type,
-//! and three for a common type. Otherwise they are a version byte and then [`Field`]s in postcard.
+//! Every voter stores these bytes, so the format is compact: a value of the default media type
+//! takes none, and one of a common type takes three. The format is a version byte, and then
+//! [`Field`]s in postcard.
 
 use hyper::HeaderMap;
 use hyper::header::{self, HeaderName, HeaderValue};
@@ -17,7 +18,7 @@ const MAX_METADATA_BYTES: usize = 2048;
 const MAX_STORED_BYTES: usize = 8192;
 const DEFAULT_TYPE: &str = "application/octet-stream";
 
-/// The standard headers that are kept. Indexes are stored: add at the end.
+/// The standard headers that are kept. An entry's index is stored, so add new ones at the end.
 pub const STANDARD: [HeaderName; 6] = [
     header::CONTENT_TYPE,
     header::CACHE_CONTROL,
@@ -27,7 +28,7 @@ pub const STANDARD: [HeaderName; 6] = [
     header::EXPIRES,
 ];
 
-/// Indexes are stored: add at the end.
+/// Media types that are stored as their index in this list, so add new ones at the end.
 const COMMON_TYPES: [&str; 14] = [
     "video/mp4",
     "video/mp2t",
@@ -104,7 +105,7 @@ pub fn decode(stored: &[u8], headers: &mut HeaderMap) -> S3Result<()> {
     Ok(())
 }
 
-/// The same headers, for other bytes or other checksums.
+/// The stored headers without their checksums, for a copy that computes its own.
 pub fn without_checksums(stored: &[u8]) -> S3Result<Vec<u8>> {
     let mut kept = Vec::new();
     for_each_field(stored, |field| {

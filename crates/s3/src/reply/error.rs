@@ -20,7 +20,8 @@ pub fn custom(status: StatusCode, code: &'static str, message: impl Into<String>
     error
 }
 
-/// Only a refusal, which is definite, becomes a 4xx.
+/// Converts the service's error. Only a refusal becomes a 4xx, since only then is it certain that
+/// no write happened.
 pub fn from_service(error: Error) -> S3Error {
     let message = error.to_string();
     match error {
@@ -73,7 +74,7 @@ fn refusal(error: &S3Error) -> Option<Refusal> {
     error.source()?.downcast_ref().copied()
 }
 
-/// Logs a failure under a new id, and words it in the language of the request's route.
+/// Logs a failure under a new request id, and formats it: as JSON for our own routes, else as XML.
 pub fn answer(request: &Parts, mut failure: S3Error) -> Reply {
     let (id, path) = (format!("{:016X}", rand::random::<u64>()), request.uri.path());
     failure.set_request_id(&id);

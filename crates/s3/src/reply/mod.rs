@@ -44,7 +44,8 @@ pub fn push_json_line(text: &mut Vec<u8>, value: &impl Serialize) {
     text.push(b'\n');
 }
 
-/// A body that an error cuts short, so that the client cannot take it for whole.
+/// A streamed body. An error closes the connection, so the client cannot mistake a part for the
+/// whole.
 pub fn stream<E>(pieces: impl Stream<Item = Result<Bytes, E>> + Send + 'static) -> Body
 where
     E: std::error::Error + Send + Sync + 'static,

@@ -1,4 +1,4 @@
-//! Tokens and strangers at the edges of what they may do.
+//! Tokens and anonymous clients at the edges of what they may do.
 
 use std::net::Shutdown;
 use std::time::Duration;

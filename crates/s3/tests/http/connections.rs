@@ -80,8 +80,8 @@ fn strangers_take_each_others_connections_and_not_those_of_a_key() {
     ask();
 }
 
-/// Whether a viewer keeps its connection while a stranger opens many. Each begins a connection with
-/// what `opening` makes of its address, and the server trusts `proxy`.
+/// Whether a viewer keeps its connection while another anonymous client opens many. Each begins a
+/// connection with what `opening` makes of its address, and the server trusts `proxy`.
 fn viewer_outlasts_stranger(proxy: &str, opening: fn(&str) -> String) -> bool {
     let server = Server::behind(&[proxy.into()], Limits { connections: 8, ..Limits::default() });
     let visit = |address| {

@@ -1,4 +1,5 @@
-//! Seeded nonsense. A panic in the server shows as a connection closed without an answer.
+//! Malformed requests from a fixed seed. A panic in the server shows as a connection closed without
+//! an answer.
 
 use rand::prelude::*;
 

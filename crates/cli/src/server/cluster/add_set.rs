@@ -1,7 +1,7 @@
 //! `shardwright cluster add-set`: one more set for a running cluster.
 //!
-//! A formatted server with the cluster's certificate enlists its set when it starts. So all there
-//! is to do is to find an id that no set has ever had, and to write the files.
+//! A formatted server with the cluster's certificate adds its set to the cluster when it starts. So
+//! this command only has to find a set id that has never been used, and write the files.
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -43,12 +43,12 @@ pub struct Args {
     overrides: Overrides,
 }
 
-/// A set on its way in.
+/// A set that is being added.
 struct Addition<'a> {
     args: &'a Args,
     dir: &'a Directory,
     pen: Pen,
-    /// Server 0's configuration, which the new ones take after.
+    /// Server 0's configuration, which is the template for the new servers.
     voter: Config,
     shape: Shape,
     set: SetId,
@@ -75,8 +75,9 @@ pub async fn run(args: Args) -> Result<()> {
     if is_local { wait_for(&dir, &addition.here()?).await } else { addition.on(&hosts) }
 }
 
-/// The directory knows of sets that have not yet started, and the cluster of those that were added
-/// from another copy of the directory.
+/// The next set id that has never been used. Both sources are needed: the directory knows of sets
+/// that have not started yet, and the cluster knows of sets that were added from another copy of
+/// the directory.
 fn unused_set(dir: &Directory, shape: Shape, status: &Status) -> Result<SetId> {
     if status.leader.is_none() || status.sets.is_empty() {
         let why = status.problem.as_deref().unwrap_or("it has no leader");
@@ -159,7 +160,8 @@ async fn wait_for(dir: &Directory, configs: &[Config]) -> Result<()> {
     Ok(())
 }
 
-/// New servers serve a moment before they count as up, and meanwhile `status` calls their set failed.
+/// Waits until the new servers count as up. They serve a moment earlier, and meanwhile `status`
+/// would show their set as failed.
 async fn counted_as_up(dir: &Directory, configs: &[Config]) {
     let endpoints = dir.known_to_clients(&configs[0]).endpoints();
     let (keys, set) = (dir.client_config(&configs[0]), configs[0].set().0);

@@ -10,7 +10,7 @@ use super::hosts::Placement;
 use super::https;
 use crate::server::config::{Config, TlsFiles, default_domains, default_region};
 
-/// Those of a new cluster, with a fresh id and S3 keys.
+/// The configurations of a new cluster, with a fresh id and S3 keys.
 pub fn for_cluster(placements: &[Placement], shape: Shape, data_base: &Path) -> Vec<Config> {
     let model = Config {
         cluster: format!("{:016x}", rand::random::<u64>()),
@@ -41,7 +41,8 @@ pub fn for_cluster(placements: &[Placement], shape: Shape, data_base: &Path) -> 
     sets.flat_map(|(set, placements)| for_set(&model, shape, set, placements, data_base)).collect()
 }
 
-/// Those of one set. All but their names and addresses is as in `voter`'s.
+/// The configurations of one set. They are copies of `voter`, with their own ids, paths and
+/// addresses.
 pub fn for_set(
     voter: &Config,
     shape: Shape,

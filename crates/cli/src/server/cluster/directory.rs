@@ -5,10 +5,10 @@
 //! cluster.stopped.json          the same while `cluster up` is stopped, if its key was changed
 //! monitor-token, targets.json   for Prometheus
 //! node-3.toml                   one server's configuration
-//! tls/ca.pem, tls/ca.key        the authority; no server needs its key
+//! tls/ca.pem, tls/ca.key        the cluster's CA; no server needs its key
 //! tls/node-3.pem, node-3.key    one server's certificate and key
-//! tls/https-ca.pem, .key        with --https: the authority that clients trust
-//! tls/node-3-https.pem, .key    and what one server shows them
+//! tls/https-ca.pem, .key        with --https: the CA that clients trust
+//! tls/node-3-https.pem, .key    and one server's certificate for clients
 //! sets/                         the sets that were added or removed later
 //! node-3/                       its data, unless that is elsewhere
 //! node-3.log                    its log, under `cluster up`
@@ -47,7 +47,8 @@ impl Directory {
         open().with_context(|| format!("cannot use {}", path.display()))
     }
 
-    /// Creates it if need be, and keeps any other `cluster up` or `cluster init` out of it.
+    /// Creates the directory if necessary, and locks it against any other `cluster up` or
+    /// `cluster init`.
     pub fn lock(path: &Path) -> Result<Directory> {
         fs::create_dir_all(path).with_context(|| format!("cannot use {}", path.display()))?;
         let dir = Directory::open(path)?;
@@ -101,7 +102,7 @@ impl Directory {
         Ok(self.cluster_entries()?.iter().filter_map(|path| owner(path)).max())
     }
 
-    /// New keys must never replace those that a cluster's data depends on.
+    /// Fails if the directory holds a cluster's files, since new keys must never replace those.
     pub fn ensure_unused(&self) -> Result<()> {
         let (entries, path) = (self.cluster_entries()?, self.path.display());
         ensure!(
@@ -135,7 +136,8 @@ impl Directory {
         })
     }
 
-    /// Replaces a server's key and certificate with ones that shut out whoever has the old.
+    /// Issues a key and a certificate with a higher version, which makes peers refuse the old
+    /// certificate.
     pub fn certify_successor(&self, config: &Config) -> Result<()> {
         let (cert, key) = (self.path.join(&config.tls.cert), self.path.join(&config.tls.key));
         let old = read_text(&cert)?;

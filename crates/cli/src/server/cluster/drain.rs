@@ -1,7 +1,8 @@
-//! `shardwright cluster drain`: empty a set and remove it; or, if it is the first, leave it to vote.
+//! `shardwright cluster drain`: empty a set and remove it. The first set is only emptied, since it
+//! votes.
 //!
-//! The cluster does the work, and goes on with it if this command is stopped. The command only asks
-//! for it, watches, and at the end strikes the set from the directory.
+//! The cluster does the work, and goes on with it if this command is stopped. The command only
+//! starts the drain, shows its progress, and finally removes the set from the directory.
 
 use std::path::Path;
 use std::time::{Duration, Instant};
@@ -19,7 +20,8 @@ use crate::client::survey::survey;
 use crate::progress::bar;
 
 const POLL_PAUSE: Duration = Duration::from_millis(250);
-/// A server may not yet have heard of the drain, so one word that the set is active means little.
+/// A server may not have heard of the drain yet. So the drain counts as cancelled only once the set
+/// has been reported as active for this long.
 const DOUBT: Duration = Duration::from_secs(5);
 /// How long the cluster may be out of reach.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -58,7 +60,9 @@ pub async fn run(Args { set, cancel, no_wait, connect }: Args) -> Result<()> {
     }
     follow(set, look).await?;
     if SetId(set) == SetId::FIRST {
-        say!("Set {set} holds no values. Its servers keep the order and the index, and must stay.");
+        say!(
+            "Set {set} holds no values. Its servers keep the Raft log and the index, and must stay."
+        );
         return Ok(());
     }
     if let Some(path) = connect.cluster_file_path() {
@@ -96,7 +100,8 @@ async fn follow(set: u16, look: impl AsyncFn() -> Option<SetStatus>) -> Result<(
     }
 }
 
-/// Takes a set out of `cluster.json`, and off the roster unless the file is only a client's copy.
+/// Removes a set from `cluster.json`. If that is in the cluster's own directory, the removal is
+/// recorded in the roster too.
 fn strike(path: &Path, set: SetId) -> Result<()> {
     let path = std::path::absolute(path)?;
     let dir = path.parent().filter(|dir| dir.join("tls/ca.pem").exists());

@@ -1,4 +1,5 @@
-//! Fitting many servers on one machine. The defaults suppose that each has its own.
+//! Scales settings down so that many servers fit on one machine. The defaults assume one machine
+//! each.
 
 use std::num::NonZero;
 use std::{fs, thread};
@@ -9,7 +10,7 @@ use shardwright_node::Settings;
 use crate::server::config::Config;
 
 const MIB: u64 = 1 << 20;
-/// All the servers' caches together may take this fraction of the memory.
+/// All the servers' caches together may take a quarter of the memory.
 const CACHE_DIVISOR: u64 = 4;
 /// Beyond this many servers on one disk, each scrubs more slowly and keeps smaller files.
 const SERVERS_PER_DISK: u64 = 100;
@@ -42,14 +43,15 @@ impl Machine {
         Machine { cores, memory_bytes: installed.min(allowed) }
     }
 
-    /// Cuts one of `servers` down to its part of the machine.
+    /// Limits one of `servers` to its share of the machine.
     pub fn fit(&self, config: &mut Config, servers: usize) {
         let has_subscribers = servers > config.peers.len();
         // Twice a fair share of the cores, because the load on servers is uneven. Voters also work
         // for all the other sets.
         let least = if has_subscribers && config.voters.is_empty() { 4 } else { 2 };
         config.threads = NonZero::new((2 * self.cores / servers).max(least).min(self.cores).max(2));
-        // Lending spends processor time to spare a link, and here there are no links.
+        // Turn fan-out off. It spends processor time to save network bandwidth, which is free on
+        // loopback.
         config.tuning.insert("lending_bytes".into(), i64::MAX.into());
         if has_subscribers {
             config.tuning.extend(self.tuning(servers as u64));

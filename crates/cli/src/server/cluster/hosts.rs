@@ -79,8 +79,9 @@ impl Placement {
         format!("{}:{}", self.interface(), self.peer_port)
     }
 
-    /// The address that others use need not be one of the machine's own, so listen on all. A
-    /// cluster on loopback stays there.
+    /// The interface to listen on. Behind NAT, the advertised address is not one of the machine's
+    /// own, so a server listens on all interfaces. A server with a loopback address listens only
+    /// there.
     fn interface(&self) -> &str {
         match self.host.trim_matches(['[', ']']).parse::<IpAddr>() {
             Ok(ip) if ip.is_loopback() => &self.host,

@@ -1,7 +1,7 @@
 //! Issuing the certificates that servers show to clients.
 //!
-//! They come from another authority than the one that servers trust each other by, so that nothing
-//! which is handed to clients has any bearing on who may join the cluster.
+//! They come from a different CA than the certificates between servers. So nothing that clients are
+//! given affects who may join the cluster.
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
@@ -50,7 +50,7 @@ pub fn certify(dir: &Directory, configs: &[Config]) -> Result<()> {
     Ok(())
 }
 
-/// Takes away a server's certificate, if it is one of ours, so that it is given another.
+/// Deletes a server's certificate if our CA issued it, so that [`certify`] issues a new one.
 pub fn withdraw(dir: &Directory, config: &Config) -> Result<()> {
     let usual = usual_files(config.id);
     let cert = dir.path().join(&usual.cert);

@@ -20,8 +20,8 @@ const SERVERS_LISTED: usize = 25;
 pub struct Args {
     #[command(flatten)]
     hosts: Hosts,
-    /// Servers in each set. The hosts are cut into sets in the order given [default: all of them if
-    /// they make a set, else 25]
+    /// Servers in each set. The hosts are divided into sets in the order given [default: all of
+    /// them if they make a set, else 25]
     #[arg(long)]
     nodes: Option<usize>,
     /// Where to write the files.

@@ -1,8 +1,8 @@
 //! How a cluster's directory lists its servers: `cluster.json` for clients, and the same for
 //! Prometheus.
 //!
-//! The list is ours, but the key and the authority in `cluster.json` are the operator's to change,
-//! so rewriting the file keeps them.
+//! The commands own the list of servers. The operator may change the key and the CA in
+//! `cluster.json`, so rewriting the file keeps those.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -18,7 +18,8 @@ use crate::server::config::Config;
 
 const MONITOR_TOKEN: &str = "monitor-token";
 const TARGETS: &str = "targets.json";
-/// What `cluster.json` is called while `cluster up` is stopped, if it has a key worth keeping.
+/// The name of `cluster.json` while `cluster up` is stopped, if the operator has put another key in
+/// it.
 const SHELVED: &str = "cluster.stopped.json";
 pub const NAMES: [&str; 4] = [ClusterFile::NAME, SHELVED, MONITOR_TOKEN, TARGETS];
 
@@ -73,8 +74,9 @@ impl Directory {
         remove(&self.path().join(SHELVED))
     }
 
-    /// Takes `cluster.json` away, since scripts wait for it and its pids mean nothing any more. A
-    /// key other than the founding one is kept for next time: that one may have been revoked.
+    /// Removes `cluster.json`, since scripts take it as the sign that the cluster is up. If it
+    /// holds a key other than the founding one, it is renamed instead, because the founding key may
+    /// have been revoked.
     pub fn unpublish(&self, any: &Config) -> Result<()> {
         let path = self.cluster_file_path();
         match self.read_cluster_file() {

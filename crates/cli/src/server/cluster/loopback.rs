@@ -1,7 +1,7 @@
 //! The ports of a cluster on this machine.
 //!
-//! The S servers that it was born with serve S3 on S ports in a row, and their peers on the next S.
-//! Each set of N that is added later takes the next 2·N in the same way.
+//! The S servers that it was created with serve S3 on S consecutive ports, and listen for peers on
+//! the next S. Each set of N that is added later takes the next 2·N in the same way.
 
 use std::fs;
 use std::net::TcpListener;
@@ -20,7 +20,7 @@ use crate::server::config::Config;
 pub struct Loopback {
     pub shape: Shape,
     pub port: NonZero<u16>,
-    /// How many servers the cluster was born with.
+    /// How many servers the cluster was created with.
     pub founders: usize,
 }
 
@@ -48,7 +48,8 @@ impl Loopback {
     }
 }
 
-/// Otherwise a stranger on one of the ports might be taken for a healthy server.
+/// Fails if a port is in use. Otherwise another program on it might be mistaken for a healthy
+/// server.
 pub fn ensure_ports_free(configs: &[Config]) -> Result<()> {
     let addresses = || configs.iter().flat_map(|config| [&config.s3_listen, &config.peer_listen]);
     if let Some(range) = ephemeral_ports()

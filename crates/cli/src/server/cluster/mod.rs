@@ -44,9 +44,9 @@ pub enum Command {
     AddSet(add_set::Args),
     /// Move a set's values to the other sets, and remove it.
     Drain(drain::Args),
-    /// Give a dead machine's place to another, at a new address.
+    /// Replace a server's dead machine with another, at a new address.
     Replace(replace::Args),
-    /// Found the first set anew from a surviving voter, after most of its disks are lost.
+    /// Rebuild the first set from a surviving voter, after most of its disks are lost.
     Recover(recover::Args),
 }
 

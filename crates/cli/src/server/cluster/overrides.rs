@@ -11,13 +11,13 @@ const FIRST_SET_HOLDS_VALUES: &str = "first_set_holds_values";
 
 #[derive(clap::Args)]
 pub struct Overrides {
-    /// Add this round trip between servers, in milliseconds, to stand in for racks.
+    /// Add this round trip between servers, in milliseconds, to simulate a real network.
     #[arg(long, value_name = "MS")]
     delay: Option<f64>,
-    /// Set a key in every server's [tuning] table. May be repeated.
+    /// Set a key in every server's [tuning] table, such as merge_after_ms=6h. May be repeated.
     #[arg(long, value_name = "KEY=VALUE", value_parser = parse_tuning)]
     tune: Vec<Table>,
-    /// Serve HTTPS only, with certificates from a new authority, which cluster.json names.
+    /// Serve HTTPS only, with certificates from a new CA, which cluster.json names.
     #[arg(long)]
     pub https: bool,
     /// Take a client's address from the PROXY protocol or X-Forwarded-For, if it comes from one of
@@ -26,10 +26,10 @@ pub struct Overrides {
     trusted_proxies: Option<Vec<String>>,
 }
 
-/// What can be chosen only when a cluster is born.
+/// The options that can be chosen only when a cluster is created.
 #[derive(clap::Args)]
 pub struct Birth {
-    /// Set 0 holds no values, and only keeps the order and the index. Needs a second set.
+    /// Set 0 holds no values, only the Raft log and the index. Needs a second set.
     #[arg(long)]
     dedicated_voters: bool,
 }
@@ -47,7 +47,7 @@ impl Birth {
         Ok(())
     }
 
-    /// Refuses what a cluster that is resumed was not born with.
+    /// When a cluster is resumed, refuses any of these options that it was not created with.
     pub fn check(&self, born: &Config) -> Result<()> {
         ensure!(
             !self.dedicated_voters || born.tuning.contains_key(FIRST_SET_HOLDS_VALUES),

@@ -1,7 +1,7 @@
-//! `shardwright cluster replace`: give a server's seat to another machine.
+//! `shardwright cluster replace`: move a server id to another machine.
 //!
 //! Only files are written, so it works whatever state the cluster is in. The new machine does the
-//! rest: its certificate shuts the old one out, and it tells the others where it is.
+//! rest: its newer certificate makes peers refuse the old machine, and it announces its address.
 
 use std::path::PathBuf;
 use std::slice;

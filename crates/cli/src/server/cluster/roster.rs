@@ -1,8 +1,9 @@
-//! Which sets a cluster's directory has gained and lost since its birth: an empty file for each.
+//! The roster: which sets have been added to or removed from a cluster's directory, as an empty
+//! file for each.
 //!
 //! `sets/3.added` is made when set 3's files are complete, and `sets/3.removed` when the cluster
-//! has said that it is gone. That is how `add-set` and `drain` tell a running `cluster up`, and how
-//! the next one knows too.
+//! has said that it is gone. A running `cluster up` polls these files, and the next one reads them
+//! when it resumes the cluster.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
@@ -41,14 +42,14 @@ impl Roster {
     }
 }
 
-/// The sole right to change the roster and `cluster.json`, until it is dropped.
+/// An exclusive lock on the roster and `cluster.json`. Dropping it releases the lock.
 pub struct Pen {
     path: PathBuf,
     lock: File,
 }
 
 impl Pen {
-    /// Waits for any other command that has it.
+    /// Takes the lock, waiting for any other command that holds it.
     pub fn take(cluster_dir: &Path) -> Result<Pen> {
         let path = cluster_dir.join(NAME);
         let open = || {

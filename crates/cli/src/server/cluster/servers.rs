@@ -23,10 +23,10 @@ use super::terminal::{say, server_bar};
 use crate::server::config::Config;
 use crate::server::process::PARENT_VARIABLE;
 
-/// For each hundred servers that are still to be asked again.
+/// The pause between rounds of health checks, for each hundred servers that are not healthy yet.
 const HEALTH_PAUSE: Duration = Duration::from_millis(25);
 const HEALTH_CHECKS_AT_ONCE: usize = 32;
-/// How often a start that drags on is reported.
+/// How often to report the servers that have not started yet.
 const REPORT_PERIOD: Duration = Duration::from_secs(10);
 
 /// The servers that have been started and not yet seen to end.

@@ -1,5 +1,5 @@
 //! What `cluster up` does while it runs: it keeps the processes and `cluster.json` in step with the
-//! roster, and reports deaths. It brings no server back.
+//! roster, and reports deaths. It never restarts a server, so that people can try failures.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -19,7 +19,7 @@ use crate::client::survey::survey;
 use crate::server::config::Config;
 
 const ROSTER_PERIOD: Duration = Duration::from_millis(100);
-/// Of the deaths that come together, only so many get a line each.
+/// When many servers die at once, only this many get a line each.
 const DEATHS_TOLD: usize = 12;
 
 pub struct Supervisor<'a> {
@@ -27,7 +27,7 @@ pub struct Supervisor<'a> {
     shape: Shape,
     /// The configuration of server 0, which is never removed.
     voter: Config,
-    /// As it was when last acted on.
+    /// The roster as it was when it was last acted on.
     roster: Roster,
     /// The servers of the sets that the cluster has, dead or alive.
     members: BTreeMap<ServerId, ClusterNode>,
@@ -102,7 +102,7 @@ impl<'a> Supervisor<'a> {
         let _pen = Pen::take(self.dir.path())?;
         let roster = Roster::read(self.dir.path())?;
         for &set in &(&roster.added - &self.roster.added) {
-            // The rest of the cluster is worth more than a set that will not start.
+            // A set that cannot start is reported, but does not stop the rest of the cluster.
             let configs = self.dir.read_set(self.shape, set);
             match configs.and_then(|all| all.iter().try_for_each(|config| self.launch(config))) {
                 Ok(()) => say!("Set {} has been added.", set.0),
@@ -114,8 +114,8 @@ impl<'a> Supervisor<'a> {
         self.dir.publish(&self.voter, self.members())
     }
 
-    /// A server that is told to stop exits in the same way as one that was removed, so the cluster
-    /// is asked which it was.
+    /// Whether a server exited because its set was removed. One that was told to stop has the same
+    /// exit status, so this asks the cluster.
     async fn is_of_removed_set(&mut self, death: &Death) -> Result<bool> {
         let set = death.id.set(self.shape);
         if self.members.contains_key(&death.id) && death.status.success() && set != SetId::FIRST {

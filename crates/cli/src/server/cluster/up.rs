@@ -1,9 +1,9 @@
 //! `shardwright cluster up`: a whole cluster on loopback, in the foreground.
 //!
-//! Servers are formatted only at the cluster's birth. Formatting one later would let it forget
-//! its promises, so one whose directory has been emptied is left to recover like any other. A
-//! marker file tells the cases apart: `unborn` is made before anything else, and is renamed to
-//! `born` when all are formatted and none has yet run.
+//! Servers are formatted only when the cluster is created. Formatting one later would let it forget
+//! its votes and acknowledgements, so a server whose directory has been emptied must rejoin like
+//! any other. A marker file tells the cases apart: `unborn` is created first, and is renamed to
+//! `born` when all servers are formatted and none has run yet.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
@@ -73,7 +73,7 @@ pub fn run(args: Args) -> Result<()> {
             () = signals.next() => Ok(()),
             failure = supervise => failure,
         };
-        // A full disk may refuse the pen, but not the removal.
+        // On a full disk the lock may fail, but `cluster.json` must still be removed.
         let _pen = Pen::take(dir.path());
         let removal = dir.unpublish(&configs[0]);
         supervisor.stop().await;
@@ -122,7 +122,8 @@ fn resume(dir: &Directory, roster: &Roster, args: &Args) -> Result<Vec<Config>> 
     );
     let founded: BTreeSet<_> = (0..(layout.founders / nodes).max(1) as u16).map(SetId).collect();
     let sets = &(&founded | &roster.added) - &roster.removed;
-    // The command that made the cluster must always resume it.
+    // The original `--sets` is accepted too, so that the command that created the cluster always
+    // resumes it.
     ensure!(
         args.sets.is_none_or(|asked| [founded.len(), sets.len()].contains(&asked.get().into())),
         "--sets is {} for the cluster in {path}; leave it out, and use `cluster add-set` or \

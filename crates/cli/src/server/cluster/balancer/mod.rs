@@ -16,7 +16,7 @@ use crate::client::survey::survey;
 use crate::server::config::Config;
 
 const DEFAULT_PORT: u16 = 8080;
-/// Where Debian and its relatives keep the authorities that the system trusts.
+/// Where Debian and its relatives keep the CA certificates that the system trusts.
 const SYSTEM_AUTHORITIES: &str = "/etc/ssl/certs/ca-certificates.crt";
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -56,8 +56,8 @@ pub async fn run(args: Args) -> Result<()> {
     Ok(io::stdout().write_all(render(&args, &cluster)?.as_bytes())?)
 }
 
-/// Whether the first set takes no values. Only a running cluster knows of a drain, so for one that
-/// does not answer this is how it was born.
+/// Whether the first set takes no values. Only a running cluster knows whether it has been drained,
+/// so if the cluster does not answer, this goes by its configuration.
 async fn has_dedicated_voters(cluster: &ClusterFile) -> bool {
     if cluster.nodes.iter().all(|node| SetId(node.set) == SetId::FIRST) {
         return false;

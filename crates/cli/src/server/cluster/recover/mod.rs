@@ -1,4 +1,5 @@
-//! `shardwright cluster recover`: found the first set anew from its best surviving voter.
+//! `shardwright cluster recover`: rebuild the first set from the voter with the most complete
+//! history.
 //!
 //! There are three steps: each stopped voter's disk is described in a report, the reports are
 //! compared to make a plan, and the plan is applied to each disk. For a cluster on one machine, one
