@@ -93,7 +93,9 @@ impl Layout {
     /// The number of parts and the total size. It is `None` if there are no parts, or their numbers
     /// do not ascend.
     pub fn measure(&self) -> Option<(u32, u64)> {
-        let (mut parts, mut bytes, mut previous) = (0, 0u64, None);
+        let mut parts = 0;
+        let mut bytes = 0u64;
+        let mut previous = None;
         for run in &self.runs {
             let count = u32::from(run.last.checked_sub(run.first)?) + 1;
             if previous.replace(run.last) >= Some(run.first) {

@@ -1,20 +1,20 @@
 //! Workloads against any S3 endpoints, every answer verified.
 //!
 //! A workload runs in stages (preload, the timed part, read back, clean up). A stage is a few
-//! threads that share nothing but per-key ledgers; each thread's worker sends requests, fails
-//! over, checks each answer against the key's ledger and regenerated content, and keeps its own
+//! threads that share nothing but per-key histories; each thread's worker sends requests, fails
+//! over, checks each answer against the key's history and regenerated content, and keeps its own
 //! tally. `docs/benchmarks.md` describes the workloads and their options.
 
 mod balancer;
-mod chores;
 mod content;
-mod ledger;
+mod history;
 mod options;
 mod pace;
 mod progress;
 mod report;
 mod stage;
 mod tally;
+mod untimed;
 mod worker;
 mod workload;
 

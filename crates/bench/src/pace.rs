@@ -7,7 +7,7 @@ use std::time::Duration;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 
-use crate::ledger::Object;
+use crate::history::Object;
 use crate::options::Load;
 use crate::tally::Class;
 use crate::worker::Worker;
@@ -45,10 +45,10 @@ pub fn up_to(limit: Duration) -> Duration {
 }
 
 /// The part of `total` that goes with this thread's part of `load`.
-pub fn portion(worker: &Worker, load: &Load, total: usize) -> usize {
+pub fn share_of(worker: &Worker, load: &Load, total: usize) -> usize {
     match load.rate {
-        Some(_) => worker.portion(total),
-        None => (total * worker.portion(load.concurrency)).div_ceil(load.concurrency),
+        Some(_) => worker.share_of(total),
+        None => (total * worker.share_of(load.concurrency)).div_ceil(load.concurrency),
     }
 }
 
@@ -60,7 +60,7 @@ pub async fn drive(
     limit: Option<usize>,
     request: impl AsyncFn(Rc<Worker>, Instant) + 'static,
 ) {
-    let calls = limit.map_or(usize::MAX, |limit| portion(worker, load, limit));
+    let calls = limit.map_or(usize::MAX, |limit| share_of(worker, load, limit));
     // Nothing is sent: the channel closes when the last task lets go of `request`.
     let (running, mut finished) = mpsc::channel::<()>(1);
     let request = Rc::new(async move |worker, due| {
@@ -104,8 +104,9 @@ fn closed_loop(
     request: Rc<impl AsyncFn(Rc<Worker>, Instant) + 'static>,
 ) {
     let calls_left = Rc::new(Cell::new(calls));
-    for _ in 0..worker.portion(concurrency) {
-        let (request, calls_left) = (request.clone(), calls_left.clone());
+    for _ in 0..worker.share_of(concurrency) {
+        let request = request.clone();
+        let calls_left = calls_left.clone();
         worker.spawn(async move |worker| {
             while calls_left.get() > 0 && worker.plan.includes(Instant::now()) {
                 calls_left.set(calls_left.get() - 1);

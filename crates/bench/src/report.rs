@@ -215,7 +215,8 @@ impl Report {
             let (per_s, mb_per_s) = self.rates(served);
             let latencies =
                 [0.5, 0.99, 0.999, 1.0].map(|at| format!("{:>10.1}", served.latency.ms(at)));
-            let (name, requests) = (class.name(), served.requests);
+            let name = class.name();
+            let requests = served.requests;
             writeln!(
                 f,
                 "{name:10}{requests:>10}{per_s:>10.1}{mb_per_s:>10.1}{}",

@@ -19,12 +19,12 @@ use tokio::task::LocalSet;
 use tokio::time::Instant;
 
 use crate::content::mix;
-use crate::ledger::Object;
+use crate::history::Object;
 use crate::options::{Common, Part};
 use crate::progress::Progress;
 use crate::tally::Tally;
-use crate::worker::{Books, Worker};
-use crate::{Target, chores};
+use crate::worker::{Tallies, Worker};
+use crate::{Target, untimed};
 
 const DEFAULT_DURATION: Duration = Duration::from_secs(20);
 const DEFAULT_WARMUP: Duration = Duration::from_secs(3);
@@ -58,7 +58,7 @@ pub struct Plan {
     pub retry_slow_downs: bool,
     pub max_in_flight: usize,
     /// Given each second's tally, says whether to stop the stage early.
-    pub hopeless: fn(&Tally) -> bool,
+    pub should_abort: fn(&Tally) -> bool,
     pub timeline: bool,
     abandoned: Arc<AtomicBool>,
 }
@@ -76,7 +76,7 @@ pub struct Outcome<T> {
 
 impl Plan {
     /// For work that is not timed but must get done.
-    pub fn chore(label: &str) -> Plan {
+    pub fn untimed(label: &str) -> Plan {
         Plan {
             label: label.to_owned(),
             start: Instant::now(),
@@ -85,7 +85,7 @@ impl Plan {
             patience: Duration::from_secs(60),
             retry_slow_downs: true,
             max_in_flight: usize::MAX,
-            hopeless: |tally| tally.failed > 0,
+            should_abort: |tally| tally.failed > 0,
             timeline: false,
             abandoned: Arc::default(),
         }
@@ -110,9 +110,9 @@ impl Plan {
             patience: common.patience.unwrap_or(attempt_timeout * 10),
             retry_slow_downs: !common.no_retry_slowdown,
             max_in_flight: if open_loop { common.max_in_flight } else { usize::MAX },
-            hopeless: |_| false,
+            should_abort: |_| false,
             timeline: true,
-            ..Plan::chore(label)
+            ..Plan::untimed(label)
         })
     }
 
@@ -151,7 +151,7 @@ impl Bench {
             id: rand::random(),
             last_position: AtomicU64::new(0),
         };
-        chores::ensure_bucket(&bench)?;
+        untimed::ensure_bucket(&bench)?;
         Ok(Arc::new(bench))
     }
 
@@ -164,7 +164,7 @@ impl Bench {
     pub fn object(&self, name: impl std::fmt::Display, size: usize) -> Object {
         let key = format!("{}{name}", self.prefix());
         let seed = key.bytes().fold(self.id, |seed, byte| mix(seed, byte.into()));
-        Object { key, seed, size, ledger: Mutex::default() }
+        Object { key, seed, size, history: Mutex::default() }
     }
 
     /// Runs `job` on every thread, and waits for it and for whatever it spawned.
@@ -175,23 +175,26 @@ impl Bench {
     ) -> Result<Outcome<T>> {
         let cores = thread::available_parallelism().map_or(1, usize::from);
         let count = self.common.threads.unwrap_or(cores.min(MAX_DEFAULT_THREADS));
-        let books: Vec<Arc<Mutex<Books>>> = (0..count).map(|_| Arc::default()).collect();
+        let tallies: Vec<Arc<Mutex<Tallies>>> = (0..count).map(|_| Arc::default()).collect();
         let timeline = self.common.timeline.as_deref().filter(|_| plan.timeline);
         let mut progress = Progress::new(self.common.quiet, timeline)?;
 
         let results = thread::scope(|scope| {
             let (running, finished) = mpsc::channel();
-            let spawn = |(index, books): (usize, &Arc<Mutex<Books>>)| {
-                let (bench, plan, books) = (self.clone(), plan.clone(), books.clone());
-                let (running, job) = (running.clone(), &job);
+            let spawn = |(index, tallies): (usize, &Arc<Mutex<Tallies>>)| {
+                let bench = self.clone();
+                let plan = plan.clone();
+                let tallies = tallies.clone();
+                let running = running.clone();
+                let job = &job;
                 scope.spawn(move || {
                     let _running = running;
-                    work(Worker::new(bench, plan, Part { index, count }, books)?, job)
+                    work(Worker::new(bench, plan, Part { index, count }, tallies)?, job)
                 })
             };
-            let threads: Vec<_> = books.iter().enumerate().map(spawn).collect();
+            let threads: Vec<_> = tallies.iter().enumerate().map(spawn).collect();
             drop(running);
-            watch(&plan, &books, &finished, &mut progress);
+            watch(&plan, &tallies, &finished, &mut progress);
             let results = threads.into_iter().map(|thread| thread.join());
             results
                 .map(|result| result.unwrap_or_else(|cause| panic::resume_unwind(cause)))
@@ -201,7 +204,7 @@ impl Bench {
 
         let window = plan.window.clone().unwrap_or(plan.start..Instant::now());
         Ok(Outcome {
-            tally: collect(&books, |books| &mut books.measured),
+            tally: collect(&tallies, |tallies| &mut tallies.measured),
             began: SystemTime::now() - window.start.elapsed(),
             measured: window.end - window.start,
             abandoned: plan.is_abandoned(),
@@ -224,7 +227,7 @@ fn work<T>(worker: Worker, job: &impl AsyncFn(Rc<Worker>) -> T) -> Result<T> {
 /// Reports each second until all the threads have dropped their ends of `finished`.
 fn watch(
     plan: &Plan,
-    books: &[Arc<Mutex<Books>>],
+    tallies: &[Arc<Mutex<Tallies>>],
     finished: &Receiver<Infallible>,
     progress: &mut Progress,
 ) {
@@ -232,22 +235,22 @@ fn watch(
         let began = plan.start + Duration::from_secs(second);
         let left = (began + Duration::from_secs(1)).saturating_duration_since(Instant::now());
         let done = finished.recv_timeout(left) == Err(RecvTimeoutError::Disconnected);
-        let tally = collect(books, |books| &mut books.recent);
+        let tally = collect(tallies, |tallies| &mut tallies.recent);
         progress.write_row(second + 1, &tally);
         if done {
             return;
         }
         progress.print(&plan.phase(began), second + 1, &tally);
-        if (plan.hopeless)(&tally) {
+        if (plan.should_abort)(&tally) {
             plan.abandoned.store(true, Ordering::Relaxed);
         }
     }
 }
 
-fn collect(books: &[Arc<Mutex<Books>>], page: fn(&mut Books) -> &mut Tally) -> Tally {
+fn collect(tallies: &[Arc<Mutex<Tallies>>], page: fn(&mut Tallies) -> &mut Tally) -> Tally {
     let mut total = Tally::default();
-    for books in books {
-        let taken = mem::take(page(&mut books.lock()));
+    for tallies in tallies {
+        let taken = mem::take(page(&mut tallies.lock()));
         total.add(&taken);
     }
     total

@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::balancer::{self, Balancer};
 use crate::content::{Checker, generate};
-use crate::ledger::{Change, Object, State};
+use crate::history::{Change, Object, State};
 use crate::options::Part;
 use crate::stage::{Bench, Plan};
 use crate::tally::{Class, Tally};
@@ -21,11 +21,11 @@ use crate::tally::{Class, Tally};
 const FIRST_BACKOFF: Duration = Duration::from_millis(10);
 const MAX_BACKOFF: Duration = Duration::from_millis(200);
 /// A put takes one more in-flight slot for each 512 KiB, which bounds the generator's memory.
-const BYTES_PER_PLACE: usize = 512 << 10;
+const BYTES_PER_SLOT: usize = 512 << 10;
 
 /// A worker's figures. The only other thread that looks is the monitor, once a second.
 #[derive(Default)]
-pub struct Books {
+pub struct Tallies {
     /// The measured window, wrong answers at any time, and the count of failures outside it.
     pub measured: Tally,
     /// Everything since the monitor last looked.
@@ -38,13 +38,13 @@ pub struct Worker {
     /// This thread among its shard's.
     pub thread: Part,
     balancer: Balancer,
-    places: Semaphore,
-    place_count: usize,
-    books: Arc<Mutex<Books>>,
+    slots: Semaphore,
+    slot_count: usize,
+    tallies: Arc<Mutex<Tallies>>,
 }
 
 /// Why a request did not succeed.
-enum Loss {
+enum Failure {
     Failed(String),
     Shed,
 }
@@ -57,7 +57,7 @@ impl Worker {
         bench: Arc<Bench>,
         plan: Plan,
         thread: Part,
-        books: Arc<Mutex<Books>>,
+        tallies: Arc<Mutex<Tallies>>,
     ) -> anyhow::Result<Worker> {
         let config = bench.target.config.clone().with_timeout(plan.attempt_timeout);
         let (endpoints, bucket) = (&bench.target.endpoints, &bench.common.bucket);
@@ -66,13 +66,13 @@ impl Worker {
         } else {
             Balancer::new(&balancer::group(endpoints, bench.shard, thread), &config, bucket)?
         };
-        let place_count = plan.max_in_flight.div_ceil(thread.count).min(Semaphore::MAX_PERMITS);
-        let places = Semaphore::new(place_count);
-        Ok(Worker { bench, plan, thread, balancer, places, place_count, books })
+        let slot_count = plan.max_in_flight.div_ceil(thread.count).min(Semaphore::MAX_PERMITS);
+        let slots = Semaphore::new(slot_count);
+        Ok(Worker { bench, plan, thread, balancer, slots, slot_count, tallies })
     }
 
     /// This thread's share of a total that all shards share.
-    pub fn portion(&self, total: usize) -> usize {
+    pub fn share_of(&self, total: usize) -> usize {
         self.thread.of(self.bench.shard.of(total))
     }
 
@@ -101,8 +101,9 @@ impl Worker {
     /// Reads and verifies, if possible through a server other than `avoid`, unless the key decides.
     pub async fn get(&self, class: Class, object: &Object, due: Instant, avoid: Option<usize>) {
         let read = async {
-            let _place = self.admit(0, due).await?;
-            self.persist(object, due, avoid, async |client| self.read(client, object).await).await
+            let _slot = self.admit(0, due).await?;
+            self.with_retries(object, due, avoid, async |client| self.read(client, object).await)
+                .await
         };
         match read.await {
             Ok((_, Ok(bytes))) => self.record(class, object, due, Ok(bytes)),
@@ -111,7 +112,7 @@ impl Worker {
                 let example = format!("GET {} from {address}: {fault}", object.key);
                 self.enter(true, |tally| tally.note_wrong(&example));
             }
-            Err(loss) => self.record(class, object, due, Err(loss)),
+            Err(failure) => self.record(class, object, due, Err(failure)),
         }
     }
 
@@ -128,7 +129,8 @@ impl Worker {
         let mut unspent: Option<(u64, Bytes)> = None;
         let attempt = async |client: &SingleClient| {
             let (version, value) = unspent.take().unwrap_or_else(|| draft(object, change));
-            let (bucket, key) = (&self.bench.common.bucket, &object.key);
+            let bucket = &self.bench.common.bucket;
+            let key = &object.key;
             let earlier = self.bench.last_position.load(Ordering::Acquire);
             let result = match change {
                 Change::Put => client.put(bucket, key, value.clone()).await.map(|put| put.position),
@@ -136,18 +138,18 @@ impl Worker {
             };
             let result = result.map(|position| self.check_position(key, position, earlier));
             match &result {
-                Ok(()) => object.ledger.lock().confirm(version),
+                Ok(()) => object.history.lock().confirm(version),
                 Err(error) if error.may_have_happened() => {}
                 Err(_) => unspent = Some((version, value)),
             }
             result
         };
         let outcome = match self.admit(bytes, due).await {
-            Ok(_place) => self.persist(object, due, None, attempt).await,
-            Err(loss) => Err(loss),
+            Ok(_slot) => self.with_retries(object, due, None, attempt).await,
+            Err(failure) => Err(failure),
         };
         if let Some((version, _)) = unspent {
-            object.ledger.lock().rule_out(version);
+            object.history.lock().rule_out(version);
         }
         let server = outcome.as_ref().ok().map(|(server, ())| *server);
         self.record(class, object, due, outcome.map(|_| bytes));
@@ -166,8 +168,8 @@ impl Worker {
     }
 
     async fn read(&self, client: &SingleClient, object: &Object) -> Result<Verdict, Error> {
-        let before = object.ledger.lock().clone();
-        let judge = |found| object.ledger.lock().judge(&before, found);
+        let before = object.history.lock().clone();
+        let judge = |found| object.history.lock().judge(&before, found);
         let mut download = match client.download(&self.bench.common.bucket, &object.key, None).await
         {
             Ok(Some(download)) => download,
@@ -188,22 +190,22 @@ impl Worker {
         Ok(version.and_then(|version| judge(State::Version(version))).map(|()| object.size))
     }
 
-    async fn admit(&self, bytes: usize, due: Instant) -> Result<SemaphorePermit<'_>, Loss> {
-        let places = (1 + bytes / BYTES_PER_PLACE).min(self.place_count) as u32;
-        match timeout_at(due + self.plan.patience, self.places.acquire_many(places)).await {
+    async fn admit(&self, bytes: usize, due: Instant) -> Result<SemaphorePermit<'_>, Failure> {
+        let slots = (1 + bytes / BYTES_PER_SLOT).min(self.slot_count) as u32;
+        match timeout_at(due + self.plan.patience, self.slots.acquire_many(slots)).await {
             Ok(Ok(permit)) if !self.plan.is_abandoned() => Ok(permit),
-            _ => Err(Loss::Failed("never sent: too many requests were in flight".into())),
+            _ => Err(Failure::Failed("never sent: too many requests were in flight".into())),
         }
     }
 
     /// Makes attempts, each at another server, until one succeeds or `--patience` has passed.
-    async fn persist<T>(
+    async fn with_retries<T>(
         &self,
         object: &Object,
         due: Instant,
         avoid: Option<usize>,
         mut attempt: impl AsyncFnMut(&SingleClient) -> Result<T, Error>,
-    ) -> Result<(usize, T), Loss> {
+    ) -> Result<(usize, T), Failure> {
         let mut backoff = Duration::ZERO;
         let mut failed = None;
         loop {
@@ -216,7 +218,7 @@ impl Worker {
             let error = match attempt(self.balancer.client(server)).await {
                 Ok(answer) => return Ok((server, answer)),
                 Err(error) if error.is_transient() => error,
-                Err(error) => return Err(Loss::Failed(error.to_string())),
+                Err(error) => return Err(Failure::Failed(error.to_string())),
             };
             drop(routed);
             if error == Error::Overloaded {
@@ -225,7 +227,7 @@ impl Worker {
                     tally.slow_down_latency.record(sent.elapsed());
                 });
                 if !self.plan.retry_slow_downs {
-                    return Err(Loss::Shed);
+                    return Err(Failure::Shed);
                 }
                 backoff = backoff.max(FIRST_BACKOFF);
             } else {
@@ -233,7 +235,7 @@ impl Worker {
                 self.balancer.suspect(server);
             }
             if due.elapsed() >= self.plan.patience || self.plan.is_abandoned() {
-                return Err(Loss::Failed(error.to_string()));
+                return Err(Failure::Failed(error.to_string()));
             }
             sleep(backoff.mul_f64(rand::random_range(0.5..1.0))).await;
             backoff = (backoff * 2).clamp(FIRST_BACKOFF, MAX_BACKOFF);
@@ -243,36 +245,36 @@ impl Worker {
 
     /// Latency belongs to the window in which a request was due, and throughput to the one in which
     /// it ended, so falling behind shows in both figures.
-    fn record(&self, class: Class, object: &Object, due: Instant, outcome: Result<usize, Loss>) {
+    fn record(&self, class: Class, object: &Object, due: Instant, outcome: Result<usize, Failure>) {
         let now = Instant::now();
         match outcome {
             Ok(bytes) => {
                 self.enter(self.plan.measures(due), |tally| tally.note_latency(class, now - due));
                 self.enter(self.plan.measures(now), |tally| tally.note_served(class, bytes));
             }
-            Err(Loss::Shed) => self.enter(self.plan.measures(due), |tally| tally.shed += 1),
-            Err(Loss::Failed(reason)) => {
+            Err(Failure::Shed) => self.enter(self.plan.measures(due), |tally| tally.shed += 1),
+            Err(Failure::Failed(reason)) => {
                 let measured = self.plan.measures(due);
                 self.enter(measured, |tally| {
                     tally.note_latency(class, self.plan.patience.max(now - due));
                     tally.note_failed(&format!("{} {}: {reason}", class.name(), object.key));
                 });
-                self.books.lock().measured.failed_unmeasured += u64::from(!measured);
+                self.tallies.lock().measured.failed_unmeasured += u64::from(!measured);
             }
         }
     }
 
     fn enter(&self, measured: bool, entry: impl Fn(&mut Tally)) {
-        let mut books = self.books.lock();
-        entry(&mut books.recent);
+        let mut tallies = self.tallies.lock();
+        entry(&mut tallies.recent);
         if measured {
-            entry(&mut books.measured);
+            entry(&mut tallies.measured);
         }
     }
 }
 
 fn draft(object: &Object, change: Change) -> (u64, Bytes) {
-    let version = object.ledger.lock().begin(change);
+    let version = object.history.lock().begin(change);
     match change {
         Change::Put if object.size > 0 => (version, generate(object.seed, version, object.size)),
         Change::Put | Change::Delete => (version, Bytes::new()),

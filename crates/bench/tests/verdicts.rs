@@ -6,7 +6,7 @@ mod fake;
 use std::time::{Duration, UNIX_EPOCH};
 
 use clap::Parser;
-use fake::Manner::{self, *};
+use fake::Behaviour::{self, *};
 use fake::Store;
 use serde_json::json;
 use shardwright_bench::{Class, Report, Target, Workload};
@@ -28,7 +28,7 @@ fn run(store: &Store, arguments: &str) -> Report {
 }
 
 #[track_caller]
-fn assert_caught(liar: Manner, arguments: &str, accusation: &str) {
+fn assert_caught(liar: Behaviour, arguments: &str, accusation: &str) {
     assert_accused(&run(&Store::start(&[Honest, liar]), arguments), accusation);
 }
 

@@ -11,7 +11,7 @@ pub fn bar(figures: &str, length: u64) -> ProgressBar {
 
 /// A bar for the bytes of one value. One that is small enough to take no time gets none.
 pub fn byte_bar(doing: &'static str, bytes: u64) -> ProgressBar {
-    const LEAST_BYTES: u64 = 4 << 20;
+    const MIN_BYTES: u64 = 4 << 20;
     let figures = "{decimal_bytes} of {decimal_total_bytes}, {decimal_bytes_per_sec}, {eta} left";
-    if bytes < LEAST_BYTES { ProgressBar::hidden() } else { bar(figures, bytes).with_prefix(doing) }
+    if bytes < MIN_BYTES { ProgressBar::hidden() } else { bar(figures, bytes).with_prefix(doing) }
 }

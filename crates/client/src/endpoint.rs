@@ -174,13 +174,13 @@ impl Endpoint {
             .map_err(|elapsed| self.unreachable(&elapsed))?
             .and_then(|stream| stream.set_nodelay(true).map(|()| stream))
             .map_err(|error| self.unreachable(&error))?;
-        let Some((connector, name)) = &self.0.tls else { return self.greet(stream).await };
+        let Some((connector, name)) = &self.0.tls else { return self.handshake(stream).await };
         let secured = timeout(self.timeout(), Box::pin(connector.connect(name.clone(), stream)));
         let secured = secured.await.map_err(|elapsed| self.unreachable(&elapsed))?;
-        Box::pin(self.greet(secured.map_err(|error| self.unreachable(&error))?)).await
+        Box::pin(self.handshake(secured.map_err(|error| self.unreachable(&error))?)).await
     }
 
-    async fn greet<S>(&self, stream: S) -> Result<Connection>
+    async fn handshake<S>(&self, stream: S) -> Result<Connection>
     where
         S: AsyncRead + AsyncWrite + Send + Unpin + 'static,
     {

@@ -19,7 +19,7 @@ const MAX_BACKOFF: Duration = Duration::from_secs(1);
 const MAX_ROUND: usize = 25;
 /// How long a server counts as healthy after it has answered. This is also the timeout of a health
 /// check.
-const TRUST: Duration = Duration::from_secs(1);
+const HEALTHY_FOR: Duration = Duration::from_secs(1);
 
 /// The route to whichever server works. It stays with one until that fails, unless it
 /// [routes by key](crate::Client::routing_by_key).
@@ -76,7 +76,7 @@ impl Route for Failover {
     async fn exchange(&self, request: &Request) -> Result<Answer> {
         let began = Instant::now();
         let mut backoff = FIRST_BACKOFF;
-        let mut doubt = None;
+        let mut unknown_outcome = None;
         let mut failures = 0;
         loop {
             let error = match self.attempt(request).await {
@@ -84,12 +84,12 @@ impl Route for Failover {
                 Err(error) => error,
             };
             if error.may_have_happened() && request.effect != Effect::Read {
-                doubt = Some(error.clone());
+                unknown_outcome = Some(error.clone());
             }
-            let allowed = doubt.is_none() || self.may_repeat(request);
+            let allowed = unknown_outcome.is_none() || self.may_repeat(request);
             if !allowed || !error.is_transient() || began.elapsed() >= self.retries.patience {
                 // A later refusal says nothing about an earlier attempt.
-                return Err(doubt.unwrap_or(error));
+                return Err(unknown_outcome.unwrap_or(error));
             }
             failures += 1;
             if error == Error::Overloaded || failures % self.servers.len().min(MAX_ROUND) == 0 {
@@ -136,7 +136,7 @@ impl Failover {
         let routed = self.route_by_key(request);
         let index = routed.as_ref().map_or_else(|| *self.current.lock(), |routed| routed.server);
         let Server { endpoint, answered, .. } = &self.servers[index];
-        let trusted = answered.lock().is_some_and(|answered| answered.elapsed() < TRUST);
+        let trusted = answered.lock().is_some_and(|answered| answered.elapsed() < HEALTHY_FOR);
         if !trusted && !self.may_repeat(request) {
             check_health(endpoint).await.inspect_err(|_| self.leave(index))?;
         }
@@ -177,7 +177,7 @@ impl Failover {
 /// Checks a suspected server's health until it passes, or the client has been dropped.
 async fn await_recovery(servers: Weak<[Server]>, index: usize) {
     loop {
-        sleep(TRUST).await;
+        sleep(HEALTHY_FOR).await;
         let Some(servers) = servers.upgrade() else { return };
         if check_health(&servers[index].endpoint).await.is_ok() {
             return servers[index].is_suspected.store(false, Ordering::Relaxed);
@@ -187,7 +187,7 @@ async fn await_recovery(servers: Weak<[Server]>, index: usize) {
 
 async fn check_health(endpoint: &Endpoint) -> Result<()> {
     let request = Request::new(Method::GET, "/shardwright/health");
-    match timeout(TRUST, endpoint.exchange(&request)).await {
+    match timeout(HEALTHY_FOR, endpoint.exchange(&request)).await {
         // Another kind of store refuses this request, and so shows that it is alive.
         Ok(Ok(_) | Err(Error::Refused(_))) => Ok(()),
         Ok(Err(error)) => Err(Error::NotSent(error.to_string())),

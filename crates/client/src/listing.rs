@@ -98,13 +98,13 @@ impl<R: Route> Client<R> {
             Some(_) => percent_decode_str(&name.replace('+', " ")).decode_utf8_lossy().into_owned(),
             None => name,
         };
-        let tidy = |listed: Listed| Listed {
+        let decoded = |listed: Listed| Listed {
             key: decode(listed.key),
             etag: listed.etag.trim_matches('"').to_owned(),
             ..listed
         };
         Ok(Listing {
-            objects: xml.contents.into_iter().map(tidy).collect(),
+            objects: xml.contents.into_iter().map(decoded).collect(),
             prefixes: xml.common_prefixes.into_iter().map(|prefix| decode(prefix.name)).collect(),
             next: xml.next_continuation_token.filter(|token| !token.is_empty()),
         })

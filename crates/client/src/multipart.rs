@@ -15,9 +15,9 @@ use crate::request::{Effect, Request, Route};
 use crate::{Client, Condition, Error, Payload, PutOptions, Result, Written};
 
 /// A file of up to this size is put in one request, so its ETag is its MD5.
-const WHOLE_BYTES: u64 = 128 << 20;
-const LEAST_PART_BYTES: u64 = 32 << 20;
-const MOST_PARTS: u64 = 10_000;
+const MAX_SINGLE_PUT_BYTES: u64 = 128 << 20;
+const MIN_PART_BYTES: u64 = 32 << 20;
+const MAX_PARTS: u64 = 10_000;
 const PARTS_IN_FLIGHT: usize = 4;
 
 /// A multipart upload that has been begun.
@@ -63,8 +63,9 @@ impl<R: Route> Client<R> {
         on_sent: impl Fn(u64) + Send + Sync + 'static,
     ) -> Result<Written> {
         let on_sent: OnSent = Arc::new(on_sent);
-        let (version @ (size, _), file) = (version_of(&file)?, Arc::new(file));
-        if size <= WHOLE_BYTES {
+        let version @ (size, _) = version_of(&file)?;
+        let file = Arc::new(file);
+        if size <= MAX_SINGLE_PUT_BYTES {
             return self
                 .put_with(bucket, key, hashed(&file, 0, size, on_sent).await?, options)
                 .await;
@@ -92,7 +93,7 @@ impl<R: Route> Client<R> {
         size: u64,
         on_sent: OnSent,
     ) -> Result<Vec<Part>> {
-        let part_bytes = size.div_ceil(MOST_PARTS).max(LEAST_PART_BYTES);
+        let part_bytes = size.div_ceil(MAX_PARTS).max(MIN_PART_BYTES);
         let put = async |(start, number): (u64, u16)| {
             let payload =
                 hashed(file, start, part_bytes.min(size - start), on_sent.clone()).await?;

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use crate::{Client, Download, Error, Info, Lines, LogLine, LogQuery, Position, Result, Span};
 
 /// How often a read resumes without gaining a byte before it gives up.
-const MAX_FRUITLESS_RESUMES: usize = 5;
+const MAX_RESUMES_WITHOUT_PROGRESS: usize = 5;
 /// Keeps a tail from spinning among servers that all hang up at once.
 const RESUME_PAUSE: Duration = Duration::from_millis(20);
 
@@ -40,7 +40,8 @@ impl Client {
         let size = download.info.size;
         let remaining = span.map_or(Ok(0..size), |span| span.within(size));
         let remaining = remaining.map_err(Error::malformed)?;
-        let (bucket, key) = (bucket.to_owned(), key.to_owned());
+        let bucket = bucket.to_owned();
+        let key = key.to_owned();
         Ok(Some(Reader { client: self.clone(), bucket, key, download, remaining }))
     }
 
@@ -73,7 +74,7 @@ impl Reader {
                 Ok(None) => {
                     return Err(Error::malformed("the value is shorter than it was said to be"));
                 }
-                Err(error) if resumes == MAX_FRUITLESS_RESUMES => return Err(error),
+                Err(error) if resumes == MAX_RESUMES_WITHOUT_PROGRESS => return Err(error),
                 Err(_) => self.resume().await?,
             }
             resumes += 1;

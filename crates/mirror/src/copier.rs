@@ -91,16 +91,16 @@ impl Copier {
     }
 
     /// Whether a write since the last call may yet take effect.
-    pub fn take_doubt(&mut self) -> bool {
-        self.destination.take_doubt()
+    pub fn take_unanswered_write(&mut self) -> bool {
+        self.destination.take_unanswered_write()
     }
 
     /// Whether both stores hold the same object, with the same headers.
     async fn matches(&self, key: &Key, copy_bucket: &str) -> Result<bool> {
         let Some(copy) = self.head_copy(key, copy_bucket).await? else { return Ok(false) };
         let original = self.source.head_with_metadata(&key.bucket, &key.key).await;
-        let essence = |(info, metadata): (Info, Metadata)| (info.etag, info.size, metadata);
-        Ok(original.context(SOURCE)?.map(essence) == Some(essence(copy)))
+        let compared = |(info, metadata): (Info, Metadata)| (info.etag, info.size, metadata);
+        Ok(original.context(SOURCE)?.map(compared) == Some(compared(copy)))
     }
 
     /// A store answers 400 for a name that it does not allow, and so holds nothing under it. But a

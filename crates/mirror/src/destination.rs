@@ -13,9 +13,9 @@ use crate::Store;
 
 /// How long a worker retries with the bytes that it has. Giving up sooner would read the source
 /// again and again during an outage of the destination.
-const PATIENCE: Duration = Duration::from_secs(30);
+const RETRY_TIMEOUT: Duration = Duration::from_secs(30);
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
-const LONGEST_BACKOFF: Duration = Duration::from_secs(2);
+const MAX_BACKOFF: Duration = Duration::from_secs(2);
 
 pub struct Destination {
     /// This client makes one attempt at each request, and turns to another server after a failure.
@@ -35,14 +35,15 @@ impl Destination {
         &self,
         attempt: impl Fn() -> F,
     ) -> Result<T> {
-        let (began, mut backoff) = (Instant::now(), FIRST_BACKOFF);
+        let began = Instant::now();
+        let mut backoff = FIRST_BACKOFF;
         loop {
             match attempt().await {
-                Err(error) if is_worth_repeating(&error) && began.elapsed() < PATIENCE => {}
+                Err(error) if is_worth_repeating(&error) && began.elapsed() < RETRY_TIMEOUT => {}
                 outcome => return outcome,
             }
             sleep(backoff).await;
-            backoff = LONGEST_BACKOFF.min(backoff * 2);
+            backoff = MAX_BACKOFF.min(backoff * 2);
         }
     }
 
@@ -63,7 +64,7 @@ impl Destination {
     }
 
     /// Whether a write since the last call may yet take effect.
-    pub fn take_doubt(&mut self) -> bool {
+    pub fn take_unanswered_write(&mut self) -> bool {
         std::mem::take(self.has_unanswered_write.get_mut())
     }
 }

@@ -24,9 +24,9 @@ const PAGE_LINES: usize = 1000;
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// With this many keys pending, the rest wait in the source's log.
-const MOST_PENDING_KEYS: usize = 200_000;
+const MAX_PENDING_KEYS: usize = 200_000;
 /// A listing adds keys only while fewer than this are queued, so that new writes are not far behind.
-const MOST_LISTED_KEYS: usize = 1000;
+const MAX_LISTED_KEYS: usize = 1000;
 /// `cluster recover` makes positions skip to a higher multiple of this.
 const RECOVERY_SKIP: Position = 1_000_000_000_000;
 
@@ -84,7 +84,9 @@ impl<'a> Feed<'a> {
             match self.step().await {
                 Ok(true) if self.mirror.options.once => break,
                 Ok(_) => {}
-                Err(error) if self.mirror.options.once || is_lasting(&error) => return Err(error),
+                Err(error) if self.mirror.options.once || is_permanent(&error) => {
+                    return Err(error);
+                }
                 Err(error) => {
                     self.mirror.warn(&error);
                     sleep(RETRY_DELAY).await;
@@ -106,12 +108,12 @@ impl<'a> Feed<'a> {
             status.context("asking for the source's status, which needs a key for all buckets")?;
             self.has_checked_key = true;
         }
-        if self.mirror.schedule.lock().pending() >= MOST_PENDING_KEYS {
+        if self.mirror.schedule.lock().pending() >= MAX_PENDING_KEYS {
             sleep(POLL_INTERVAL).await;
             return Ok(false);
         }
         let is_at_end = self.follow().await?;
-        let has_room = self.mirror.schedule.lock().queued() < MOST_LISTED_KEYS;
+        let has_room = self.mirror.schedule.lock().queued() < MAX_LISTED_KEYS;
         // A late write could add a key to the copy behind the listing, with no line left to name it.
         let is_settled = self.crash_settles_at.is_none_or(|at| at <= Instant::now());
         let cursor = self.progress.listing.clone();
@@ -232,7 +234,8 @@ impl<'a> Feed<'a> {
             let next = buckets.range(format!("{}\0", cursor.bucket)..).next();
             (buckets.get(&cursor.bucket).copied(), next.map(|(name, _)| name.clone()))
         };
-        let (mut keys, mut end) = (Vec::new(), None);
+        let mut keys = Vec::new();
+        let mut end = None;
         if let Some(Bucket { keeps_extra }) = current {
             let Cursor { bucket, after } = cursor;
             let name = self.mirror.options.copy_of(bucket).expect("only those are adopted");
@@ -255,7 +258,8 @@ impl<'a> Feed<'a> {
 
     /// Before the first write to a bucket's copy, creates that if need be and notes whether it is empty.
     async fn adopt(&mut self, bucket: &str) -> Result<()> {
-        let (Mirror { options, state, .. }, destination) = (self.mirror, &self.destination);
+        let Mirror { options, state, .. } = self.mirror;
+        let destination = &self.destination;
         let is_new = !state.buckets.lock().contains_key(bucket);
         let Some(name) = options.copy_of(bucket).filter(|_| is_new) else { return Ok(()) };
         let prepare = || async move {
@@ -307,7 +311,7 @@ impl<'a> Feed<'a> {
 }
 
 /// Whether trying again cannot help: a request is wrong or not allowed, or the source is another one.
-fn is_lasting(error: &anyhow::Error) -> bool {
+fn is_permanent(error: &anyhow::Error) -> bool {
     let is_denied =
         |error: &Error| matches!(error, Error::Invalid(_)) || error.status() == Some(403);
     error.is::<OtherHistory>() || error.downcast_ref().is_some_and(is_denied)

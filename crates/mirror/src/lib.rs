@@ -51,10 +51,10 @@ const SAVE_INTERVAL: Duration = Duration::from_millis(250);
 /// How often delayed keys are looked for.
 const TICK: Duration = Duration::from_millis(100);
 /// How long a stop waits for the keys that are being copied.
-const STOP_PATIENCE: Duration = Duration::from_secs(10);
-const LONGEST_RETRY_DELAY_S: u64 = 60;
+const STOP_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_RETRY_DELAY_S: u64 = 60;
 /// With [`Options::once`], a key that fails this often ends the run.
-const MOST_FAILURES: u32 = 5;
+const MAX_FAILURES: u32 = 5;
 const WARNING_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Where a store is, and how to sign for it.
@@ -201,7 +201,7 @@ impl Mirror {
                 let _ = self.finish(ended.expect("a worker does not panic"));
             }
         };
-        let is_drained = timeout(STOP_PATIENCE, drain).await.is_ok();
+        let is_drained = timeout(STOP_TIMEOUT, drain).await.is_ok();
         let is_in_doubt =
             self.state.late_writes_until().is_some_and(|until| Instant::now() < until);
         let saved = self.save(is_drained && !is_in_doubt).await;
@@ -230,13 +230,14 @@ impl Mirror {
 
     /// Records what came of a task, and returns its worker.
     fn finish(&self, Ended { mut copier, task, outcome }: Ended) -> Result<Copier> {
-        let (now, mut schedule) = (Instant::now(), self.schedule.lock());
-        if copier.take_doubt() {
+        let now = Instant::now();
+        let mut schedule = self.schedule.lock();
+        if copier.take_unanswered_write() {
             schedule.repeat_at(now + LATE_WRITE_WINDOW, &task);
             self.state.expect_late_writes(now + LATE_WRITE_WINDOW);
         }
         if outcome.is_err() {
-            let delay_s = 2u64.saturating_pow(task.failures).min(LONGEST_RETRY_DELAY_S);
+            let delay_s = 2u64.saturating_pow(task.failures).min(MAX_RETRY_DELAY_S);
             schedule.retry_at(now + Duration::from_secs(delay_s), &task);
         }
         schedule.finish(&task);
@@ -254,7 +255,7 @@ impl Mirror {
                 totals.failures += 1;
                 let Key { bucket, key } = &task.key;
                 let error = error.context(format!("cannot copy {key:?} of bucket {bucket}"));
-                if self.options.once && task.failures + 1 >= MOST_FAILURES {
+                if self.options.once && task.failures + 1 >= MAX_FAILURES {
                     return Err(error);
                 }
                 self.warn(&error);

@@ -90,7 +90,8 @@ impl<C> Schedule<C> {
     /// Adds a batch of keys, each with its [`Task::may_match`]. With `again_at`, each is also
     /// compared once more at that time.
     pub fn add(&mut self, keys: Vec<(Key, bool)>, checkpoint: C, again_at: Option<Instant>) {
-        let (batch, previous) = (self.next_batch, std::mem::replace(&mut self.latest, checkpoint));
+        let batch = self.next_batch;
+        let previous = std::mem::replace(&mut self.latest, checkpoint);
         self.next_batch += 1;
         if keys.is_empty() {
             return;
@@ -131,7 +132,8 @@ impl<C> Schedule<C> {
     /// Schedules the retry of a task that has failed. A key has at most one retry pending, however
     /// often it changes.
     pub fn retry_at(&mut self, due: Instant, task: &Task) {
-        let (mut due, mut retry) = (due, Task { failures: task.failures + 1, ..task.clone() });
+        let mut due = due;
+        let mut retry = Task { failures: task.failures + 1, ..task.clone() };
         let earlier = self.retries.remove(&task.key).and_then(|at| self.delayed.remove_entry(&at));
         if let Some(((earlier_due, _), earlier)) = &earlier {
             (due, retry.batch) = (due.min(*earlier_due), retry.batch.min(earlier.batch));

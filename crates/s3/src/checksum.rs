@@ -233,7 +233,8 @@ impl Expected {
     fn verify(self, trailers: &[(String, String)]) -> S3Result<Checksum> {
         let checksum =
             Checksum { algorithm: self.algorithm, digest: self.hasher.digest(), parts: None };
-        let (name, actual) = (self.algorithm.header(), BASE64.encode_to_string(&checksum.digest));
+        let name = self.algorithm.header();
+        let actual = BASE64.encode_to_string(&checksum.digest);
         let in_trailers = trailers.iter().filter(|trailer| trailer.0 == name).map(|t| &t.1);
         let mut given = self.in_header.iter().chain(in_trailers).peekable();
         if self.is_stated && given.peek().is_none() {

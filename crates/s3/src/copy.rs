@@ -48,7 +48,7 @@ pub struct Copy {
 
 impl Copy {
     /// Whether this copy supports a header that most operations refuse.
-    pub fn honours(&self, header: &str) -> bool {
+    pub fn supports(&self, header: &str) -> bool {
         match header.strip_prefix(COPY_SOURCE) {
             Some("") => true,
             Some("-range") => self.is_part,
@@ -81,7 +81,8 @@ impl Copy {
     }
 
     fn object(self, source: &Info, request: &HeaderMap) -> S3Result<Target> {
-        let (is_onto_itself, kept) = (self.source == self.target, &source.attributes.headers);
+        let is_onto_itself = self.source == self.target;
+        let kept = &source.attributes.headers;
         let asked = Algorithm::asked_by(request)?;
         let headers = match header(request, "x-amz-metadata-directive")?.unwrap_or("COPY") {
             "REPLACE" => stored::encode(request)?,

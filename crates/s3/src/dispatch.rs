@@ -102,7 +102,8 @@ impl Dispatcher {
         payload: &mut Payload<'_>,
         document: Bytes,
     ) -> S3Result<Reply> {
-        let (service, Request { head, query, .. }) = (&*self.service, request);
+        let service = &*self.service;
+        let Request { head, query, .. } = request;
         let client = payload.connection().client();
         match operation {
             Operation::Put(key) => object::put(service, key, &head.headers, payload).await,
@@ -140,7 +141,8 @@ impl Dispatcher {
             Operation::Append => Box::pin(log::append(service, &head.headers, payload)).await,
             Operation::ReadLog => {
                 let is_closing = self.is_closing.clone();
-                let (service, connection) = (self.service.clone(), payload.connection().clone());
+                let service = self.service.clone();
+                let connection = payload.connection().clone();
                 let pool = payload.budgets().documents.clone();
                 Box::pin(log::read(service, connection, pool, caller, query, is_closing)).await
             }

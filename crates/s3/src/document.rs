@@ -50,7 +50,8 @@ impl Document {
 
     /// The root element, without a declaration.
     pub fn root(self, name: &str) -> Vec<u8> {
-        let (start, end) = (format!("<{name} xmlns=\"{NAMESPACE}\">"), format!("</{name}>"));
+        let start = format!("<{name} xmlns=\"{NAMESPACE}\">");
+        let end = format!("</{name}>");
         [start.as_bytes(), &self.0, end.as_bytes()].concat()
     }
 

@@ -29,30 +29,30 @@ use crate::auth::token;
 use crate::reply::Reply;
 
 /// A playlist changes with every segment. One second still lets a cache shield the cluster.
-const CHANGING: &str = "max-age=1";
+const PLAYLIST_CACHING: &str = "max-age=1";
 /// Segments are cached for an hour and not for ever, since an encoder that restarts may reuse a
 /// name.
-const LASTING: &str = "max-age=3600";
+const SEGMENT_CACHING: &str = "max-age=3600";
 /// Shaka Packager gives this type to everything that it sends.
-const UNLABELLED: &str = "application/octet-stream";
+const DEFAULT_MEDIA_TYPE: &str = "application/octet-stream";
 /// The longest that a write waits for earlier ones. It outlasts an election.
-const PATIENCE: Duration = Duration::from_secs(15);
+const MAX_QUEUE_WAIT: Duration = Duration::from_secs(15);
 /// The most earlier writes that a write looks at, and waits for. Its token has not been verified
 /// yet, so this bounds the work that an unauthenticated client can cause.
-const MOST_SEARCHED: usize = 1024;
-const MOST_AWAITED: usize = 32;
+const MAX_SEARCHED: usize = 1024;
+const MAX_AWAITED: usize = 32;
 
 /// The media type and cache lifetime that a name implies.
 fn media(path: &str) -> Option<(&'static str, &'static str)> {
     Some(match path.rsplit_once('.')?.1 {
-        "m3u8" => ("application/vnd.apple.mpegurl", CHANGING),
-        "mpd" => ("application/dash+xml", CHANGING),
-        "ts" => ("video/mp2t", LASTING),
-        "m4s" => ("video/iso.segment", LASTING),
-        "mp4" | "m4v" | "cmfv" => ("video/mp4", LASTING),
-        "m4a" | "cmfa" => ("audio/mp4", LASTING),
-        "aac" => ("audio/aac", LASTING),
-        "vtt" => ("text/vtt", LASTING),
+        "m3u8" => ("application/vnd.apple.mpegurl", PLAYLIST_CACHING),
+        "mpd" => ("application/dash+xml", PLAYLIST_CACHING),
+        "ts" => ("video/mp2t", SEGMENT_CACHING),
+        "m4s" => ("video/iso.segment", SEGMENT_CACHING),
+        "mp4" | "m4v" | "cmfv" => ("video/mp4", SEGMENT_CACHING),
+        "m4a" | "cmfa" => ("audio/mp4", SEGMENT_CACHING),
+        "aac" => ("audio/aac", SEGMENT_CACHING),
+        "vtt" => ("text/vtt", SEGMENT_CACHING),
         _ => return None,
     })
 }
@@ -70,9 +70,9 @@ type Ticket = ([u8; 32], u64);
 #[derive(Default)]
 pub struct Encoders(Mutex<BTreeMap<Ticket, (String, watch::Sender<()>)>>);
 
-struct Place<'a>(&'a Encoders, Ticket);
+struct QueueEntry<'a>(&'a Encoders, Ticket);
 
-impl Drop for Place<'_> {
+impl Drop for QueueEntry<'_> {
     fn drop(&mut self) {
         self.0.0.lock().remove(&self.1);
     }
@@ -86,15 +86,15 @@ impl Encoders {
         mut request: Request<B>,
         answer: impl FnOnce(Request<B>) -> F,
     ) -> Reply {
-        let (_place, mut earlier) = self.enter(&request);
+        let (_entry, mut earlier) = self.enter(&request);
         let ended = async {
             for write in &mut earlier {
                 let _closed = write.changed().await;
             }
         };
-        let _ = timeout(PATIENCE, ended).await;
+        let _ = timeout(MAX_QUEUE_WAIT, ended).await;
         if let Some((media_type, lifetime)) = media(request.uri().path())
-            && request.headers().get(CONTENT_TYPE).is_none_or(|given| given == UNLABELLED)
+            && request.headers().get(CONTENT_TYPE).is_none_or(|given| given == DEFAULT_MEDIA_TYPE)
         {
             let headers = request.headers_mut();
             headers.insert(CONTENT_TYPE, HeaderValue::from_static(media_type));
@@ -104,9 +104,9 @@ impl Encoders {
     }
 
     /// Returns a write's place, and the writes that it must wait for.
-    fn enter<B>(&self, request: &Request<B>) -> (Place<'_>, Vec<watch::Receiver<()>>) {
-        let (token, path) =
-            (Sha256::digest(&request.headers()[AUTHORIZATION]).into(), request.uri().path());
+    fn enter<B>(&self, request: &Request<B>) -> (QueueEntry<'_>, Vec<watch::Receiver<()>>) {
+        let token = Sha256::digest(&request.headers()[AUTHORIZATION]).into();
+        let path = request.uri().path();
         let mut writes = self.0.lock();
         let own = writes.range((token, 0)..=(token, u64::MAX));
         let ticket = (token, own.clone().next_back().map_or(0, |((_, last), _)| last + 1));
@@ -116,26 +116,26 @@ impl Encoders {
         let directory = &path[..path.rfind('/').map_or(0, |slash| slash + 1)];
         let must_precede =
             |other: &str| other == path || is_playlist && other.starts_with(directory);
-        let earlier = own.rev().take(MOST_SEARCHED).filter(|(_, (other, _))| must_precede(other));
-        let earlier = earlier.take(MOST_AWAITED).map(|(_, (_, ended))| ended.subscribe()).collect();
+        let earlier = own.rev().take(MAX_SEARCHED).filter(|(_, (other, _))| must_precede(other));
+        let earlier = earlier.take(MAX_AWAITED).map(|(_, (_, ended))| ended.subscribe()).collect();
         writes.insert(ticket, (path.to_owned(), watch::Sender::new(())));
-        (Place(self, ticket), earlier)
+        (QueueEntry(self, ticket), earlier)
     }
 }
 
 /// Owns an encoder's write outside `hyper`, so that the write goes on if the connection closes.
 #[derive(Default)]
-pub struct Unattended<'a>(Mutex<Option<BoxFuture<'a, Reply>>>);
+pub struct DetachedWrite<'a>(Mutex<Option<BoxFuture<'a, Reply>>>);
 
-impl<'a> Unattended<'a> {
+impl<'a> DetachedWrite<'a> {
     /// Stores the write. This must happen before the first poll: if the sender has already closed
     /// the connection, `hyper` never polls the request.
     pub fn hold(&self, work: BoxFuture<'a, Reply>) {
         *self.0.lock() = Some(work);
     }
 
-    /// Runs the write. If this future is dropped, [`Unattended::finish`] runs the rest.
-    pub async fn attend(&self) -> Reply {
+    /// Runs the write. If this future is dropped, [`DetachedWrite::finish`] runs the rest.
+    pub async fn drive(&self) -> Reply {
         poll_fn(|cx| {
             let mut held = self.0.lock();
             let reply = ready!(held.as_mut().expect("it is not done").poll_unpin(cx));

@@ -8,7 +8,7 @@
 use std::cmp::Reverse;
 use std::collections::HashMap;
 
-use shardwright_api::fair::{Client, Level};
+use shardwright_api::fair::{Client, Tier};
 use tokio::time::Instant;
 
 /// A connection or a reservation that could be evicted.
@@ -26,8 +26,8 @@ pub struct Candidate<T> {
 /// least recently active candidate first.
 pub fn eviction_order<T>(mut candidates: Vec<Candidate<T>>) -> Vec<Candidate<T>> {
     candidates.sort_by_key(|candidate| (!candidate.is_idle, candidate.active_at));
-    for level in Level::ALL.into_iter().rev() {
-        if level == Level::Party {
+    for tier in Tier::ALL.into_iter().rev() {
+        if tier == Tier::Principal {
             candidates.sort_by_key(|candidate| !candidate.is_idle);
         }
         // A candidate's rank is what its group still holds when its turn comes. Ranks fall within
@@ -35,7 +35,7 @@ pub fn eviction_order<T>(mut candidates: Vec<Candidate<T>>) -> Vec<Candidate<T>>
         let mut totals = HashMap::new();
         let mut ranks = Vec::with_capacity(candidates.len());
         for candidate in candidates.iter().rev() {
-            let total = totals.entry(candidate.client.group(level)).or_insert(0);
+            let total = totals.entry(candidate.client.group(tier)).or_insert(0);
             *total += candidate.amount;
             ranks.push(*total);
         }
@@ -86,7 +86,7 @@ mod tests {
     }
 
     #[test]
-    fn a_party_loses_its_idle_connections_first() {
+    fn a_principal_loses_its_idle_connections_first() {
         let holdings = [Some("a"), Some("a"), Some("a"), Some("b")].map(key_or_url);
         assert_eq!(order(&holdings, &[3]), [3, 0, 1, 2]);
     }

@@ -6,7 +6,7 @@
 //!    memory that the later steps take.
 //! 2. `router` parses its head into a `request`. `auth` authenticates and authorises it, and
 //!    `supported` names its operation and refuses any feature that we would otherwise ignore.
-//! 3. `body` decodes the bytes from `wire`, and checks their length, signature and `checksum`.
+//! 3. `body` decodes the bytes from `raw_body`, and checks their length, signature and `checksum`.
 //! 4. `dispatch` hands it to `object`, `multipart`, `copy`, `bucket` or `log`, which call the
 //!    service and make a `reply`. `bucket` holds the operations that the `s3s` library parses and
 //!    answers.
@@ -29,7 +29,6 @@ mod encoder;
 mod eviction;
 mod head;
 mod hoisted;
-mod hosts;
 mod https;
 mod limits;
 mod log;
@@ -39,6 +38,7 @@ mod object;
 mod options;
 mod proxies;
 mod query;
+mod raw_body;
 mod reply;
 mod request;
 mod router;
@@ -46,8 +46,8 @@ mod server;
 mod supported;
 mod suspension;
 mod version;
+mod virtual_hosts;
 mod waiting;
-mod wire;
 mod xml;
 
 use std::io;

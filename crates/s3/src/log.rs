@@ -14,7 +14,7 @@ use shardwright_api::{Author, Command, Line, LogRequest, Op, Position, Service};
 use tokio::time::timeout;
 
 use crate::auth::access;
-use crate::auth::caller::{Caller, RECHECK};
+use crate::auth::caller::{Caller, RECHECK_PERIOD};
 use crate::body::payload::Payload;
 use crate::budget::documents::ENTRY_BYTES;
 use crate::budget::pool::Pool;
@@ -141,7 +141,7 @@ impl Reader {
     /// Returns `false` if the server is closing.
     async fn wait(&self, is_closing: &AtomicBool) -> S3Result<bool> {
         while !is_closing.load(Ordering::Relaxed) {
-            if timeout(RECHECK, self.service.reached(self.from)).await.is_ok() {
+            if timeout(RECHECK_PERIOD, self.service.reached(self.from)).await.is_ok() {
                 return Ok(true);
             }
             self.caller.check_in(&self.service.keyring().keyring)?;

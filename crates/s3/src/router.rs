@@ -19,7 +19,7 @@ use shardwright_api::Service;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use crate::auth::caller::{Caller, Identified, Identifier, RECHECK};
+use crate::auth::caller::{Authenticated, Authenticator, Caller, RECHECK_PERIOD};
 use crate::auth::{access, token};
 use crate::body::payload::Payload;
 use crate::bucket::{config, object_acl};
@@ -29,7 +29,7 @@ use crate::connections::Connection;
 use crate::dispatch::Dispatcher;
 use crate::encoder::Encoders;
 use crate::monitor::{self, Counted, Entry, Kind, Monitor, RequestLog, Requests, View};
-use crate::wire::Wire;
+use crate::raw_body::RawBody;
 
 use crate::head;
 use crate::limits::Limits;
@@ -41,12 +41,12 @@ use crate::request::Request;
 use crate::supported::Operation;
 use crate::suspension::{self, WaitingRead};
 use crate::waiting::{self, Wait};
-use crate::{hoisted, hosts, query};
+use crate::{hoisted, query, virtual_hosts};
 
 pub struct Router {
     service: Arc<dyn Service>,
     domains: Vec<String>,
-    identifier: Identifier,
+    authenticator: Authenticator,
     dispatcher: Dispatcher,
     budgets: Arc<Budgets>,
     encoders: Encoders,
@@ -77,21 +77,22 @@ impl<'a> Answered<'a> {
 /// A request, and the records that are kept of it until it is answered.
 struct Exchange<'a> {
     head: Parts,
-    wire: Wire,
+    raw_body: RawBody,
     counted: Counted<'a>,
     entry: Entry<'a>,
 }
 
 impl Router {
     pub fn new(service: Arc<dyn Service>, options: Options, limits: Limits) -> Router {
-        let identifier = Identifier::new(&options.access_key, &options.secret_key);
-        let (founder, is_closing) = (identifier.founder(), Arc::<AtomicBool>::default());
+        let authenticator = Authenticator::new(&options.access_key, &options.secret_key);
+        let founder = authenticator.founder();
+        let is_closing = Arc::<AtomicBool>::default();
         let dispatcher =
             Dispatcher::new(service.clone(), options.region, founder, is_closing.clone(), limits);
         Router {
             service,
             domains: options.domains,
-            identifier,
+            authenticator,
             dispatcher,
             budgets: Arc::new(Budgets::new(limits)),
             encoders: Encoders::default(),
@@ -133,7 +134,8 @@ impl Router {
         // Such a read will probably wait, so suspend it before its first lookup. Otherwise
         // thousands that arrive together would all hold their connections' buffers at once.
         suspension::detach(&mut head);
-        let (stand_in, connection) = (suspension::stand_in(&head), connection.clone());
+        let stand_in = suspension::stand_in(&head);
+        let connection = connection.clone();
         let attempt = Box::pin(async move { self.try_answer(&connection, head, body).await });
         let reply = attempt.then(Answered::reply);
         Answered::Later(WaitingRead { stand_in, reply: Box::pin(reply) })
@@ -145,14 +147,19 @@ impl Router {
         mut head: Parts,
         body: Incoming,
     ) -> Answered<'_> {
-        let mut wire =
-            Wire::new(&head.headers, body, connection.clone(), self.budgets.clone(), self.limits);
+        let mut raw_body = RawBody::new(
+            &head.headers,
+            body,
+            connection.clone(),
+            self.budgets.clone(),
+            self.limits,
+        );
         let began = Instant::now();
         let mut counted = self.requests.begin(self.service.meter(), began);
         let mut entry =
             self.request_log.begin(connection.client_address(), &head.method, &head.uri, began);
-        let mut outcome = self.route(&mut head, &mut wire, &mut counted.kind, &mut entry).await;
-        let mut exchange = Exchange { head, wire, counted, entry };
+        let mut outcome = self.route(&mut head, &mut raw_body, &mut counted.kind, &mut entry).await;
+        let mut exchange = Exchange { head, raw_body, counted, entry };
         if waiting::is_miss(&exchange.head, &outcome) {
             match Wait::begin(&*self.service, &exchange.head) {
                 Ok(None) => {}
@@ -185,13 +192,13 @@ impl Router {
     }
 
     async fn serve_again(&self, exchange: &mut Exchange<'_>) -> S3Result<Reply> {
-        let Exchange { head, wire, entry, .. } = exchange;
+        let Exchange { head, raw_body, entry, .. } = exchange;
         let path = query::decode(head.uri.path())?;
-        self.serve(&Request::new(head, &path)?, wire, entry).await
+        self.serve(&Request::new(head, &path)?, raw_body, entry).await
     }
 
     async fn conclude(&self, exchange: Exchange<'_>, outcome: S3Result<Reply>) -> Reply {
-        let Exchange { head, wire, counted, mut entry } = exchange;
+        let Exchange { head, raw_body, counted, mut entry } = exchange;
         let mut reply = outcome.unwrap_or_else(|failure| {
             counted.refused(&failure);
             entry.refused(&failure);
@@ -202,9 +209,9 @@ impl Router {
         config::annotate(&*self.service, &head, &mut reply);
         // A browser that guessed the type could run an upload as a script or a style sheet.
         reply.headers_mut().insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
-        counted.answered(&reply, wire.sent_bytes());
-        entry.answered(&reply, wire.sent_bytes());
-        if !wire.drain().await || self.is_closing.load(Ordering::Relaxed) {
+        counted.answered(&reply, raw_body.sent_bytes());
+        entry.answered(&reply, raw_body.sent_bytes());
+        if !raw_body.drain().await || self.is_closing.load(Ordering::Relaxed) {
             reply.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
         reply
@@ -215,12 +222,12 @@ impl Router {
     async fn route(
         &self,
         head: &mut Parts,
-        wire: &mut Wire,
+        raw_body: &mut RawBody,
         kind: &mut Kind,
         entry: &mut Entry<'_>,
     ) -> S3Result<Reply> {
         let service = &*self.service;
-        hosts::rewrite(head, &self.domains)?;
+        virtual_hosts::rewrite(head, &self.domains)?;
         hoisted::restore(head)?;
         let path = query::decode(head.uri.path())?;
 
@@ -237,37 +244,40 @@ impl Router {
         *kind = Kind::of(request);
         entry.routed(*kind, &head.uri);
         if let Some(view) = View::of(request) {
-            return Box::pin(self.watch(view, request, wire, entry)).await;
+            return Box::pin(self.watch(view, request, raw_body, entry)).await;
         }
 
-        self.serve(request, wire, entry).await
+        self.serve(request, raw_body, entry).await
     }
 
     /// Authorises a request, and carries it out.
     async fn serve(
         &self,
         request: &Request<'_>,
-        wire: &mut Wire,
+        raw_body: &mut RawBody,
         entry: &mut Entry<'_>,
     ) -> S3Result<Reply> {
-        let (service, head) = (&*self.service, request.head);
-        let Identified { caller, claim, .. } = self.admit(request, wire, entry).await?;
+        let service = &*self.service;
+        let head = request.head;
+        let Authenticated { caller, claim, .. } = self.admit(request, raw_body, entry).await?;
         let operation = Operation::of(request)?;
         object_acl::check_canned(service, request).await?;
-        self.watch_for_revocation(wire, &caller);
-        let mut payload = Payload::new(&head.headers, wire, claim, self.limits.value_bytes)?;
+        self.watch_for_revocation(raw_body, &caller);
+        let mut payload = Payload::new(&head.headers, raw_body, claim, self.limits.value_bytes)?;
         payload.class = caller.class();
         self.dispatcher.perform(operation, request, caller, &mut payload).await
     }
 
     /// Makes a body fail if its sender's credential is revoked, however slowly the body arrives.
-    fn watch_for_revocation(&self, wire: &mut Wire, caller: &Caller) {
-        if !wire.is_arriving() {
+    fn watch_for_revocation(&self, raw_body: &mut RawBody, caller: &Caller) {
+        if !raw_body.is_arriving() {
             return;
         }
-        let (service, caller) = (self.service.clone(), caller.clone());
-        wire.recheck_every(RECHECK, move || {
-            let (service, caller) = (service.clone(), caller.clone());
+        let service = self.service.clone();
+        let caller = caller.clone();
+        raw_body.recheck_every(RECHECK_PERIOD, move || {
+            let service = service.clone();
+            let caller = caller.clone();
             Box::pin(async move { caller.confirm(&*service).await })
         });
     }
@@ -276,22 +286,23 @@ impl Router {
     async fn admit(
         &self,
         request: &Request<'_>,
-        wire: &mut Wire,
+        raw_body: &mut RawBody,
         entry: &mut Entry<'_>,
-    ) -> S3Result<Identified> {
-        let identified = self.identifier.identify(&*self.service, request, wire).await?;
-        entry.identified(&identified.caller);
+    ) -> S3Result<Authenticated> {
+        let authenticated =
+            self.authenticator.authenticate(&*self.service, request, raw_body).await?;
+        entry.authenticated(&authenticated.caller);
         let is_presigned = !request.head.headers.contains_key(AUTHORIZATION);
         let url_signature = request.query.get("X-Amz-Signature").filter(|_| is_presigned);
-        let id = identified.caller.id();
-        wire.connection.attribute(id, id.and(url_signature));
-        access::authorise(&*self.service, &identified, request).await?;
+        let id = authenticated.caller.id();
+        raw_body.connection.attribute(id, id.and(url_signature));
+        access::authorise(&*self.service, &authenticated, request).await?;
         // A client that sent a body slowly could delay its read until after its right to read had
         // ended.
-        if request.reads() && wire.length() != Some(0) {
+        if request.reads() && raw_body.length() != Some(0) {
             return Err(s3_error!(InvalidRequest, "a GET or a HEAD cannot have a body"));
         }
-        Ok(identified)
+        Ok(authenticated)
     }
 
     /// Shows the metrics or the status page, to whoever may see them.
@@ -299,15 +310,15 @@ impl Router {
         &self,
         view: View,
         request: &Request<'_>,
-        wire: &mut Wire,
+        raw_body: &mut RawBody,
         entry: &mut Entry<'_>,
     ) -> S3Result<Reply> {
-        if !self.monitor.admits(wire.connection.direct_address(), &request.head.headers)
-            && let Err(refusal) = self.admit(request, wire, entry).await
+        if !self.monitor.admits(raw_body.connection.direct_address(), &request.head.headers)
+            && let Err(refusal) = self.admit(request, raw_body, entry).await
         {
             return monitor::challenge(request).ok_or(refusal);
         }
-        let reservation = self.budgets.monitoring.open(&wire.connection);
+        let reservation = self.budgets.monitoring.open(&raw_body.connection);
         reservation.grow(STATUS_BYTES).await?;
         let reply = self.monitor.show(view, &*self.service, &self.requests).await;
         Ok(documents::attach(reservation, reply))

@@ -22,7 +22,7 @@ use crate::version::check_version;
 
 /// The prefixes of the headers that request an S3 feature. A request with one is refused unless its
 /// operation supports that feature. Any other `x-amz-*` header is ignored, as it is by S3.
-const DEMANDS: &[&str] = &[
+const FEATURE_HEADERS: &[&str] = &[
     "x-amz-bucket-",
     "x-amz-checksum-",
     "x-amz-copy-source",
@@ -83,14 +83,17 @@ pub enum Operation {
 
 impl Operation {
     pub fn of(request: &Request) -> S3Result<Operation> {
-        let (Parts { method, headers, .. }, query) = (request.head, &request.query);
+        let Parts { method, headers, .. } = request.head;
+        let query = &request.query;
         let (operation, parameters) = route(method, parse_path(request.path)?, query)?;
         let operation = operation.with_source(copy_source(headers)?);
         if let Some(name) = query.beyond(parameters) {
             return Err(s3_error!(NotImplemented, "the parameter {name:?} is not supported here"));
         }
         check_version(query.get("versionId"))?;
-        match headers.iter().find(|(name, value)| !operation.honours(name.as_str(), value.as_ref()))
+        match headers
+            .iter()
+            .find(|(name, value)| !operation.supports(name.as_str(), value.as_ref()))
         {
             Some((name, _)) => {
                 Err(s3_error!(NotImplemented, "this {name} header is not supported"))
@@ -109,9 +112,9 @@ impl Operation {
         Operation::Copy(Box::new(Copy { source, target, is_part }))
     }
 
-    fn honours(&self, header: &str, value: &[u8]) -> bool {
+    fn supports(&self, header: &str, value: &[u8]) -> bool {
         use Operation::{Append, Attributes, Delete, Multipart, Put, Read, ReadPart};
-        if matches!(self, Operation::Copy(copy) if copy.honours(header)) {
+        if matches!(self, Operation::Copy(copy) if copy.supports(header)) {
             return true;
         }
         let completes_upload = matches!(self, Multipart(Verb::Complete, _));
@@ -141,7 +144,7 @@ impl Operation {
             "x-amz-checksum-algorithm" | "x-amz-checksum-type" | "x-amz-checksum-mode" => true,
             "x-amz-tagging-directive" => true,
             _ if !header.starts_with("x-amz-") || checksum::is_verified(header) => true,
-            _ => !DEMANDS.iter().any(|demand| header.starts_with(demand)),
+            _ => !FEATURE_HEADERS.iter().any(|prefix| header.starts_with(prefix)),
         }
     }
 }

@@ -1,6 +1,6 @@
 //! What counts as one client, when a limit is shared fairly.
 //!
-//! Clients form a tree, and a resource is shared equally among the branches at each [`Level`]. So
+//! Clients form a tree, and a resource is shared equally among the branches at each [`Tier`]. So
 //! using more URLs or addresses takes nothing from other credentials, and the users of a key's
 //! presigned URLs take nothing from the key's own requests.
 
@@ -15,21 +15,21 @@ const NONE: u64 = 0;
 
 /// A tier of the tree. The clients under one node of a tier form a group.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Level {
+pub enum Tier {
     /// A key or a token. All requests that have none count as one credential.
     Credential,
     /// A credential has two principals: the requests that its owner signs, and all its presigned
     /// URLs together.
-    Party,
+    Principal,
     /// One presigned URL. The owner's own requests form a single group at this tier.
     Url,
     /// An IPv4 address, or the /64 that one machine usually has of IPv6.
     Address,
 }
 
-impl Level {
+impl Tier {
     /// All tiers, from the root of the tree to its leaves.
-    pub const ALL: [Level; 4] = [Level::Credential, Level::Party, Level::Url, Level::Address];
+    pub const ALL: [Tier; 4] = [Tier::Credential, Tier::Principal, Tier::Url, Tier::Address];
 }
 
 impl Client {
@@ -45,29 +45,29 @@ impl Client {
     /// The same address with a verified credential, which may be a presigned URL.
     pub fn with(self, credential: Option<&str>, url_signature: Option<&str>) -> Client {
         let credential = credential.map_or(NONE, hash);
-        let party = u64::from(url_signature.is_some());
+        let principal = u64::from(url_signature.is_some());
         let url = url_signature.map_or(NONE, hash);
-        Client([credential, party, url, self.branch(Level::Address)])
+        Client([credential, principal, url, self.branch(Tier::Address)])
     }
 
     /// Whether it has shown no credential.
     pub fn is_anonymous(&self) -> bool {
-        self.branch(Level::Credential) == NONE
+        self.branch(Tier::Credential) == NONE
     }
 
     /// Whether its credential is a presigned URL.
     pub fn is_presigned(&self) -> bool {
-        self.branch(Level::Party) != NONE
+        self.branch(Tier::Principal) != NONE
     }
 
     /// The path to the client's group at a tier. It is the same for all clients in that group.
-    pub fn group(&self, level: Level) -> &[u64] {
-        &self.0[..=level as usize]
+    pub fn group(&self, tier: Tier) -> &[u64] {
+        &self.0[..=tier as usize]
     }
 
     /// The last step of that path, which tells the group from its siblings.
-    pub(super) fn branch(&self, level: Level) -> u64 {
-        self.0[level as usize]
+    pub(super) fn branch(&self, tier: Tier) -> u64 {
+        self.0[tier as usize]
     }
 }
 

@@ -8,5 +8,5 @@ mod client;
 mod queue;
 mod semaphore;
 
-pub use client::{Client, Level};
+pub use client::{Client, Tier};
 pub use semaphore::{Permit, Semaphore, Sharing};

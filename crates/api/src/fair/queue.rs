@@ -3,11 +3,11 @@
 
 use std::collections::BTreeMap;
 
-use super::{Client, Level};
+use super::{Client, Tier};
 
 /// The most groups that one search skips at each node. The next search continues from there, so an
 /// attacker with thousands of blocked groups cannot make every search slow.
-const MOST_SKIPPED: usize = 32;
+const MAX_SKIPPED: usize = 32;
 
 pub(super) struct Queue<T> {
     root: Node<T>,
@@ -16,7 +16,7 @@ pub(super) struct Queue<T> {
 
 /// Where a waiter is in the queue.
 #[derive(Clone, Copy)]
-pub(super) struct Place {
+pub(super) struct Ticket {
     pub(super) client: Client,
     id: u64,
 }
@@ -40,10 +40,11 @@ impl<T> Queue<T> {
         self.root.is_empty()
     }
 
-    pub(super) fn push(&mut self, client: Client, waiter: T) -> Place {
+    pub(super) fn push(&mut self, client: Client, waiter: T) -> Ticket {
         let mut node = &mut self.root;
-        for level in Level::ALL {
-            let (branch, turn) = (client.branch(level), node.last_turn() + 1);
+        for tier in Tier::ALL {
+            let branch = client.branch(tier);
+            let turn = node.last_turn() + 1;
             let (_, child) = node.branches.entry(branch).or_insert_with(|| {
                 node.turns.insert(turn, branch);
                 (turn, Node::new())
@@ -52,25 +53,25 @@ impl<T> Queue<T> {
         }
         self.next_id += 1;
         node.waiters.insert(self.next_id, (client, waiter));
-        Place { client, id: self.next_id }
+        Ticket { client, id: self.next_id }
     }
 
     /// The waiter whose turn it is. A group loses its turn unless `may_go` holds for its first waiter.
     pub(super) fn next(
         &mut self,
-        may_go: impl Fn(Level, Client, &T) -> bool,
-    ) -> Option<(Place, &T)> {
-        self.root.skip(&Level::ALL, &may_go).then(|| self.root.first())
+        may_go: impl Fn(Tier, Client, &T) -> bool,
+    ) -> Option<(Ticket, &T)> {
+        self.root.skip(&Tier::ALL, &may_go).then(|| self.root.first())
     }
 
     /// Takes out a waiter that has had its turn. Its groups go to the back.
-    pub(super) fn serve(&mut self, place: Place) -> Option<T> {
-        self.root.remove(&Level::ALL, place, true)
+    pub(super) fn serve(&mut self, ticket: Ticket) -> Option<T> {
+        self.root.remove(&Tier::ALL, ticket, true)
     }
 
     /// Takes out a waiter that has given up, unless it has been served. Its groups keep their turns.
-    pub(super) fn cancel(&mut self, place: Place) -> Option<T> {
-        self.root.remove(&Level::ALL, place, false)
+    pub(super) fn cancel(&mut self, ticket: Ticket) -> Option<T> {
+        self.root.remove(&Tier::ALL, ticket, false)
     }
 }
 
@@ -87,22 +88,22 @@ impl<T> Node<T> {
         self.turns.last_key_value().map_or(0, |(&turn, _)| turn)
     }
 
-    fn first(&self) -> (Place, &T) {
+    fn first(&self) -> (Ticket, &T) {
         if let Some((_, branch)) = self.turns.first_key_value() {
             return self.branches[branch].1.first();
         }
         let (&id, (client, waiter)) = self.waiters.first_key_value().expect("no group is empty");
-        (Place { client: *client, id }, waiter)
+        (Ticket { client: *client, id }, waiter)
     }
 
     /// Sends groups to the back until the first waiter may go. Says whether there is such a waiter.
-    fn skip(&mut self, levels: &[Level], may_go: &impl Fn(Level, Client, &T) -> bool) -> bool {
-        let Some((&level, below)) = levels.split_first() else { return true };
-        for _ in 0..self.branches.len().min(MOST_SKIPPED) {
+    fn skip(&mut self, tiers: &[Tier], may_go: &impl Fn(Tier, Client, &T) -> bool) -> bool {
+        let Some((&tier, below)) = tiers.split_first() else { return true };
+        for _ in 0..self.branches.len().min(MAX_SKIPPED) {
             let (_, &branch) = self.turns.first_key_value().expect("each branch has a turn");
             let (_, child) = self.branches.get_mut(&branch).expect("each turn has a branch");
-            let (place, waiter) = child.first();
-            if may_go(level, place.client, waiter) && child.skip(below, may_go) {
+            let (ticket, waiter) = child.first();
+            if may_go(tier, ticket.client, waiter) && child.skip(below, may_go) {
                 return true;
             }
             self.send_to_back(branch);
@@ -117,13 +118,13 @@ impl<T> Node<T> {
         self.turns.insert(last, branch);
     }
 
-    fn remove(&mut self, levels: &[Level], place: Place, is_served: bool) -> Option<T> {
-        let Some((&level, below)) = levels.split_first() else {
-            return self.waiters.remove(&place.id).map(|(_, waiter)| waiter);
+    fn remove(&mut self, tiers: &[Tier], ticket: Ticket, is_served: bool) -> Option<T> {
+        let Some((&tier, below)) = tiers.split_first() else {
+            return self.waiters.remove(&ticket.id).map(|(_, waiter)| waiter);
         };
-        let branch = place.client.branch(level);
+        let branch = ticket.client.branch(tier);
         let (turn, child) = self.branches.get_mut(&branch)?;
-        let waiter = child.remove(below, place, is_served)?;
+        let waiter = child.remove(below, ticket, is_served)?;
         if child.is_empty() {
             self.turns.remove(turn);
             self.branches.remove(&branch);

@@ -14,8 +14,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use futures::channel::oneshot;
 use parking_lot::Mutex;
 
-use super::queue::{Place, Queue};
-use super::{Client, Level};
+use super::queue::{Queue, Ticket};
+use super::{Client, Tier};
 
 /// Once a key's presigned URLs together hold a sixth of the capacity, a URL that holds more than
 /// its equal share of that sixth must wait. A few greedy URLs then leave room for the key's other
@@ -52,11 +52,11 @@ struct Usage {
     capacity_bytes: u64,
     used_bytes: u64,
     /// The principals that hold any bytes. They are tracked only if there is a threshold.
-    parties: BTreeMap<[u64; 2], Party>,
+    principals: BTreeMap<[u64; 2], Principal>,
 }
 
 #[derive(Default)]
-struct Party {
+struct Principal {
     bytes: u64,
     /// The bytes of each presigned URL that has any.
     urls: BTreeMap<u64, u64>,
@@ -80,7 +80,7 @@ pub struct Permit {
 impl Semaphore {
     /// A semaphore whose bytes are all free.
     pub fn new(capacity_bytes: u64, sharing: Sharing) -> Arc<Semaphore> {
-        let usage = Usage { sharing, capacity_bytes, used_bytes: 0, parties: BTreeMap::new() };
+        let usage = Usage { sharing, capacity_bytes, used_bytes: 0, principals: BTreeMap::new() };
         let state = Mutex::new(State { queue: Queue::new(), usage });
         Arc::new(Semaphore { used_bytes: AtomicU64::new(0), state })
     }
@@ -104,7 +104,7 @@ impl Semaphore {
     /// requests to a lower threshold than those that have begun.
     pub fn is_under_threshold(&self, client: Client, factor: f64) -> bool {
         let usage = &self.state.lock().usage;
-        usage.party_has_room(client, 0, factor) && usage.url_has_room(client, 0)
+        usage.principal_has_room(client, 0, factor) && usage.url_has_room(client, 0)
     }
 
     /// Makes a change, and then serves the waiters that there is room for.
@@ -123,21 +123,21 @@ impl State {
         let State { queue, usage } = self;
         while !queue.is_empty()
             && usage.free_bytes() > 0
-            && let Some((place, waiter)) =
-                queue.next(|level, client, waiter| usage.may_go(level, client, waiter.own_bytes))
+            && let Some((ticket, waiter)) =
+                queue.next(|tier, client, waiter| usage.may_go(tier, client, waiter.own_bytes))
             && usage.fits(waiter.bytes)
         {
-            let waiter = queue.serve(place).expect("it has just been found");
-            usage.record(place.client, 0, waiter.bytes);
+            let waiter = queue.serve(ticket).expect("it has just been found");
+            usage.record(ticket.client, 0, waiter.bytes);
             waiter.granted.send(()).ok();
         }
     }
 
     fn try_take(&mut self, permit: &Permit, bytes: u64) -> bool {
         let Permit { client, bytes: own_bytes, .. } = *permit;
-        let may_go = |&level| self.usage.may_go(level, client, own_bytes);
+        let may_go = |&tier| self.usage.may_go(tier, client, own_bytes);
         let is_granted =
-            self.queue.is_empty() && self.usage.fits(bytes) && Level::ALL.iter().all(may_go);
+            self.queue.is_empty() && self.usage.fits(bytes) && Tier::ALL.iter().all(may_go);
         if is_granted {
             self.usage.record(client, 0, bytes);
         }
@@ -154,19 +154,20 @@ impl Usage {
         matches!(self.sharing, Sharing::SoftThreshold(_)) || bytes <= self.free_bytes()
     }
 
-    fn may_go(&self, level: Level, client: Client, own_bytes: u64) -> bool {
+    fn may_go(&self, tier: Tier, client: Client, own_bytes: u64) -> bool {
         let (Sharing::Threshold(factor) | Sharing::SoftThreshold(factor)) = self.sharing else {
             return true;
         };
-        match level {
-            Level::Party => self.party_has_room(client, own_bytes, factor),
-            Level::Url => self.url_has_room(client, own_bytes),
-            Level::Credential | Level::Address => true,
+        match tier {
+            Tier::Principal => self.principal_has_room(client, own_bytes, factor),
+            Tier::Url => self.url_has_room(client, own_bytes),
+            Tier::Credential | Tier::Address => true,
         }
     }
 
-    fn party_has_room(&self, client: Client, own_bytes: u64, factor: f64) -> bool {
-        let bytes = self.parties.get(&party_of(client)).map_or(0, |party| party.bytes);
+    fn principal_has_room(&self, client: Client, own_bytes: u64, factor: f64) -> bool {
+        let bytes =
+            self.principals.get(&principal_of(client)).map_or(0, |principal| principal.bytes);
         ((bytes - own_bytes) as f64) < factor * self.free_bytes() as f64
     }
 
@@ -174,10 +175,11 @@ impl Usage {
         if !client.is_presigned() {
             return true;
         }
-        let Some(party) = self.parties.get(&party_of(client)) else { return true };
-        let Some(bytes) = party.urls.get(&client.branch(Level::Url)) else { return true };
+        let Some(principal) = self.principals.get(&principal_of(client)) else { return true };
+        let Some(bytes) = principal.urls.get(&client.branch(Tier::Url)) else { return true };
         let part_bytes = self.capacity_bytes / URL_PARTS;
-        party.bytes < part_bytes || bytes - own_bytes <= part_bytes / party.urls.len() as u64
+        principal.bytes < part_bytes
+            || bytes - own_bytes <= part_bytes / principal.urls.len() as u64
     }
 
     /// Notes that a client has `new_bytes` in place of `old_bytes`.
@@ -190,19 +192,19 @@ impl Usage {
         if matches!(self.sharing, Sharing::Turns) {
             return;
         }
-        let party = self.parties.entry(party_of(client)).or_default();
-        let url = client.branch(Level::Url);
-        if client.is_presigned() && update(party.urls.entry(url).or_default()) == 0 {
-            party.urls.remove(&url);
+        let principal = self.principals.entry(principal_of(client)).or_default();
+        let url = client.branch(Tier::Url);
+        if client.is_presigned() && update(principal.urls.entry(url).or_default()) == 0 {
+            principal.urls.remove(&url);
         }
-        if update(&mut party.bytes) == 0 {
-            self.parties.remove(&party_of(client));
+        if update(&mut principal.bytes) == 0 {
+            self.principals.remove(&principal_of(client));
         }
     }
 }
 
-fn party_of(client: Client) -> [u64; 2] {
-    [client.branch(Level::Credential), client.branch(Level::Party)]
+fn principal_of(client: Client) -> [u64; 2] {
+    [client.branch(Tier::Credential), client.branch(Tier::Principal)]
 }
 
 impl Permit {
@@ -227,10 +229,10 @@ impl Permit {
         }
         let (granted, is_granted) = oneshot::channel();
         let waiter = Waiter { bytes, own_bytes: self.bytes, granted };
-        let place = self.semaphore.change(|state| state.queue.push(self.client, waiter));
-        let mut waiting = Waiting { semaphore: &self.semaphore, place: Some(place), bytes };
+        let ticket = self.semaphore.change(|state| state.queue.push(self.client, waiter));
+        let mut waiting = Waiting { semaphore: &self.semaphore, ticket: Some(ticket), bytes };
         is_granted.await.expect("only this future removes a waiter that has not been served");
-        waiting.place = None;
+        waiting.ticket = None;
         self.bytes += bytes;
     }
 
@@ -268,16 +270,16 @@ impl Drop for Permit {
 /// were just granted.
 struct Waiting<'a> {
     semaphore: &'a Semaphore,
-    place: Option<Place>,
+    ticket: Option<Ticket>,
     bytes: u64,
 }
 
 impl Drop for Waiting<'_> {
     fn drop(&mut self) {
-        let Some(place) = self.place else { return };
+        let Some(ticket) = self.ticket else { return };
         self.semaphore.change(|state| {
-            if state.queue.cancel(place).is_none() {
-                state.usage.record(place.client, self.bytes, 0);
+            if state.queue.cancel(ticket).is_none() {
+                state.usage.record(ticket.client, self.bytes, 0);
             }
         });
     }

@@ -7,11 +7,11 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand_distr::Zipf;
 
-use crate::ledger::Object;
+use crate::history::Object;
 use crate::options::{Get, Keys, Overwrite};
 use crate::stage::{Bench, Plan};
 use crate::tally::Class;
-use crate::{Report, Target, chores, pace};
+use crate::{Report, Target, pace, untimed};
 
 struct KeySet {
     /// Most popular first.
@@ -25,7 +25,7 @@ impl KeySet {
         ensure!(keys.count >= bench.shard.count, "every shard needs a key");
         let object = |index| bench.object(format_args!("{index:010}"), keys.size.of(index));
         let mut objects: Vec<_> = bench.shard.select(0..keys.count).map(object).collect();
-        chores::preload(bench, &objects)?;
+        untimed::preload(bench, &objects)?;
         // Otherwise the popular keys would be those that were written, and so stored, together.
         objects.shuffle(&mut rand::rng());
         let rank = Zipf::new(objects.len() as f64, if keys.uniform { 0.0 } else { keys.zipf })?;
@@ -42,7 +42,7 @@ pub fn get(target: &Target, options: &Get) -> Result<Report> {
     let bench = Bench::new(target, &options.common)?;
     let keys = KeySet::preload(&bench, &options.keys)?;
     if options.common.start_at.is_none() {
-        chores::let_settle(&bench)?;
+        untimed::let_settle(&bench)?;
     }
     let plan = Plan::timed("get", &options.common, options.load.rate.is_some())?;
     let outcome = bench.stage(plan, async |worker| {
@@ -52,7 +52,7 @@ pub fn get(target: &Target, options: &Get) -> Result<Report> {
         })
         .await;
     })?;
-    chores::clean_up(&bench);
+    untimed::clean_up(&bench);
     Ok(Report::new("get", &bench, &outcome))
 }
 
@@ -63,7 +63,8 @@ pub fn overwrite(target: &Target, options: &Overwrite) -> Result<Report> {
     let mut plan = Plan::timed("overwrite", &options.common, options.load.rate.is_some())?;
     plan.window.take_if(|_| writes.is_some());
     let outcome = bench.stage(plan, async |worker| {
-        let (keys, reads) = (keys.clone(), options.reads);
+        let keys = keys.clone();
+        let reads = options.reads;
         pace::drive(&worker, &options.load, writes, async move |worker, due| {
             if rand::random_bool(reads) {
                 let keys = keys.clone();
@@ -78,10 +79,10 @@ pub fn overwrite(target: &Target, options: &Overwrite) -> Result<Report> {
 
     let choose = |count| keys.objects.choose_multiple(&mut rand::rng(), count).collect::<Vec<_>>();
     let doomed = choose((options.delete * keys.objects.len() as f64).round() as usize);
-    chores::delete(&bench, &doomed)?;
+    untimed::delete(&bench, &doomed)?;
     let mut report = Report::new("overwrite", &bench, &outcome);
     report.live_bytes = Some(total_bytes(&keys.objects) - total_bytes(doomed));
-    chores::read_back(&bench, &choose(bench.shard.of(options.sample)), &mut report)?;
+    untimed::read_back(&bench, &choose(bench.shard.of(options.sample)), &mut report)?;
     Ok(report)
 }
 

@@ -9,13 +9,13 @@ use anyhow::{Result, ensure};
 use tokio::time::{Instant, sleep_until};
 
 use super::lineup::{Rendition, SEGMENT_PERIOD, lineup};
-use crate::ledger::Object;
+use crate::history::Object;
 use crate::options::{Common, Live};
 use crate::pace::{read_at, up_to, wait_for};
 use crate::stage::{Bench, Plan};
 use crate::tally::{Class, Tally};
 use crate::worker::Worker;
-use crate::{Report, Target, chores};
+use crate::{Report, Target, untimed};
 
 const RETAINED_SEGMENTS: usize = 3;
 const PLAYLIST_BYTES: usize = 1024;
@@ -31,18 +31,18 @@ pub fn run(target: &Target, options: &Live) -> Result<Report> {
     Ok(trial(target, &options.common, options.rate, |_| false)?.0)
 }
 
-/// Offers `mb_per_s` until the time is up or a second's tally makes `hopeless` true, then cleans
+/// Offers `mb_per_s` until the time is up or a second's tally makes `should_abort` true, then cleans
 /// up.
 pub fn trial(
     target: &Target,
     common: &Common,
     mb_per_s: f64,
-    hopeless: fn(&Tally) -> bool,
+    should_abort: fn(&Tally) -> bool,
 ) -> Result<(Report, Arc<Bench>)> {
     let (bench, mut plan) = prepare(target, common, mb_per_s)?;
-    plan.hopeless = hopeless;
+    plan.should_abort = should_abort;
     let report = offer(&bench, plan, mb_per_s)?;
-    chores::clean_up(&bench);
+    untimed::clean_up(&bench);
     Ok((report, bench))
 }
 

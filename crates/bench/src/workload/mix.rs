@@ -8,13 +8,13 @@ use std::time::Duration;
 use anyhow::Result;
 use tokio::time::Instant;
 
-use crate::ledger::Object;
+use crate::history::Object;
 use crate::options::{Common, Load, Mix};
 use crate::pace::{self, read_at, up_to, wait_for};
 use crate::stage::{Bench, Plan};
 use crate::tally::{Class, Tally};
 use crate::worker::Worker;
-use crate::{Report, Target, chores};
+use crate::{Report, Target, untimed};
 
 const VALUE_BYTES: usize = 64 << 10;
 /// Each value has three readers, who ask within these times of its acknowledgement.
@@ -31,18 +31,18 @@ pub fn run(target: &Target, options: &Mix) -> Result<Report> {
     Ok(trial(target, &options.common, options.rate, |_| false)?.0)
 }
 
-/// Offers `writes_per_s` until the time is up or a second's tally makes `hopeless` true, then
+/// Offers `writes_per_s` until the time is up or a second's tally makes `should_abort` true, then
 /// cleans up.
 pub fn trial(
     target: &Target,
     common: &Common,
     writes_per_s: f64,
-    hopeless: fn(&Tally) -> bool,
+    should_abort: fn(&Tally) -> bool,
 ) -> Result<(Report, Arc<Bench>)> {
     let warmup = common.warmup.or(Some(LIFETIME));
     let bench = Bench::new(target, &Common { warmup, ..common.clone() })?;
     let mut plan = Plan::timed(&format!("mix {writes_per_s:.0}"), &bench.common, true)?;
-    plan.hopeless = hopeless;
+    plan.should_abort = should_abort;
     let load = Load { rate: Some(writes_per_s), concurrency: 0 };
     let outcome = bench.stage(plan, async |worker| {
         let begun = Cell::new(0);
@@ -53,7 +53,7 @@ pub fn trial(
         })
         .await;
     })?;
-    chores::clean_up(&bench);
+    untimed::clean_up(&bench);
     let offered_mb_per_s = Some(writes_per_s * VALUE_BYTES as f64 / 1e6);
     Ok((Report { offered_mb_per_s, ..Report::new("mix", &bench, &outcome) }, bench))
 }

@@ -8,12 +8,12 @@ use std::rc::Rc;
 use anyhow::Result;
 use rand::seq::IndexedRandom;
 
-use crate::ledger::Object;
+use crate::history::Object;
 use crate::options::Order;
 use crate::stage::{Bench, Plan};
 use crate::tally::Class;
 use crate::worker::Worker;
-use crate::{Report, Target, chores, pace};
+use crate::{Report, Target, pace, untimed};
 
 /// One thread's keys.
 #[derive(Default)]
@@ -49,7 +49,8 @@ pub fn run(target: &Target, options: &Order) -> Result<Report> {
     let plan = Plan::timed("order", &options.common, options.load.rate.is_some())?;
     let outcome = bench.stage(plan, async |worker| {
         let keys = Rc::new(RefCell::new(Keys::default()));
-        let (shared, kept) = (keys.clone(), pace::portion(&worker, &options.load, options.keys));
+        let shared = keys.clone();
+        let kept = pace::share_of(&worker, &options.load, options.keys);
         pace::drive(&worker, &options.load, None, async move |worker, due| {
             let excess = shared.borrow_mut().take_excess(kept);
             if let Some(oldest) = excess {
@@ -74,7 +75,7 @@ pub fn run(target: &Target, options: &Order) -> Result<Report> {
         Vec::from_iter(all.choose_multiple(&mut rand::rng(), sample).copied())
     };
     let chosen = [choose(|keys| &keys.written), choose(|keys| &keys.deleted)].concat();
-    chores::read_back(&bench, &chosen, &mut report)?;
-    chores::clean_up(&bench);
+    untimed::read_back(&bench, &chosen, &mut report)?;
+    untimed::clean_up(&bench);
     Ok(report)
 }

@@ -8,23 +8,23 @@ use anyhow::Result;
 use rand::seq::IndexedRandom;
 use tokio::time::Instant;
 
-use crate::ledger::Object;
+use crate::history::Object;
 use crate::options::{Put, Sizes};
 use crate::stage::{Bench, Plan};
 use crate::tally::Class;
 use crate::worker::Worker;
-use crate::{Report, Target, chores, pace};
+use crate::{Report, Target, pace, untimed};
 
 /// The objects that one thread remembers, to delete them or to read them back.
 #[derive(Default)]
-pub struct Shelf {
+pub struct Retained {
     pub objects: VecDeque<Object>,
     bytes: usize,
     begun: usize,
     ended: usize,
 }
 
-impl Shelf {
+impl Retained {
     /// A key that no thread has used yet.
     pub fn next_object(&mut self, worker: &Worker, sizes: Sizes) -> Object {
         let index = self.begun * worker.thread.count + worker.thread.index;
@@ -59,9 +59,9 @@ pub fn run(target: &Target, options: &Put) -> Result<Report> {
     let &Put { size, retain, sample, .. } = options;
     let plan = Plan::timed("put", &options.common, options.load.rate.is_some())?;
     let outcome = bench.stage(plan, async |worker| {
-        let shelf = Rc::new(RefCell::new(Shelf::default()));
-        let retain_bytes = retain.map(|bytes| pace::portion(&worker, &options.load, bytes));
-        let shared = shelf.clone();
+        let retained = Rc::new(RefCell::new(Retained::default()));
+        let retain_bytes = retain.map(|bytes| pace::share_of(&worker, &options.load, bytes));
+        let shared = retained.clone();
         pace::drive(&worker, &options.load, None, async move |worker, due| {
             let object = shared.borrow_mut().next_object(&worker, size);
             if worker.put(Class::Put, &object, due).await.is_none() {
@@ -73,13 +73,13 @@ pub fn run(target: &Target, options: &Put) -> Result<Report> {
             }
         })
         .await;
-        shelf.take().objects
+        retained.take().objects
     })?;
 
     let mut report = Report::new("put", &bench, &outcome);
     let kept: Vec<_> = outcome.results.into_iter().flatten().collect();
     let chosen: Vec<_> = kept.choose_multiple(&mut rand::rng(), bench.shard.of(sample)).collect();
-    chores::read_back(&bench, &chosen, &mut report)?;
-    chores::clean_up(&bench);
+    untimed::read_back(&bench, &chosen, &mut report)?;
+    untimed::clean_up(&bench);
     Ok(report)
 }

@@ -10,10 +10,10 @@ use crate::options::{Common, Search};
 use crate::report::WRITE_LIMIT_MS;
 use crate::stage::Bench;
 use crate::tally::Tally;
-use crate::{Report, Target, chores};
+use crate::{Report, Target, untimed};
 
 const TRIAL_DURATION: Duration = Duration::from_secs(10);
-const LEAST_RATE: f64 = 1.0;
+const MIN_RATE: f64 = 1.0;
 const FIRST_LIVE_MB_PER_S: f64 = 100.0;
 const FIRST_MIX_WRITES_PER_S: f64 = 3000.0;
 
@@ -35,9 +35,11 @@ fn run(target: &Target, options: &Search, trial: Trial, from: f64, unit: &str) -
         "a search cannot be sharded: run the workload with --shard at each rate instead"
     );
     let common = Common { duration: common.duration.or(Some(TRIAL_DURATION)), ..common.clone() };
-    let (mut trials, mut best, mut rate) = (Vec::new(), None, from);
+    let mut trials = Vec::new();
+    let mut best = None;
+    let mut rate = from;
     loop {
-        let (report, bench) = trial(target, &common, rate, is_hopeless)?;
+        let (report, bench) = trial(target, &common, rate, should_abort)?;
         let missed = report.missed_limits();
         trials.push((rate, missed.is_empty()));
         if !common.quiet {
@@ -55,11 +57,11 @@ fn run(target: &Target, options: &Search, trial: Trial, from: f64, unit: &str) -
             return Ok(Report { workload, trials, ..best.unwrap_or(report) });
         };
         rate = next;
-        chores::let_settle(&bench)?;
+        untimed::let_settle(&bench)?;
     }
 }
 
-fn is_hopeless(second: &Tally) -> bool {
+fn should_abort(second: &Tally) -> bool {
     second.failed + second.shed + second.wrong > 0 || second.slowest_write_ms() > WRITE_LIMIT_MS
 }
 
@@ -68,7 +70,7 @@ fn next_rate(trials: &[(f64, bool)], precision: f64) -> Option<f64> {
     match (rates(true).reduce(f64::max), rates(false).reduce(f64::min)) {
         (Some(good), Some(bad)) => (bad / good > 1.0 + precision).then(|| (good * bad).sqrt()),
         (Some(good), None) => Some(good * 2.0),
-        (None, bad) => bad.map(|bad| bad / 2.0).filter(|&rate| rate >= LEAST_RATE),
+        (None, bad) => bad.map(|bad| bad / 2.0).filter(|&rate| rate >= MIN_RATE),
     }
 }
 

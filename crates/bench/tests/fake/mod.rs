@@ -20,7 +20,7 @@ const LARGE_BYTES: usize = 4 << 20;
 
 /// What a server does with requests for objects.
 #[derive(Clone, Copy, PartialEq)]
-pub enum Manner {
+pub enum Behaviour {
     Honest,
     /// Returns the value before the latest, if there was one.
     Stale,
@@ -73,7 +73,7 @@ pub struct Store {
 }
 
 impl Store {
-    pub fn start(manners: &[Manner]) -> Store {
+    pub fn start(manners: &[Behaviour]) -> Store {
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(2)
             .enable_all()
@@ -81,10 +81,10 @@ impl Store {
             .unwrap();
         let values = Values::default();
         let reads = Reads::default();
-        let listen = |&manner: &Manner| {
+        let listen = |&behaviour: &Behaviour| {
             let listener = runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
             let address = listener.local_addr().unwrap().to_string();
-            runtime.spawn(serve(listener, manner, values.clone(), reads.clone()));
+            runtime.spawn(serve(listener, behaviour, values.clone(), reads.clone()));
             address
         };
         Store { endpoints: manners.iter().map(listen).collect(), values, reads, _runtime: runtime }
@@ -106,7 +106,7 @@ impl Store {
     }
 }
 
-async fn serve(listener: TcpListener, manner: Manner, values: Values, reads: Reads) {
+async fn serve(listener: TcpListener, behaviour: Behaviour, values: Values, reads: Reads) {
     let own_keys = OwnKeys::default();
     while let Ok((stream, _)) = listener.accept().await {
         stream.set_nodelay(true).unwrap();
@@ -114,7 +114,7 @@ async fn serve(listener: TcpListener, manner: Manner, values: Values, reads: Rea
         let reads = reads.clone();
         let own_keys = own_keys.clone();
         let service = service_fn(move |request| {
-            answer(request, manner, values.clone(), reads.clone(), own_keys.clone())
+            answer(request, behaviour, values.clone(), reads.clone(), own_keys.clone())
         });
         tokio::spawn(http1::Builder::new().serve_connection(TokioIo::new(stream), service));
     }
@@ -122,14 +122,14 @@ async fn serve(listener: TcpListener, manner: Manner, values: Values, reads: Rea
 
 async fn answer(
     request: Request<Incoming>,
-    manner: Manner,
+    behaviour: Behaviour,
     values: Values,
     reads: Reads,
     own_keys: OwnKeys,
 ) -> hyper::Result<Response<Full<Bytes>>> {
     let (head, body) = request.into_parts();
     let body = body.collect().await?.to_bytes();
-    if manner == Manner::Slow {
+    if behaviour == Behaviour::Slow {
         tokio::time::sleep(Duration::from_millis(50)).await;
     }
     let key = head.uri.path().strip_prefix("/bench/").map(str::to_owned);
@@ -141,25 +141,25 @@ async fn answer(
     }
     let is_own = key.as_ref().is_some_and(|key| own_keys.lock().contains(key));
     let is_large = request_bytes >= LARGE_BYTES;
-    let manner = match manner {
-        Manner::ForgetsItsOwn if is_own => Manner::Forgetful,
-        Manner::KnowsOnlyItsOwn if !is_own => Manner::Forgetful,
-        Manner::RefusesLarge if is_large && rand::random() => Manner::Overloaded,
-        _ => manner,
+    let behaviour = match behaviour {
+        Behaviour::ForgetsItsOwn if is_own => Behaviour::Forgetful,
+        Behaviour::KnowsOnlyItsOwn if !is_own => Behaviour::Forgetful,
+        Behaviour::RefusesLarge if is_large && rand::random() => Behaviour::Overloaded,
+        _ => behaviour,
     };
-    let (status, body) = match (key, head.method, manner) {
+    let (status, body) = match (key, head.method, behaviour) {
         (None, ..) if head.uri.path() != "/bench" => (404, Bytes::new()),
         (None, ..) => (200, listing(&values)),
-        (_, _, Manner::Paused) => pending().await,
-        (_, _, Manner::Overloaded) => (503, "<Error><Code>SlowDown</Code></Error>".into()),
-        (_, _, Manner::RefusesLarge) if is_large => (403, Bytes::new()),
-        (_, Method::GET, Manner::Secretive) => (403, Bytes::new()),
-        (Some(key), Method::GET, _) => match read(&values, &key, manner) {
+        (_, _, Behaviour::Paused) => pending().await,
+        (_, _, Behaviour::Overloaded) => (503, "<Error><Code>SlowDown</Code></Error>".into()),
+        (_, _, Behaviour::RefusesLarge) if is_large => (403, Bytes::new()),
+        (_, Method::GET, Behaviour::Secretive) => (403, Bytes::new()),
+        (Some(key), Method::GET, _) => match read(&values, &key, behaviour) {
             Some(value) => (200, value),
             None => (404, "<Error><Code>NoSuchKey</Code></Error>".into()),
         },
-        (_, Method::DELETE, Manner::Hoarding) => (204, Bytes::new()),
-        (Some(key), method, Manner::Tardy) => {
+        (_, Method::DELETE, Behaviour::Hoarding) => (204, Bytes::new()),
+        (Some(key), method, Behaviour::Tardy) => {
             tokio::spawn(async move {
                 tokio::time::sleep(Duration::from_millis(20)).await;
                 write(&values, method, key, body);
@@ -171,27 +171,27 @@ async fn answer(
             (200, Bytes::new())
         }
     };
-    if manner == Manner::SlowWhenLarge && request_bytes.max(body.len()) >= LARGE_BYTES {
+    if behaviour == Behaviour::SlowWhenLarge && request_bytes.max(body.len()) >= LARGE_BYTES {
         tokio::time::sleep(Duration::from_millis(300)).await;
     }
     let mut response = Response::builder().status(status);
-    if manner == Manner::Stuck {
+    if behaviour == Behaviour::Stuck {
         response = response.header("x-shardwright-position", 7);
     }
     Ok(response.body(Full::new(body)).unwrap())
 }
 
-fn read(values: &Values, key: &str, manner: Manner) -> Option<Bytes> {
+fn read(values: &Values, key: &str, behaviour: Behaviour) -> Option<Bytes> {
     let values = values.lock();
     let (latest, earlier) = values.get(key)?.split_last()?;
     let (last_byte, rest) = latest.split_last().unwrap_or((&0, &[]));
     let flipped = || [rest, &[last_byte ^ 1]].concat().into();
-    match manner {
-        Manner::Stale => Some(earlier.last().unwrap_or(latest).clone()),
-        Manner::Corrupt => Some(flipped()),
-        Manner::CorruptWhenLarge if latest.len() >= LARGE_BYTES => Some(flipped()),
-        Manner::Short => Some(rest.to_vec().into()),
-        Manner::Forgetful => None,
+    match behaviour {
+        Behaviour::Stale => Some(earlier.last().unwrap_or(latest).clone()),
+        Behaviour::Corrupt => Some(flipped()),
+        Behaviour::CorruptWhenLarge if latest.len() >= LARGE_BYTES => Some(flipped()),
+        Behaviour::Short => Some(rest.to_vec().into()),
+        Behaviour::Forgetful => None,
         _ => Some(latest.clone()),
     }
 }

@@ -10,7 +10,7 @@ use shardwright_client::{Client, ClusterFile, Config, Retries, Trust};
 
 /// How long a command keeps retrying. A person is waiting, so this is shorter than the library's 30
 /// s. It must exceed one attempt's 10 s, or a paused server could be the only one asked.
-const PATIENCE: Duration = Duration::from_secs(12);
+const RETRY_TIMEOUT: Duration = Duration::from_secs(12);
 
 // A command with several actions. The options may stand before or after the action.
 #[derive(Args)]
@@ -56,7 +56,7 @@ impl Connect {
 
     pub fn client(&self) -> Result<Client> {
         let (endpoints, config) = self.resolve()?;
-        let retries = Retries { patience: PATIENCE, ..Retries::default() };
+        let retries = Retries { patience: RETRY_TIMEOUT, ..Retries::default() };
         Ok(Client::with_retries(&endpoints, &config, retries)?)
     }
 

@@ -179,7 +179,8 @@ async fn import(connect: &Connect, id: String, key: NewKey) -> Result<()> {
 impl<New: Args + Into<NewCredential>> Action<New> {
     /// Standard output gets only what a script would want: a token, or a key's two variables.
     async fn run(self, connect: &Connect, kind: CredentialKind) -> Result<()> {
-        let (client, mut out) = (connect.client()?, io::stdout());
+        let client = connect.client()?;
+        let mut out = io::stdout();
         match self {
             Action::Create(new) => {
                 let made = client.create_credential(&new.into()).await.map_err(write_failed)?;

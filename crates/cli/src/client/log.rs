@@ -75,7 +75,8 @@ pub struct View {
 
 impl Log {
     pub async fn run(self) -> Result<()> {
-        let (client, mut out) = (self.connect.client()?, io::stdout());
+        let client = self.connect.client()?;
+        let mut out = io::stdout();
         match self.action {
             Action::Append { value, file, idempotency_key } => {
                 let value = value.map_or_else(
@@ -164,7 +165,8 @@ impl View {
             (None, _, None) => preview(client, line).await.unwrap_or_default(),
         };
         let op = serde_json::to_value(line.op)?;
-        let (op, size) = (op.as_str().unwrap_or_default(), line.size.map(units::bytes));
+        let op = op.as_str().unwrap_or_default();
+        let size = line.size.map(units::bytes);
         let text =
             format!("{:>8}  {op:<13} {:>9}  {subject}", line.position, size.unwrap_or_default());
         Ok(writeln!(io::stdout(), "{}", text.trim_end())?)

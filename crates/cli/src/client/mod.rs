@@ -3,6 +3,7 @@
 mod bench;
 mod bucket;
 pub mod connect;
+pub mod fetch_status;
 mod keys;
 mod log;
 mod lost;
@@ -10,7 +11,6 @@ mod mirror;
 mod objects;
 mod status;
 mod streams;
-pub mod survey;
 pub mod units;
 mod wait;
 

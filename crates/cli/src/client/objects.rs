@@ -92,7 +92,9 @@ impl Put {
         let written = client.put_file(bucket, key, file, options, move |more| sending.inc(more));
         let written = written.await.map_err(write_failed)?;
         bar.finish_and_clear();
-        let (name, place, size) = (&self.name, at(written.position), units::bytes(bytes));
+        let name = &self.name;
+        let place = at(written.position);
+        let size = units::bytes(bytes);
         Ok(writeln!(io::stdout(), "stored {name}{place} ({size}, etag {})", written.etag)?)
     }
 }
@@ -119,7 +121,8 @@ impl Get {
         let bytes = span.map_or(info.size, |range| range.end - range.start);
         streams::save(reader, bytes, self.file.as_deref()).await?;
         if streams::named(self.file.as_deref()).is_some() {
-            let (size, place) = (units::bytes(info.size), at(info.position));
+            let size = units::bytes(info.size);
+            let place = at(info.position);
             let part = if self.range.is_some() { "part of " } else { "" };
             eprintln!("fetched {part}{} ({size}, written{place})", self.name);
         }
@@ -129,7 +132,8 @@ impl Get {
 
 impl Ls {
     pub async fn run(self) -> Result<()> {
-        let (client, mut out) = (self.connect.client()?, io::stdout());
+        let client = self.connect.client()?;
+        let mut out = io::stdout();
         let Some(Name { bucket, key: prefix }) = self.name else {
             return Ok(client
                 .buckets()

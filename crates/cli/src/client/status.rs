@@ -12,7 +12,7 @@ use shardwright_client::{
 };
 
 use super::connect::Connect;
-use super::survey::survey;
+use super::fetch_status::fetch_status;
 use super::units::bytes;
 use super::wait::{self, Goal};
 
@@ -48,10 +48,10 @@ impl Status {
     pub async fn run(self) -> Result<()> {
         let (endpoints, config) = self.connect.resolve()?;
         let goal = self.wait_up.then_some(Goal::Up).or(self.wait_settled.then_some(Goal::Settled));
-        let patience = Duration::from_secs(self.timeout);
+        let limit = Duration::from_secs(self.timeout);
         let status = match goal {
-            Some(goal) => wait::until(goal, patience, &endpoints, &config).await?,
-            None => survey(&endpoints, &config).await?,
+            Some(goal) => wait::until(goal, limit, &endpoints, &config).await?,
+            None => fetch_status(&endpoints, &config).await?,
         };
         let text = match self.json {
             true => serde_json::to_string(&status)? + "\n",
@@ -143,8 +143,8 @@ impl Overview<'_> {
     fn flow(&self, flow: &Flow) -> String {
         let seconds = self.status.traffic.seconds.max(1);
         let served = flow.p50_us.zip(flow.p99_us).map(|(p50_us, p99_us)| {
-            let (rate, per_second) =
-                (bytes(flow.bytes / seconds), flow.requests as f64 / seconds as f64);
+            let rate = bytes(flow.bytes / seconds);
+            let per_second = flow.requests as f64 / seconds as f64;
             let [p50, p99] = [p50_us, p99_us].map(|us| us as f64 / 1000.0);
             format!("{rate}/s, {per_second:.1} a second, p50 {p50:.1} ms, p99 {p99:.1} ms")
         });
@@ -169,7 +169,9 @@ impl Overview<'_> {
         ];
         let [disk, repair, prune] =
             [node.disk_bytes, node.repair_bytes, node.reclaim_bytes].map(bytes_or_dash);
-        let (id, state, notes) = (node.id, format!("{:?}", node.state).to_lowercase(), join(notes));
+        let id = node.id;
+        let state = format!("{:?}", node.state).to_lowercase();
+        let notes = join(notes);
         format!("{id:>6}  {state:<10} {disk:>9}  {repair:>9}  {prune:>9}  {notes}")
     }
 
@@ -195,7 +197,8 @@ impl Overview<'_> {
             running().map(|node| node.reclaim_bytes).sum(),
         ]
         .map(bytes_or_dash);
-        let (id, up) = (set.id, format!("{up} of {}", nodes().count()));
+        let id = set.id;
+        let up = format!("{up} of {}", nodes().count());
         let spare = set.spare_failures;
         format!(
             "{id:>6}  {up:>10}  {spare:>8}  {live:>9}  {disk:>9}  {repair:>9}  {prune:>9}  {notes}"
@@ -211,7 +214,7 @@ impl Overview<'_> {
     fn write_servers(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let all = self.all || self.sets().count() <= 1 || self.status.nodes.len() <= FEW_SERVERS;
         let listed: Vec<_> =
-            self.status.nodes.iter().filter(|node| all || is_unwell(node)).collect();
+            self.status.nodes.iter().filter(|node| all || has_problem(node)).collect();
         if listed.is_empty() {
             return Ok(());
         }
@@ -220,7 +223,7 @@ impl Overview<'_> {
         writeln!(f, "server  state           disk  to repair   to prune")?;
         shown.iter().try_for_each(|node| writeln!(f, "{}", self.row(node).trim_end()))?;
         if !more.is_empty() {
-            writeln!(f, "        and {} more that are unwell; --all lists them", more.len())?;
+            writeln!(f, "        and {} more with problems; --all lists them", more.len())?;
         }
         writeln!(f)
     }
@@ -263,7 +266,7 @@ fn index(space: &IndexSpace) -> String {
     format!("{size}, with room for {free} more on server {}: {outlook}", space.server)
 }
 
-fn is_unwell(node: &NodeStatus) -> bool {
+fn has_problem(node: &NodeStatus) -> bool {
     node.state != NodeState::Up
         || node.full
         || node.index_full

@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use shardwright_client::{Config, NodeState, Status};
 use tokio::time::sleep;
 
-use super::survey::survey;
+use super::fetch_status::fetch_status;
 use super::units::bytes;
 use crate::progress::bar;
 
@@ -24,14 +24,14 @@ pub enum Goal {
 
 pub async fn until(
     goal: Goal,
-    patience: Duration,
+    limit: Duration,
     endpoints: &[String],
     config: &Config,
 ) -> Result<Status> {
     let (bar, began) = (bar("{pos} of {len} up; {wide_msg}", 0), Instant::now());
     bar.set_prefix("Waiting");
     loop {
-        let obstacle = match survey(endpoints, config).await {
+        let obstacle = match fetch_status(endpoints, config).await {
             Ok(status) => {
                 let Some(obstacle) = obstacle(goal, &status) else { return Ok(status) };
                 let up = status.nodes.iter().filter(|node| node.state == NodeState::Up);
@@ -41,7 +41,7 @@ pub async fn until(
             }
             Err(error) => format!("{error:#}"),
         };
-        ensure!(began.elapsed() < patience, "gave up after {} s: {obstacle}", patience.as_secs());
+        ensure!(began.elapsed() < limit, "gave up after {} s: {obstacle}", limit.as_secs());
         bar.set_message(obstacle);
         sleep(POLL_PAUSE).await;
     }

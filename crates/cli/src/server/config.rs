@@ -119,7 +119,8 @@ impl Config {
     }
 
     fn parse(text: &str) -> Result<Config> {
-        let config: Config = toml::from_str(text).map_err(|error| discreetly(&error, text))?;
+        let config: Config =
+            toml::from_str(text).map_err(|error| describe_without_secrets(&error, text))?;
         config.check()?;
         Ok(config)
     }
@@ -158,7 +159,8 @@ impl Config {
         let cluster = u64::from_str_radix(&self.cluster, 16)
             .context("cluster: must be the hexadecimal id that `cluster init` made")?;
         let shape = Shape::new(self.peers.len()).context("peers")?;
-        let (me, last) = (self.id, shape.servers() - 1);
+        let me = self.id;
+        let last = shape.servers() - 1;
         if self.voters.is_empty() {
             ensure!(usize::from(me.0) <= last, "id: is {me}, but peers lists servers 0 to {last}");
         } else {
@@ -252,12 +254,13 @@ impl Config {
 }
 
 /// Describes a syntax error without quoting its line, which could hold the secret key.
-fn discreetly(error: &toml::de::Error, text: &str) -> anyhow::Error {
+fn describe_without_secrets(error: &toml::de::Error, text: &str) -> anyhow::Error {
     let Some(span) = error.span() else { return anyhow!("{}", error.message()) };
     let number = text.bytes().take(span.start).filter(|&byte| byte == b'\n').count();
     let line = text.lines().nth(number).unwrap_or_default();
     let name = line.split_once('=').map(|(name, _)| format!(" ({})", name.trim()));
-    let (name, why) = (name.unwrap_or_default(), error.message());
+    let name = name.unwrap_or_default();
+    let why = error.message();
     let quotes_secret = ["secret", "token"].iter().any(|word| name.contains(word))
         && why.starts_with("invalid type");
     anyhow!("line {}{name}: {}", number + 1, if quotes_secret { "expected a string" } else { why })
@@ -311,7 +314,7 @@ pub(super) mod tests {
 
     #[test]
     fn each_mistake_is_named() {
-        for (right, wrong, complaint) in [
+        for (right, wrong, message) in [
             ("id = 2", "id = 3", "servers 0 to 2"),
             ("id = 2", "", "missing field `id`"),
             ("id = 2", "id = 2\ncolour = 1", "unknown field `colour`"),
@@ -330,8 +333,8 @@ pub(super) mod tests {
             ("0.0.0.0:9000", "0.0.0.0:90000", "s3_listen"),
             (r#""secret""#, r#""""#, "secret_key: must"),
         ] {
-            let error = Config::parse(&SHORTEST.replace(right, wrong)).err().expect(complaint);
-            assert!(format!("{error:#}").contains(complaint), "{error:#}");
+            let error = Config::parse(&SHORTEST.replace(right, wrong)).err().expect(message);
+            assert!(format!("{error:#}").contains(message), "{error:#}");
         }
     }
 }

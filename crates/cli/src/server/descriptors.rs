@@ -7,7 +7,7 @@ const FILES: usize = 192;
 const PER_PEER: usize = 5;
 /// The most descriptors that are reserved for other uses than clients. About 5,000 of them are for
 /// files.
-const MOST_RESERVED: usize = 8192;
+const MAX_RESERVED: usize = 8192;
 
 /// The most descriptors that each use may have. The rest are for files and the server's own set.
 #[derive(Debug, PartialEq)]
@@ -23,7 +23,7 @@ impl Descriptors {
     /// Reserves half of `limit` for other uses than clients: less if it is large, and more if it is
     /// very small.
     pub fn divide(limit: usize, set_size: usize) -> Descriptors {
-        let reserved = (limit / 2).min(MOST_RESERVED).max(least_reserved(set_size));
+        let reserved = (limit / 2).min(MAX_RESERVED).max(least_reserved(set_size));
         let reserved = reserved.min(limit - limit / 8);
         Descriptors {
             clients: limit - reserved,

@@ -21,15 +21,15 @@ use tracing::{info, warn};
 use super::config::Config;
 use super::data_dir::DataDir;
 use super::descriptors::Descriptors;
-use super::port::ShutPort;
+use super::port::ReservedPort;
 use super::{logging, metrics, process};
 
 /// How long to retry taking the ports and the directory. A server that has just been killed holds
 /// them for a moment longer.
-const PATIENCE: Duration = Duration::from_secs(1);
+const RETRY_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The longest that a starting server keeps its S3 port closed.
-const OPENING_PATIENCE: Duration = Duration::from_secs(3);
+const OPENING_TIMEOUT: Duration = Duration::from_secs(3);
 const OPENING_POLL: Duration = Duration::from_millis(20);
 
 /// A server that restarts itself passes its certificate version to its next run in this variable.
@@ -112,14 +112,14 @@ async fn serve(
 ) -> Result<Option<Stop>> {
     let mut signals = process::StopSignals::catch()?;
     // The ports come first, so that a server which cannot have them leaves the disk untouched.
-    let s3_port = patiently(async || ShutPort::reserve(&config.s3_listen).await)
+    let s3_port = with_retries(async || ReservedPort::reserve(&config.s3_listen).await)
         .await
         .with_context(|| format!("cannot listen for S3 on {}", config.s3_listen))?;
     let (mut s3_options, mut limits) = (config.s3_options()?, config.s3_limits()?);
     fit_open_file_limit(config, &mut limits, &mut mesh_options.limits);
-    let mesh = patiently(async || Mesh::bind(mesh_options.clone()).await).await?;
+    let mesh = with_retries(async || Mesh::bind(mesh_options.clone()).await).await?;
     (0..).zip(&config.voters).for_each(|(id, address)| mesh.introduce(ServerId(id), address));
-    let DataDir { disk, index } = patiently(async || DataDir::lock(config)).await?;
+    let DataDir { disk, index } = with_retries(async || DataDir::lock(config)).await?;
 
     let env = Env::new(TokioRuntime::current());
     let surroundings = Surroundings {
@@ -149,11 +149,11 @@ async fn serve(
         () = signals.next() => info!("stopping; a second signal ends this process at once"),
     }
 
-    let patience = Duration::from_millis(config.settings()?.stop_timeout_ms);
+    let stop_timeout = Duration::from_millis(config.settings()?.stop_timeout_ms);
     let leave = async {
         node.give_notice().await;
         drop(close);
-        match timeout(patience, s3).await {
+        match timeout(stop_timeout, s3).await {
             Ok(ended) => ended?.context("cannot close the S3 port")?,
             Err(_) => warn!("gave up on the requests that were still under way"),
         }
@@ -193,7 +193,7 @@ fn fit_open_file_limit(
 /// client tries another server at once, while an accepted one would wait. After 3 s it opens
 /// anyway, so that an operator can ask what is wrong.
 async fn serve_clients(
-    port: ShutPort,
+    port: ReservedPort,
     node: Arc<Node>,
     options: shardwright_s3::Options,
     limits: shardwright_s3::Limits,
@@ -205,18 +205,18 @@ async fn serve_clients(
         }
     };
     tokio::select! {
-        _ = timeout(OPENING_PATIENCE, healthy) => {}
+        _ = timeout(OPENING_TIMEOUT, healthy) => {}
         _ = &mut closed => return Ok(()),
     }
     let closed = async { closed.await.unwrap_or_default() };
     shardwright_s3::serve(port.open()?, node, options, limits, closed).await
 }
 
-async fn patiently<T, E>(attempt: impl AsyncFn() -> Result<T, E>) -> Result<T, E> {
+async fn with_retries<T, E>(attempt: impl AsyncFn() -> Result<T, E>) -> Result<T, E> {
     let started = Instant::now();
     loop {
         match attempt().await {
-            Err(_) if started.elapsed() < PATIENCE => sleep(PATIENCE / 50).await,
+            Err(_) if started.elapsed() < RETRY_TIMEOUT => sleep(RETRY_TIMEOUT / 50).await,
             outcome => return outcome,
         }
     }

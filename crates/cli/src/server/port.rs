@@ -12,10 +12,10 @@ use tokio::net::{TcpListener, TcpSocket, lookup_host};
 /// Clients connect in bursts, and one that finds the backlog full waits a second to try again.
 const BACKLOG: u32 = 4096;
 
-pub(super) struct ShutPort(TcpSocket);
+pub(super) struct ReservedPort(TcpSocket);
 
-impl ShutPort {
-    pub(super) async fn reserve(address: &str) -> io::Result<ShutPort> {
+impl ReservedPort {
+    pub(super) async fn reserve(address: &str) -> io::Result<ReservedPort> {
         let address = lookup_host(address).await?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         // If an unused port is first bound with the option, the kernel remembers it as one to share.
@@ -24,7 +24,7 @@ impl ShutPort {
             socket.bind(address)?;
             socket.set_reuseaddr(false)?;
         }
-        Ok(ShutPort(socket))
+        Ok(ReservedPort(socket))
     }
 
     pub(super) fn open(self) -> io::Result<TcpListener> {
@@ -48,10 +48,10 @@ mod tests {
         // The second run finds the port held by a connection of the first.
         let mut clients = Vec::new();
         for _ in 0..2 {
-            let port = ShutPort::reserve(&address).await.unwrap();
+            let port = ReservedPort::reserve(&address).await.unwrap();
             address = port.0.local_addr().unwrap().to_string();
             assert_eq!(TcpListener::bind(&address).await.unwrap_err().kind(), AddrInUse);
-            assert!(ShutPort::reserve(&address).await.is_err());
+            assert!(ReservedPort::reserve(&address).await.is_err());
             assert_eq!(TcpStream::connect(&address).await.unwrap_err().kind(), ConnectionRefused);
 
             let listener = port.open().unwrap();

@@ -19,8 +19,8 @@ enum Preset {
 /// wrong one. There are none if `name` is not a table.
 fn keys(name: Option<&str>) -> Vec<String> {
     let wrong = format!("{}wrong = 0", name.map(|name| format!("{name}.")).unwrap_or_default());
-    let complaint = toml::from_str::<Config>(&wrong).err().unwrap();
-    let list = complaint.message().strip_prefix("unknown field `wrong`").unwrap_or_default();
+    let message = toml::from_str::<Config>(&wrong).err().unwrap();
+    let list = message.message().strip_prefix("unknown field `wrong`").unwrap_or_default();
     list.split('`').skip(1).step_by(2).map(String::from).collect()
 }
 
@@ -34,7 +34,9 @@ fn in_the_code() -> BTreeMap<String, Preset> {
     let tuning = Table::try_from(Settings::default()).unwrap().into_iter();
     let mut all: BTreeMap<_, _> = tuning.map(|(key, value)| (key, Preset::Value(value))).collect();
     for name in keys(None).into_iter().filter(|name| name != "tuning") {
-        let (given, parsed, inner) = (given.get(&name), parsed.get(&name), keys(Some(&name)));
+        let given = given.get(&name);
+        let parsed = parsed.get(&name);
+        let inner = keys(Some(&name));
         for key in &inner {
             let [given, parsed] = [given, parsed].map(|table| table?.get(key));
             all.insert(format!("{name}.{key}"), preset(given, parsed));

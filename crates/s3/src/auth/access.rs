@@ -9,7 +9,7 @@ use hyper::Method;
 use s3s::{S3Error, S3Result, s3_error};
 use shardwright_api::{Error, Grant, Line, LogRequest, Op, Position, Refusal, Right, Service};
 
-use crate::auth::caller::{Caller, Identified};
+use crate::auth::caller::{Authenticated, Caller};
 
 use crate::head::RESERVED;
 use crate::query::Query;
@@ -37,7 +37,8 @@ enum Need<'a> {
 impl<'a> Need<'a> {
     fn of(request: &Request<'a>) -> Need<'a> {
         let Request { head, bucket, key, .. } = *request;
-        let (reads, posts) = (request.reads(), head.method == Method::POST);
+        let reads = request.reads();
+        let posts = head.method == Method::POST;
         match (bucket, key) {
             ("", "") if reads => Need::Filtered,
             ("", _) => Need::Cluster,
@@ -59,7 +60,7 @@ impl<'a> Need<'a> {
     /// Whether the bucket's policy or ACL lets anyone make this request. Only the listed query
     /// parameters are allowed: most others turn a GET into another operation, and `response-*`
     /// would let an anonymous client change an object's media type.
-    fn is_waived(self, service: &dyn Service, query: &Query) -> bool {
+    fn is_public(self, service: &dyn Service, query: &Query) -> bool {
         let has_only = |known: &[&str]| query.beyond(known).is_none();
         match self {
             Need::Object(Right::Read, bucket, key) if has_only(&["partNumber", "versionId"]) => {
@@ -96,16 +97,17 @@ impl<'a> Need<'a> {
 /// Succeeds if the caller may make this request, and otherwise returns the error to send.
 pub async fn authorise(
     service: &dyn Service,
-    Identified { caller, is_confirmed, .. }: &Identified,
+    Authenticated { caller, is_confirmed, .. }: &Authenticated,
     request: &Request<'_>,
 ) -> S3Result<()> {
-    let (need, Request { head, query, .. }) = (Need::of(request), request);
+    let Request { head, query, .. } = request;
+    let need = Need::of(request);
     if !need.is_met(service, caller).await? {
         // The keyring and the bucket configurations are replicated together. So confirming the
         // keyring also reveals a bucket that has been closed, and the check is repeated.
-        if need.is_waived(service, query) {
+        if need.is_public(service, query) {
             caller.confirm(service).await?;
-            if need.is_waived(service, query) {
+            if need.is_public(service, query) {
                 return Ok(());
             }
         }
@@ -158,7 +160,7 @@ async fn may_read_at(service: &dyn Service, caller: &Caller, from: Position) -> 
 
 fn denied(caller: &Caller) -> S3Error {
     match caller {
-        Caller::Anyone => s3_error!(AccessDenied, "the request must be signed"),
+        Caller::Anonymous => s3_error!(AccessDenied, "the request must be signed"),
         _ => s3_error!(AccessDenied, "this key or token does not allow that"),
     }
 }

@@ -10,42 +10,42 @@ use shardwright_api::{
 
 use crate::auth::sigv4::{Claim, Signature, Verifier};
 use crate::auth::token::{self, Token};
+use crate::raw_body::RawBody;
 use crate::reply::error::from_service;
 use crate::request::Request;
-use crate::wire::Wire;
 
 /// How often a long request checks that its credential has not been revoked.
-pub const RECHECK: Duration = Duration::from_secs(1);
+pub const RECHECK_PERIOD: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 pub enum Caller {
     /// The request has no credential.
-    Anyone,
+    Anonymous,
     /// The request is signed with the founding key, which is in the configuration file.
-    Founder(Arc<Credential>),
+    FoundingKey(Arc<Credential>),
     /// The request is signed with a key from the replicated keyring.
-    Holder(Arc<Credential>),
+    Key(Arc<Credential>),
     /// The request presents a token.
-    Bearer(Arc<Token>),
+    Token(Arc<Token>),
 }
 
 impl Caller {
     pub fn grant(&self) -> Option<&Grant> {
         match self {
-            Caller::Anyone => None,
-            Caller::Founder(credential) | Caller::Holder(credential) => Some(&credential.grant),
-            Caller::Bearer(token) => Some(&token.terms.grant),
+            Caller::Anonymous => None,
+            Caller::FoundingKey(credential) | Caller::Key(credential) => Some(&credential.grant),
+            Caller::Token(token) => Some(&token.terms.grant),
         }
     }
 
     /// The caller, as an administrative request's record names it.
     pub fn author(&self) -> S3Result<Author> {
         match self {
-            Caller::Anyone | Caller::Bearer(_) => {
+            Caller::Anonymous | Caller::Token(_) => {
                 Err(s3_error!(AccessDenied, "the request must be signed"))
             }
-            Caller::Founder(founder) => Ok(Author::Founder(founder.id.clone())),
-            Caller::Holder(key) => {
+            Caller::FoundingKey(founder) => Ok(Author::Founder(founder.id.clone())),
+            Caller::Key(key) => {
                 Ok(Author::Holder { id: key.id.clone(), created_ms: key.created_ms })
             }
         }
@@ -53,24 +53,24 @@ impl Caller {
 
     /// The caller of a request that has been handed to `s3s`.
     pub fn of<T>(request: &S3Request<T>) -> &Caller {
-        request.extensions.get().unwrap_or(&Caller::Anyone)
+        request.extensions.get().unwrap_or(&Caller::Anonymous)
     }
 
     /// The id of the caller's key or token.
     pub fn id(&self) -> Option<&str> {
         match self {
-            Caller::Anyone => None,
-            Caller::Founder(credential) | Caller::Holder(credential) => Some(&credential.id),
-            Caller::Bearer(token) => Some(&token.id),
+            Caller::Anonymous => None,
+            Caller::FoundingKey(credential) | Caller::Key(credential) => Some(&credential.id),
+            Caller::Token(token) => Some(&token.id),
         }
     }
 
     /// The write class, live or bulk, that was declared for the caller's key or token.
     pub fn class(&self) -> Option<WriteClass> {
         match self {
-            Caller::Anyone => None,
-            Caller::Founder(credential) | Caller::Holder(credential) => credential.class,
-            Caller::Bearer(token) => token.terms.class,
+            Caller::Anonymous => None,
+            Caller::FoundingKey(credential) | Caller::Key(credential) => credential.class,
+            Caller::Token(token) => token.terms.class,
         }
     }
 
@@ -85,10 +85,10 @@ impl Caller {
     /// Fails if the credential has expired, or if this keyring shows that it has been revoked.
     pub fn check_in(&self, keyring: &Keyring) -> S3Result<()> {
         let stands = match self {
-            Caller::Anyone => true,
-            Caller::Founder(founder) => !keyring.retired.contains(&founder.id),
-            Caller::Holder(key) => keyring.holds(&key.id, key.created_ms),
-            Caller::Bearer(token) => {
+            Caller::Anonymous => true,
+            Caller::FoundingKey(founder) => !keyring.retired.contains(&founder.id),
+            Caller::Key(key) => keyring.holds(&key.id, key.created_ms),
+            Caller::Token(token) => {
                 if token.terms.expires_ms.is_some_and(|expires_ms| expires_ms <= now_ms()) {
                     return Err(s3_error!(AccessDenied, "the token has expired"));
                 }
@@ -114,20 +114,20 @@ impl Caller {
 }
 
 /// A request whose signature or token is valid. The keyring that was used may be out of date.
-pub struct Identified {
+pub struct Authenticated {
     pub caller: Caller,
     pub claim: Claim,
     /// Whether that keyring was recent enough to rule out a revocation.
     pub is_confirmed: bool,
 }
 
-pub struct Identifier {
+pub struct Authenticator {
     founder: Arc<Credential>,
     verifier: Verifier,
 }
 
-impl Identifier {
-    pub fn new(access_key: &str, secret_key: &str) -> Identifier {
+impl Authenticator {
+    pub fn new(access_key: &str, secret_key: &str) -> Authenticator {
         let founder = Arc::new(Credential {
             id: access_key.into(),
             label: "the founding key".into(),
@@ -137,37 +137,38 @@ impl Identifier {
             class: None,
             secret: Secret(secret_key.into()),
         });
-        Identifier { founder, verifier: Verifier::default() }
+        Authenticator { founder, verifier: Verifier::default() }
     }
 
     pub fn founder(&self) -> Arc<Credential> {
         self.founder.clone()
     }
 
-    pub async fn identify(
+    pub async fn authenticate(
         &self,
         service: &dyn Service,
         request: &Request<'_>,
-        wire: &mut Wire,
-    ) -> S3Result<Identified> {
+        raw_body: &mut RawBody,
+    ) -> S3Result<Authenticated> {
         let head = request.head;
         if let Some(text) = token::presented(&head.headers) {
             let (caller, is_confirmed) = find_bearer(service, &text).await?;
-            return Ok(Identified { caller, claim: Claim::unsigned(head)?, is_confirmed });
+            return Ok(Authenticated { caller, claim: Claim::unsigned(head)?, is_confirmed });
         }
         let Some(signature) = Signature::find(head, &request.query)? else {
-            let (caller, claim) = (Caller::Anyone, Claim::unsigned(head)?);
-            return Ok(Identified { caller, claim, is_confirmed: true });
+            let caller = Caller::Anonymous;
+            let claim = Claim::unsigned(head)?;
+            return Ok(Authenticated { caller, claim, is_confirmed: true });
         };
         let (credential, held) = self.find(service, signature.access_key).await?;
         let key = self.verifier.key(&signature, &credential.secret, held.keyring.revision);
-        let claim = self.verifier.verify(&signature, key, request, wire).await?;
+        let claim = self.verifier.verify(&signature, key, request, raw_body).await?;
         let caller = match Arc::ptr_eq(&credential, &self.founder) {
-            true => Caller::Founder(credential),
-            false => Caller::Holder(credential),
+            true => Caller::FoundingKey(credential),
+            false => Caller::Key(credential),
         };
         // If the signature check had to wait for the body, the keyring may have aged meanwhile.
-        Ok(Identified { caller, claim, is_confirmed: held.is_recent && !wire.was_awaited() })
+        Ok(Authenticated { caller, claim, is_confirmed: held.is_recent && !raw_body.was_awaited() })
     }
 
     /// Looks up an access key. An unknown id may have just been issued through another server, so
@@ -195,12 +196,12 @@ async fn find_bearer(service: &dyn Service, text: &str) -> S3Result<(Caller, boo
     let mut held = service.keyring();
     let mut token = token::verify(text, &held.keyring);
     // The cluster's signing key may have just been created through another server.
-    if token.is_none() && text.starts_with(token::MARK) {
+    if token.is_none() && text.starts_with(token::PREFIX) {
         let keyring = service.current_keyring().await.map_err(from_service)?;
         token = token::verify(text, &keyring);
         held = HeldKeyring { keyring, is_recent: true };
     }
-    let caller = Caller::Bearer(Arc::new(token.ok_or_else(unknown)?));
+    let caller = Caller::Token(Arc::new(token.ok_or_else(unknown)?));
     caller.check_in(&held.keyring)?;
     Ok((caller, held.is_recent))
 }

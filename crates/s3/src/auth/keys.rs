@@ -22,7 +22,7 @@ use crate::reply::{self, Reply};
 const ID_CHARACTERS: usize = 20;
 /// Forty letters and digits hold 238 random bits.
 const SECRET_CHARACTERS: usize = 40;
-const MOST_BUCKETS: usize = 32;
+const MAX_BUCKETS: usize = 32;
 const MAX_LABEL_BYTES: usize = 200;
 const MAX_PREFIX_BYTES: usize = 1024;
 
@@ -161,9 +161,9 @@ fn check(
     match (kind, right, buckets, prefix) {
         (_, Right::Watch, None, None) => Ok(()),
         (_, Right::Watch, ..) => Err("the right to watch is not about buckets".into()),
-        (CredentialKind::Key, _, None | Some(1..=MOST_BUCKETS), None) => Ok(()),
+        (CredentialKind::Key, _, None | Some(1..=MAX_BUCKETS), None) => Ok(()),
         (CredentialKind::Key, ..) => {
-            Err(format!("a key is for all buckets, or for 1 to {MOST_BUCKETS} whole ones"))
+            Err(format!("a key is for all buckets, or for 1 to {MAX_BUCKETS} whole ones"))
         }
         (CredentialKind::Token, Right::Read | Right::Write, Some(1), Some(_)) => Ok(()),
         (CredentialKind::Token, ..) => {

@@ -24,10 +24,10 @@ use time::{Duration, OffsetDateTime, PrimitiveDateTime};
 
 use crate::head::header;
 use crate::hoisted;
-use crate::hosts::as_sent;
 use crate::query::{ESCAPED, ESCAPED_IN_PATH, Query};
+use crate::raw_body::RawBody;
 use crate::request::Request;
-use crate::wire::Wire;
+use crate::virtual_hosts::as_sent;
 
 const ALGORITHM: &str = "AWS4-HMAC-SHA256";
 const UNSIGNED: &str = "UNSIGNED-PAYLOAD";
@@ -87,7 +87,7 @@ impl Verifier {
         signature: &Signature<'_>,
         key: SigningKey,
         request: &Request<'_>,
-        wire: &mut Wire,
+        raw_body: &mut RawBody,
     ) -> S3Result<Claim> {
         let Request { head, query, .. } = request;
         signature.check_time(OffsetDateTime::now_utc())?;
@@ -102,7 +102,7 @@ impl Verifier {
                 signature.claim(declared.unwrap_or(UNSIGNED), key)
             }
             // Generic signers, older curl among them, sign the body's hash without declaring it.
-            (None, None) => match check(&hex(&Box::pin(wire.hold()).await?)) {
+            (None, None) => match check(&hex(&Box::pin(raw_body.hold()).await?)) {
                 true => Ok(Claim::Nothing),
                 false => Err(s3_error!(
                     SignatureDoesNotMatch,
@@ -180,8 +180,9 @@ impl<'a> Signature<'a> {
                 _ => continue,
             };
         }
-        let ((access_key, scope), signed_headers, hex) =
-            (split_credential(credential?)?, signed_headers?, hex?);
+        let (access_key, scope) = split_credential(credential?)?;
+        let signed_headers = signed_headers?;
+        let hex = hex?;
         Some(Signature { access_key, scope, time: time?, lifetime: None, signed_headers, hex })
     }
 

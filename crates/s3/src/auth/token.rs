@@ -19,7 +19,7 @@ use crate::head::credentials;
 use crate::reply::Reply;
 
 /// Every token starts with this. Scanners for leaked secrets look for such prefixes.
-pub const MARK: &str = "swt_";
+pub const PREFIX: &str = "swt_";
 const MAC_BYTES: usize = 20;
 
 /// A token that this cluster has signed. It may since have expired, or been revoked.
@@ -32,7 +32,7 @@ pub struct Token {
 /// The token's text, which the client is given.
 pub fn sign(serial: TokenSerial, terms: &Terms, key: &Secret) -> String {
     let terms = postcard::to_extend(terms, Vec::new()).expect("terms serialize");
-    let signed = format!("{MARK}{}_{}", token_id(serial), hex(&terms));
+    let signed = format!("{PREFIX}{}_{}", token_id(serial), hex(&terms));
     format!("{signed}_{}", mac(&signed, key))
 }
 
@@ -43,7 +43,7 @@ pub fn verify(text: &str, keyring: &Keyring) -> Option<Token> {
     if !bool::from(expected.as_bytes().ct_eq(given.as_bytes())) {
         return None;
     }
-    let (id, terms) = signed.strip_prefix(MARK)?.split_once('_')?;
+    let (id, terms) = signed.strip_prefix(PREFIX)?.split_once('_')?;
     let terms = postcard::from_bytes(&hex_simd::decode_to_vec(terms).ok()?).ok()?;
     Some(Token { id: id.into(), serial: token_serial(id)?, terms })
 }

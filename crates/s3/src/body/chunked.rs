@@ -126,7 +126,8 @@ impl Decoder {
             return Ok(());
         }
         let (name, value) = line.split_once(':').ok_or_else(malformed)?;
-        let (name, value) = (name.to_ascii_lowercase(), value.trim().to_owned());
+        let name = name.to_ascii_lowercase();
+        let value = value.trim().to_owned();
         if name == "x-amz-trailer-signature" {
             self.signature = value;
         } else {

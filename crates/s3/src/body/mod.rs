@@ -1,6 +1,6 @@
 //! A request's body, from raw bytes to verified ones.
 //!
-//! `chunked` removes the aws-chunked framing from a [`Wire`](crate::wire::Wire). `payload` checks
+//! `chunked` removes the aws-chunked framing from a [`RawBody`](crate::raw_body::RawBody). `payload` checks
 //! the length, the signature and each checksum, and ends without an error only if all are right.
 
 mod chunked;

@@ -19,21 +19,21 @@ use crate::auth::sigv4::Claim;
 use crate::body::chunked::Decoder;
 use crate::budget::Budgets;
 use crate::budget::pool::{Reservation, UNCOUNTED_BYTES};
-use crate::budget::slow_uploads::Arriving;
+use crate::budget::slow_uploads::StalledUpload;
 use crate::checksum::{Checksums, Verified};
 use crate::connections::Connection;
 use crate::head::header;
+use crate::raw_body::RawBody;
 use crate::reply::error::{custom, from_service};
-use crate::wire::Wire;
 
 /// While a client sends nothing, its upload is told this often, so that it can give up its memory.
-const DAWDLE: Duration = Duration::from_millis(250);
+const STALL_NOTICE_PERIOD: Duration = Duration::from_millis(250);
 /// The first notice comes sooner, because until then a client can hold memory without sending a
 /// byte.
-const FIRST_DAWDLE: Duration = Duration::from_millis(25);
+const FIRST_STALL_NOTICE: Duration = Duration::from_millis(25);
 
 pub struct Payload<'a> {
-    wire: &'a mut Wire,
+    raw_body: &'a mut RawBody,
     decoder: Option<Box<Decoder>>,
     undecoded: Bytes,
     signed_hash: Option<(Sha256, [u8; 32])>,
@@ -48,7 +48,7 @@ pub struct Payload<'a> {
 impl<'a> Payload<'a> {
     pub fn new(
         headers: &HeaderMap,
-        wire: &'a mut Wire,
+        raw_body: &'a mut RawBody,
         claim: Claim,
         limit_bytes: u64,
     ) -> S3Result<Payload<'a>> {
@@ -63,10 +63,10 @@ impl<'a> Payload<'a> {
             Some(length) => Some(length.parse().map_err(|_| {
                 s3_error!(InvalidArgument, "x-amz-decoded-content-length is not a number")
             })?),
-            None => wire.length().filter(|_| decoder.is_none()),
+            None => raw_body.length().filter(|_| decoder.is_none()),
         };
         Ok(Payload {
-            wire,
+            raw_body,
             decoder,
             undecoded: Bytes::new(),
             signed_hash,
@@ -79,30 +79,30 @@ impl<'a> Payload<'a> {
     }
 
     pub fn connection(&self) -> &Arc<Connection> {
-        &self.wire.connection
+        &self.raw_body.connection
     }
 
     pub fn budgets(&self) -> &Budgets {
-        &self.wire.budgets
+        &self.raw_body.budgets
     }
 
     /// Streams the content to the service as a value. The caller finishes the upload.
     pub async fn upload(&mut self, service: &dyn Service) -> S3Result<(Box<dyn Upload>, Verified)> {
         self.check_size()?;
         let connection = self.connection().clone();
-        let mut arriving = Arriving::new(&connection, self.budgets().slow_uploads.clone());
+        let mut stalled = StalledUpload::new(&connection, self.budgets().slow_uploads.clone());
         let upload = service.upload_as(connection.client(), self.declared_bytes, self.class);
         let mut upload = upload.await.map_err(from_service)?;
-        let mut timer = pin!(sleep(FIRST_DAWDLE));
+        let mut timer = pin!(sleep(FIRST_STALL_NOTICE));
         loop {
             let mut next = pin!(self.next());
             let bytes = loop {
                 tokio::select! {
                     biased;
                     bytes = &mut next => break bytes?,
-                    () = &mut timer => arriving.keeps(upload.dawdle().await.map_err(from_service)?),
+                    () = &mut timer => stalled.record_held(upload.dawdle().await.map_err(from_service)?),
                 }
-                timer.as_mut().reset(Instant::now() + DAWDLE);
+                timer.as_mut().reset(Instant::now() + STALL_NOTICE_PERIOD);
             };
             let Some(bytes) = bytes else { break };
             upload.push(bytes).await.map_err(from_service)?;
@@ -148,12 +148,12 @@ impl<'a> Payload<'a> {
     }
 
     async fn next_decoded(&mut self) -> S3Result<Option<Bytes>> {
-        let Some(decoder) = &mut self.decoder else { return self.wire.next().await };
+        let Some(decoder) = &mut self.decoder else { return self.raw_body.next().await };
         loop {
             if let Some(data) = decoder.decode(&mut self.undecoded)? {
                 return Ok(Some(data));
             }
-            let Some(bytes) = self.wire.next().await? else { return Ok(None) };
+            let Some(bytes) = self.raw_body.next().await? else { return Ok(None) };
             self.undecoded = bytes;
         }
     }

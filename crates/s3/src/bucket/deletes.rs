@@ -26,7 +26,7 @@ pub async fn delete_objects(
         match condition(&object) {
             Ok(condition) => {
                 let key = Key { bucket: bucket.clone(), key: object.key.clone() };
-                asked.push((object, conditions::excuses_absence(&condition)));
+                asked.push((object, conditions::allows_missing_key(&condition)));
                 commands.push(Command::Delete { key, condition });
             }
             Err(error) => errors.push(failed(object, &error)),
@@ -38,9 +38,9 @@ pub async fn delete_objects(
         return Err(from_service(Refusal::NoSuchBucket.into()));
     }
     let last = results.iter().flatten().max().copied();
-    for ((object, excuses_absence), result) in asked.into_iter().zip(results) {
+    for ((object, allows_missing_key), result) in asked.into_iter().zip(results) {
         match result {
-            Err(refusal) if !(excuses_absence && refusal == Refusal::NoSuchKey) => {
+            Err(refusal) if !(allows_missing_key && refusal == Refusal::NoSuchKey) => {
                 errors.push(failed(object, &from_service(refusal.into())));
             }
             _ if quiet == Some(true) => {}

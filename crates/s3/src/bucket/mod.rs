@@ -174,7 +174,8 @@ impl S3 for Buckets {
         request: S3Request<GetObjectAclInput>,
     ) -> S3Result<S3Response<GetObjectAclOutput>> {
         let key = self.existing(request.input.bucket, request.input.key).await?;
-        let (owner, grants) = (Some(owner()), Some(object_acl::grants(&*self.service, &key)));
+        let owner = Some(owner());
+        let grants = Some(object_acl::grants(&*self.service, &key));
         Ok(S3Response::new(GetObjectAclOutput { owner, grants, request_charged: None }))
     }
 

@@ -28,15 +28,15 @@ pub async fn check_canned(service: &dyn Service, request: &Request<'_>) -> S3Res
     };
     // `private` is allowed under a policy that opens the object, as in S3, but not in a bucket
     // whose ACL is `public-read`.
-    let is_so = || match service.bucket(bucket) {
+    let is_honoured = || match service.bucket(bucket) {
         config if acl == "public-read" => config.is_some_and(|config| config.is_open(key)),
         config => config.is_none_or(|config| !config.is_public),
     };
-    if !is_so() {
+    if !is_honoured() {
         // This server may not have heard yet of a change that was made through another.
         service.buckets().await.map_err(from_service)?;
     }
-    if is_so() { Ok(()) } else { Err(unsupported()) }
+    if is_honoured() { Ok(()) } else { Err(unsupported()) }
 }
 
 fn is_open(service: &dyn Service, Key { bucket, key }: &Key) -> bool {

@@ -11,19 +11,19 @@ use super::pool::{Pool, Reservation};
 use crate::connections::Connection;
 
 /// An upload whose body is arriving.
-pub struct Arriving<'a> {
+pub struct StalledUpload<'a> {
     connection: &'a Arc<Connection>,
     pool: Arc<Pool>,
     reservation: Option<Reservation>,
 }
 
-impl<'a> Arriving<'a> {
-    pub fn new(connection: &'a Arc<Connection>, pool: Arc<Pool>) -> Arriving<'a> {
-        Arriving { connection, pool, reservation: None }
+impl<'a> StalledUpload<'a> {
+    pub fn new(connection: &'a Arc<Connection>, pool: Arc<Pool>) -> StalledUpload<'a> {
+        StalledUpload { connection, pool, reservation: None }
     }
 
     /// Records how much memory the service cannot get back from this upload.
-    pub fn keeps(&mut self, bytes: usize) {
+    pub fn record_held(&mut self, bytes: usize) {
         if bytes == 0 {
             self.reservation = None;
             return;

@@ -1,7 +1,7 @@
 // Draws the status, and asks for it again every two seconds. Text only ever goes in as text.
 "use strict";
 
-const INTERVAL_MS = 2000, PATIENCE_MS = 5000;
+const INTERVAL_MS = 2000, TIMEOUT_MS = 5000;
 const HISTORY = 90; // Points in a graph.
 const FEW_SETS = 3; // Up to here, servers are drawn large enough to be numbered.
 const TIGHT = 0.85; // How full a disk may be before it is pointed out.
@@ -294,7 +294,7 @@ async function refresh() {
   try {
     // Spelled out, because a relative address would inherit any password in the page's own.
     const address = `${location.origin}${location.pathname}?json`;
-    const answer = await fetch(address, { signal: AbortSignal.timeout(PATIENCE_MS) });
+    const answer = await fetch(address, { signal: AbortSignal.timeout(TIMEOUT_MS) });
     if (!answer.ok) throw new Error(answer.statusText);
     start(await answer.json());
   } catch {

@@ -29,24 +29,24 @@ const MAX_TEXT_BYTES: usize = 1100;
 const MAX_METHOD_BYTES: usize = 16;
 /// A client that escapes a whole URL puts its secrets in the path. Text is cut off after any of
 /// these.
-const SECRET_MARKS: [&str; 2] = ["Signature=", token::MARK];
+const SECRET_PREFIXES: [&str; 2] = ["Signature=", token::PREFIX];
 
 pub struct RequestLog {
     file: Option<AccessLog>,
     /// Anonymous clients have a separate rate limit, so that their failures cannot crowd out an
     /// encoder's.
-    stranger_warnings: Mutex<Allowance>,
-    holder_warnings: Mutex<Allowance>,
+    anonymous_warnings: Mutex<RateLimit>,
+    authenticated_warnings: Mutex<RateLimit>,
 }
 
 /// One warning in each [`WARNING_INTERVAL`].
 #[derive(Default)]
-struct Allowance {
+struct RateLimit {
     used_at: Option<Instant>,
     suppressed: u64,
 }
 
-impl Allowance {
+impl RateLimit {
     /// If a warning may be logged now, returns how many were left out since the last one.
     fn take(&mut self, now: Instant) -> Option<u64> {
         if self.used_at.is_some_and(|used_at| now < used_at + WARNING_INTERVAL) {
@@ -60,7 +60,11 @@ impl Allowance {
 
 impl RequestLog {
     pub fn new(file: Option<AccessLog>) -> RequestLog {
-        RequestLog { file, stranger_warnings: Mutex::default(), holder_warnings: Mutex::default() }
+        RequestLog {
+            file,
+            anonymous_warnings: Mutex::default(),
+            authenticated_warnings: Mutex::default(),
+        }
     }
 
     pub fn begin(&self, client: IpAddr, method: &Method, uri: &Uri, began: Instant) -> Entry<'_> {
@@ -71,7 +75,7 @@ impl RequestLog {
             client,
             target: may_be_logged.then(|| (method.clone(), uri.clone())),
             kind: Kind::Other,
-            caller: Caller::Anyone,
+            caller: Caller::Anonymous,
             status: ABANDONED,
             failure: None,
             received_bytes: 0,
@@ -121,7 +125,7 @@ impl Entry<'_> {
         }
     }
 
-    pub fn identified(&mut self, caller: &Caller) {
+    pub fn authenticated(&mut self, caller: &Caller) {
         if self.target.is_some() {
             self.caller = caller.clone();
         }
@@ -153,11 +157,11 @@ impl Entry<'_> {
     }
 
     fn warn(&self, uri: &Uri) {
-        let allowance = match self.caller {
-            Caller::Anyone => &self.log.stranger_warnings,
-            _ => &self.log.holder_warnings,
+        let rate_limit = match self.caller {
+            Caller::Anonymous => &self.log.anonymous_warnings,
+            _ => &self.log.authenticated_warnings,
         };
-        let Some(suppressed) = allowance.lock().take(Instant::now()) else { return };
+        let Some(suppressed) = rate_limit.lock().take(Instant::now()) else { return };
         let path = percent_decode_str(uri.path()).decode_utf8_lossy();
         let (bucket, key) = head::split(without_secrets(&path));
         let (error, reason) = match self.failure.as_deref() {
@@ -213,7 +217,7 @@ impl Drop for Entry<'_> {
 /// Shortens a client's text, and ends it where a signature or a token would begin.
 fn without_secrets(text: &str) -> &str {
     let text = start_of(text, MAX_TEXT_BYTES);
-    let ends = SECRET_MARKS.iter().filter_map(|mark| Some(text.find(mark)? + mark.len()));
+    let ends = SECRET_PREFIXES.iter().filter_map(|mark| Some(text.find(mark)? + mark.len()));
     &text[..ends.min().unwrap_or(text.len())]
 }
 
@@ -227,9 +231,9 @@ mod tests {
 
     #[test]
     fn one_warning_a_second_is_allowed_and_it_counts_those_left_out() {
-        let (mut allowance, start) = (Allowance::default(), Instant::now());
+        let (mut rate_limit, start) = (RateLimit::default(), Instant::now());
         let taken = [0, 1, 999, 1000, 1500, 5000, 9000]
-            .map(|ms| allowance.take(start + Duration::from_millis(ms)));
+            .map(|ms| rate_limit.take(start + Duration::from_millis(ms)));
         assert_eq!(taken, [Some(0), None, None, Some(2), None, Some(1), Some(0)]);
     }
 }

@@ -119,14 +119,14 @@ struct Series {
 impl Requests {
     pub fn new() -> Requests {
         let registry = Registry::new_custom(Some("shardwright".into()), None).expect(VALID);
-        let counter = |name, help| kept(&registry, IntCounter::new(name, help));
-        let gauge = |name, help| kept(&registry, IntGauge::new(name, help));
+        let counter = |name, help| registered(&registry, IntCounter::new(name, help));
+        let gauge = |name, help| registered(&registry, IntGauge::new(name, help));
         let answers = Opts::new("requests_total", "Requests, by operation and HTTP status.");
         let help = "The time from a successful request's headers to its answer's headers.";
         let waits = HistogramOpts::new("request_seconds", help).buckets(BUCKETS_S.into());
-        let waits = kept(&registry, HistogramVec::new(waits, &["operation"]));
+        let waits = registered(&registry, HistogramVec::new(waits, &["operation"]));
         let requests = Requests {
-            answers: kept(&registry, IntCounterVec::new(answers, &["operation", "status"])),
+            answers: registered(&registry, IntCounterVec::new(answers, &["operation", "status"])),
             by_kind: KINDS.map(|kind| Series {
                 by_status: Default::default(),
                 wait: waits.with_label_values(&[kind]),
@@ -174,7 +174,10 @@ impl Requests {
     }
 }
 
-fn kept<M: Collector + Clone + 'static>(registry: &Registry, metric: prometheus::Result<M>) -> M {
+fn registered<M: Collector + Clone + 'static>(
+    registry: &Registry,
+    metric: prometheus::Result<M>,
+) -> M {
     let metric = metric.expect(VALID);
     registry.register(Box::new(metric.clone())).expect(VALID);
     metric

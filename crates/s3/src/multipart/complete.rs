@@ -15,7 +15,7 @@ use shardwright_api::{
 };
 
 use super::scheme::{Scheme, TYPE};
-use super::upload::{MOST_PARTS, Plan, naming, perform};
+use super::upload::{MAX_PARTS, UploadOptions, document_for, perform};
 use crate::checksum::{Algorithm, Checksum};
 use crate::head::header;
 use crate::object::{conditions, stored};
@@ -24,8 +24,8 @@ use crate::reply::error::from_service;
 use crate::reply::{self, Reply};
 use crate::xml;
 
-const LEAST_PART_BYTES: u64 = 5 << 20;
-const MOST_OBJECT_BYTES: u64 = 5 << 40;
+const MIN_PART_BYTES: u64 = 5 << 20;
+const MAX_OBJECT_BYTES: u64 = 5 << 40;
 const PAGE_PARTS: usize = 2500;
 /// How often to try again if a part is replaced during the completion. That happens only when an
 /// attempt that the client had given up arrives late, so a few tries are enough.
@@ -41,7 +41,8 @@ pub async fn complete(
     request: &HeaderMap,
     document: &[u8],
 ) -> S3Result<Reply> {
-    let (wanted, condition) = (parse(document)?, conditions::of_write(request)?);
+    let wanted = parse(document)?;
+    let condition = conditions::of_write(request)?;
     let etag = etag_of(&wanted);
     for _ in 0..ATTEMPTS {
         let (pending, held) = match list(service, &key, upload).await {
@@ -53,11 +54,12 @@ pub async fn complete(
         let parts = choose(&wanted, &held)?;
         let layout = Layout::new(upload, wanted.keys().zip(&parts).map(|(&at, is)| (at, is.size)));
         check_size(&parts, request)?;
-        let Plan { scheme, mut headers } = Plan::of(&pending)?;
+        let UploadOptions { scheme, mut headers } = UploadOptions::of(&pending)?;
         let sum = checksum(scheme, &parts, request)?;
         stored::add_checksums(&mut headers, sum.as_slice());
         let attributes = Attributes { etag, headers };
-        let (replaced, condition) = (pending.replaced, condition.clone());
+        let replaced = pending.replaced;
+        let condition = condition.clone();
         let step = Step::Complete { layout, replaced, attributes, condition };
         match perform(service, &key, step).await {
             Err(error) if *error.code() == S3ErrorCode::OperationAborted => {}
@@ -69,7 +71,8 @@ pub async fn complete(
 
 /// Gives the answer of an earlier completion with the same parts, if there was one.
 async fn repeat(service: &dyn Service, key: &Key, upload: UploadId, etag: Etag) -> S3Result<Reply> {
-    let (layout, attributes) = (Layout::new(upload, []), Attributes { etag, headers: Vec::new() });
+    let layout = Layout::new(upload, []);
+    let attributes = Attributes { etag, headers: Vec::new() };
     let step = Step::Complete { layout, replaced: 0, attributes, condition: Condition::Always };
     let position = perform(service, key, step).await?;
     // Only the object knows its checksum, and it may have been replaced since.
@@ -83,7 +86,7 @@ async fn repeat(service: &dyn Service, key: &Key, upload: UploadId, etag: Etag) 
 
 fn answer(key: &Key, position: Position, etag: Etag, sum: Option<Checksum>) -> Reply {
     let location = format!("/{}/{}", key.bucket, utf8_percent_encode(&key.key, ESCAPED_IN_PATH));
-    let document = naming(key).text("Location", location).text("ETag", format!("\"{etag}\""));
+    let document = document_for(key).text("Location", location).text("ETag", format!("\"{etag}\""));
     let document =
         document.checksums(sum.as_slice()).text_if("ChecksumType", sum.map(|sum| sum.kind()));
     reply::at(position, document.reply("CompleteMultipartUploadResult"))
@@ -99,7 +102,7 @@ fn parse(document: &[u8]) -> S3Result<Wanted> {
     let mut wanted = Wanted::new();
     for part in parsed.parts.filter(|parts| !parts.is_empty()).ok_or_else(malformed)? {
         let number = part.part_number.filter(|_| part.e_tag.is_some()).ok_or_else(malformed)?;
-        let valid = u16::try_from(number).ok().filter(|number| (1..=MOST_PARTS).contains(number));
+        let valid = u16::try_from(number).ok().filter(|number| (1..=MAX_PARTS).contains(number));
         let number = valid.ok_or_else(|| s3_error!(InvalidPart, "there is no part {number}"))?;
         if wanted.last_key_value().is_some_and(|(&last, _)| last > number) {
             return Err(s3_error!(InvalidPartOrder, "the parts' numbers must ascend"));
@@ -130,7 +133,8 @@ async fn list(
     let page =
         |after| service.parts(PartsRequest { key: key.clone(), upload, after, limit: PAGE_PARTS });
     let mut listing = page(0).await?;
-    let (pending, mut held) = (listing.pending.clone(), BTreeMap::new());
+    let pending = listing.pending.clone();
+    let mut held = BTreeMap::new();
     loop {
         held.extend(listing.parts);
         match held.last_key_value().filter(|_| listing.is_truncated) {
@@ -169,11 +173,11 @@ fn checksums_of(part: &CompletedPart) -> impl Iterator<Item = (Algorithm, String
 }
 
 fn check_size(parts: &[&Info], request: &HeaderMap) -> S3Result<()> {
-    if parts.iter().rev().skip(1).any(|part| part.size < LEAST_PART_BYTES) {
+    if parts.iter().rev().skip(1).any(|part| part.size < MIN_PART_BYTES) {
         return Err(s3_error!(EntityTooSmall, "each part but the last must have at least 5 MiB"));
     }
     let size: u64 = parts.iter().map(|part| part.size).sum();
-    if size > MOST_OBJECT_BYTES {
+    if size > MAX_OBJECT_BYTES {
         return Err(s3_error!(EntityTooLarge, "an object may have at most 5 TiB"));
     }
     match header(request, "x-amz-mp-object-size")? {
@@ -190,7 +194,8 @@ fn checksum(
     parts: &[&Info],
     request: &HeaderMap,
 ) -> S3Result<Option<Checksum>> {
-    let (kind, mut claims) = (header(request, TYPE)?, Vec::new());
+    let kind = header(request, TYPE)?;
+    let mut claims = Vec::new();
     for algorithm in Algorithm::all() {
         claims.extend(header(request, algorithm.header())?.map(|text| (algorithm, text)));
     }

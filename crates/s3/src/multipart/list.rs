@@ -7,7 +7,7 @@ use shardwright_api::{
 };
 
 use super::scheme::Scheme;
-use super::upload::{Plan, naming, parse_id};
+use super::upload::{UploadOptions, document_for, parse_id};
 use crate::bucket::listing;
 use crate::bucket::owner::ACCOUNT;
 use crate::document::Document;
@@ -16,7 +16,7 @@ use crate::query::Query;
 use crate::reply::error::from_service;
 use crate::reply::{self, Reply};
 
-const MOST_LISTED: usize = 1000;
+const MAX_LISTED: usize = 1000;
 
 pub async fn parts(
     service: &dyn Service,
@@ -24,9 +24,10 @@ pub async fn parts(
     upload: UploadId,
     query: &Query<'_>,
 ) -> S3Result<Reply> {
-    let limit = query.parsed("max-parts")?.unwrap_or(MOST_LISTED).min(MOST_LISTED);
+    let limit = query.parsed("max-parts")?.unwrap_or(MAX_LISTED).min(MAX_LISTED);
     let marker: u32 = query.parsed("part-number-marker")?.unwrap_or(0);
-    let (document, after) = (naming(&key), marker.try_into().unwrap_or(u16::MAX));
+    let document = document_for(&key);
+    let after = marker.try_into().unwrap_or(u16::MAX);
     let listing = service.parts(PartsRequest { key, upload, after, limit }).await;
     let listing = listing.map_err(from_service)?;
     let listed = |(number, part): &(u16, Info)| {
@@ -87,7 +88,7 @@ fn page_wanted(bucket: String, query: &Query) -> S3Result<UploadsRequest> {
             prefix: text("prefix"),
             delimiter: text("delimiter"),
             after: text("key-marker"),
-            limit: query.parsed("max-uploads")?.unwrap_or(MOST_LISTED).min(MOST_LISTED),
+            limit: query.parsed("max-uploads")?.unwrap_or(MAX_LISTED).min(MAX_LISTED),
         },
         after_upload: marker.map(|marker| parse_id(marker).ok_or_else(invalid)).transpose()?,
     })
@@ -100,5 +101,5 @@ fn describe(pending: &Pending, document: Document) -> S3Result<Document> {
         .text("StorageClass", "STANDARD")
         .each("Initiator", owner())
         .each("Owner", owner());
-    Ok(Scheme::describe(Plan::of(pending)?.scheme, document))
+    Ok(Scheme::describe(UploadOptions::of(pending)?.scheme, document))
 }

@@ -6,7 +6,7 @@
 
 mod complete;
 mod list;
-mod piece;
+mod read_part;
 mod scheme;
 mod upload;
 
@@ -18,9 +18,9 @@ use shardwright_api::{
 };
 
 pub use self::list::uploads as list_uploads;
-pub use self::piece::read as read_part;
+pub use self::read_part::read as read_part;
 use self::scheme::Scheme;
-use self::upload::{Plan, naming, part_number, perform, upload_id};
+use self::upload::{UploadOptions, document_for, part_number, perform, upload_id};
 use crate::body::payload::Payload;
 use crate::checksum::{Algorithm, Verified};
 use crate::object::stored;
@@ -59,12 +59,13 @@ pub async fn answer(
 }
 
 async fn begin(service: &dyn Service, key: Key, request: &HeaderMap) -> S3Result<Reply> {
-    let plan = Plan { scheme: Scheme::asked_by(request)?, headers: stored::encode(request)? };
-    let upload = perform(service, &key, Step::Begin { headers: plan.encode() }).await?;
-    let mut reply = naming(&key)
+    let options =
+        UploadOptions { scheme: Scheme::asked_by(request)?, headers: stored::encode(request)? };
+    let upload = perform(service, &key, Step::Begin { headers: options.encode() }).await?;
+    let mut reply = document_for(&key)
         .text("UploadId", upload_id_text(upload))
         .reply("InitiateMultipartUploadResult");
-    if let Some(scheme) = plan.scheme {
+    if let Some(scheme) = options.scheme {
         scheme.announce(reply.headers_mut());
     }
     Ok(reply)
@@ -82,10 +83,11 @@ pub struct Slot {
 impl Slot {
     /// Looks the upload up, so that no bytes are taken in for one that does not exist.
     pub async fn find(service: &dyn Service, key: Key, query: &Query<'_>) -> S3Result<Slot> {
-        let (number, upload) = (part_number(query)?, upload_id(query)?);
+        let number = part_number(query)?;
+        let upload = upload_id(query)?;
         let request = PartsRequest { key: key.clone(), upload, after: u16::MAX, limit: 0 };
         let pending = service.parts(request).await.map_err(from_service)?.pending;
-        let algorithm = Plan::of(&pending)?.scheme.map(|scheme| scheme.algorithm);
+        let algorithm = UploadOptions::of(&pending)?.scheme.map(|scheme| scheme.algorithm);
         Ok(Slot { key, upload, number, algorithm })
     }
 

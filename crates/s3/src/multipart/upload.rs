@@ -12,25 +12,26 @@ use crate::document::Document;
 use crate::query::Query;
 use crate::reply::error::from_service;
 
-pub const MOST_PARTS: u16 = 10_000;
+pub const MAX_PARTS: u16 = 10_000;
 
 const VERSION: u8 = 1;
 
 /// The checksum scheme and the headers that an upload was begun with. This is a stored format.
 #[derive(Serialize, Deserialize)]
-pub struct Plan {
+pub struct UploadOptions {
     pub scheme: Option<Scheme>,
     pub headers: Vec<u8>,
 }
 
-impl Plan {
+impl UploadOptions {
     pub fn encode(&self) -> Vec<u8> {
         postcard::to_extend(self, vec![VERSION]).expect("a vector has room")
     }
 
-    pub fn of(pending: &Pending) -> S3Result<Plan> {
-        let plan = pending.headers.strip_prefix(&[VERSION]);
-        plan.and_then(|plan| postcard::from_bytes(plan).ok())
+    pub fn of(pending: &Pending) -> S3Result<UploadOptions> {
+        let options = pending.headers.strip_prefix(&[VERSION]);
+        options
+            .and_then(|options| postcard::from_bytes(options).ok())
             .ok_or_else(|| s3_error!(InternalError, "this version cannot read the upload"))
     }
 }
@@ -40,7 +41,7 @@ pub async fn perform(service: &dyn Service, key: &Key, step: Step) -> S3Result<P
     service.execute(command).await.map_err(from_service)
 }
 
-pub fn naming(key: &Key) -> Document {
+pub fn document_for(key: &Key) -> Document {
     Document::default().text("Bucket", &key.bucket).text("Key", &key.key)
 }
 
@@ -54,8 +55,8 @@ pub fn upload_id(query: &Query) -> S3Result<UploadId> {
 }
 
 pub fn part_number(query: &Query) -> S3Result<u16> {
-    let number = query.parsed("partNumber")?.filter(|number| (1..=MOST_PARTS).contains(number));
-    number.ok_or_else(|| s3_error!(InvalidArgument, "partNumber must be from 1 to {MOST_PARTS}"))
+    let number = query.parsed("partNumber")?.filter(|number| (1..=MAX_PARTS).contains(number));
+    number.ok_or_else(|| s3_error!(InvalidArgument, "partNumber must be from 1 to {MAX_PARTS}"))
 }
 
 #[cfg(test)]
@@ -66,6 +67,6 @@ mod tests {
     #[test]
     fn the_format_is_pinned() {
         let scheme = Some(Scheme { algorithm: Algorithm::CRC32C, is_composite: true });
-        assert_eq!(Plan { scheme, headers: vec![9] }.encode(), [1, 1, 1, 1, 1, 9]);
+        assert_eq!(UploadOptions { scheme, headers: vec![9] }.encode(), [1, 1, 1, 1, 1, 9]);
     }
 }

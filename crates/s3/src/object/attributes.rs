@@ -11,7 +11,7 @@ use crate::object::stored;
 use crate::reply::error::from_service;
 use crate::reply::{self, Reply};
 
-const MOST_PARTS: u16 = 1000;
+const MAX_PARTS: u16 = 1000;
 
 pub async fn get(service: &dyn Service, key: Key, request: &HeaderMap) -> S3Result<Reply> {
     let wanted = header(request, "x-amz-object-attributes")?.unwrap_or_default();
@@ -19,14 +19,15 @@ pub async fn get(service: &dyn Service, key: Key, request: &HeaderMap) -> S3Resu
     wanted.sort_unstable();
     wanted.dedup();
     let after = number(request, "x-amz-part-number-marker")?.unwrap_or(0);
-    let most = number(request, "x-amz-max-parts")?.unwrap_or(MOST_PARTS).min(MOST_PARTS);
+    let most = number(request, "x-amz-max-parts")?.unwrap_or(MAX_PARTS).min(MAX_PARTS);
     let limit = if wanted.contains(&"ObjectParts") { most.into() } else { 0 };
     let object = service
         .object_parts(ObjectPartsRequest { key, after, limit })
         .await
         .map_err(from_service)?;
 
-    let (info, mut document) = (&object.info, Document::default());
+    let info = &object.info;
+    let mut document = Document::default();
     for name in wanted {
         document = match name {
             "ETag" => document.text(name, info.attributes.etag),
@@ -48,7 +49,9 @@ pub async fn get(service: &dyn Service, key: Key, request: &HeaderMap) -> S3Resu
 }
 
 fn parts(ObjectParts { info, parts }: &ObjectParts, after: u16, most: u16) -> S3Result<Document> {
-    let (count, mut last, mut listed) = (info.attributes.etag.parts, after, Vec::new());
+    let count = info.attributes.etag.parts;
+    let mut last = after;
+    let mut listed = Vec::new();
     for (range, part) in parts {
         last += 1;
         let sized =

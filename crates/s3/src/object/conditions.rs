@@ -72,7 +72,7 @@ pub fn narrowed(
 
 /// Whether a delete succeeds if its key does not exist. As in S3, one that names only a size or a
 /// time does. One that names a tag fails, so that only one of several racing deletes succeeds.
-pub fn excuses_absence(condition: &Condition) -> bool {
+pub fn allows_missing_key(condition: &Condition) -> bool {
     matches!(condition, Condition::Resembles(likeness) if likeness.tags.is_none())
 }
 
@@ -148,7 +148,8 @@ fn parse_span(range: &str) -> Option<Span> {
         ("", length) => Some(Span::Suffix { length: length.parse().ok()? }),
         (first, "") => Some(Span::From { first: first.parse().ok()?, last: None }),
         (first, last) => {
-            let (first, last) = (first.parse().ok()?, last.parse().ok()?);
+            let first = first.parse().ok()?;
+            let last = last.parse().ok()?;
             (first <= last).then_some(Span::From { first, last: Some(last) })
         }
     }

@@ -15,10 +15,10 @@ use shardwright_api::{Client, Command, Error, Info, Key, Name, Refusal, Service}
 use self::conditions::Read;
 use crate::body::payload::Payload;
 use crate::checksum;
-use crate::hosts;
 use crate::query::Query;
 use crate::reply::error::from_service;
 use crate::reply::{self, Reply};
+use crate::virtual_hosts;
 
 pub async fn put(
     service: &dyn Service,
@@ -45,11 +45,11 @@ pub async fn put(
 
 pub async fn delete(service: &dyn Service, key: Key, request: &HeaderMap) -> S3Result<Reply> {
     let condition = conditions::of_delete(request)?;
-    let excuses_absence = conditions::excuses_absence(&condition);
+    let allows_missing_key = conditions::allows_missing_key(&condition);
     let done = reply::empty(StatusCode::NO_CONTENT);
     match service.execute(Command::Delete { key, condition }).await {
         Ok(position) => Ok(reply::at(position, done)),
-        Err(Error::Refused(Refusal::NoSuchKey)) if excuses_absence => Ok(done),
+        Err(Error::Refused(Refusal::NoSuchKey)) if allows_missing_key => Ok(done),
         Err(error) => Err(from_service(error)),
     }
 }
@@ -69,7 +69,7 @@ pub async fn read(
     if request.method == Method::HEAD || read.is_conditional() {
         let info = service.head(&name).await.map_err(from_service)?;
         if read.is_cached(&info)? {
-            return identify(&info, StatusCode::NOT_MODIFIED, request, query);
+            return authenticate(&info, StatusCode::NOT_MODIFIED, request, query);
         }
         span = read.span_of(&info);
         if request.method == Method::HEAD {
@@ -86,7 +86,7 @@ pub async fn read(
         download = service.get(client, &name, span).await.map_err(from_service)?;
     }
     if read.is_cached(&download.info)? {
-        return identify(&download.info, StatusCode::NOT_MODIFIED, request, query);
+        return authenticate(&download.info, StatusCode::NOT_MODIFIED, request, query);
     }
     let mut reply = describe(&download.info, span.and(Some(download.range)), request, query)?;
     *reply.body_mut() = reply::stream(download.body);
@@ -101,7 +101,7 @@ fn describe(
     query: &Query,
 ) -> S3Result<Reply> {
     let status = if range.is_some() { StatusCode::PARTIAL_CONTENT } else { StatusCode::OK };
-    let mut reply = identify(info, status, request, query)?;
+    let mut reply = authenticate(info, status, request, query)?;
     let headers = reply.headers_mut();
     headers.insert(header::ACCEPT_RANGES, HeaderValue::from_static("bytes"));
     let length = range.as_ref().map_or(info.size, |range| range.end - range.start);
@@ -117,7 +117,12 @@ fn describe(
 
 /// The headers that a 304 shares with a full answer. A browser updates its cached copy from them,
 /// the media type included, so they must sandbox a page as the full answer does.
-fn identify(info: &Info, status: StatusCode, request: &Parts, query: &Query) -> S3Result<Reply> {
+fn authenticate(
+    info: &Info,
+    status: StatusCode,
+    request: &Parts,
+    query: &Query,
+) -> S3Result<Reply> {
     let mut reply = reply::at(info.position, reply::empty(status));
     let headers = reply.headers_mut();
     headers.insert(header::LAST_MODIFIED, reply::date(info.modified_ms));
@@ -130,6 +135,6 @@ fn identify(info: &Info, status: StatusCode, request: &Parts, query: &Query) -> 
             headers.insert(name, value.parse().map_err(invalid)?);
         }
     }
-    hosts::confine(request, headers);
+    virtual_hosts::sandbox(request, headers);
     Ok(reply)
 }

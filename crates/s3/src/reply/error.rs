@@ -76,7 +76,8 @@ fn refusal(error: &S3Error) -> Option<Refusal> {
 
 /// Logs a failure under a new request id, and formats it: as JSON for our own routes, else as XML.
 pub fn answer(request: &Parts, mut failure: S3Error) -> Reply {
-    let (id, path) = (format!("{:016X}", rand::random::<u64>()), request.uri.path());
+    let id = format!("{:016X}", rand::random::<u64>());
+    let path = request.uri.path();
     failure.set_request_id(&id);
     if let Some(message) = failure.message().filter(|message| message.len() > MAX_QUOTED_BYTES) {
         failure.set_message(format!("{}…", start_of(message)));

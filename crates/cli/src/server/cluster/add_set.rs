@@ -18,15 +18,15 @@ use super::directory::Directory;
 use super::hosts::{self, Hosts, OnHost};
 use super::loopback::{Loopback, ensure_ports_free};
 use super::overrides::Overrides;
-use super::roster::{Pen, Roster};
-use super::servers::{Starting, last_words};
+use super::roster::{Roster, RosterLock};
+use super::servers::{Starting, log_tail};
 use super::terminal::say;
 use super::{configs, init};
-use crate::client::survey::survey;
+use crate::client::fetch_status::fetch_status;
 use crate::server::config::Config;
 
-const START_PATIENCE: Duration = Duration::from_secs(120);
-const RECOVERY_PATIENCE: Duration = Duration::from_secs(5);
+const START_TIMEOUT: Duration = Duration::from_secs(120);
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(5);
 const POLL_PAUSE: Duration = Duration::from_millis(50);
 
 #[derive(clap::Args)]
@@ -47,7 +47,7 @@ pub struct Args {
 struct Addition<'a> {
     args: &'a Args,
     dir: &'a Directory,
-    pen: Pen,
+    roster_lock: RosterLock,
     /// Server 0's configuration, which is the template for the new servers.
     voter: Config,
     shape: Shape,
@@ -55,23 +55,27 @@ struct Addition<'a> {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let (dir, hosts) = (Directory::open(&args.dir)?, args.hosts.list()?);
+    let dir = Directory::open(&args.dir)?;
+    let hosts = args.hosts.list()?;
     let (voter, path) = (dir.read_config(ServerId(0))?, dir.path().display());
-    let (shape, is_local) = (voter.identity()?.shape, dir.born_path().exists());
+    let shape = voter.identity()?.shape;
+    let is_local = dir.created_marker_path().exists();
     ensure!(voter.https.is_some() || !args.overrides.https, "--https is for a whole cluster");
     if is_local {
         ensure!(hosts.is_empty(), "the cluster in {path} is on loopback, so it can have no hosts");
         ensure!(dir.is_locked(), "no cluster is running in {path}; resume it with `cluster up`");
     } else {
-        let (wanted, given) = (shape.servers(), hosts.len());
+        let wanted = shape.servers();
+        let given = hosts.len();
         ensure!(given == wanted, "a set needs {wanted} in --hosts or --hosts-file, not {given}");
     }
-    let status = survey(&dir.read_cluster_file()?.endpoints(), &dir.client_config(&voter)).await;
+    let status =
+        fetch_status(&dir.read_cluster_file()?.endpoints(), &dir.client_config(&voter)).await;
     let status = status.context("cannot learn which sets the cluster has had")?;
 
-    let pen = Pen::take(dir.path())?;
+    let roster_lock = RosterLock::take(dir.path())?;
     let set = unused_set(&dir, shape, &status)?;
-    let addition = Addition { args: &args, dir: &dir, pen, voter, shape, set };
+    let addition = Addition { args: &args, dir: &dir, roster_lock, voter, shape, set };
     if is_local { wait_for(&dir, &addition.here()?).await } else { addition.on(&hosts) }
 }
 
@@ -98,7 +102,7 @@ impl Addition<'_> {
         ensure_ports_free(&configs)?;
         self.dir.populate(&self.dir.read_authority()?, &configs)?;
         self.dir.format(&configs)?;
-        self.pen.note_added(self.set)?;
+        self.roster_lock.note_added(self.set)?;
         Ok(configs)
     }
 
@@ -113,12 +117,12 @@ impl Addition<'_> {
             hosts::place(hosts, shape, self.args.on_host.port, &taken).context("--hosts")?;
         let configs = self.configs(&placements)?;
         dir.populate(&dir.read_authority()?, &configs)?;
-        self.pen.note_added(set)?;
+        self.roster_lock.note_added(set)?;
         nodes.extend(init::describe(dir, &configs, &placements));
         dir.publish(&self.voter, nodes)?;
 
         say!("Wrote the files of set {} to {}.\n", set.0, dir.path().display());
-        init::instruct(dir, &configs, &placements);
+        init::print_instructions(dir, &configs, &placements);
         say!("\nThe set joins when its servers start. No other server needs a change.");
         Ok(())
     }
@@ -136,7 +140,8 @@ impl Addition<'_> {
 /// Waits until `cluster up` lists the servers, and they take writes.
 async fn wait_for(dir: &Directory, configs: &[Config]) -> Result<()> {
     let (first, last) = (&configs[0], &configs[configs.len() - 1]);
-    let (set, mut starting) = (first.set().0, Starting::new(dir, configs)?);
+    let set = first.set().0;
+    let mut starting = Starting::new(dir, configs)?;
     let serving = async {
         let started = listed(dir, set).await?;
         tokio::select! {
@@ -144,12 +149,12 @@ async fn wait_for(dir: &Directory, configs: &[Config]) -> Result<()> {
             id = first_death(&started) => Some(id),
         }
     };
-    let failed = timeout(START_PATIENCE, serving).await;
+    let failed = timeout(START_TIMEOUT, serving).await;
     ensure!(dir.is_locked(), "`cluster up` has stopped; set {set} will start when it resumes");
     if let Some(id) = failed.unwrap_or_else(|_| starting.first()) {
-        bail!("server {id} of set {set} does not serve:\n{}", last_words(&dir.log_path(id)));
+        bail!("server {id} of set {set} does not serve:\n{}", log_tail(&dir.log_path(id)));
     }
-    timeout(RECOVERY_PATIENCE, counted_as_up(dir, configs)).await.ok();
+    timeout(RECOVERY_TIMEOUT, counted_as_up(dir, configs)).await.ok();
     say!(
         "Set {set} takes writes: servers {} to {}, with S3 on {} to {}.",
         first.id,
@@ -164,9 +169,10 @@ async fn wait_for(dir: &Directory, configs: &[Config]) -> Result<()> {
 /// would show their set as failed.
 async fn counted_as_up(dir: &Directory, configs: &[Config]) {
     let endpoints = dir.known_to_clients(&configs[0]).endpoints();
-    let (keys, set) = (dir.client_config(&configs[0]), configs[0].set().0);
+    let keys = dir.client_config(&configs[0]);
+    let set = configs[0].set().0;
     loop {
-        let nodes = survey(&endpoints, &keys).await.unwrap_or_default().nodes;
+        let nodes = fetch_status(&endpoints, &keys).await.unwrap_or_default().nodes;
         let up = nodes.iter().filter(|node| node.set == set && node.state == NodeState::Up);
         if up.count() == configs.len() {
             return;

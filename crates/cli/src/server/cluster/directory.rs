@@ -75,7 +75,7 @@ impl Directory {
     }
 
     /// This file exists if `cluster up` made the cluster.
-    pub fn born_path(&self) -> PathBuf {
+    pub fn created_marker_path(&self) -> PathBuf {
         self.path.join("born")
     }
 
@@ -139,7 +139,8 @@ impl Directory {
     /// Issues a key and a certificate with a higher version, which makes peers refuse the old
     /// certificate.
     pub fn certify_successor(&self, config: &Config) -> Result<()> {
-        let (cert, key) = (self.path.join(&config.tls.cert), self.path.join(&config.tls.key));
+        let cert = self.path.join(&config.tls.cert);
+        let key = self.path.join(&config.tls.key);
         let old = read_text(&cert)?;
         let unix_s = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
         let credentials = self.read_authority()?.issue_to_successor(&old, unix_s)?;

@@ -13,18 +13,18 @@ use shardwright_core::ids::SetId;
 use tokio::time::sleep;
 
 use super::listing::write_targets;
-use super::roster::Pen;
+use super::roster::RosterLock;
 use super::terminal::say;
 use crate::client::connect::Connect;
-use crate::client::survey::survey;
+use crate::client::fetch_status::fetch_status;
 use crate::progress::bar;
 
 const POLL_PAUSE: Duration = Duration::from_millis(250);
 /// A server may not have heard of the drain yet. So the drain counts as cancelled only once the set
 /// has been reported as active for this long.
-const DOUBT: Duration = Duration::from_secs(5);
+const CANCEL_CONFIRMATION: Duration = Duration::from_secs(5);
 /// How long the cluster may be out of reach.
-const PATIENCE: Duration = Duration::from_secs(60);
+const RETRY_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -43,13 +43,16 @@ pub struct Args {
 pub async fn run(Args { set, cancel, no_wait, connect }: Args) -> Result<()> {
     let client = connect.client()?;
     if cancel {
-        client.keep_set(set).await.with_context(|| format!("cannot keep set {set}"))?;
+        client
+            .keep_set(set)
+            .await
+            .with_context(|| format!("cannot cancel the drain of set {set}"))?;
         say!("Set {set} takes values again.");
         return Ok(());
     }
     let (endpoints, config) = connect.resolve()?;
     let look = async || {
-        let status = survey(&endpoints, &config).await.ok()?;
+        let status = fetch_status(&endpoints, &config).await.ok()?;
         status.sets.into_iter().find(|it| it.id == set)
     };
     client.drain_set(set).await.with_context(|| format!("cannot drain set {set}"))?;
@@ -66,8 +69,8 @@ pub async fn run(Args { set, cancel, no_wait, connect }: Args) -> Result<()> {
         return Ok(());
     }
     if let Some(path) = connect.cluster_file_path() {
-        let complaint = || format!("set {set} is removed, but {} still lists it", path.display());
-        strike(&path, SetId(set)).with_context(complaint)?;
+        let message = || format!("set {set} is removed, but {} still lists it", path.display());
+        remove_from_directory(&path, SetId(set)).with_context(message)?;
     }
     say!("Set {set} is empty and removed. Its servers' data can be deleted.");
     Ok(())
@@ -77,14 +80,17 @@ pub async fn run(Args { set, cancel, no_wait, connect }: Args) -> Result<()> {
 async fn follow(set: u16, look: impl AsyncFn() -> Option<SetStatus>) -> Result<()> {
     let bar = bar("{decimal_bytes} of {decimal_total_bytes} {msg}", 0);
     bar.set_prefix(format!("Draining set {set}"));
-    let (mut heard_at, mut active_since, mut most_bytes) = (Instant::now(), None, 0);
+    let mut heard_at = Instant::now();
+    let mut active_since = None;
+    let mut most_bytes = 0;
     loop {
         if let Some(SetStatus { phase, live_bytes, problem, .. }) = look().await {
             heard_at = Instant::now();
             match phase {
                 Phase::Removed | Phase::Voting => return Ok(()),
                 Phase::Draining => active_since = None,
-                Phase::Active if active_since.get_or_insert(heard_at).elapsed() < DOUBT => {}
+                Phase::Active
+                    if active_since.get_or_insert(heard_at).elapsed() < CANCEL_CONFIRMATION => {}
                 Phase::Active => bail!("the drain of set {set} was cancelled"),
             }
             most_bytes = live_bytes.max(most_bytes);
@@ -93,7 +99,7 @@ async fn follow(set: u16, look: impl AsyncFn() -> Option<SetStatus>) -> Result<(
             bar.set_message(problem.map(|why| format!("(held up: {why})")).unwrap_or_default());
         }
         ensure!(
-            heard_at.elapsed() < PATIENCE,
+            heard_at.elapsed() < RETRY_TIMEOUT,
             "the cluster is out of reach. The drain goes on; the same command follows it again"
         );
         sleep(POLL_PAUSE).await;
@@ -102,11 +108,11 @@ async fn follow(set: u16, look: impl AsyncFn() -> Option<SetStatus>) -> Result<(
 
 /// Removes a set from `cluster.json`. If that is in the cluster's own directory, the removal is
 /// recorded in the roster too.
-fn strike(path: &Path, set: SetId) -> Result<()> {
+fn remove_from_directory(path: &Path, set: SetId) -> Result<()> {
     let path = std::path::absolute(path)?;
     let dir = path.parent().filter(|dir| dir.join("tls/ca.pem").exists());
-    let pen = dir.map(Pen::take).transpose()?;
-    pen.iter().try_for_each(|pen| pen.note_removed(set))?;
+    let roster_lock = dir.map(RosterLock::take).transpose()?;
+    roster_lock.iter().try_for_each(|roster_lock| roster_lock.note_removed(set))?;
     // `cluster up` takes the file away when it stops.
     if path.exists() {
         let mut file = ClusterFile::load(&path)?;

@@ -15,7 +15,7 @@ const CACHE_DIVISOR: u64 = 4;
 /// Beyond this many servers on one disk, each scrubs more slowly and keeps smaller files.
 const SERVERS_PER_DISK: u64 = 100;
 /// The most sockets that all the servers together keep for reading from other sets.
-const MOST_CONTACTS: u64 = 256_000;
+const MAX_OTHER_SET_CONNECTIONS: u64 = 256_000;
 const MIN_SEGMENT_BYTES: u64 = 8 * MIB;
 /// Huge pages make a busy server faster, but more than double the memory of one that has little to
 /// do. So only this many servers get them, and the voters are among those.
@@ -67,7 +67,7 @@ impl Machine {
             ("cache_bytes", usual.cache_bytes, cached_bytes / 2),
             ("recent_bytes", usual.recent_bytes, cached_bytes / 2),
             ("scrub_bytes_per_s", usual.scrub_bytes_per_s, thinned(usual.scrub_bytes_per_s)),
-            ("foreign_contacts", usual.foreign_contacts, MOST_CONTACTS / servers),
+            ("foreign_contacts", usual.foreign_contacts, MAX_OTHER_SET_CONNECTIONS / servers),
             ("segment_bytes", usual.segment_bytes, segment_bytes),
         ]
         .into_iter()

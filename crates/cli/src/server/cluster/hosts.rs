@@ -101,9 +101,11 @@ pub fn place(
     addresses_in_use: &[String],
 ) -> Result<Vec<Placement>> {
     ensure!(hosts.len() < usize::from(u16::MAX), "there are too many hosts");
-    let (mut taken, mut bases) = (BTreeSet::new(), BTreeMap::new());
+    let mut taken = BTreeSet::new();
+    let mut bases = BTreeMap::new();
     for address in addresses_in_use {
-        let (host, port) = (split(address)?.0, port_of(address)?);
+        let host = split(address)?.0;
+        let port = port_of(address)?;
         taken.insert((host, port.get()));
         let base = bases.entry(host).or_insert(first_port);
         *base = port.saturating_add(1).max(*base);
@@ -111,8 +113,8 @@ pub fn place(
     let (mut counts, mut s3_ports) = (BTreeMap::<&str, u16>::new(), Vec::new());
     for given in hosts {
         let (host, port) = split(given)?;
-        let (base, count) =
-            (bases.get(host).unwrap_or(&first_port), counts.entry(host).or_default());
+        let base = bases.get(host).unwrap_or(&first_port);
+        let count = counts.entry(host).or_default();
         s3_ports.push((host, port.unwrap_or(base.saturating_add(*count)).get()));
         *count += 1;
     }
@@ -136,16 +138,16 @@ pub fn port_of(address: &str) -> Result<NonZero<u16>> {
 }
 
 fn split(given: &str) -> Result<(&str, Option<NonZero<u16>>)> {
-    let complaint = || format!("{given:?} is not a host, host:port or [IPv6 address]:port");
+    let message = || format!("{given:?} is not a host, host:port or [IPv6 address]:port");
     let (host, port) = match given.rsplit_once(':') {
         Some((host, port)) if !given.ends_with(']') => {
-            (host, Some(port.parse().ok().with_context(complaint)?))
+            (host, Some(port.parse().ok().with_context(message)?))
         }
         _ => (given, None),
     };
     let is_name = !host.is_empty() && !host.contains([':', '/', ' ', '[', ']']);
     let is_address = format!("{host}:1").parse::<std::net::SocketAddr>().is_ok();
-    ensure!(is_name || is_address, complaint());
+    ensure!(is_name || is_address, message());
     Ok((host, port))
 }
 

@@ -51,7 +51,7 @@ pub fn certify(dir: &Directory, configs: &[Config]) -> Result<()> {
 }
 
 /// Deletes a server's certificate if our CA issued it, so that [`certify`] issues a new one.
-pub fn withdraw(dir: &Directory, config: &Config) -> Result<()> {
+pub fn remove_certificate(dir: &Directory, config: &Config) -> Result<()> {
     let usual = usual_files(config.id);
     let cert = dir.path().join(&usual.cert);
     if config.https == Some(usual) && authority_path(dir).is_some() {

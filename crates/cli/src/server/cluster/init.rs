@@ -8,7 +8,7 @@ use shardwright_erasure::Shape;
 
 use super::directory::Directory;
 use super::hosts::{self, Hosts, OnHost, Placement};
-use super::overrides::{Birth, Overrides};
+use super::overrides::{CreationOptions, Overrides};
 use super::terminal::say;
 use super::{DEFAULT_NODES, configs};
 use crate::server::config::Config;
@@ -30,7 +30,7 @@ pub struct Args {
     #[command(flatten)]
     on_host: OnHost,
     #[command(flatten)]
-    birth: Birth,
+    creation: CreationOptions,
     #[command(flatten)]
     overrides: Overrides,
 }
@@ -49,7 +49,7 @@ pub fn run(args: Args) -> Result<()> {
     let placements = hosts::place(&hosts, shape, args.on_host.port, &[]).context("--hosts")?;
     let mut configs =
         configs::for_cluster(&placements, shape, &args.on_host.data_dir.unwrap_or_default());
-    args.birth.apply(&mut configs)?;
+    args.creation.apply(&mut configs)?;
     configs.iter_mut().try_for_each(|config| args.overrides.apply(config))?;
 
     let dir = Directory::lock(&args.dir)?;
@@ -57,11 +57,12 @@ pub fn run(args: Args) -> Result<()> {
     dir.populate(&dir.create_authority()?, &configs)?;
     dir.publish(&configs[0], describe(&dir, &configs, &placements))?;
 
-    let (sets, nodes, path) =
-        (hosts.len() / shape.servers(), shape.servers(), dir.path().display());
+    let sets = hosts.len() / shape.servers();
+    let nodes = shape.servers();
+    let path = dir.path().display();
     let cut = if sets > 1 { format!(", in {sets} sets of {nodes},") } else { String::new() };
     say!("Wrote the files of {} servers{cut} to {path}.\n", configs.len());
-    instruct(&dir, &configs, &placements);
+    print_instructions(&dir, &configs, &placements);
     Ok(())
 }
 
@@ -72,7 +73,7 @@ pub fn describe(dir: &Directory, configs: &[Config], placements: &[Placement]) -
 }
 
 /// Says where new servers go, and how to start them.
-pub fn instruct(dir: &Directory, configs: &[Config], placements: &[Placement]) {
+pub fn print_instructions(dir: &Directory, configs: &[Config], placements: &[Placement]) {
     for (Config { id, .. }, at) in configs.iter().zip(placements).take(SERVERS_LISTED) {
         let (s3, peers) = (at.s3_address(), at.peer_address());
         say!("  server {:<2}  S3 on {s3}, peers on {peers}", id.0);

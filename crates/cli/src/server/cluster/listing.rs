@@ -20,8 +20,8 @@ const MONITOR_TOKEN: &str = "monitor-token";
 const TARGETS: &str = "targets.json";
 /// The name of `cluster.json` while `cluster up` is stopped, if the operator has put another key in
 /// it.
-const SHELVED: &str = "cluster.stopped.json";
-pub const NAMES: [&str; 4] = [ClusterFile::NAME, SHELVED, MONITOR_TOKEN, TARGETS];
+const STOPPED: &str = "cluster.stopped.json";
+pub const NAMES: [&str; 4] = [ClusterFile::NAME, STOPPED, MONITOR_TOKEN, TARGETS];
 
 impl Directory {
     pub fn cluster_file_path(&self) -> PathBuf {
@@ -35,15 +35,17 @@ impl Directory {
 
     /// A server's entry in `cluster.json`.
     pub fn describe(&self, config: &Config, endpoint: String, pid: Option<u32>) -> ClusterNode {
-        let (id, set, data_dir) = (config.id.0, config.set().0, self.path().join(&config.data_dir));
+        let id = config.id.0;
+        let set = config.set().0;
+        let data_dir = self.path().join(&config.data_dir);
         ClusterNode { id, set, endpoint, pid, config: self.config_path(config.id), data_dir }
     }
 
     /// What `cluster.json` says; or, while there is none, what `any` server's configuration implies.
     pub fn known_to_clients(&self, any: &Config) -> ClusterFile {
         self.read_cluster_file().unwrap_or_else(|_| {
-            let (access_key, secret_key) = match ClusterFile::load(&self.path().join(SHELVED)) {
-                Ok(shelved) => (shelved.access_key, shelved.secret_key),
+            let (access_key, secret_key) = match ClusterFile::load(&self.path().join(STOPPED)) {
+                Ok(stopped) => (stopped.access_key, stopped.secret_key),
                 Err(_) => (any.access_key.clone(), any.secret_key.clone()),
             };
             let ca = any.https.as_ref().and_then(|_| https::authority_path(self));
@@ -71,7 +73,7 @@ impl Directory {
         write_targets(self.path(), &file)?;
         let path = self.cluster_file_path();
         file.save(&path).with_context(|| format!("cannot write {}", path.display()))?;
-        remove(&self.path().join(SHELVED))
+        remove(&self.path().join(STOPPED))
     }
 
     /// Removes `cluster.json`, since scripts take it as the sign that the cluster is up. If it
@@ -81,7 +83,7 @@ impl Directory {
         let path = self.cluster_file_path();
         match self.read_cluster_file() {
             Ok(file) if file.access_key != any.access_key => {
-                fs::rename(&path, self.path().join(SHELVED))
+                fs::rename(&path, self.path().join(STOPPED))
                     .with_context(|| format!("cannot rename {}", path.display()))
             }
             _ => remove(&path),

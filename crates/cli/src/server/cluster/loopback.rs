@@ -63,8 +63,8 @@ pub fn ensure_ports_free(configs: &[Config]) -> Result<()> {
         );
     }
     for address in addresses() {
-        let complaint = || format!("cannot listen on {address} (try another --port)");
-        TcpListener::bind(address).with_context(complaint)?;
+        let message = || format!("cannot listen on {address} (try another --port)");
+        TcpListener::bind(address).with_context(message)?;
     }
     Ok(())
 }

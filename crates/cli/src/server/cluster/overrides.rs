@@ -28,13 +28,13 @@ pub struct Overrides {
 
 /// The options that can be chosen only when a cluster is created.
 #[derive(clap::Args)]
-pub struct Birth {
+pub struct CreationOptions {
     /// Set 0 holds no values, only the Raft log and the index. Needs a second set.
     #[arg(long)]
     dedicated_voters: bool,
 }
 
-impl Birth {
+impl CreationOptions {
     /// Applies to the configurations of all the founding servers.
     pub fn apply(&self, configs: &mut [Config]) -> Result<()> {
         if self.dedicated_voters {
@@ -48,9 +48,9 @@ impl Birth {
     }
 
     /// When a cluster is resumed, refuses any of these options that it was not created with.
-    pub fn check(&self, born: &Config) -> Result<()> {
+    pub fn check(&self, saved: &Config) -> Result<()> {
         ensure!(
-            !self.dedicated_voters || born.tuning.contains_key(FIRST_SET_HOLDS_VALUES),
+            !self.dedicated_voters || saved.tuning.contains_key(FIRST_SET_HOLDS_VALUES),
             "--dedicated-voters is for a new cluster; leave it out, and use `cluster drain 0`"
         );
         Ok(())

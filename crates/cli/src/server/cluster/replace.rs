@@ -12,7 +12,7 @@ use shardwright_core::ids::ServerId;
 use super::directory::Directory;
 use super::hosts::{self, OnHost, Placement};
 use super::https;
-use super::roster::Pen;
+use super::roster::RosterLock;
 use super::terminal::say;
 use crate::server::config::Config;
 
@@ -31,10 +31,14 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let (dir, id) = (Directory::open(&args.dir)?, ServerId(args.id));
+    let dir = Directory::open(&args.dir)?;
+    let id = ServerId(args.id);
     let path = dir.path().display();
-    ensure!(!dir.born_path().exists(), "the cluster in {path} is on loopback, so it has no hosts");
-    let _pen = Pen::take(dir.path())?;
+    ensure!(
+        !dir.created_marker_path().exists(),
+        "the cluster in {path} is on loopback, so it has no hosts"
+    );
+    let _roster_lock = RosterLock::take(dir.path())?;
     let mut nodes = dir.read_cluster_file()?.nodes;
     let at = nodes.iter().position(|node| node.id == id.0);
     let at = at.with_context(|| format!("the cluster in {path} has no server {id}"))?;
@@ -63,16 +67,18 @@ pub fn run(args: Args) -> Result<()> {
     configs.iter().try_for_each(Config::check)?;
 
     dir.certify_successor(&configs[at])?;
-    https::withdraw(&dir, &configs[at])?;
+    https::remove_certificate(&dir, &configs[at])?;
     dir.save_all(&configs)?;
     nodes[at] = dir.describe(&configs[at], placement.s3_address(), None);
     dir.publish(&configs[at], nodes)?;
-    instruct(&dir, &configs[at], &placement);
+    print_instructions(&dir, &configs[at], &placement);
     Ok(())
 }
 
-fn instruct(dir: &Directory, config: &Config, placement: &Placement) {
-    let (id, s3, peers) = (config.id, placement.s3_address(), placement.peer_address());
+fn print_instructions(dir: &Directory, config: &Config, placement: &Placement) {
+    let id = config.id;
+    let s3 = placement.s3_address();
+    let peers = placement.peer_address();
     let https = config.https.iter().flat_map(|files| [&files.cert, &files.key]);
     let files = [&config.tls.ca, &config.tls.cert, &config.tls.key].into_iter().chain(https);
     let files: String = files.map(|file| format!(" {}", file.display())).collect();

@@ -23,7 +23,8 @@ pub struct Roster {
 
 impl Roster {
     pub fn read(cluster_dir: &Path) -> Result<Roster> {
-        let (path, mut roster) = (cluster_dir.join(NAME), Roster::default());
+        let path = cluster_dir.join(NAME);
+        let mut roster = Roster::default();
         let entries = match fs::read_dir(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(roster),
             entries => entries.with_context(|| format!("cannot read {}", path.display()))?,
@@ -43,14 +44,14 @@ impl Roster {
 }
 
 /// An exclusive lock on the roster and `cluster.json`. Dropping it releases the lock.
-pub struct Pen {
+pub struct RosterLock {
     path: PathBuf,
     lock: File,
 }
 
-impl Pen {
+impl RosterLock {
     /// Takes the lock, waiting for any other command that holds it.
-    pub fn take(cluster_dir: &Path) -> Result<Pen> {
+    pub fn take(cluster_dir: &Path) -> Result<RosterLock> {
         let path = cluster_dir.join(NAME);
         let open = || {
             fs::create_dir_all(&path)?;
@@ -59,7 +60,7 @@ impl Pen {
             lock.lock().map(|()| lock)
         };
         let lock = open().with_context(|| format!("cannot lock {}", path.display()))?;
-        Ok(Pen { path, lock })
+        Ok(RosterLock { path, lock })
     }
 
     pub fn note_added(&self, set: SetId) -> Result<()> {

@@ -87,7 +87,7 @@ impl Servers {
 }
 
 /// The end of a server's log, which is where it says why it ended.
-pub fn last_words(log: &Path) -> String {
+pub fn log_tail(log: &Path) -> String {
     let log = fs::read(log).unwrap_or_default();
     let log = String::from_utf8_lossy(&log);
     let lines: Vec<&str> = log.lines().collect();
@@ -141,7 +141,8 @@ impl Starting {
         let Some(id) = self.first().filter(|_| self.reported_at.elapsed() > REPORT_PERIOD) else {
             return;
         };
-        let (count, log) = (self.clients.len(), dir.log_path(id));
+        let count = self.clients.len();
+        let log = dir.log_path(id);
         let log = log.display();
         self.bar.suspend(|| say!("Still waiting for {count} of the servers; see {log}"));
         self.reported_at = Instant::now();

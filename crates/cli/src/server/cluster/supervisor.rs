@@ -12,15 +12,15 @@ use shardwright_erasure::Shape;
 use tokio::time::{MissedTickBehavior, interval};
 
 use super::directory::Directory;
-use super::roster::{Pen, Roster};
-use super::servers::{Death, Servers, Starting, last_words};
+use super::roster::{Roster, RosterLock};
+use super::servers::{Death, Servers, Starting, log_tail};
 use super::terminal::{program, say, server_bar};
-use crate::client::survey::survey;
+use crate::client::fetch_status::fetch_status;
 use crate::server::config::Config;
 
 const ROSTER_PERIOD: Duration = Duration::from_millis(100);
 /// When many servers die at once, only this many get a line each.
-const DEATHS_TOLD: usize = 12;
+const MAX_DEATHS_LISTED: usize = 12;
 
 pub struct Supervisor<'a> {
     dir: &'a Directory,
@@ -57,7 +57,7 @@ impl<'a> Supervisor<'a> {
                 death = self.servers.next_death() => death?,
             };
             if !self.is_of_removed_set(&death).await? {
-                let why = last_words(&self.dir.log_path(death.id));
+                let why = log_tail(&self.dir.log_path(death.id));
                 bail!("server {} failed to start ({}):\n{why}", death.id, death.status);
             }
             starting.retain(|id| self.members.contains_key(&id));
@@ -67,7 +67,8 @@ impl<'a> Supervisor<'a> {
 
     /// Returns only if the directory cannot be used.
     pub async fn watch(&mut self) -> Result<()> {
-        let (mut ticks, mut deaths) = (interval(ROSTER_PERIOD), Vec::new());
+        let mut ticks = interval(ROSTER_PERIOD);
+        let mut deaths = Vec::new();
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             tokio::select! {
@@ -81,7 +82,7 @@ impl<'a> Supervisor<'a> {
                     if Roster::read(self.dir.path())? != self.roster {
                         self.follow_roster()?;
                     }
-                    self.mourn(std::mem::take(&mut deaths));
+                    self.report_deaths(std::mem::take(&mut deaths));
                 }
             }
         }
@@ -99,7 +100,7 @@ impl<'a> Supervisor<'a> {
     }
 
     fn follow_roster(&mut self) -> Result<()> {
-        let _pen = Pen::take(self.dir.path())?;
+        let _roster_lock = RosterLock::take(self.dir.path())?;
         let roster = Roster::read(self.dir.path())?;
         for &set in &(&roster.added - &self.roster.added) {
             // A set that cannot start is reported, but does not stop the rest of the cluster.
@@ -109,7 +110,7 @@ impl<'a> Supervisor<'a> {
                 Err(error) => say!("Cannot start set {}: {error:#}", set.0),
             }
         }
-        roster.removed.iter().for_each(|&set| self.dismiss(set));
+        roster.removed.iter().for_each(|&set| self.stop_set(set));
         self.roster = roster;
         self.dir.publish(&self.voter, self.members())
     }
@@ -121,17 +122,18 @@ impl<'a> Supervisor<'a> {
         if self.members.contains_key(&death.id) && death.status.success() && set != SetId::FIRST {
             let endpoints: Vec<_> =
                 self.members.values().map(|node| node.endpoint.clone()).collect();
-            let status =
-                survey(&endpoints, &self.dir.client_config(&self.voter)).await.unwrap_or_default();
+            let status = fetch_status(&endpoints, &self.dir.client_config(&self.voter))
+                .await
+                .unwrap_or_default();
             if status.sets.iter().any(|it| it.id == set.0 && it.phase == Phase::Removed) {
-                Pen::take(self.dir.path())?.note_removed(set)?;
-                self.dismiss(set);
+                RosterLock::take(self.dir.path())?.note_removed(set)?;
+                self.stop_set(set);
             }
         }
         Ok(!self.members.contains_key(&death.id))
     }
 
-    fn dismiss(&mut self, set: SetId) {
+    fn stop_set(&mut self, set: SetId) {
         let before = self.members.len();
         for id in set.servers(self.shape) {
             self.members.remove(&id);
@@ -142,17 +144,17 @@ impl<'a> Supervisor<'a> {
         }
     }
 
-    fn mourn(&self, mut deaths: Vec<Death>) {
+    fn report_deaths(&self, mut deaths: Vec<Death>) {
         deaths.retain(|death| self.members.contains_key(&death.id));
-        for Death { id, status } in deaths.iter().take(DEATHS_TOLD) {
+        for Death { id, status } in deaths.iter().take(MAX_DEATHS_LISTED) {
             say!(
                 "Server {id} has ended ({status}). Bring it back with: {} node --config {}",
                 program(),
                 self.dir.config_path(*id).display()
             );
         }
-        if deaths.len() > DEATHS_TOLD {
-            say!("So have {} more servers.", deaths.len() - DEATHS_TOLD);
+        if deaths.len() > MAX_DEATHS_LISTED {
+            say!("So have {} more servers.", deaths.len() - MAX_DEATHS_LISTED);
         }
     }
 }

@@ -3,7 +3,7 @@
 //! Servers are formatted only when the cluster is created. Formatting one later would let it forget
 //! its votes and acknowledgements, so a server whose directory has been emptied must rejoin like
 //! any other. A marker file tells the cases apart: `unborn` is created first, and is renamed to
-//! `born` when all servers are formatted and none has run yet.
+//! `saved` when all servers are formatted and none has run yet.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
@@ -18,8 +18,8 @@ use shardwright_erasure::Shape;
 use super::directory::Directory;
 use super::fit::Machine;
 use super::loopback::{Loopback, ensure_ports_free};
-use super::overrides::{Birth, Overrides};
-use super::roster::{Pen, Roster};
+use super::overrides::{CreationOptions, Overrides};
+use super::roster::{Roster, RosterLock};
 use super::supervisor::Supervisor;
 use super::terminal::{program, say};
 use super::{DEFAULT_NODES, DEFAULT_PORT, configs};
@@ -45,7 +45,7 @@ pub struct Args {
     #[arg(long)]
     port: Option<NonZero<u16>>,
     #[command(flatten)]
-    birth: Birth,
+    creation: CreationOptions,
     #[command(flatten)]
     overrides: Overrides,
 }
@@ -54,11 +54,11 @@ pub fn run(args: Args) -> Result<()> {
     let shape = Shape::new(args.nodes.unwrap_or(DEFAULT_NODES)).context("--nodes")?;
     process::raise_open_file_limit();
     let dir = Directory::lock(&args.dir)?;
-    let (configs, roster) = if dir.born_path().exists() {
+    let (configs, roster) = if dir.created_marker_path().exists() {
         let roster = Roster::read(dir.path())?;
         (resume(&dir, &roster, &args)?, roster)
     } else {
-        (give_birth(&dir, shape, &args)?, Roster::default())
+        (create(&dir, shape, &args)?, Roster::default())
     };
     block_on(async {
         let mut signals = process::StopSignals::catch()?;
@@ -74,14 +74,14 @@ pub fn run(args: Args) -> Result<()> {
             failure = supervise => failure,
         };
         // On a full disk the lock may fail, but `cluster.json` must still be removed.
-        let _pen = Pen::take(dir.path());
+        let _roster_lock = RosterLock::take(dir.path());
         let removal = dir.unpublish(&configs[0]);
         supervisor.stop().await;
         outcome.and(removal)
     })
 }
 
-fn give_birth(dir: &Directory, shape: Shape, args: &Args) -> Result<Vec<Config>> {
+fn create(dir: &Directory, shape: Shape, args: &Args) -> Result<Vec<Config>> {
     let sets = args.sets.map_or(1, NonZero::get);
     let founders = usize::from(sets) * shape.servers();
     let layout = Loopback { shape, port: args.port.unwrap_or(DEFAULT_PORT), founders };
@@ -90,7 +90,7 @@ fn give_birth(dir: &Directory, shape: Shape, args: &Args) -> Result<Vec<Config>>
         placements.extend(layout.place(SetId(set))?);
     }
     let mut configs = configs::for_cluster(&placements, shape, Path::new(""));
-    args.birth.apply(&mut configs)?;
+    args.creation.apply(&mut configs)?;
     let machine = Machine::this();
     for config in &mut configs {
         machine.fit(config, founders);
@@ -108,14 +108,15 @@ fn give_birth(dir: &Directory, shape: Shape, args: &Args) -> Result<Vec<Config>>
     dir.sync()?;
     dir.populate(&dir.create_authority()?, &configs)?;
     dir.format(&configs)?;
-    fs::rename(unborn, dir.born_path())?;
+    fs::rename(unborn, dir.created_marker_path())?;
     dir.sync()?;
     Ok(configs)
 }
 
 fn resume(dir: &Directory, roster: &Roster, args: &Args) -> Result<Vec<Config>> {
     let layout = Loopback::of(&dir.read_config(ServerId(0))?)?;
-    let (nodes, path) = (layout.shape.servers(), dir.path().display());
+    let nodes = layout.shape.servers();
+    let path = dir.path().display();
     ensure!(
         args.nodes.is_none_or(|asked| asked == nodes),
         "the cluster in {path} has {nodes} servers in a set; leave out --nodes, or choose a new --dir"
@@ -134,7 +135,7 @@ fn resume(dir: &Directory, roster: &Roster, args: &Args) -> Result<Vec<Config>> 
     for &set in &sets {
         saved.extend(dir.read_set(layout.shape, set)?);
     }
-    args.birth.check(&saved[0])?;
+    args.creation.check(&saved[0])?;
     let mut configs = saved.clone();
     if let Some(port) = args.port {
         relocate(&mut configs, Loopback { port, ..layout })?;
@@ -160,8 +161,10 @@ fn relocate(configs: &mut [Config], layout: Loopback) -> Result<()> {
 fn welcome(dir: &Directory, first: &Config, members: &[ClusterNode]) {
     let Config { region, s3_listen, delay_ms, peers, .. } = first;
     let ClusterFile { access_key, secret_key, https, ca, .. } = dir.known_to_clients(first);
-    let (servers, nodes, faults, program) =
-        (members.len(), peers.len(), peers.len() / 2, program());
+    let servers = members.len();
+    let nodes = peers.len();
+    let faults = peers.len() / 2;
+    let program = program();
     let size = match servers / nodes {
         1 => format!("{servers}, of which any {faults} may fail"),
         sets => format!("{servers}, in {sets} sets. Any {faults} of each set may fail"),

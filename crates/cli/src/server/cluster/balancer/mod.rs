@@ -12,7 +12,7 @@ use shardwright_client::{ClusterFile, ClusterNode, Phase};
 use shardwright_core::ids::SetId;
 
 use crate::client::connect::Connect;
-use crate::client::survey::survey;
+use crate::client::fetch_status::fetch_status;
 use crate::server::config::Config;
 
 const DEFAULT_PORT: u16 = 8080;
@@ -62,7 +62,7 @@ async fn has_dedicated_voters(cluster: &ClusterFile) -> bool {
     if cluster.nodes.iter().all(|node| SetId(node.set) == SetId::FIRST) {
         return false;
     }
-    let status = survey(&cluster.endpoints(), &cluster.into()).await;
+    let status = fetch_status(&cluster.endpoints(), &cluster.into()).await;
     if let Some(status) = status.ok().filter(|status| status.leader.is_some())
         && let Some(first) = status.sets.first()
     {

@@ -22,7 +22,7 @@ use shardwright_erasure::Shape;
 use shardwright_node::Stop;
 
 use super::directory::Directory;
-use super::roster::Pen;
+use super::roster::RosterLock;
 use super::terminal::{program, say};
 use crate::files::{read_text, write_private};
 use crate::server::config::Config;
@@ -31,7 +31,7 @@ use crate::server::data_dir::DataDir;
 const PLAN_FILE: &str = "recovery.json";
 const RUNBOOK: &str = "\"The first set is lost\" in docs/operations.md";
 /// A server that has just been killed holds its directory for a moment longer.
-const LOCK_PATIENCE: Duration = Duration::from_secs(1);
+const LOCK_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -87,7 +87,7 @@ pub fn run(args: Args) -> Result<()> {
 
 fn recover_cluster(args: &Args) -> Result<()> {
     let dir = open_directory(args.dir.as_deref().unwrap_or(ClusterFile::DEFAULT_DIR.as_ref()))?;
-    let _pen = args.yes.then(|| Pen::take(dir.path())).transpose()?;
+    let _roster_lock = args.yes.then(|| RosterLock::take(dir.path())).transpose()?;
     let configs = read_configs(&dir)?;
     let shape = configs[0].identity()?.shape;
     let known = configs.iter().map(|config| config.generation).max().unwrap_or_default();
@@ -165,10 +165,11 @@ fn apply_locally(dir: &Directory, mut voters: Vec<Voter>, plan: &Plan) -> Result
     // finds the source's history again, or a majority that the rest can rejoin.
     voters.sort_by_key(|voter| voter.config.id != plan.source);
     for voter in voters {
-        voter.refound(plan).context("the recovery is not finished; mend this, and run it again")?;
+        voter.refound(plan).context("the recovery is not finished; fix this, and run it again")?;
     }
-    let (program, path) = (program(), dir.path().display());
-    let start = match dir.born_path().exists() && !dir.is_locked() {
+    let program = program();
+    let path = dir.path().display();
+    let start = match dir.created_marker_path().exists() && !dir.is_locked() {
         true => format!("{program} cluster up --dir {path}"),
         false => format!("{program} node --config {path}/node-ID.toml    # each server of set 0"),
     };
@@ -208,7 +209,8 @@ Delete the copies of the plan afterwards: like `format`, it is applied to a serv
 }
 
 fn apply_on_host(config: &Config, plan: &Plan, is_confirmed: bool) -> Result<()> {
-    let (id, Plan { generation, source, .. }) = (config.id, plan);
+    let id = config.id;
+    let Plan { generation, source, .. } = plan;
     ensure!(
         config.generation <= *generation,
         "the plan is for generation {generation}, and the cluster has been recovered again since"
@@ -265,7 +267,8 @@ fn lock_voters(dir: &Directory, first: &Config) -> Result<Vec<Voter>> {
 }
 
 fn read_reports(paths: &[PathBuf], first: &Config) -> Result<Vec<DiskReport>> {
-    let (identity, mut reports) = (first.identity()?, Vec::<DiskReport>::new());
+    let identity = first.identity()?;
+    let mut reports = Vec::<DiskReport>::new();
     for path in paths {
         // A shell leaves an empty file for a host that could not be reached.
         if read_text(path)?.trim().is_empty() {
@@ -294,7 +297,8 @@ struct Voter {
 
 impl Voter {
     fn lock(config: Config) -> Result<Voter> {
-        let (id, started) = (config.id, Instant::now());
+        let id = config.id;
+        let started = Instant::now();
         if !config.data_dir.try_exists()? {
             return Ok(Voter { config, data_dir: None });
         }
@@ -307,10 +311,10 @@ impl Voter {
                 return Err(error);
             }
             ensure!(
-                started.elapsed() < LOCK_PATIENCE,
+                started.elapsed() < LOCK_TIMEOUT,
                 "server {id} is running, and every server of set 0 must be stopped first"
             );
-            thread::sleep(LOCK_PATIENCE / 50);
+            thread::sleep(LOCK_TIMEOUT / 50);
         }
     }
 
@@ -322,7 +326,7 @@ impl Voter {
         };
         // An error says nothing about the bytes, so only the operator can give this disk up.
         report.map_err(|stop| {
-            anyhow!("cannot read {path}: {}; mend that, or move it away if it is lost", why(stop))
+            anyhow!("cannot read {path}: {}; fix that, or move it away if it is lost", why(stop))
         })
     }
 

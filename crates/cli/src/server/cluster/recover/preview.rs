@@ -78,7 +78,8 @@ What may be lost:
         sizes.iter().partition(|(set, _)| *set == SetId::FIRST);
     let [first_bytes, other_bytes] =
         [first, others].map(|sets| sets.iter().map(|(_, size)| size.live_bytes).sum::<u64>());
-    let (bytes, needed) = (units::bytes(first_bytes), shape.threshold());
+    let bytes = units::bytes(first_bytes);
+    let needed = shape.threshold();
     match reports.iter().filter(|report| report.has_shares).count() {
         _ if first_bytes == 0 => {}
         holders if holders < needed => say!(

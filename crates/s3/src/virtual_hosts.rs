@@ -44,7 +44,7 @@ pub fn as_sent<'a>(head: &Parts, path: &'a str) -> &'a str {
 
 /// Sandboxes an answer that a browser might run as a page. Outside a virtual host it would share
 /// its origin with the status page, so its scripts could read the cluster's status as the visitor.
-pub fn confine(request: &Parts, answer: &mut HeaderMap) {
+pub fn sandbox(request: &Parts, answer: &mut HeaderMap) {
     let is_inert = answer.get_all(CONTENT_TYPE).iter().all(|kind| is_inert(kind.as_bytes()));
     if !is_inert && request.extensions.get::<Inserted>().is_none() {
         answer.insert(CONTENT_SECURITY_POLICY, HeaderValue::from_static(SANDBOX));

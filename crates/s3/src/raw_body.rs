@@ -25,7 +25,7 @@ const DRAIN_BYTES: u64 = 8 << 20;
 /// A held body is copied into blocks of this size, so that its memory use matches its reservation.
 const BLOCK_BYTES: usize = 64 << 10;
 
-pub struct Wire {
+pub struct RawBody {
     pub connection: Arc<Connection>,
     pub budgets: Arc<Budgets>,
     body: Incoming,
@@ -48,17 +48,17 @@ struct Recheck {
     checked_at: Instant,
 }
 
-impl Wire {
+impl RawBody {
     pub fn new(
         headers: &HeaderMap,
         body: Incoming,
         connection: Arc<Connection>,
         budgets: Arc<Budgets>,
         limits: Limits,
-    ) -> Wire {
+    ) -> RawBody {
         let length = body.size_hint().exact();
         let awaits_continue = headers.contains_key(EXPECT);
-        Wire {
+        RawBody {
             connection,
             budgets,
             body,
@@ -84,12 +84,12 @@ impl Wire {
         if self.awaits_continue { 0 } else { self.length.unwrap_or(self.received_bytes) }
     }
 
-    /// Whether [`Wire::hold`] has waited for the client.
+    /// Whether [`RawBody::hold`] has waited for the client.
     pub fn was_awaited(&self) -> bool {
         self.was_awaited
     }
 
-    /// Has [`Wire::next`] run `check` once in each `period`, and fail if that does.
+    /// Has [`RawBody::next`] run `check` once in each `period`, and fail if that does.
     pub fn recheck_every(
         &mut self,
         period: Duration,
@@ -140,7 +140,7 @@ impl Wire {
         Err(error)
     }
 
-    /// Reads the whole body into memory, for [`Wire::next`] to yield later, and returns its
+    /// Reads the whole body into memory, for [`RawBody::next`] to yield later, and returns its
     /// SHA-256. The sender is not authenticated yet. So the memory comes from a separate pool, and
     /// the whole body must arrive within the timeout for headers.
     pub async fn hold(&mut self) -> S3Result<[u8; 32]> {

@@ -9,7 +9,7 @@ use futures::{StreamExt, stream};
 use shardwright_client::Client;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::ledger::Object;
+use crate::history::Object;
 use crate::report::Report;
 use crate::stage::{Bench, Plan};
 use crate::tally::{Class, Tally};
@@ -17,7 +17,7 @@ use crate::worker::Worker;
 
 /// Requests about the bucket are small, and a paused server must not delay a shard's start.
 const BUCKET_TIMEOUT: Duration = Duration::from_secs(3);
-const SETTLE_PATIENCE: Duration = Duration::from_secs(10);
+const SETTLE_TIMEOUT: Duration = Duration::from_secs(10);
 const SETTLE_POLL: Duration = Duration::from_millis(250);
 
 pub fn ensure_bucket(bench: &Bench) -> Result<()> {
@@ -90,7 +90,7 @@ pub fn let_settle(bench: &Bench) -> Result<()> {
                 sleep(SETTLE_POLL).await;
             }
         };
-        let _ = timeout(SETTLE_PATIENCE, settling).await;
+        let _ = timeout(SETTLE_TIMEOUT, settling).await;
         Ok(())
     })
 }
@@ -101,11 +101,11 @@ fn for_each(
     objects: &[impl Borrow<Object> + Sync],
     request: impl AsyncFn(&Worker, &Object) + Sync,
 ) -> Result<Tally> {
-    let outcome = bench.stage(Plan::chore(label), async |worker| {
+    let outcome = bench.stage(Plan::untimed(label), async |worker| {
         let mine = worker.thread.select(objects).take_while(|_| !worker.plan.is_abandoned());
-        let lanes = bench.common.chore_concurrency.div_ceil(worker.thread.count);
+        let concurrency = bench.common.untimed_concurrency.div_ceil(worker.thread.count);
         stream::iter(mine)
-            .for_each_concurrent(lanes, |object| request(&worker, object.borrow()))
+            .for_each_concurrent(concurrency, |object| request(&worker, object.borrow()))
             .await;
     })?;
     Ok(outcome.tally)

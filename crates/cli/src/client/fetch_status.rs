@@ -20,11 +20,12 @@ const STAGGER: Duration = Duration::from_millis(100);
 const SAMPLE: usize = 16;
 
 /// Returns the status from a server that can serve, or failing that from any server that answers.
-pub async fn survey(endpoints: &[String], config: &Config) -> Result<Status> {
+pub async fn fetch_status(endpoints: &[String], config: &Config) -> Result<Status> {
     let config = config.clone().with_timeout(TIMEOUT);
     let ask = async |address: &String| Client::single(address, &config)?.status().await;
     let mut unasked = sample(endpoints).into_iter();
-    let (mut answers, mut fallback) = (FuturesUnordered::new(), None);
+    let mut answers = FuturesUnordered::new();
+    let mut fallback = None;
     loop {
         answers.extend(unasked.next().map(ask));
         match timeout(STAGGER, answers.next()).await {

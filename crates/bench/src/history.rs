@@ -23,7 +23,7 @@ pub struct Object {
     pub seed: u64,
     /// The length of each of its values.
     pub size: usize,
-    pub ledger: Mutex<Ledger>,
+    pub history: Mutex<History>,
 }
 
 /// What a write leaves behind, and what a read finds.
@@ -48,16 +48,16 @@ struct Write {
 }
 
 #[derive(Clone)]
-pub struct Ledger {
+pub struct History {
     possible: Vec<Write>,
     next_version: u64,
     last_delete: u64,
 }
 
-impl Default for Ledger {
-    fn default() -> Ledger {
+impl Default for History {
+    fn default() -> History {
         let never_written = Write { version: 0, change: Change::Delete, confirmed_at: Some(1) };
-        Ledger { possible: vec![never_written], next_version: 1, last_delete: 0 }
+        History { possible: vec![never_written], next_version: 1, last_delete: 0 }
     }
 }
 
@@ -70,7 +70,7 @@ impl Write {
     }
 }
 
-impl Ledger {
+impl History {
     /// Call before sending a write. Returns its version.
     pub fn begin(&mut self, change: Change) -> u64 {
         let version = self.next_version;
@@ -102,8 +102,8 @@ impl Ledger {
         put.map_or(0, |put| put.version)
     }
 
-    /// Judges what a read found, given a copy of this ledger from `before` it was sent.
-    pub fn judge(&mut self, before: &Ledger, found: State) -> Result<(), String> {
+    /// Judges what a read found, given a copy of this history from `before` it was sent.
+    pub fn judge(&mut self, before: &History, found: State) -> Result<(), String> {
         let since = before.next_version..self.next_version;
         let concurrent = match found {
             State::Absent => since.contains(&self.last_delete),
@@ -136,90 +136,90 @@ mod tests {
     use super::State::{Absent, Version};
     use super::*;
 
-    fn write(ledger: &mut Ledger, change: Change) -> u64 {
-        let version = ledger.begin(change);
-        ledger.confirm(version);
+    fn write(history: &mut History, change: Change) -> u64 {
+        let version = history.begin(change);
+        history.confirm(version);
         version
     }
 
-    fn allows(ledger: &Ledger, found: State) -> bool {
-        ledger.clone().judge(ledger, found).is_ok()
+    fn allows(history: &History, found: State) -> bool {
+        history.clone().judge(history, found).is_ok()
     }
 
     #[test]
     fn an_acknowledged_write_hides_all_earlier_ones() {
-        let mut ledger = Ledger::default();
-        assert!(allows(&ledger, Absent) && !allows(&ledger, Version(1)));
-        let (old, new) = (write(&mut ledger, Change::Put), write(&mut ledger, Change::Put));
-        assert!(allows(&ledger, Version(new)));
-        assert!(!allows(&ledger, Version(old)) && !allows(&ledger, Absent));
-        write(&mut ledger, Change::Delete);
-        assert!(allows(&ledger, Absent) && !allows(&ledger, Version(new)));
+        let mut history = History::default();
+        assert!(allows(&history, Absent) && !allows(&history, Version(1)));
+        let (old, new) = (write(&mut history, Change::Put), write(&mut history, Change::Put));
+        assert!(allows(&history, Version(new)));
+        assert!(!allows(&history, Version(old)) && !allows(&history, Absent));
+        write(&mut history, Change::Delete);
+        assert!(allows(&history, Absent) && !allows(&history, Version(new)));
     }
 
     #[test]
     fn overlapping_writes_may_land_in_either_order() {
-        let mut ledger = Ledger::default();
-        let (first, second) = (ledger.begin(Change::Put), ledger.begin(Change::Put));
-        ledger.confirm(first);
-        ledger.confirm(second);
-        assert!(allows(&ledger, Version(first)) && allows(&ledger, Version(second)));
+        let mut history = History::default();
+        let (first, second) = (history.begin(Change::Put), history.begin(Change::Put));
+        history.confirm(first);
+        history.confirm(second);
+        assert!(allows(&history, Version(first)) && allows(&history, Version(second)));
     }
 
     #[test]
     fn a_slow_read_may_return_anything_written_meanwhile() {
-        let mut ledger = Ledger::default();
-        let old = write(&mut ledger, Change::Put);
-        let before = ledger.clone();
-        write(&mut ledger, Change::Delete);
-        let (middle, new) = (write(&mut ledger, Change::Put), write(&mut ledger, Change::Put));
+        let mut history = History::default();
+        let old = write(&mut history, Change::Put);
+        let before = history.clone();
+        write(&mut history, Change::Delete);
+        let (middle, new) = (write(&mut history, Change::Put), write(&mut history, Change::Put));
         for found in [Version(old), Absent, Version(middle), Version(new)] {
-            assert_eq!(ledger.judge(&before, found), Ok(()));
+            assert_eq!(history.judge(&before, found), Ok(()));
         }
-        assert!(allows(&ledger, Version(new)) && !allows(&ledger, Version(old)));
+        assert!(allows(&history, Version(new)) && !allows(&history, Version(old)));
     }
 
     #[test]
     fn a_write_of_unknown_outcome_may_land_late_but_only_once() {
-        let mut ledger = Ledger::default();
-        let unknown = ledger.begin(Change::Put);
-        let retry = write(&mut ledger, Change::Put);
-        assert!(allows(&ledger, Version(retry)));
-        assert_eq!(ledger.judge(&ledger.clone(), Version(unknown)), Ok(()));
-        write(&mut ledger, Change::Put);
-        assert!(!allows(&ledger, Version(unknown)));
+        let mut history = History::default();
+        let unknown = history.begin(Change::Put);
+        let retry = write(&mut history, Change::Put);
+        assert!(allows(&history, Version(retry)));
+        assert_eq!(history.judge(&history.clone(), Version(unknown)), Ok(()));
+        write(&mut history, Change::Put);
+        assert!(!allows(&history, Version(unknown)));
     }
 
     #[test]
     fn what_one_read_has_seen_the_next_may_not_miss() {
-        let mut ledger = Ledger::default();
-        let pending = ledger.begin(Change::Put);
-        assert!(allows(&ledger, Absent));
-        assert_eq!(ledger.judge(&ledger.clone(), Version(pending)), Ok(()));
-        assert!(!allows(&ledger, Absent));
+        let mut history = History::default();
+        let pending = history.begin(Change::Put);
+        assert!(allows(&history, Absent));
+        assert_eq!(history.judge(&history.clone(), Version(pending)), Ok(()));
+        assert!(!allows(&history, Absent));
     }
 
     #[test]
     fn once_a_read_has_shown_the_order_of_overlapping_writes_it_stands() {
-        let mut ledger = Ledger::default();
-        let (first, second) = (ledger.begin(Change::Put), ledger.begin(Change::Put));
-        ledger.confirm(first);
-        ledger.confirm(second);
+        let mut history = History::default();
+        let (first, second) = (history.begin(Change::Put), history.begin(Change::Put));
+        history.confirm(first);
+        history.confirm(second);
         for (seen, lost) in [(first, second), (second, first)] {
-            let mut ledger = ledger.clone();
-            assert_eq!(ledger.judge(&ledger.clone(), Version(seen)), Ok(()));
-            assert!(allows(&ledger, Version(seen)) && !allows(&ledger, Version(lost)));
+            let mut history = history.clone();
+            assert_eq!(history.judge(&history.clone(), Version(seen)), Ok(()));
+            assert!(allows(&history, Version(seen)) && !allows(&history, Version(lost)));
         }
     }
 
     #[test]
     fn a_value_that_was_seen_to_be_deleted_may_not_come_back() {
-        let mut ledger = Ledger::default();
-        let value = write(&mut ledger, Change::Put);
-        ledger.begin(Change::Delete);
-        assert!(allows(&ledger, Version(value)));
-        assert_eq!(ledger.judge(&ledger.clone(), Absent), Ok(()));
-        assert!(allows(&ledger, Absent) && !allows(&ledger, Version(value)));
+        let mut history = History::default();
+        let value = write(&mut history, Change::Put);
+        history.begin(Change::Delete);
+        assert!(allows(&history, Version(value)));
+        assert_eq!(history.judge(&history.clone(), Absent), Ok(()));
+        assert!(allows(&history, Absent) && !allows(&history, Version(value)));
     }
 
     /// Each request begins, takes effect and ends at moments of its own. Some writes never end.
@@ -227,20 +227,20 @@ mod tests {
     fn a_linearizable_store_is_never_accused() {
         enum Request {
             Write { version: u64, leaves: State, landed: bool },
-            Read { before: Ledger, found: Option<State> },
+            Read { before: History, found: Option<State> },
         }
         for seed in 0..2000 {
             let mut rng = StdRng::seed_from_u64(seed);
-            let (mut ledger, mut stored, mut requests) = (Ledger::default(), Absent, Vec::new());
+            let (mut history, mut stored, mut requests) = (History::default(), Absent, Vec::new());
             for _ in 0..200 {
                 let index = rng.random_range(0..6);
                 match requests.get_mut(index) {
                     None if rng.random() => {
-                        requests.push(Request::Read { before: ledger.clone(), found: None });
+                        requests.push(Request::Read { before: history.clone(), found: None });
                     }
                     None => {
                         let put = rng.random_bool(0.7);
-                        let version = ledger.begin(if put { Change::Put } else { Change::Delete });
+                        let version = history.begin(if put { Change::Put } else { Change::Delete });
                         let leaves = if put { Version(version) } else { Absent };
                         requests.push(Request::Write { version, leaves, landed: false });
                     }
@@ -249,12 +249,12 @@ mod tests {
                         (stored, *landed) = (*leaves, true);
                     }
                     Some(Request::Read { before, found: Some(found) }) => {
-                        assert_eq!(ledger.judge(before, *found), Ok(()), "seed {seed}");
+                        assert_eq!(history.judge(before, *found), Ok(()), "seed {seed}");
                         requests.remove(index);
                     }
                     Some(Request::Write { version, .. }) => {
                         if rng.random_bool(0.8) {
-                            ledger.confirm(*version);
+                            history.confirm(*version);
                         }
                         requests.remove(index);
                     }
@@ -265,9 +265,9 @@ mod tests {
 
     #[test]
     fn a_refused_write_must_not_appear() {
-        let mut ledger = Ledger::default();
-        let refused = ledger.begin(Change::Put);
-        ledger.rule_out(refused);
-        assert!(!allows(&ledger, Version(refused)));
+        let mut history = History::default();
+        let refused = history.begin(Change::Put);
+        history.rule_out(refused);
+        assert!(!allows(&history, Version(refused)));
     }
 }
