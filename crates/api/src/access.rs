@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Refusal, RevokedTokens};
 
 /// Every server holds the whole keyring, so it must stay small.
-pub const MOST_KEYS: usize = 2000;
+pub const MAX_KEYS: usize = 2000;
 
 /// What a caller may do. Each right includes those before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -75,7 +75,7 @@ pub enum WriteClass {
 
 impl WriteClass {
     /// The largest value that is live without being declared so. It holds 6 s of video at 22 Mbit/s.
-    pub const MOST_LIVE_BYTES: u64 = 16 << 20;
+    pub const MAX_LIVE_BYTES: u64 = 16 << 20;
 
     /// Its name, in listings and metrics.
     pub fn name(self) -> &'static str {
@@ -121,9 +121,9 @@ pub struct Credential {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Author {
     /// The founding key. The keyring knows its id only once it has been revoked.
-    Founder(String),
+    FoundingKey(String),
     /// A key in the keyring.
-    Holder {
+    Key {
         /// Its id.
         id: String,
         /// When it was made. A revoked id can be imported again, with other rights.
@@ -134,7 +134,7 @@ pub enum Author {
 impl Author {
     /// The key's id.
     pub fn id(&self) -> &str {
-        let (Author::Founder(id) | Author::Holder { id, .. }) = self;
+        let (Author::FoundingKey(id) | Author::Key { id, .. }) = self;
         id
     }
 }
@@ -160,8 +160,8 @@ impl Keyring {
     /// check of those still holds.
     pub fn check(&self, author: &Author) -> Result<(), Refusal> {
         let is_valid = match author {
-            Author::Founder(id) => !self.retired.contains(id),
-            Author::Holder { id, created_ms } => self.holds(id, *created_ms),
+            Author::FoundingKey(id) => !self.retired.contains(id),
+            Author::Key { id, created_ms } => self.holds(id, *created_ms),
         };
         if is_valid { Ok(()) } else { Err(Refusal::Revoked) }
     }
@@ -183,7 +183,7 @@ impl Keyring {
         if self.retired.contains(&credential.id) {
             return Err(Refusal::CredentialExists);
         }
-        if self.credentials.len() >= MOST_KEYS {
+        if self.credentials.len() >= MAX_KEYS {
             return Err(Refusal::TooManyCredentials);
         }
         self.credentials.insert(credential.id.clone(), credential);

@@ -68,12 +68,12 @@ pub enum Condition {
     /// The key holds no value with any of these tags (`If-None-Match`).
     Differs(Vec<Etag>),
     /// The key holds a value with the given tag, size or time (a conditional delete).
-    Resembles(Box<Likeness>),
+    MatchesFields(Box<ExpectedFields>),
 }
 
 /// What a conditional delete expects of a value. A field that is `None` matches anything.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Likeness {
+pub struct ExpectedFields {
     /// It has one of these tags.
     pub tags: Option<Vec<Etag>>,
     /// Its length in bytes.
@@ -82,7 +82,7 @@ pub struct Likeness {
     pub modified_s: Option<u64>,
 }
 
-impl Likeness {
+impl ExpectedFields {
     /// Whether a value matches every field that is given.
     pub fn fits(&self, info: &Info) -> bool {
         self.tags.as_ref().is_none_or(|tags| tags.contains(&info.attributes.etag))

@@ -25,9 +25,9 @@ use bytes::Bytes;
 
 pub use access::{
     Author, Credential, CredentialKind, Grant, HeldKeyring, IssuedCredential, Keyring,
-    ListedCredential, MOST_KEYS, NewCredential, Right, Secret, WriteClass,
+    ListedCredential, MAX_KEYS, NewCredential, Right, Secret, WriteClass,
 };
-pub use command::{Attributes, Change, Command, Condition, Etag, Key, Likeness, Position};
+pub use command::{Attributes, Change, Command, Condition, Etag, ExpectedFields, Key, Position};
 pub use config::{
     BucketConfig, BucketSetting, CorsRule, LifecycleRule, Lifetime, Policy, PrefixPattern,
 };
@@ -44,10 +44,10 @@ pub use status::{
     Status,
 };
 pub use token::{
-    MOST_TOKENS, RevokedTokens, TOKENS_PER_PAGE, Terms, TokenRecord, TokenSerial, token_id,
+    MAX_TOKENS, RevokedTokens, TOKENS_PER_PAGE, Terms, TokenRecord, TokenSerial, token_id,
     token_serial,
 };
-pub use traffic::{Dial, Flow, Meter, Tally, Traffic};
+pub use traffic::{Meter, RequestCounters, RequestStats, Tally, Traffic};
 
 /// The store, as seen through one server.
 #[async_trait]
@@ -60,7 +60,7 @@ pub trait Service: Send + Sync + 'static {
     }
 
     /// Like [`Service::upload`], with the write's class. If that is `None`, a value of up to
-    /// [`WriteClass::MOST_LIVE_BYTES`] is live, and a larger one is bulk.
+    /// [`WriteClass::MAX_LIVE_BYTES`] is live, and a larger one is bulk.
     async fn upload_as(
         &self,
         client: Client,
@@ -142,7 +142,7 @@ pub trait Service: Send + Sync + 'static {
     fn status(&self) -> Status;
 
     /// The status of the whole cluster, gathered from one server of each set. It needs no majority.
-    async fn survey(&self) -> Status;
+    async fn cluster_status(&self) -> Status;
 
     /// Where the front end counts its requests, for the status.
     fn meter(&self) -> &Meter;
@@ -169,7 +169,7 @@ pub trait Upload: Send {
     /// Reports that the client has stalled. Call it a few times a second while waiting for bytes,
     /// so that the upload can give up its memory. Returns the bytes that it still holds, which are
     /// freed only if it is dropped.
-    async fn dawdle(&mut self) -> Result<usize> {
+    async fn on_stall(&mut self) -> Result<usize> {
         Ok(0)
     }
 

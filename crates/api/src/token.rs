@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Grant, WriteClass};
 
 /// The most tokens that may exist at once. This bounds [`RevokedTokens`], which every server holds.
-pub const MOST_TOKENS: u64 = 200_000;
+pub const MAX_TOKENS: u64 = 200_000;
 /// The most tokens in one page of a listing.
 pub const TOKENS_PER_PAGE: usize = 1000;
 const ID_PREFIX: &str = "TOKEN";

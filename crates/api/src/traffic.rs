@@ -27,14 +27,14 @@ pub struct Traffic {
     /// How far back this looks.
     pub seconds: u64,
     /// Puts, parts and appends.
-    pub writes: Flow,
+    pub writes: RequestStats,
     /// Gets.
-    pub reads: Flow,
+    pub reads: RequestStats,
 }
 
 /// The recent writes, or the recent reads.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Flow {
+pub struct RequestStats {
     /// The number of requests that succeeded.
     pub requests: u64,
     /// Their values' bytes.
@@ -51,14 +51,14 @@ pub struct Flow {
 #[derive(Default)]
 pub struct Meter {
     /// Puts, parts and appends.
-    pub writes: Dial,
+    pub writes: RequestCounters,
     /// Gets.
-    pub reads: Dial,
+    pub reads: RequestCounters,
 }
 
 /// The counters for writes, or for reads. They may wrap around, since only differences are used.
 #[derive(Default)]
-pub struct Dial {
+pub struct RequestCounters {
     bytes: AtomicU64,
     failures: AtomicU32,
     waits: [AtomicU32; BUCKETS],
@@ -85,7 +85,7 @@ impl Meter {
     }
 }
 
-impl Dial {
+impl RequestCounters {
     /// Counts a request that succeeded.
     pub fn served(&self, bytes: u64, wait: Duration) {
         let wait_us = wait.as_micros() as u64;
@@ -121,7 +121,11 @@ impl Tally {
 
     /// Sums up what was counted over `window`.
     pub fn traffic(&self, window: Duration) -> Traffic {
-        Traffic { seconds: window.as_secs(), writes: self.writes.flow(), reads: self.reads.flow() }
+        Traffic {
+            seconds: window.as_secs(),
+            writes: self.writes.stats(),
+            reads: self.reads.stats(),
+        }
     }
 
     fn combine(self, other: Tally, by: fn(u64, u64) -> u64) -> Tally {
@@ -136,11 +140,11 @@ impl Tally {
 }
 
 impl Counts {
-    fn flow(&self) -> Flow {
+    fn stats(&self) -> RequestStats {
         let requests = self.waits.iter().copied().map(u64::from).sum::<u64>();
         let percentile = |percent: u64| self.wait_us((requests * percent).div_ceil(100));
         let (bytes, failures) = (self.bytes, self.failures.into());
-        Flow { requests, bytes, failures, p50_us: percentile(50), p99_us: percentile(99) }
+        RequestStats { requests, bytes, failures, p50_us: percentile(50), p99_us: percentile(99) }
     }
 
     /// The latency of the `rank`th fastest request, interpolated linearly within its bucket.
@@ -170,11 +174,11 @@ mod tests {
         slow.writes.failed();
 
         let traffic = quick.read().plus(slow.read().since(earlier)).traffic(Duration::ZERO);
-        let Flow { requests, bytes, failures, p50_us, p99_us } = traffic.writes;
+        let RequestStats { requests, bytes, failures, p50_us, p99_us } = traffic.writes;
         assert_eq!((requests, bytes, failures), (1000, 10_000, 1));
         assert!((7_800..11_100).contains(&p50_us.unwrap()), "{p50_us:?}");
         assert!((250_001..353_554).contains(&p99_us.unwrap()), "{p99_us:?}");
-        assert_eq!(traffic.reads, Flow::default());
+        assert_eq!(traffic.reads, RequestStats::default());
     }
 
     #[test]

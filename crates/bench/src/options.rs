@@ -192,8 +192,8 @@ pub struct Common {
     #[arg(long, value_name = "SECONDS", value_parser = positive_seconds)]
     pub attempt_timeout: Option<Duration>,
     /// Count a request as failed this long after it was due [default: 10 attempt timeouts].
-    #[arg(long, value_name = "SECONDS", value_parser = positive_seconds)]
-    pub patience: Option<Duration>,
+    #[arg(long = "patience", value_name = "SECONDS", value_parser = positive_seconds)]
+    pub give_up_after: Option<Duration>,
     /// Give up on a request that is answered with 503 SlowDown.
     #[arg(long)]
     pub no_retry_slowdown: bool,

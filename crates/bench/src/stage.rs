@@ -54,7 +54,7 @@ pub struct Plan {
     /// The part that is measured. Without one, the job ends by itself and all of it is.
     pub window: Option<Range<Instant>>,
     pub attempt_timeout: Duration,
-    pub patience: Duration,
+    pub give_up_after: Duration,
     pub retry_slow_downs: bool,
     pub max_in_flight: usize,
     /// Given each second's tally, says whether to stop the stage early.
@@ -82,7 +82,7 @@ impl Plan {
             start: Instant::now(),
             window: None,
             attempt_timeout: CLOSED_LOOP_TIMEOUT,
-            patience: Duration::from_secs(60),
+            give_up_after: Duration::from_secs(60),
             retry_slow_downs: true,
             max_in_flight: usize::MAX,
             should_abort: |tally| tally.failed > 0,
@@ -107,7 +107,7 @@ impl Plan {
             start,
             window: Some(from..from + common.duration.unwrap_or(DEFAULT_DURATION)),
             attempt_timeout,
-            patience: common.patience.unwrap_or(attempt_timeout * 10),
+            give_up_after: common.give_up_after.unwrap_or(attempt_timeout * 10),
             retry_slow_downs: !common.no_retry_slowdown,
             max_in_flight: if open_loop { common.max_in_flight } else { usize::MAX },
             should_abort: |_| false,

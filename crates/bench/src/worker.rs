@@ -192,7 +192,7 @@ impl Worker {
 
     async fn admit(&self, bytes: usize, due: Instant) -> Result<SemaphorePermit<'_>, Failure> {
         let slots = (1 + bytes / BYTES_PER_SLOT).min(self.slot_count) as u32;
-        match timeout_at(due + self.plan.patience, self.slots.acquire_many(slots)).await {
+        match timeout_at(due + self.plan.give_up_after, self.slots.acquire_many(slots)).await {
             Ok(Ok(permit)) if !self.plan.is_abandoned() => Ok(permit),
             _ => Err(Failure::Failed("never sent: too many requests were in flight".into())),
         }
@@ -234,7 +234,7 @@ impl Worker {
                 self.enter(self.plan.measures(due), |tally| tally.retries += 1);
                 self.balancer.suspect(server);
             }
-            if due.elapsed() >= self.plan.patience || self.plan.is_abandoned() {
+            if due.elapsed() >= self.plan.give_up_after || self.plan.is_abandoned() {
                 return Err(Failure::Failed(error.to_string()));
             }
             sleep(backoff.mul_f64(rand::random_range(0.5..1.0))).await;
@@ -256,7 +256,7 @@ impl Worker {
             Err(Failure::Failed(reason)) => {
                 let measured = self.plan.measures(due);
                 self.enter(measured, |tally| {
-                    tally.note_latency(class, self.plan.patience.max(now - due));
+                    tally.note_latency(class, self.plan.give_up_after.max(now - due));
                     tally.note_failed(&format!("{} {}: {reason}", class.name(), object.key));
                 });
                 self.tallies.lock().measured.failed_unmeasured += u64::from(!measured);

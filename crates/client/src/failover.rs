@@ -52,7 +52,7 @@ pub struct Failover {
 #[derive(Clone, Copy, Debug)]
 pub struct Retries {
     /// No further attempt begins once a request is this old.
-    pub patience: Duration,
+    pub give_up_after: Duration,
     /// Repeat unconditional puts and deletes whose outcome is unknown, as most S3 clients do.
     /// That is harmless for a key that only ever gets one value.
     pub repeat_overwrites: bool,
@@ -60,7 +60,7 @@ pub struct Retries {
 
 impl Default for Retries {
     fn default() -> Retries {
-        Retries { patience: Duration::from_secs(30), repeat_overwrites: false }
+        Retries { give_up_after: Duration::from_secs(30), repeat_overwrites: false }
     }
 }
 
@@ -87,7 +87,7 @@ impl Route for Failover {
                 unknown_outcome = Some(error.clone());
             }
             let allowed = unknown_outcome.is_none() || self.may_repeat(request);
-            if !allowed || !error.is_transient() || began.elapsed() >= self.retries.patience {
+            if !allowed || !error.is_transient() || began.elapsed() >= self.retries.give_up_after {
                 // A later refusal says nothing about an earlier attempt.
                 return Err(unknown_outcome.unwrap_or(error));
             }

@@ -45,9 +45,10 @@ mod sign;
 mod trust;
 
 pub use shardwright_api::{
-    BucketUsage, CredentialKind, Flow, Grant, IndexSpace, IssuedCredential, ListedCredential, Loss,
-    LostPage, LostValue, NewCredential, NodeState, NodeStatus, Phase, Position, Right, RoomFor,
-    Secret, SetStatus, SnapshotProgress, Span, Status, Traffic, ValueName, WriteClass,
+    BucketUsage, CredentialKind, Grant, IndexSpace, IssuedCredential, ListedCredential, Loss,
+    LostPage, LostValue, NewCredential, NodeState, NodeStatus, Phase, Position, RequestStats,
+    Right, RoomFor, Secret, SetStatus, SnapshotProgress, Span, Status, Traffic, ValueName,
+    WriteClass,
 };
 
 pub use buckets::Expiry;

@@ -93,7 +93,7 @@ impl Reader {
 
 impl Tail {
     /// Waits for the next line. It fails if that has been trimmed, or if no server answers within
-    /// [`Retries::patience`](crate::Retries::patience); it may then be called again.
+    /// [`Retries::give_up_after`](crate::Retries::give_up_after); it may then be called again.
     pub async fn next(&mut self) -> Result<LogLine> {
         loop {
             let lines = match &mut self.lines {

@@ -25,7 +25,7 @@ pub struct Destination {
 
 impl Destination {
     pub fn new(store: &Store) -> Result<Destination> {
-        let retries = Retries { patience: Duration::ZERO, repeat_overwrites: true };
+        let retries = Retries { give_up_after: Duration::ZERO, repeat_overwrites: true };
         let client = Client::with_retries(&store.endpoints, &store.config, retries)?;
         Ok(Destination { client, has_unanswered_write: AtomicBool::new(false) })
     }

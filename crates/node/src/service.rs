@@ -182,7 +182,7 @@ impl Service for Node {
         status::status(&self.context, self.server.get().as_deref())
     }
 
-    async fn survey(&self) -> Status {
+    async fn cluster_status(&self) -> Status {
         match self.server.get() {
             Some(server) => survey::survey(&server).await,
             None => self.status(),

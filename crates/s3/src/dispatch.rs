@@ -147,7 +147,7 @@ impl Dispatcher {
                 Box::pin(log::read(service, connection, pool, caller, query, is_closing)).await
             }
             Operation::Trim => Box::pin(log::trim(service, caller.author()?, query)).await,
-            Operation::Status => Ok(reply::json(&service.survey().await)),
+            Operation::Status => Ok(reply::json(&service.cluster_status().await)),
             Operation::ListLost => {
                 Ok(reply::json(&service.lost(query.get("after")).await.map_err(from_service)?))
             }

@@ -60,7 +60,7 @@ impl Operator {
 
 /// The operator's key, which is never revoked.
 pub fn author() -> Author {
-    Author::Founder("operator".into())
+    Author::FoundingKey("operator".into())
 }
 
 /// Asks a server for a change, once. Returns whether it is known to have been made.

@@ -217,7 +217,7 @@ impl Cluster {
     /// A client that retries, at these servers only.
     pub fn client_of(&self, ids: &[usize]) -> Client {
         let endpoints: Vec<_> = ids.iter().map(|&id| self.endpoint(id)).collect();
-        let retries = Retries { patience: PATIENCE / 2, repeat_overwrites: true };
+        let retries = Retries { give_up_after: PATIENCE / 2, repeat_overwrites: true };
         Client::with_retries(&endpoints, &self.credentials(), retries).unwrap()
     }
 

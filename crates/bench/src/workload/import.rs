@@ -33,7 +33,7 @@ pub fn run(target: &Target, options: &LiveImport) -> Result<Report> {
     import_plan.start = plan.start;
     import_plan.window = plan.window.clone();
     import_plan.attempt_timeout = IMPORT_TIMEOUT;
-    import_plan.patience = IMPORT_TIMEOUT;
+    import_plan.give_up_after = IMPORT_TIMEOUT;
     import_plan.should_abort = |_| false;
 
     let (report, outcome) = thread::scope(|scope| {

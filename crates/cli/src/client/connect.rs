@@ -56,7 +56,7 @@ impl Connect {
 
     pub fn client(&self) -> Result<Client> {
         let (endpoints, config) = self.resolve()?;
-        let retries = Retries { patience: RETRY_TIMEOUT, ..Retries::default() };
+        let retries = Retries { give_up_after: RETRY_TIMEOUT, ..Retries::default() };
         Ok(Client::with_retries(&endpoints, &config, retries)?)
     }
 

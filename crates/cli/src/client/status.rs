@@ -8,7 +8,8 @@ use std::time::Duration;
 use anyhow::Result;
 use clap::Args;
 use shardwright_client::{
-    BucketUsage, Flow, IndexSpace, NodeState, NodeStatus, Phase, SetStatus, SnapshotProgress,
+    BucketUsage, IndexSpace, NodeState, NodeStatus, Phase, RequestStats, SetStatus,
+    SnapshotProgress,
 };
 
 use super::connect::Connect;
@@ -140,16 +141,16 @@ impl Overview<'_> {
         self.status.problem.iter().chain(&self.status.refusing).cloned().chain(others)
     }
 
-    fn flow(&self, flow: &Flow) -> String {
+    fn describe_traffic(&self, stats: &RequestStats) -> String {
         let seconds = self.status.traffic.seconds.max(1);
-        let served = flow.p50_us.zip(flow.p99_us).map(|(p50_us, p99_us)| {
-            let rate = bytes(flow.bytes / seconds);
-            let per_second = flow.requests as f64 / seconds as f64;
+        let served = stats.p50_us.zip(stats.p99_us).map(|(p50_us, p99_us)| {
+            let rate = bytes(stats.bytes / seconds);
+            let per_second = stats.requests as f64 / seconds as f64;
             let [p50, p99] = [p50_us, p99_us].map(|us| us as f64 / 1000.0);
             format!("{rate}/s, {per_second:.1} a second, p50 {p50:.1} ms, p99 {p99:.1} ms")
         });
-        let failed = format!("{} failed in {seconds} s", flow.failures);
-        join([(true, served.unwrap_or("none".to_owned())), (flow.failures > 0, failed)])
+        let failed = format!("{} failed in {seconds} s", stats.failures);
+        join([(true, served.unwrap_or("none".to_owned())), (stats.failures > 0, failed)])
     }
 
     fn row(&self, node: &NodeStatus) -> String {
@@ -301,8 +302,8 @@ impl fmt::Display for Overview<'_> {
         writeln!(f, "disk      {}", self.disk())?;
         self.status.index.iter().try_for_each(|space| writeln!(f, "index     {}", index(space)))?;
         writeln!(f, "upkeep    {}", self.backlog())?;
-        writeln!(f, "writes    {}", self.flow(&self.status.traffic.writes))?;
-        writeln!(f, "reads     {}", self.flow(&self.status.traffic.reads))?;
+        writeln!(f, "writes    {}", self.describe_traffic(&self.status.traffic.writes))?;
+        writeln!(f, "reads     {}", self.describe_traffic(&self.status.traffic.reads))?;
         self.problems().try_for_each(|problem| writeln!(f, "PROBLEM   {problem}"))
     }
 }
@@ -335,7 +336,7 @@ mod tests {
         status.index = Some(IndexSpace { server: 1, bytes, free_bytes, seconds_left });
         let (p50_us, p99_us) = (Some(12_340), Some(80_000));
         status.traffic.writes =
-            Flow { requests: 25, bytes: 50_000_000, failures: 3, p50_us, p99_us };
+            RequestStats { requests: 25, bytes: 50_000_000, failures: 3, p50_us, p99_us };
         let expected = "\
 server  state           disk  to repair   to prune
      0  up          500.0 MB          -          -  leader

@@ -7,7 +7,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use shardwright_api::{Keyring, MOST_TOKENS, Refusal, Secret, TokenRecord, TokenSerial};
+use shardwright_api::{Keyring, MAX_TOKENS, Refusal, Secret, TokenRecord, TokenSerial};
 
 use super::Machine;
 use crate::index::Result;
@@ -23,7 +23,7 @@ impl Machine {
     pub(super) fn issue_token(&mut self, token: &TokenRecord, signing_key: &Secret) -> Answer<()> {
         self.forget_tokens_expired_before(token.created_ms)?;
         let tokens = &mut self.head.tokens;
-        if tokens.count >= MOST_TOKENS {
+        if tokens.count >= MAX_TOKENS {
             return Ok(Err(Refusal::TooManyCredentials));
         }
         tokens.count += 1;

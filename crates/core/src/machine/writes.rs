@@ -320,7 +320,7 @@ fn refusal(condition: &Condition, held: Option<&Info>) -> Option<Refusal> {
         (Condition::Present, Some(_)) => true,
         (Condition::Matches(tags), Some(held)) => tags.contains(&held.attributes.etag),
         (Condition::Differs(tags), Some(held)) => !tags.contains(&held.attributes.etag),
-        (Condition::Resembles(likeness), Some(held)) => likeness.fits(held),
+        (Condition::MatchesFields(expected), Some(held)) => expected.fits(held),
     };
     (!holds).then_some(Refusal::ConditionFailed)
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use shardwright_api::{
     Author, BucketSetting, Change, Command, CorsRule, Credential, Grant, LifecycleRule, Lifetime,
-    MOST_KEYS, Policy, Refusal, Right, Secret,
+    MAX_KEYS, Policy, Refusal, Right, Secret,
 };
 use shardwright_core::ids::SetId;
 use shardwright_core::record::{Action, Record};
@@ -26,7 +26,7 @@ fn issue(id: &str, grant: Grant) -> Change {
 }
 
 fn holder(id: &str) -> Author {
-    Author::Holder { id: id.into(), created_ms: 1 }
+    Author::Key { id: id.into(), created_ms: 1 }
 }
 
 fn encode(value: &impl serde::Serialize) -> Vec<u8> {
@@ -70,7 +70,7 @@ fn create(bucket: &str, is_public: bool) -> Box<Command> {
 #[test]
 fn nothing_that_is_ordered_after_its_authors_revocation_takes_effect() {
     let admin = || Grant::everywhere(Right::Admin);
-    for author in [Author::Founder("founder".into()), holder("a")] {
+    for author in [Author::FoundingKey("founder".into()), holder("a")] {
         let mut story = Story::new();
         story.apply(Record::Enlist(SetId(1)));
         change(&mut story, issue("a", admin())).unwrap();
@@ -146,7 +146,7 @@ fn the_audit_trail_has_one_short_line_for_each_change_and_no_secret() {
 fn a_request_that_changes_nothing_is_not_audited_and_leaves_the_catalog_alone() {
     let mut story = Story::new();
     story.apply(Record::Enlist(SetId(1)));
-    let by = |change| Action::Change(Author::Founder("f".into()), change);
+    let by = |change| Action::Change(Author::FoundingKey("f".into()), change);
     for action in [
         by(Change::Configure { bucket: "b".into(), setting: BucketSetting::Public(true) }),
         by(Change::Configure { bucket: "b".into(), setting: BucketSetting::Public(false) }),
@@ -154,7 +154,7 @@ fn a_request_that_changes_nothing_is_not_audited_and_leaves_the_catalog_alone() 
         by(revoke("imported")),
         by(Change::Drain { set: 1 }),
         by(Change::Keep { set: 1 }),
-        Action::Administer(Author::Founder("f".into()), Box::new(Command::Trim { before: 2 })),
+        Action::Administer(Author::FoundingKey("f".into()), Box::new(Command::Trim { before: 2 })),
     ] {
         act(&mut story, action.clone()).unwrap();
         assert_eq!(story.machine.take_audit_events().len(), 1, "{action:?}");
@@ -218,7 +218,7 @@ fn credentials_are_encoded_as_they_always_were() {
     assert_eq!(encode(&revoke("i")), b"\x03\x01i\x07founder");
     let by_holder = Action::Change(holder("a"), Change::Keep { set: 7 });
     assert_eq!(encode(&by_holder), b"\x02\x01\x01a\x01\x01\x07");
-    let by_founder = Action::Administer(Author::Founder("f".into()), create("b", true));
+    let by_founder = Action::Administer(Author::FoundingKey("f".into()), create("b", true));
     assert_eq!(encode(&by_founder), b"\x03\x00\x01f\x00\x01b\x01");
 }
 
@@ -227,6 +227,6 @@ fn the_keyring_is_bounded() {
     let mut story = Story::new();
     let mut add =
         |id: usize| change(&mut story, issue(&id.to_string(), Grant::everywhere(Right::Read)));
-    (0..MOST_KEYS).try_for_each(&mut add).unwrap();
-    assert_eq!(add(MOST_KEYS), Err(Refusal::TooManyCredentials));
+    (0..MAX_KEYS).try_for_each(&mut add).unwrap();
+    assert_eq!(add(MAX_KEYS), Err(Refusal::TooManyCredentials));
 }

@@ -1,6 +1,6 @@
 //! What records do, above all when they come twice or late.
 
-use shardwright_api::{Command, Condition, Etag, Likeness, Name, Refusal};
+use shardwright_api::{Command, Condition, Etag, ExpectedFields, Name, Refusal};
 use shardwright_core::effect::Effect;
 use shardwright_core::ids::{BatchId, Incarnation, ServerId, SessionId, SetId};
 use shardwright_core::loss::Holding;
@@ -36,7 +36,11 @@ fn a_value_must_differ_from_every_tag_or_fit_every_part_of_a_likeness() {
     let differs = |tags: [u8; 2]| Condition::Differs(tags.map(|tag| Etag::of([tag; 16])).into());
     let like = |tag, size: u32, modified_s| {
         let (tags, size) = (Some(vec![Etag::of([tag; 16])]), Some(size.into()));
-        put_if("k", 3, Condition::Resembles(Box::new(Likeness { tags, size, modified_s })))
+        put_if(
+            "k",
+            3,
+            Condition::MatchesFields(Box::new(ExpectedFields { tags, size, modified_s })),
+        )
     };
     let results = Story::new().write([
         like(1, VALUE_BYTES, None),

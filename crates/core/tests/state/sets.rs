@@ -20,7 +20,7 @@ fn guest() -> Story {
 }
 
 pub fn change(story: &mut Story, change: Change) -> Result<(), Refusal> {
-    act(story, Action::Change(Author::Founder("operator".into()), change))
+    act(story, Action::Change(Author::FoundingKey("operator".into()), change))
 }
 
 pub fn act(story: &mut Story, action: Action) -> Result<(), Refusal> {

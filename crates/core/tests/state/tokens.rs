@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use shardwright_api::{
-    Author, Change, Command, Grant, MOST_TOKENS, Refusal, RevokedTokens, Right, Secret, Terms,
+    Author, Change, Command, Grant, MAX_TOKENS, Refusal, RevokedTokens, Right, Secret, Terms,
     TokenRecord,
 };
 use shardwright_core::ids::{Generation, Incarnation, ServerId};
@@ -113,8 +113,8 @@ fn a_recovery_revokes_the_tokens_of_the_lost_history() {
 fn the_number_of_tokens_is_bounded_but_expired_ones_make_room() {
     let mut story = Story::new();
     let mut batch = story.batch(0, [Command::Trim { before: 0 }]);
-    batch.writes[0].action = Action::Change(Author::Founder("f".into()), new_token(0, Some(5)));
-    batch.writes = vec![batch.writes[0].clone(); MOST_TOKENS as usize];
+    batch.writes[0].action = Action::Change(Author::FoundingKey("f".into()), new_token(0, Some(5)));
+    batch.writes = vec![batch.writes[0].clone(); MAX_TOKENS as usize];
     story.outcome(&batch).unwrap();
     assert_eq!(change(&mut story, new_token(0, None)), Err(Refusal::TooManyCredentials));
     assert_eq!(change(&mut story, new_token(6, None)), Ok(()));

@@ -42,7 +42,7 @@ fn any_command(random: &mut StdRng, head: &Head) -> Command {
         Condition::Absent,
         Condition::Matches(vec![attributes.etag]),
         Condition::Differs(vec![attributes.etag]),
-        Condition::Resembles(Box::default()),
+        Condition::MatchesFields(Box::default()),
     ];
     let condition = condition[random.random_range(0..condition.len())].clone();
     match random.random_range(0..16) {
@@ -76,8 +76,8 @@ fn any_step(random: &mut StdRng, head: &Head, condition: Condition) -> Command {
 
 fn any_author(random: &mut StdRng) -> Author {
     match random.random_range(0..4) {
-        0 => Author::Founder("0".into()),
-        id => Author::Holder { id: id.to_string(), created_ms: 0 },
+        0 => Author::FoundingKey("0".into()),
+        id => Author::Key { id: id.to_string(), created_ms: 0 },
     }
 }
 

@@ -44,10 +44,8 @@ impl Caller {
             Caller::Anonymous | Caller::Token(_) => {
                 Err(s3_error!(AccessDenied, "the request must be signed"))
             }
-            Caller::FoundingKey(founder) => Ok(Author::Founder(founder.id.clone())),
-            Caller::Key(key) => {
-                Ok(Author::Holder { id: key.id.clone(), created_ms: key.created_ms })
-            }
+            Caller::FoundingKey(founder) => Ok(Author::FoundingKey(founder.id.clone())),
+            Caller::Key(key) => Ok(Author::Key { id: key.id.clone(), created_ms: key.created_ms }),
         }
     }
 

@@ -100,7 +100,7 @@ impl<'a> Payload<'a> {
                 tokio::select! {
                     biased;
                     bytes = &mut next => break bytes?,
-                    () = &mut timer => stalled.record_held(upload.dawdle().await.map_err(from_service)?),
+                    () = &mut timer => stalled.record_held(upload.on_stall().await.map_err(from_service)?),
                 }
                 timer.as_mut().reset(Instant::now() + STALL_NOTICE_PERIOD);
             };

@@ -97,8 +97,8 @@ impl Monitor {
     pub(crate) async fn show(&self, view: View, service: &dyn Service, http: &Requests) -> Reply {
         let mut reply = match view {
             View::Metrics => self.metrics(http).await,
-            View::Page => page(&service.survey().await),
-            View::Figures => reply::json(&service.survey().await),
+            View::Page => page(&service.cluster_status().await),
+            View::Figures => reply::json(&service.cluster_status().await),
         };
         reply.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
         reply

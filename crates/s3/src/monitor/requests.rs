@@ -9,7 +9,7 @@ use prometheus::{
     Histogram, HistogramOpts, HistogramVec, IntCounter, IntCounterVec, IntGauge, Opts, Registry,
 };
 use s3s::{S3Error, S3ErrorCode};
-use shardwright_api::{Dial, Meter};
+use shardwright_api::{Meter, RequestCounters};
 use tokio::time::Instant;
 
 use crate::head::RESERVED;
@@ -90,7 +90,7 @@ impl Kind {
         KINDS[self as usize]
     }
 
-    fn dial(self, meter: &Meter) -> Option<&Dial> {
+    fn counters(self, meter: &Meter) -> Option<&RequestCounters> {
         match self {
             Kind::Put | Kind::Part | Kind::Append => Some(&meter.writes),
             Kind::Get => Some(&meter.reads),
@@ -231,13 +231,13 @@ impl Counted<'_> {
         }
         let (requests, wait) = (self.requests, self.began.elapsed());
         requests.by_kind[self.kind as usize].wait.observe(wait.as_secs_f64());
-        let Some(dial) = self.kind.dial(self.meter) else { return };
+        let Some(counters) = self.kind.counters(self.meter) else { return };
         let (counter, bytes) = match self.kind {
             Kind::Get => (&requests.sent_bytes, declared_bytes(reply).unwrap_or(0)),
             _ => (&requests.received_bytes, body_bytes),
         };
         counter.inc_by(bytes);
-        dial.served(bytes, wait);
+        counters.served(bytes, wait);
     }
 }
 
@@ -251,7 +251,7 @@ impl Drop for Counted<'_> {
         self.requests.answers(self.kind, self.status).inc();
         // 501 is the client's mistake, although it is a 5xx status.
         if self.status >= ABANDONED && self.status != 501 {
-            self.kind.dial(self.meter).into_iter().for_each(Dial::failed);
+            self.kind.counters(self.meter).into_iter().for_each(RequestCounters::failed);
         }
     }
 }

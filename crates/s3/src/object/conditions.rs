@@ -7,7 +7,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use hyper::HeaderMap;
 use s3s::{S3Result, s3_error};
-use shardwright_api::{Condition, Etag, Info, Likeness, Refusal, Span};
+use shardwright_api::{Condition, Etag, ExpectedFields, Info, Refusal, Span};
 
 use crate::date;
 use crate::head::header;
@@ -67,13 +67,17 @@ pub fn narrowed(
         }
     };
     let seconds = |time: SystemTime| time.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
-    Ok(Condition::Resembles(Box::new(Likeness { tags, size, modified_s: modified.map(seconds) })))
+    Ok(Condition::MatchesFields(Box::new(ExpectedFields {
+        tags,
+        size,
+        modified_s: modified.map(seconds),
+    })))
 }
 
 /// Whether a delete succeeds if its key does not exist. As in S3, one that names only a size or a
 /// time does. One that names a tag fails, so that only one of several racing deletes succeeds.
 pub fn allows_missing_key(condition: &Condition) -> bool {
-    matches!(condition, Condition::Resembles(likeness) if likeness.tags.is_none())
+    matches!(condition, Condition::MatchesFields(expected) if expected.tags.is_none())
 }
 
 /// The conditions and the range of a GET or HEAD.

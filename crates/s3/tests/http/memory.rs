@@ -280,7 +280,7 @@ impl Service for Memory {
         &self.meter
     }
 
-    async fn survey(&self) -> Status {
+    async fn cluster_status(&self) -> Status {
         self.status()
     }
 

@@ -103,9 +103,9 @@ pub fn holds(condition: &Condition, held: Option<Etag>) -> bool {
         Condition::Present => held.is_some(),
         Condition::Matches(tags) => held.is_some_and(|tag| tags.contains(&tag)),
         Condition::Differs(tags) => held.is_none_or(|tag| !tags.contains(&tag)),
-        Condition::Resembles(likeness) => held.is_some_and(|tag| {
-            likeness.tags.as_ref().is_none_or(|tags| tags.contains(&tag))
-                && likeness.size.is_none_or(|size| size == Value::of(tag).size)
+        Condition::MatchesFields(expected) => held.is_some_and(|tag| {
+            expected.tags.as_ref().is_none_or(|tags| tags.contains(&tag))
+                && expected.size.is_none_or(|size| size == Value::of(tag).size)
         }),
     }
 }

@@ -85,7 +85,11 @@ fn generality(command: &Command) -> u8 {
     match command {
         Command::Delete { condition: Condition::Always, .. } => 3,
         Command::Delete { condition: Condition::Present | Condition::Absent, .. } => 2,
-        Command::Delete { condition: Condition::Resembles(like), .. } if like.tags.is_none() => 1,
+        Command::Delete { condition: Condition::MatchesFields(like), .. }
+            if like.tags.is_none() =>
+        {
+            1
+        }
         _ => 0,
     }
 }

@@ -33,7 +33,7 @@ async fn survey_says_so(cluster: &Cluster) -> Result<(), String> {
     let present = cluster.present();
     let id = cluster.world.roll(|dice| dice.pick(&present));
     let (pid, node) = cluster.process(id).ok_or(format!("server {id} is down"))?;
-    let status = cluster.world.call(pid, async move { node.survey().await }).await;
+    let status = cluster.world.call(pid, async move { node.cluster_status().await }).await;
     let status = status.ok_or(format!("server {id} has stopped"))?;
     is_settled(cluster, id, &status, present.len())?;
     let usage = cluster.oracle.lock().contents.usage();

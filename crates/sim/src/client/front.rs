@@ -83,7 +83,7 @@ pub(super) async fn upload(
         if dice.chance(0.05) && may_dawdle {
             count("client: slow upload");
             world.sleep(Pid::HARNESS, dice.millis(100..=8000)).await;
-            upload.dawdle().await?;
+            upload.on_stall().await?;
         }
     }
     upload.finish(command).await

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use shardwright_api::{
-    Command, Condition, Key, Likeness, ListRequest, LogRequest, Name, Service, Span,
+    Command, Condition, ExpectedFields, Key, ListRequest, LogRequest, Name, Service, Span,
 };
 
 use super::{Client, FICKLE_BUCKET, STEADY_BUCKET};
@@ -239,7 +239,7 @@ impl Client {
             (1, ..) => Condition::Present,
             (2 | 3, Some(value), _) => Condition::Matches(vec![value.etag()]),
             (_, Some(value), Kind::Put) => Condition::Differs(vec![value.etag()]),
-            (_, Some(value), _) => Condition::Resembles(Box::new(Likeness {
+            (_, Some(value), _) => Condition::MatchesFields(Box::new(ExpectedFields {
                 tags: self.dice.chance(0.5).then(|| vec![value.etag()]),
                 size: Some(value.size + u64::from(self.dice.chance(0.2))),
                 modified_s: None,

@@ -37,7 +37,7 @@ pub(super) async fn spilled(cluster: &Cluster, node: &Arc<Node>) -> Box<dyn Uplo
     for piece in SEGMENT.bytes().chunks(SPILL_BYTES) {
         upload.push(piece.to_vec().into()).await.unwrap();
         cluster.sleep(Duration::from_secs(2)).await;
-        upload.dawdle().await.unwrap();
+        upload.on_stall().await.unwrap();
     }
     upload
 }
