@@ -11,7 +11,7 @@ use crate::harness::{BUCKET, Cluster, KIB, Load, MIB, UNCACHED, Value, Values};
 /// With one pack in flight, the values that reach one server together share the next.
 const SHARED_PACKS: (&str, usize) = ("pack_wait_ms", 1000);
 const EAGER: [(&str, usize); 3] =
-    [SHARED_PACKS, ("compaction_calm_ms", 0), ("compaction_slack_bytes", 0)];
+    [SHARED_PACKS, ("compaction_idle_ms", 0), ("compaction_slack_bytes", 0)];
 /// Scaled down with the data: the defaults suit some GB.
 const SMALL: [(&str, usize); 6] = [
     SHARED_PACKS,

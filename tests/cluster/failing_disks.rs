@@ -35,7 +35,7 @@ async fn writes_go_on_while_every_disk_is_slow_to_free_blocks() {
             ("log_memory_bytes", 64 * KIB),
             ("checkpoint_bytes", 16 * KIB),
             ("segment_bytes", 256 * KIB),
-            ("compaction_calm_ms", 3_600_000),
+            ("compaction_idle_ms", 3_600_000),
         ];
         let (cluster, shim) = Shim::cluster(3, &tuning).await;
         let client = cluster.client();

@@ -13,7 +13,7 @@ use crate::harness::{BUCKET, Cluster, KIB, MIB, Value, Values, eventually};
 const VALUE_BYTES: usize = 64 * KIB;
 /// The values that reach one server together share a pack, and sparse packs are rewritten at once.
 const EAGER: [(&str, usize); 3] =
-    [("pack_wait_ms", 1000), ("compaction_calm_ms", 0), ("compaction_slack_bytes", 0)];
+    [("pack_wait_ms", 1000), ("compaction_idle_ms", 0), ("compaction_slack_bytes", 0)];
 
 /// A set in which all but a majority have two thirds of `large_bytes`. Returns those servers too.
 async fn unequal_set(servers: usize, large_bytes: usize) -> (Cluster, Vec<usize>) {

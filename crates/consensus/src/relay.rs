@@ -99,7 +99,7 @@ impl Relay {
             RelayRequest::PackTable { from, followed } => {
                 let state = self.state_after(asker, &followed).await?;
                 let excerpt = state.head.excerpt(set).filter(|_| from < PackId::END)?;
-                let rows = self.context.settings.feed_rows as usize;
+                let rows = self.context.settings.change_log_rows as usize;
                 let page = self.voter.read(move || state.pack_page(set, from..PackId::END, rows));
                 RelayReply::PackTable(Box::new(excerpt), page.await.ok()?)
             }
@@ -197,7 +197,7 @@ impl Relay {
             if changed.0.first().is_none_or(|ids| ids.end < PackId::END) {
                 tracing::debug!("sent only the parts of the pack table that have changed");
             }
-            let rows = self.context.settings.feed_rows as usize;
+            let rows = self.context.settings.change_log_rows as usize;
             let add = move || add_pages(&mut update, &state, set, changed, rows).map(|()| update);
             update = voter.read(add).await.ok()?;
         }

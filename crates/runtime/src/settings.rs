@@ -20,145 +20,169 @@ const PACKS_IN_VALUE: u64 = 20_480;
 /// The most packs in a segment of video.
 pub const PACKS_IN_SEGMENT: u64 = 4;
 
-/// The `[tuning]` table of a server's configuration.
+/// The `[tuning]` table of a server's configuration. Each key ends with the unit of its number. A file
+/// may give another unit, as in `"6h"`, which the command line's crate converts.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
+    // For operators. `docs/configuration.md` lists exactly these, and a test checks that.
+    //
     /// How long a request may wait for a majority or for fragments before it gets a 503.
     pub request_timeout_ms: u64,
     /// How long a leader may be silent before the others elect a new one.
     pub election_timeout_ms: u64,
-    /// How often a server tells its set how it is doing. A voter is taken to be down after four
-    /// times as long. Any other server pings a quarter of its set each time, and is taken to be down
-    /// after seven times as long. A server says what it holds after twice as long.
-    pub ping_ms: u64,
-    /// When too many voters have restarted for there to be a leader, how long the others wait for one
-    /// that is silent. It then counts as one of the F failures, should one of their disks be an old
-    /// copy. A server also waits this long for missing files to come back, before it rejoins.
+    /// When so many voters have restarted that there is no leader, how long the others wait for a
+    /// silent one before they count it as one of the F failures. A server also waits this long for
+    /// missing files to come back, before it rejoins.
     pub silence_limit_ms: u64,
     /// How long a server that is told to stop goes on taking requests, while it fails health checks.
     pub stop_notice_ms: u64,
-    /// How long it then waits for the requests that it has taken.
+    /// How long a stopping server then waits for the requests that are under way.
     pub stop_timeout_ms: u64,
 
     /// The rate of this server's network link, in Mbit/s. With 0 the server
     /// estimates it.
     pub link_mbit: u64,
-    /// The size of a full pack. Larger values are cut into packs of this size, 20,480 at most.
-    pub pack_bytes: u64,
-    /// The longest that values wait for the previous pack to be committed, sharing the next meanwhile.
-    /// It is down to a quarter while the machine has processors to spare.
-    pub pack_wait_ms: u64,
-    /// The bytes of shares that a gateway has on their way at once.
-    pub dispersal_bytes: u64,
-    /// With F or F−1 servers away, the others pass a pack among themselves if F−1 copies of it come
-    /// to this many bytes.
-    pub lending_bytes: u64,
-    /// How many stragglers a write does not wait for, beyond the servers known to be away.
-    pub slack: u8,
-    /// The least time to wait for further stragglers before sending the others more layers.
-    pub straggler_wait_ms: u64,
-    /// The least time to wait for a fragment before asking other servers for theirs.
-    pub hedge_ms: u64,
-    /// The memory for values on their way in. Beyond half of it, slow uploads send short packs.
-    /// Beyond it, writes get `SlowDown`.
+    /// Admission control's target. While the requests in flight would take longer than this to
+    /// finish, a new one queues for at most this long, and then gets `SlowDown`.
+    pub queue_delay_ms: u64,
+    /// The memory for uploads. Beyond half of it, stalled uploads store what they have so far.
+    /// Beyond all of it, writes get `SlowDown`.
     pub write_memory_bytes: u64,
-    /// The memory for values on their way out. What slow clients leave lying is reclaimed. Beyond
-    /// it, reads get `SlowDown`.
+    /// The memory for downloads. When it runs low, the read-ahead buffers of slow clients are
+    /// evicted. Beyond it, reads get `SlowDown`.
     pub read_memory_bytes: u64,
-
     /// The memory for values that have been read, in case they are read again.
     pub cache_bytes: u64,
     /// The memory for the packs that this server has just written, which are about to be read.
     pub recent_bytes: u64,
-    /// While the requests under way would take longer than this to clear, new ones wait for as
-    /// long again at most, and then get `SlowDown`.
-    pub backlog_ms: u64,
 
-    /// How many servers of other sets are read from directly. Values on any others take one more trip.
-    pub foreign_contacts: u64,
-    /// How long an unused connection to a server of another set is kept open.
-    pub foreign_idle_ms: u64,
-    /// How many changes to each other set's pack table a voter remembers. A server that has missed
-    /// more loads the parts of the table that have changed, in pages of as many rows.
-    pub feed_rows: u64,
-
-    /// If this is false when the cluster's second set enlists, the first is drained from then on.
-    /// Later it has no effect: `cluster drain 0` and its `--cancel` decide.
-    pub first_set_holds_values: bool,
     /// The most that this server's shares may take. 0 means the whole file system.
     pub capacity_bytes: u64,
-    /// The free space at which new values are refused. New keys may use a quarter of it, repair three
-    /// eighths and compaction five. The rest is for deletes. It is never taken to be more than an eighth of the whole.
+    /// The free space at which new values are refused. Of the reserve, new keys may use 2/8, repair
+    /// 3/8 and compaction 5/8, so the last 3/8 are left for deletes. It is capped at 1/8 of the
+    /// file system.
     pub reserve_bytes: u64,
-    /// The size of a file that a voter gives up to its Raft log when something else has filled its
-    /// disk. Half is for deletes, and half for the elections without which there are no reads.
-    pub ballast_bytes: u64,
-    /// The size of a file of shares. Several must fit in the reserve, so it is never taken to be
-    /// more than a thirty-second of the file system.
-    pub segment_bytes: u64,
-    /// How many such files a directory takes before another is used.
-    pub directory_segments: u64,
-    /// The least that is read back each second to look for rot. 0 turns that off.
+    /// The lowest rate at which the scrub reads stored bytes back to verify their checksums. 0
+    /// turns the scrub off.
     pub scrub_bytes_per_s: u64,
-    /// Shares are read back faster than that if a round of them would otherwise take longer than this.
-    pub scrub_round_days: u64,
-    /// The bytes of packs that a server has decoded for it at once; a quarter while clients write.
+    /// The bytes of packs that are being rebuilt for this server at once. A quarter of this applies
+    /// while clients write.
     pub repair_window_bytes: u64,
-    /// How many packs a server looks at in one step of loading, pruning or sweeping its pack table.
-    pub upkeep_packs: u64,
-
-    /// How long a pack must have lost no value before it is compacted.
-    pub compaction_calm_ms: u64,
-    /// The dead bytes that each server leaves in its part of the packs, beyond the allowance.
-    pub compaction_slack_bytes: u64,
     /// The age at which a pack's values are merged into volumes.
     pub merge_after_ms: u64,
+
+    /// The cap on history, which is the log's lines other than appends. The leader's setting
+    /// counts, and it is capped at 1/8 of the leader's file system.
+    pub history_bytes: u64,
+    /// How many idempotency keys are remembered. The leader's setting counts.
+    pub idempotency_keys: u64,
+    /// How long the Raft log is kept for a voter that is down, whatever its size, so that the voter
+    /// needs no snapshot.
+    pub log_grace_ms: u64,
+    /// How long that log is kept at most. After `log_grace_ms` it is kept only while it is small
+    /// compared with the index or the live values.
+    pub log_keep_ms: u64,
+    /// How fast a voter copies a snapshot, at most.
+    pub snapshot_bytes_per_s: u64,
+
+    // Internal, from here on. Tests, benchmarks and `cluster up` set these, and operators should not.
+    //
+    /// How often a server pings its set. A voter counts as down after 4 intervals of silence. Any
+    /// other server pings a quarter of its set each time, and counts as down after 7. A server
+    /// publishes its watermarks every 2 intervals.
+    pub ping_ms: u64,
+
+    /// The size of a full pack. Larger values are cut into packs of this size, 20,480 at most.
+    pub pack_bytes: u64,
+    /// The longest that values wait for the gateway's previous pack to commit, so that they can
+    /// share the next. It falls to a quarter while the machine has idle processors.
+    pub pack_wait_ms: u64,
+    /// The most bytes of shares that a gateway has in flight.
+    pub dispersal_bytes: u64,
+    /// With F or F−1 servers down, a share is about as large as its pack. If F−1 copies of a pack
+    /// come to this many bytes, the gateway sends each server only a part, and they exchange the
+    /// rest.
+    pub fan_out_bytes: u64,
+    /// How many stragglers a write can do without, beyond the servers known to be down. Each costs
+    /// more bytes that are sent and later pruned.
+    pub slack: u8,
+    /// The shortest wait for stragglers beyond the `slack`, before the other servers are sent more
+    /// layers.
+    pub straggler_wait_ms: u64,
+    /// The shortest wait for a fragment before a hedged read asks other servers too.
+    pub hedge_ms: u64,
+
+    /// How many servers of other sets this one reads from directly. Values on any others take one
+    /// more hop.
+    pub other_set_connections: u64,
+    /// How long an unused connection to a server of another set is kept open.
+    pub other_set_idle_ms: u64,
+    /// How many changes to each other set's pack table a voter remembers. A server that has missed
+    /// more loads the parts of the table that have changed, in pages of as many rows.
+    pub change_log_rows: u64,
+
+    /// If this is false when the cluster's second set is added, the first is drained from then on.
+    /// `--dedicated-voters` sets it. Later it has no effect: `cluster drain 0` and its `--cancel`
+    /// decide.
+    pub first_set_holds_values: bool,
+    /// The size of the ballast file, whose space a voter releases to its Raft log when something
+    /// else has filled its disk. Half is for deletes, and the rest for elections, since reads need
+    /// a leader.
+    pub ballast_bytes: u64,
+    /// The size of a file of shares. Several must fit in the reserve, so it is capped at 1/32 of
+    /// the file system.
+    pub segment_bytes: u64,
+    /// How many files of shares a directory takes before another is used.
+    pub directory_segments: u64,
+    /// The longest that one pass of the scrub may take. It reads faster than `scrub_bytes_per_s` if
+    /// it must.
+    pub scrub_round_days: u64,
+    /// How many packs a server handles in one step of loading, pruning or checking its pack table.
+    pub upkeep_packs: u64,
+
+    /// How long a pack must go without losing a value before it is compacted.
+    pub compaction_idle_ms: u64,
+    /// The dead bytes that each server tolerates in the packs that it compacts, on top of the
+    /// proportional allowance.
+    pub compaction_slack_bytes: u64,
     /// The size of a full volume: a pack that the compactor writes.
     pub volume_bytes: u64,
-    /// The size of the largest share of a volume. Volumes shrink to keep within it while servers are
-    /// away, and in small sets.
+    /// The largest share of a volume. Volumes shrink to keep within it while servers are down, and
+    /// in small sets.
     pub volume_share_bytes: u64,
 
-    /// Under load, the least time between two rounds of Raft among 25 voters, while processors are
-    /// scarce. It is down to a quarter while they are not, and fewer voters shorten it too.
-    pub beat_ms: u64,
+    /// Under load, the shortest time between two Raft rounds among 25 voters, so that each round
+    /// batches more. It falls to a quarter while the leader has idle processors, and is shorter
+    /// with fewer voters. 0 turns it off.
+    pub round_interval_ms: u64,
     /// A round with this many writes, or with reads from this many servers, counts as load.
-    pub beat_from_requests: u64,
+    pub round_interval_from_requests: u64,
     /// How many voters beyond a majority the leader asks to confirm a round of reads.
     pub read_spares: u64,
     /// How much of the Raft log is applied between checkpoints of the index, at most.
     pub checkpoint_bytes: u64,
-    /// How long the Raft log is kept for a voter that is away, so that it needs no snapshot.
-    pub log_keep_ms: u64,
-    /// After this long it is kept only while it is small beside the index or the live values.
-    pub log_grace_ms: u64,
-    /// How much of it is kept for such a voter at most.
+    /// The most Raft log that is kept for a voter that is down.
     pub log_keep_bytes: u64,
-    /// How much of it is kept in memory, and read at a restart. It is never taken to be more than
-    /// `log_keep_bytes`, or a sixty-fourth of the file system.
+    /// How much of the Raft log is kept in memory, and read at a restart. It is capped at
+    /// `log_keep_bytes`, and at 1/64 of the file system.
     pub log_memory_bytes: u64,
     /// The most that one message of a snapshot carries: of a table, or of the list of tables.
     pub snapshot_page_bytes: u64,
-    /// How fast a voter copies a snapshot, at most.
-    pub snapshot_bytes_per_s: u64,
-    /// After a pass of a snapshot that took no longer than this, the rest is left to the log.
+    /// A snapshot is copied in passes. Once a pass takes no longer than this, the voter catches up
+    /// from the log.
     pub snapshot_pass_ms: u64,
-    /// How much of the tables that compaction has replaced a voter keeps for those who copy from it.
-    /// It is never taken to be more than a quarter of the free space.
+    /// The most bytes of obsolete index tables that a voter keeps for others who are copying a
+    /// snapshot. It is capped at a quarter of the free space.
     pub snapshot_pin_bytes: u64,
-    /// How long it keeps them, at most.
+    /// The longest that a voter keeps those tables.
     pub snapshot_pin_ms: u64,
-    /// The cap on history: the log's lines other than appends. The leader's setting counts. It is
-    /// never taken to be more than an eighth of the leader's file system.
-    pub history_bytes: u64,
-    /// How many idempotency keys are remembered. The leader's setting counts.
-    pub idempotency_keys: u64,
-    /// Expiry's schedule has one time for about this many keys. The leader's setting counts.
+    /// Expiry scans keys in ranges of about this many, each with its own time in the schedule. The
+    /// leader's setting counts.
     pub expiry_run_keys: u64,
     /// Once the index is this large, the keys of Raft entries are looked up ahead of applying them.
     pub lookahead_from_bytes: u64,
-    /// How many threads do that, and so how many of those reads the disk is given at once.
+    /// How many threads do those lookups, and so how many such reads the disk is given at once.
     pub lookahead_threads: u64,
 }
 
@@ -167,56 +191,57 @@ impl Default for Settings {
         Settings {
             request_timeout_ms: 8000,
             election_timeout_ms: 600,
-            ping_ms: 250,
             silence_limit_ms: 5000,
             stop_notice_ms: 500,
             stop_timeout_ms: 10_000,
             link_mbit: 0,
-            pack_bytes: 4 * MIB,
-            pack_wait_ms: 60,
-            dispersal_bytes: 80 * MIB,
-            lending_bytes: 4 * MIB,
-            slack: 2,
-            straggler_wait_ms: 15,
-            hedge_ms: 20,
+            queue_delay_ms: 250,
             write_memory_bytes: 96 * MIB,
             read_memory_bytes: 128 * MIB,
             cache_bytes: 192 * MIB,
             recent_bytes: 96 * MIB,
-            backlog_ms: 250,
-            foreign_contacts: 1024,
-            foreign_idle_ms: 600_000,
-            feed_rows: 32_768,
-            first_set_holds_values: true,
             capacity_bytes: 0,
             reserve_bytes: 1024 * MIB,
+            scrub_bytes_per_s: 4 * MIB,
+            repair_window_bytes: 32 * MIB,
+            merge_after_ms: 3_600_000,
+            history_bytes: 1024 * MIB,
+            idempotency_keys: 1_000_000,
+            log_grace_ms: 10 * 60_000,
+            log_keep_ms: 6 * 3_600_000,
+            snapshot_bytes_per_s: 128 * MIB,
+
+            ping_ms: 250,
+            pack_bytes: 4 * MIB,
+            pack_wait_ms: 60,
+            dispersal_bytes: 80 * MIB,
+            fan_out_bytes: 4 * MIB,
+            slack: 2,
+            straggler_wait_ms: 15,
+            hedge_ms: 20,
+            other_set_connections: 1024,
+            other_set_idle_ms: 600_000,
+            change_log_rows: 32_768,
+            first_set_holds_values: true,
             ballast_bytes: MIB / 2,
             segment_bytes: 64 * MIB,
             directory_segments: 1024,
-            scrub_bytes_per_s: 4 * MIB,
             scrub_round_days: 28,
-            repair_window_bytes: 32 * MIB,
             upkeep_packs: 2048,
-            compaction_calm_ms: 5000,
+            compaction_idle_ms: 5000,
             compaction_slack_bytes: MIB / 4,
-            merge_after_ms: 3_600_000,
             volume_bytes: 64 * MIB,
             volume_share_bytes: 8 * MIB,
-            beat_ms: 20,
-            beat_from_requests: 8,
+            round_interval_ms: 20,
+            round_interval_from_requests: 8,
             read_spares: 2,
             checkpoint_bytes: 8 * MIB,
-            log_keep_ms: 6 * 3_600_000,
-            log_grace_ms: 10 * 60_000,
             log_keep_bytes: 256 * 1024 * MIB,
             log_memory_bytes: 64 * MIB,
             snapshot_page_bytes: MIB,
-            snapshot_bytes_per_s: 128 * MIB,
             snapshot_pass_ms: 5000,
             snapshot_pin_bytes: 65_536 * MIB,
             snapshot_pin_ms: 3_600_000,
-            history_bytes: 1024 * MIB,
-            idempotency_keys: 1_000_000,
             expiry_run_keys: 1024,
             lookahead_from_bytes: 1024 * MIB,
             lookahead_threads: 16,
@@ -225,6 +250,43 @@ impl Default for Settings {
 }
 
 impl Settings {
+    /// The keys that are meant for operators. All others are internal.
+    pub const OPERATOR_KEYS: &[&str] = &[
+        "request_timeout_ms",
+        "election_timeout_ms",
+        "silence_limit_ms",
+        "stop_notice_ms",
+        "stop_timeout_ms",
+        "link_mbit",
+        "queue_delay_ms",
+        "write_memory_bytes",
+        "read_memory_bytes",
+        "cache_bytes",
+        "recent_bytes",
+        "capacity_bytes",
+        "reserve_bytes",
+        "scrub_bytes_per_s",
+        "repair_window_bytes",
+        "merge_after_ms",
+        "history_bytes",
+        "idempotency_keys",
+        "log_grace_ms",
+        "log_keep_ms",
+        "snapshot_bytes_per_s",
+    ];
+
+    /// The former and the present key of each setting that has been renamed. Both are accepted.
+    pub const RENAMED_KEYS: &[(&str, &str)] = &[
+        ("backlog_ms", "queue_delay_ms"),
+        ("beat_from_requests", "round_interval_from_requests"),
+        ("beat_ms", "round_interval_ms"),
+        ("compaction_calm_ms", "compaction_idle_ms"),
+        ("feed_rows", "change_log_rows"),
+        ("foreign_contacts", "other_set_connections"),
+        ("foreign_idle_ms", "other_set_idle_ms"),
+        ("lending_bytes", "fan_out_bytes"),
+    ];
+
     /// The keys of settings that no longer exist. A server ignores them with a warning, so that an
     /// older configuration still starts it.
     pub const RETIRED_KEYS: &[&str] = &[
@@ -253,21 +315,21 @@ impl Settings {
             ("write_memory_bytes", self.write_memory_bytes, self.pack_bytes, u32::MAX.into()),
             ("read_memory_bytes", self.read_memory_bytes, self.pack_bytes, u32::MAX.into()),
             ("ballast_bytes", self.ballast_bytes, 0, 128 * MIB),
-            ("backlog_ms", self.backlog_ms, 1, 3_600_000),
+            ("queue_delay_ms", self.queue_delay_ms, 1, 3_600_000),
             ("segment_bytes", self.segment_bytes, 1024, 1024 * MIB),
             ("directory_segments", self.directory_segments, 1, 16_384),
             ("scrub_round_days", self.scrub_round_days, 1, 3650),
             ("repair_window_bytes", self.repair_window_bytes, 1, 1024 * MIB),
             ("upkeep_packs", self.upkeep_packs, 1, 1 << 18),
-            ("compaction_calm_ms", self.compaction_calm_ms, 0, 3_600_000),
+            ("compaction_idle_ms", self.compaction_idle_ms, 0, 3_600_000),
             ("volume_bytes", self.volume_bytes, 64, 64 * MIB),
             ("volume_share_bytes", self.volume_share_bytes, 64, 8 * MIB),
-            ("foreign_idle_ms", self.foreign_idle_ms, 1000, 86_400_000),
-            ("beat_ms", self.beat_ms, 0, 100),
+            ("other_set_idle_ms", self.other_set_idle_ms, 1000, 86_400_000),
+            ("round_interval_ms", self.round_interval_ms, 0, 100),
             ("read_spares", self.read_spares, 0, 1000),
             ("expiry_run_keys", self.expiry_run_keys, 1, 1 << 16),
             ("lookahead_threads", self.lookahead_threads, 1, 256),
-            ("feed_rows", self.feed_rows, 1, 1 << 18),
+            ("change_log_rows", self.change_log_rows, 1, 1 << 18),
             ("log_keep_bytes", self.log_keep_bytes, 1, 4096 * 1024 * MIB),
             ("log_memory_bytes", self.log_memory_bytes, 1, 4096 * MIB),
             ("snapshot_page_bytes", self.snapshot_page_bytes, 1, MAX_SNAPSHOT_PAGE_BYTES),
@@ -289,7 +351,7 @@ impl Settings {
 
     /// The largest value that is treated as a segment of video: its packs are all dispersed at once, and
     /// are kept in memory for its readers.
-    pub fn segment_bytes(&self) -> u64 {
+    pub fn video_segment_bytes(&self) -> u64 {
         self.pack_bytes * PACKS_IN_SEGMENT
     }
 
@@ -307,8 +369,8 @@ impl Settings {
         Duration::from_millis(self.request_timeout_ms)
     }
 
-    pub fn backlog(&self) -> Duration {
-        Duration::from_millis(self.backlog_ms)
+    pub fn queue_delay(&self) -> Duration {
+        Duration::from_millis(self.queue_delay_ms)
     }
 
     pub fn ping_interval(&self) -> Duration {

@@ -12,7 +12,7 @@ const ESTABLISHED: &str = "01";
 
 #[tokio::test]
 async fn connections_between_sets_are_opened_on_demand_and_closed_again() {
-    let scene = Scene::new(&[&UNCACHED[..], &[("foreign_idle_ms", 15_000)]].concat()).await;
+    let scene = Scene::new(&[&UNCACHED[..], &[("other_set_idle_ms", 15_000)]].concat()).await;
     let (cluster, reader) = (&scene.cluster, scene.one_of(2));
     let name = scene.put_in(1, 300 * KIB).await;
     let until_none = async || {

@@ -11,7 +11,7 @@ use crate::history::Name;
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn subscribers_with_empty_and_old_disks_are_refilled_under_load() {
-    let mut scene = Scene::new(&[&UNCACHED[..], &[("feed_rows", 64)]].concat()).await;
+    let mut scene = Scene::new(&[&UNCACHED[..], &[("change_log_rows", 64)]].concat()).await;
     scene.put_in(1, 5 * MIB).await;
     scene.put_in(2, 5 * MIB).await;
     let [emptied, old] = [1, 2].map(|set| some_of(&scene.cluster.set(set), FAULTS));

@@ -41,7 +41,7 @@ async fn check_with(cluster: &mut Cluster, id: usize, values: &Values) {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_subscriber_that_was_away_loads_only_the_part_of_the_table_that_changed() {
-    let (mut cluster, mut values) = filled(1, &[("feed_rows", 64)]).await;
+    let (mut cluster, mut values) = filled(1, &[("change_log_rows", 64)]).await;
     let (away, others) = (3, [4, 5]);
     let before = metric(&cluster, away, "loaded_packs_total").await;
     cluster.pause(&[away]);
@@ -87,7 +87,7 @@ async fn a_wiped_subscriber_is_refilled_though_its_relays_forget_what_changes_wh
     };
     cluster.kill(&[wiped]);
     cluster.wipe(&[wiped]);
-    cluster.tune(&voters, &[("feed_rows", 1)]);
+    cluster.tune(&voters, &[("change_log_rows", 1)]);
     restart_voters(&mut cluster).await;
     cluster.start(&[wiped]);
     cluster.serving().await;

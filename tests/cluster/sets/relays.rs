@@ -30,7 +30,7 @@ async fn subscribers_stay_linearizable_while_relays_and_leaders_crash_pause_and_
     let cluster = Cluster::formatted_sets(SETS, SERVERS).await;
     let proxy = Proxy::new(&cluster).await;
     // With so short a memory, a new relay often has to send the whole pack table, in many pages.
-    let mut scene = Scene::open(cluster, &[("feed_rows", 64)]).await;
+    let mut scene = Scene::open(cluster, &[("change_log_rows", 64)]).await;
     let traffic = scene.traffic(MIX).await;
 
     let kinds = [Fault::Crash, Fault::Pause, Fault::Partition, Fault::Dumbness];

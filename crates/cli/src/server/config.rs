@@ -15,6 +15,7 @@ use shardwright_node::{Identity, Settings};
 use shardwright_s3::{AccessLog, Https, Monitor, TrustedProxies};
 
 use super::logging::{LogFormat, LogLevel};
+use super::tuning;
 use crate::files::read_text;
 
 const MAX_DELAY_MS: f64 = 1000.0;
@@ -184,11 +185,7 @@ impl Config {
     }
 
     pub fn settings(&self) -> Result<Settings> {
-        let mut tuning = self.tuning.clone();
-        tuning.retain(|key, _| !Settings::RETIRED_KEYS.contains(&key));
-        let settings: Settings = tuning.try_into().context("tuning")?;
-        settings.check().map_err(anyhow::Error::msg).context("tuning")?;
-        Ok(settings)
+        tuning::settings(&self.tuning).context("tuning")
     }
 
     fn trusted_proxies(&self) -> Result<TrustedProxies> {
@@ -219,7 +216,7 @@ impl Config {
             },
             delay: Duration::from_secs_f64(self.delay_ms / 1000.0),
             limits: shardwright_net::Limits {
-                idle: Duration::from_millis(self.settings()?.foreign_idle_ms),
+                idle: Duration::from_millis(self.settings()?.other_set_idle_ms),
                 ..Default::default()
             },
         })

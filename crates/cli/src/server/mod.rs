@@ -11,3 +11,4 @@ mod port;
 pub mod process;
 #[cfg(test)]
 mod reference;
+mod tuning;

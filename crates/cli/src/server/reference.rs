@@ -7,6 +7,7 @@ use toml::{Table, Value};
 
 use super::config::Config;
 use super::config::tests::SHORTEST;
+use super::tuning;
 
 #[derive(Debug, PartialEq)]
 enum Preset {
@@ -19,8 +20,8 @@ enum Preset {
 /// wrong one. There are none if `name` is not a table.
 fn keys(name: Option<&str>) -> Vec<String> {
     let wrong = format!("{}wrong = 0", name.map(|name| format!("{name}.")).unwrap_or_default());
-    let message = toml::from_str::<Config>(&wrong).err().unwrap();
-    let list = message.message().strip_prefix("unknown field `wrong`").unwrap_or_default();
+    let error = toml::from_str::<Config>(&wrong).err().unwrap();
+    let list = error.message().strip_prefix("unknown field `wrong`").unwrap_or_default();
     list.split('`').skip(1).step_by(2).map(String::from).collect()
 }
 
@@ -31,8 +32,9 @@ fn in_the_code() -> BTreeMap<String, Preset> {
         (Some(_), _) => Preset::Required,
         (None, parsed) => parsed.cloned().map_or(Preset::None, Preset::Value),
     };
-    let tuning = Table::try_from(Settings::default()).unwrap().into_iter();
-    let mut all: BTreeMap<_, _> = tuning.map(|(key, value)| (key, Preset::Value(value))).collect();
+    let defaults = Table::try_from(Settings::default()).unwrap();
+    let setting = |&key: &&str| (key.to_owned(), Preset::Value(defaults[key].clone()));
+    let mut all: BTreeMap<_, _> = Settings::OPERATOR_KEYS.iter().map(setting).collect();
     for name in keys(None).into_iter().filter(|name| name != "tuning") {
         let given = given.get(&name);
         let parsed = parsed.get(&name);
@@ -51,14 +53,12 @@ fn in_the_code() -> BTreeMap<String, Preset> {
 fn documented() -> BTreeMap<String, Preset> {
     let row = |line: &str| {
         let (key, rest) = line.strip_prefix("| `")?.split_once("` | ")?;
-        let size = |count: &str, shift| Value::from(count.parse::<i64>().unwrap() << shift);
         let preset = match rest.split_once(" | ")?.0 {
             "required" => Preset::Required,
             "none" => Preset::None,
-            text if let Some(count) = text.strip_suffix(" KiB") => Preset::Value(size(count, 10)),
-            text if let Some(count) = text.strip_suffix(" MiB") => Preset::Value(size(count, 20)),
-            text if let Some(count) = text.strip_suffix(" GiB") => Preset::Value(size(count, 30)),
-            text => Preset::Value(text.trim_matches('`').parse().expect(key)),
+            text => Preset::Value(
+                tuning::plain(key, &text.trim_matches('`').parse().expect(key)).unwrap(),
+            ),
         };
         Some((key.to_owned(), preset))
     };
@@ -66,10 +66,10 @@ fn documented() -> BTreeMap<String, Preset> {
 }
 
 #[test]
-fn the_reference_has_every_key_with_its_default() {
+fn the_reference_has_every_key_for_operators_with_its_default() {
     let mut documented = documented();
     for (key, preset) in in_the_code() {
         assert_eq!(documented.remove(&key), Some(preset), "`{key}` in docs/configuration.md");
     }
-    assert!(documented.is_empty(), "the code has no {:?}", documented.keys());
+    assert!(documented.is_empty(), "these are internal or do not exist: {:?}", documented.keys());
 }

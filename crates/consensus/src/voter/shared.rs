@@ -70,7 +70,8 @@ impl Shared {
     ) -> (Arc<Shared>, mpsc::Receiver<Event>) {
         let VoterStorage { log, archived, index, state, limits, .. } = storage;
         let (events, inbox) = mpsc::channel(EVENT_QUEUE);
-        let change_log = ChangeLog::new(state.head.applied, context.settings.feed_rows as usize);
+        let change_log =
+            ChangeLog::new(state.head.applied, context.settings.change_log_rows as usize);
         let checkpoint = Watch::new(state.head.clone());
         let state = Arc::new(Watch::new(state.clone()));
         let disk_budget = DiskBudget::new(context.clone(), index.clone(), state.clone(), *limits);

@@ -56,7 +56,7 @@ pub(crate) struct Permit {
 
 impl Limiter {
     pub(crate) fn new(context: &Arc<Context>, most_bytes: u64) -> Arc<Limiter> {
-        let state = State::new(context.settings.backlog(), most_bytes);
+        let state = State::new(context.settings.queue_delay(), most_bytes);
         let in_flight = Semaphore::new(state.capacity_bytes(), Sharing::SoftThreshold(THRESHOLD));
         Arc::new(Limiter { context: context.clone(), in_flight, state: Mutex::new(state) })
     }

@@ -1,7 +1,7 @@
 //! Admission control: which requests start now, which wait, and which get `SlowDown`.
 //!
 //! - A [`Budget`] bounds memory.
-//! - A [`Limiter`] bounds the bytes in flight to what the cluster completes within `backlog_ms`.
+//! - A [`Limiter`] bounds the bytes in flight to what the cluster completes within `queue_delay_ms`.
 //!   The rest queue. Reads and writes are shed if they have queued for that long again.
 //! - Bulk writes, such as an import's, have a limiter of their own. They queue for as long as it
 //!   takes, with their bodies unread, so that their clients see backpressure and no errors.
@@ -132,7 +132,7 @@ impl WriteAdmission {
         let begin = async {
             if !self.memory.is_within(client, LOW_PERCENT) {
                 let relieved = self.memory.until_within(client, LOW_PERCENT);
-                env.timeout(settings.backlog(), relieved).await.ok_or(Error::Overloaded)?;
+                env.timeout(settings.queue_delay(), relieved).await.ok_or(Error::Overloaded)?;
             }
             self.live.limiter.admit(client, 0).await.map(drop)
         };
@@ -169,7 +169,7 @@ impl WriteAdmission {
         };
         let timeout = match class {
             // This outlasts the permits of clients that have stalled.
-            WriteClass::Live if is_first_pack => 2 * self.context.settings.backlog(),
+            WriteClass::Live if is_first_pack => 2 * self.context.settings.queue_delay(),
             // It may be waiting for the value's own earlier packs, which a refusal would waste.
             WriteClass::Live => self.context.settings.request_timeout(),
             WriteClass::Bulk => BULK_TIMEOUT,

@@ -55,7 +55,7 @@ impl Holder {
         let packs: Vec<_> = ledger.emptiest(partitions, scan.from).take(limit).collect();
         drop(ledger);
 
-        let calm_after = Duration::from_millis(self.context.settings.compaction_calm_ms);
+        let calm_after = Duration::from_millis(self.context.settings.compaction_idle_ms);
         let (shrunk, now) = (&mut self.compaction.lock().shrunk, self.env().now());
         shrunk.retain(|_, at| now < *at + calm_after);
         let changing = packs.iter().map(|pack| pack.id).filter(|id| shrunk.contains_key(id));

@@ -29,7 +29,7 @@ const ALWAYS_BYTES: usize = 128 << 10;
 impl Reader {
     /// How to read a value's extents, where the whole of one is wanted.
     pub(super) fn source_of(&self, value: &Value) -> Source {
-        if value.info.size > self.context.settings.segment_bytes() {
+        if value.info.size > self.context.settings.video_segment_bytes() {
             return Source::Portion;
         }
         Source::Value { gateway: self.is_recent(value).then_some(value.gateway) }

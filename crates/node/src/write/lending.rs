@@ -37,7 +37,7 @@ impl Gateway {
     pub(super) fn is_worth_lending(&self, pack_bytes: u64, level: Level) -> bool {
         let faults = self.context.identity.shape.faults();
         let spared_bytes = pack_bytes * u64::from(faults.saturating_sub(1));
-        level + 1 >= faults && spared_bytes >= self.context.settings.lending_bytes
+        level + 1 >= faults && spared_bytes >= self.context.settings.fan_out_bytes
     }
 
     /// Lends a pack out, if that is worthwhile and every server takes its run.

@@ -43,7 +43,7 @@ async fn flood(cluster: &Arc<Cluster>, is_bulk: bool) -> usize {
 #[test]
 fn bulk_writes_queue_where_others_are_shed() {
     let settings =
-        || Settings { write_memory_bytes: 8 << 20, backlog_ms: 20, ..Settings::default() };
+        || Settings { write_memory_bytes: 8 << 20, queue_delay_ms: 20, ..Settings::default() };
     tell(3, settings(), |cluster| async move { assert!(flood(&cluster, false).await > 0) });
     tell(3, settings(), |cluster| async move { assert_eq!(flood(&cluster, true).await, 0) });
 }

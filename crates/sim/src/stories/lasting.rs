@@ -262,7 +262,7 @@ fn many_large_uploads_over_slow_links_all_finish() {
 #[test]
 fn compaction_goes_on_after_the_clock_has_jumped_in_the_middle_of_a_round() {
     let eager =
-        Settings { compaction_calm_ms: 0, compaction_slack_bytes: 0, ..Settings::default() };
+        Settings { compaction_idle_ms: 0, compaction_slack_bytes: 0, ..Settings::default() };
     tell(1, eager, |cluster| async move {
         let key = |number| Key { bucket: STEADY_BUCKET.into(), key: format!("k{number}") };
         let write = |command: Command| {

@@ -213,7 +213,7 @@ fn a_restart_from_which_all_come_back_takes_three_seconds_at_most() {
 /// A pack is lent out in runs, and its two other holders cannot borrow them from each other.
 #[test]
 fn a_broken_link_between_two_borrowers_stops_no_write() {
-    let settings = Settings { lending_bytes: 0, request_timeout_ms: 1000, ..Settings::default() };
+    let settings = Settings { fan_out_bytes: 0, request_timeout_ms: 1000, ..Settings::default() };
     tell_of_sizes(&[(3, 10)], settings, async |cluster: Arc<Cluster>| {
         check::recovers(&cluster).await;
         let leader = cluster.leader().expect("a leader");

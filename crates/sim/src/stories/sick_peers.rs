@@ -39,7 +39,7 @@ fn bulk_writes_that_hold_most_of_the_memory_do_not_wait_for_each_other() {
 
 #[test]
 fn a_write_outlasts_a_lender_that_only_its_gateway_reaches() {
-    let settings = Settings { lending_bytes: 0, request_timeout_ms: 1000, ..Settings::default() };
+    let settings = Settings { fan_out_bytes: 0, request_timeout_ms: 1000, ..Settings::default() };
     tell(3, settings, |cluster| async move {
         let servers = by_role(&cluster).await;
         let links = both_ways(&servers[1..2], &servers[2..]);

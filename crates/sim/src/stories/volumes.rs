@@ -61,7 +61,7 @@ fn a_full_set_is_not_settled_between_two_steps_of_compaction() {
     const VALUE_BYTES: u64 = 256 << 10;
     let settings = Settings {
         merge_after_ms: 5000,
-        compaction_calm_ms: 0,
+        compaction_idle_ms: 0,
         compaction_slack_bytes: 0,
         ..Settings::default()
     };

@@ -52,7 +52,7 @@ impl Machine {
         config.threads = NonZero::new((2 * self.cores / servers).max(least).min(self.cores).max(2));
         // Turn fan-out off. It spends processor time to save network bandwidth, which is free on
         // loopback.
-        config.tuning.insert("lending_bytes".into(), i64::MAX.into());
+        config.tuning.insert("fan_out_bytes".into(), i64::MAX.into());
         if has_subscribers {
             config.tuning.extend(self.tuning(servers as u64));
         }
@@ -67,7 +67,11 @@ impl Machine {
             ("cache_bytes", usual.cache_bytes, cached_bytes / 2),
             ("recent_bytes", usual.recent_bytes, cached_bytes / 2),
             ("scrub_bytes_per_s", usual.scrub_bytes_per_s, thinned(usual.scrub_bytes_per_s)),
-            ("foreign_contacts", usual.foreign_contacts, MAX_OTHER_SET_CONNECTIONS / servers),
+            (
+                "other_set_connections",
+                usual.other_set_connections,
+                MAX_OTHER_SET_CONNECTIONS / servers,
+            ),
             ("segment_bytes", usual.segment_bytes, segment_bytes),
         ]
         .into_iter()
@@ -87,6 +91,6 @@ mod tests {
         let fitted: Settings = toml::Table::from_iter(machine.tuning(1000)).try_into().unwrap();
         fitted.check().unwrap();
         assert_eq!(fitted.cache_bytes + fitted.recent_bytes, 32 * MIB);
-        assert_eq!((fitted.segment_bytes, fitted.foreign_contacts), (8 * MIB, 256));
+        assert_eq!((fitted.segment_bytes, fitted.other_set_connections), (8 * MIB, 256));
     }
 }

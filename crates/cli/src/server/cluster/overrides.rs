@@ -6,6 +6,7 @@ use toml::{Table, Value};
 
 use super::https;
 use crate::server::config::Config;
+use crate::server::tuning::with_present_keys;
 
 const FIRST_SET_HOLDS_VALUES: &str = "first_set_holds_values";
 
@@ -68,7 +69,8 @@ impl Overrides {
             config.trusted_proxies = proxies.clone();
         }
         for tuning in &self.tune {
-            merge(&mut config.tuning, tuning);
+            config.tuning = with_present_keys(&config.tuning);
+            merge(&mut config.tuning, &with_present_keys(tuning));
         }
         config.check()
     }
@@ -101,5 +103,20 @@ mod tests {
         }
         assert_eq!(table, "a = 2\nb = { c = 'leader', d = true }".parse().unwrap());
         assert!(parse_tuning("a").is_err());
+    }
+
+    #[test]
+    fn tune_takes_units_and_the_last_name_of_a_setting_wins() {
+        let mut config: Config = toml::from_str(crate::server::config::tests::SHORTEST).unwrap();
+        config.tuning.insert("backlog_ms".into(), 1.into());
+        let tune =
+            ["cache_bytes=64 MiB", "queue_delay_ms=2s", "fan_out_bytes=1", "lending_bytes=2"];
+        let tune = tune.map(|text| parse_tuning(text).unwrap()).into();
+        let overrides = Overrides { delay: None, tune, https: false, trusted_proxies: None };
+        overrides.apply(&mut config).unwrap();
+        let settings = config.settings().unwrap();
+        assert_eq!(settings.cache_bytes, 64 << 20);
+        assert_eq!(settings.queue_delay_ms, 2000);
+        assert_eq!(settings.fan_out_bytes, 2);
     }
 }

@@ -10,13 +10,13 @@ use std::time::Duration;
 use shardwright_env::Moment;
 use shardwright_runtime::context::Context;
 
-/// The number of voters that `beat_ms` is given for. Fewer make a round cheaper, and so shorten it.
+/// The number of voters that `round_interval_ms` is given for. Fewer make a round cheaper, and so shorten it.
 const FULL_VOTERS: usize = 25;
 
 /// The least time between two rounds of writes under load, as things stand.
 pub(super) fn period(context: &Context) -> Duration {
     let voters = context.identity.shape.servers().min(FULL_VOTERS);
-    let longest = Duration::from_millis(context.settings.beat_ms);
+    let longest = Duration::from_millis(context.settings.round_interval_ms);
     context.cpu_pressure.batching_time(longest * voters as u32 / FULL_VOTERS as u32)
 }
 

@@ -1,0 +1,137 @@
+//! Reads the `[tuning]` table, in which a value may have a unit and a key may have a former name.
+
+use anyhow::{Context, Result, anyhow};
+use shardwright_node::Settings;
+use toml::{Table, Value};
+
+/// Units, each as a multiple of the first.
+type Units = &'static [(&'static str, u64)];
+
+const TIME: Units =
+    &[("ms", 1), ("s", 1000), ("m", 60_000), ("min", 60_000), ("h", 3_600_000), ("d", 86_400_000)];
+const SIZE: Units = &[
+    ("B", 1),
+    ("KiB", 1 << 10),
+    ("MiB", 1 << 20),
+    ("GiB", 1 << 30),
+    ("TiB", 1 << 40),
+    ("kB", 1000),
+    ("MB", 1_000_000),
+    ("GB", 1_000_000_000),
+    ("TB", 1_000_000_000_000),
+];
+const LINK_RATE: Units = &[("Mbit", 1), ("Gbit", 1000)];
+
+/// The settings that a table describes, once they have been checked.
+pub fn settings(tuning: &Table) -> Result<Settings> {
+    let mut tuning = with_present_keys(tuning);
+    tuning.retain(|key, _| !Settings::RETIRED_KEYS.contains(&key));
+    for (key, value) in &mut tuning {
+        *value = plain(key, value)?;
+    }
+    let settings: Settings = tuning.try_into()?;
+    settings.check().map_err(|why| anyhow!(why))?;
+    Ok(settings)
+}
+
+/// The same table with each former key renamed. If both names are there, the former one counts:
+/// our commands write only present names, so somebody has added it on purpose.
+pub fn with_present_keys(tuning: &Table) -> Table {
+    let mut tuning = tuning.clone();
+    for &(former, present) in Settings::RENAMED_KEYS {
+        if let Some(value) = tuning.remove(former) {
+            tuning.insert(present.into(), value);
+        }
+    }
+    tuning
+}
+
+/// Converts a value such as `"6h"` to a number in the unit that its key ends with. Any other value
+/// is returned as it is.
+pub fn plain(key: &str, value: &Value) -> Result<Value> {
+    let Some(given) = value.as_str() else { return Ok(value.clone()) };
+    let without_per_second = given.strip_suffix("/s").unwrap_or(given);
+    let (text, units) = match key {
+        _ if key.ends_with("_ms") => (given, TIME),
+        _ if key.ends_with("_bytes") => (given, SIZE),
+        _ if key.ends_with("_bytes_per_s") => (without_per_second, SIZE),
+        _ if key.ends_with("_mbit") => (without_per_second, LINK_RATE),
+        _ => return Ok(value.clone()),
+    };
+    convert(text, units).map(Value::Integer).with_context(|| {
+        let names = Vec::from_iter(units.iter().map(|&(name, _)| name));
+        format!("{key} is {given:?}, but must be a whole number of {}, or a number with one of the units {}", names[0], names.join(", "))
+    })
+}
+
+/// The amount in the first of `units`. It must be a whole number of those, so nothing is rounded.
+fn convert(text: &str, units: Units) -> Option<i64> {
+    let (number, unit) = text.split_at(text.find(char::is_alphabetic)?);
+    let &(_, factor) = units.iter().find(|&&(name, _)| name == unit)?;
+    let number = number.trim();
+    let (whole, fraction) = number.split_once('.').unwrap_or((number, ""));
+    let digits: u64 = format!("{whole}{fraction}").parse().ok()?;
+    let scaled = u128::from(digits) * u128::from(factor);
+    let divisor = 10u128.checked_pow(fraction.len().try_into().ok()?)?;
+    scaled.is_multiple_of(divisor).then(|| i64::try_from(scaled / divisor).ok())?
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn read(text: &str) -> Result<Settings> {
+        settings(&text.parse().unwrap())
+    }
+
+    #[test]
+    fn a_value_with_a_unit_means_the_same_as_its_plain_number() {
+        for (key, text, number) in [
+            ("merge_after_ms", "6h", 21_600_000_u64),
+            ("merge_after_ms", "90 min", 5_400_000),
+            ("stop_notice_ms", "2.5s", 2500),
+            ("cache_bytes", "64 MiB", 64 << 20),
+            ("capacity_bytes", "1.5TB", 1_500_000_000_000),
+            ("scrub_bytes_per_s", "8 MiB/s", 8 << 20),
+            ("scrub_bytes_per_s", "8 MiB", 8 << 20),
+            ("link_mbit", "2.5 Gbit/s", 2500),
+        ] {
+            let with_unit = read(&format!("{key} = '{text}'")).unwrap();
+            assert_eq!(with_unit, read(&format!("{key} = {number}")).unwrap(), "{text}");
+            assert_ne!(with_unit, Settings::default());
+        }
+    }
+
+    #[test]
+    fn a_value_that_would_have_to_be_guessed_or_rounded_is_refused() {
+        for text in [
+            "64M",
+            "64 mb",
+            "6h",
+            "MiB",
+            "-1 MiB",
+            "0.5 B",
+            "1.2.3 GB",
+            "1 MiB/s",
+            "9999999999 TiB",
+            "",
+        ] {
+            let error = read(&format!("cache_bytes = '{text}'")).unwrap_err().to_string();
+            assert!(error.contains("cache_bytes") && error.contains("MiB, GiB"), "{error}");
+        }
+        assert!(read("idempotency_keys = '1 kB'").is_err());
+        assert!(read("election_timeout_ms = '0.1s'").unwrap_err().to_string().contains("from 200"));
+    }
+
+    #[test]
+    fn a_former_key_sets_its_renamed_setting() {
+        for (former, present) in Settings::RENAMED_KEYS {
+            // That one is at most 100, and `foreign_idle_ms` is at least 1,000.
+            let value = if *former == "beat_ms" { 77 } else { 7777 };
+            let expected = read(&format!("{present} = {value}")).unwrap();
+            assert_ne!(expected, Settings::default());
+            assert_eq!(read(&format!("{former} = {value}")).unwrap(), expected);
+            assert_eq!(read(&format!("{former} = {value}\n{present} = 1")).unwrap(), expected);
+        }
+    }
+}
